@@ -1,0 +1,1 @@
+//! Nuhaven API types and client.

@@ -1,0 +1,1 @@
+//! Workloads, fault injection, simulator and history checker for Nuhaven.

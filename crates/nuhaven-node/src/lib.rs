@@ -1,0 +1,1 @@
+//! Nuhaven node driver, HTTP API and metrics.

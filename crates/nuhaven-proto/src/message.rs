@@ -1,0 +1,291 @@
+//! Signed, hash-linked messages.
+//!
+//! Encoding, format version 1, integers in little-endian order:
+//!
+//! | Offset | Size | Field |
+//! |---|---|---|
+//! | 0 | 64 | Ed25519 signature of the id |
+//! | 64 | 1 | format version; the canonical header starts here |
+//! | 65 | 16 | federation id |
+//! | 81 | 2 + 8 | sender, seq |
+//! | 91 | 8 | timestamp in Unix microseconds |
+//! | 99 | 16 | idempotency key hash |
+//! | 115 | 4 + 32 | payload size, BLAKE3 payload hash |
+//! | 151 | 1 + 1 + 1 | prev count (0 or 1), link count, content type size |
+//! | 154 | 42 each | prev, then links: sender, seq, id |
+//! | | | content type; the canonical header ends here |
+//! | | | payload |
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::keys::NodeKey;
+use crate::types::{FederationId, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
+
+pub const MAX_PAYLOAD_SIZE: usize = 65_536;
+pub const MAX_LINK_COUNT: usize = 64;
+pub const MAX_CONTENT_TYPE_SIZE: usize = 255;
+
+const FORMAT_VERSION: u8 = 1;
+const SIGNATURE_SIZE: usize = 64;
+const FEDERATION_OFFSET: usize = 65;
+const SLOT_OFFSET: usize = 81;
+const TIMESTAMP_OFFSET: usize = 91;
+const KEY_HASH_OFFSET: usize = 99;
+const PAYLOAD_SIZE_OFFSET: usize = 115;
+const PAYLOAD_HASH_OFFSET: usize = 119;
+const COUNTS_OFFSET: usize = 151;
+const FIXED_SIZE: usize = 154;
+const REFERENCE_SIZE: usize = 42;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    #[error("encoded size {actual} differs from expected size {expected}")]
+    Size { actual: usize, expected: usize },
+    #[error("message format version {0} is not the supported version {FORMAT_VERSION}")]
+    Version(u8),
+    #[error("payload_size {0} exceeds max_payload_size {MAX_PAYLOAD_SIZE}")]
+    PayloadSize(usize),
+    #[error("link_count {0} exceeds max_link_count {MAX_LINK_COUNT}")]
+    LinkCount(usize),
+    #[error("content type of {0} bytes must be at most {MAX_CONTENT_TYPE_SIZE} printable ASCII characters")]
+    ContentType(usize),
+    #[error("prev is not a valid predecessor of slot {0:?}")]
+    Prev(Slot),
+}
+
+/// The part of a message that its publisher chooses.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Content {
+    pub links: Vec<MessageRef>,
+    pub content_type: String,
+    pub key_hash: KeyHash,
+    pub payload: Bytes,
+}
+
+impl Content {
+    pub fn check_limits(&self) -> Result<(), MessageError> {
+        check_limits(self.payload.len(), self.links.len(), self.content_type.as_bytes())
+    }
+}
+
+/// A message before it is signed.
+#[derive(Clone, Debug, Default)]
+pub struct Draft {
+    pub federation: FederationId,
+    pub slot: Slot,
+    pub prev: Option<MessageRef>,
+    pub timestamp_micros: u64,
+    pub content: Content,
+}
+
+impl Draft {
+    pub fn sign(&self, key: &NodeKey) -> Result<Message, MessageError> {
+        let Content { links, content_type, key_hash, payload } = &self.content;
+        self.content.check_limits()?;
+        let reference_count = usize::from(self.prev.is_some()) + links.len();
+        let header_size = FIXED_SIZE + reference_count * REFERENCE_SIZE + content_type.len();
+        let mut buffer = Vec::with_capacity(header_size + payload.len());
+        buffer.put_bytes(0, SIGNATURE_SIZE);
+        buffer.put_u8(FORMAT_VERSION);
+        buffer.put_slice(&self.federation.0);
+        write_slot(&mut buffer, self.slot);
+        buffer.put_u64_le(self.timestamp_micros);
+        buffer.put_slice(&key_hash.0);
+        buffer.put_u32_le(payload.len() as u32);
+        buffer.put_slice(blake3::hash(payload).as_bytes());
+        buffer.put_slice(&[u8::from(self.prev.is_some()), links.len() as u8, content_type.len() as u8]);
+        for reference in self.prev.iter().chain(links) {
+            write_slot(&mut buffer, reference.slot);
+            buffer.put_slice(&reference.id.0);
+        }
+        buffer.put_slice(content_type.as_bytes());
+        let signature = key.sign(&compute_id(&buffer).0);
+        buffer[..SIGNATURE_SIZE].copy_from_slice(&signature);
+        buffer.put_slice(payload);
+        Message::decode(buffer.into())
+    }
+}
+
+/// A well-formed header with its signature. Decoding does not verify the signature; see [`crate::verify`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    bytes: Bytes,
+    id: MessageId,
+}
+
+impl Header {
+    /// Decodes the header at the start of `bytes` and ignores what follows it.
+    pub fn decode(mut bytes: Bytes) -> Result<Self, MessageError> {
+        let actual = bytes.len();
+        let Some(&[prev_count, link_count, content_type_size]) = bytes.get(COUNTS_OFFSET..FIXED_SIZE) else {
+            return Err(MessageError::Size { actual, expected: FIXED_SIZE });
+        };
+        if bytes[SIGNATURE_SIZE] != FORMAT_VERSION {
+            return Err(MessageError::Version(bytes[SIGNATURE_SIZE]));
+        }
+        let content_type_offset = FIXED_SIZE + (usize::from(prev_count) + usize::from(link_count)) * REFERENCE_SIZE;
+        let expected = content_type_offset + usize::from(content_type_size);
+        if actual < expected {
+            return Err(MessageError::Size { actual, expected });
+        }
+        bytes.truncate(expected);
+        let header = Self { id: compute_id(&bytes), bytes };
+        check_limits(header.payload_size(), link_count.into(), &header.bytes[content_type_offset..])?;
+        let slot = header.slot();
+        let is_prev_valid = match (header.prev(), slot.index()) {
+            (None, index) => index == 0,
+            (Some(prev), 0) => prev.slot.sender == slot.sender && prev.slot.seq < slot.seq,
+            (Some(prev), index) => prev.slot == slot.with_index(index - 1),
+        };
+        if prev_count > 1 || !is_prev_valid {
+            return Err(MessageError::Prev(slot));
+        }
+        Ok(header)
+    }
+
+    /// A copy that does not keep the payload's allocation alive.
+    pub fn to_detached(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), id: self.id }
+    }
+
+    /// The signature and the canonical header.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn id(&self) -> MessageId {
+        self.id
+    }
+
+    pub fn signature(&self) -> [u8; 64] {
+        self.read_array(0)
+    }
+
+    pub fn federation(&self) -> FederationId {
+        FederationId(self.read_array(FEDERATION_OFFSET))
+    }
+
+    pub fn slot(&self) -> Slot {
+        read_slot(&mut &self.bytes[SLOT_OFFSET..])
+    }
+
+    pub fn reference(&self) -> MessageRef {
+        MessageRef { slot: self.slot(), id: self.id }
+    }
+
+    pub fn timestamp_micros(&self) -> u64 {
+        u64::from_le_bytes(self.read_array(TIMESTAMP_OFFSET))
+    }
+
+    pub fn key_hash(&self) -> KeyHash {
+        KeyHash(self.read_array(KEY_HASH_OFFSET))
+    }
+
+    pub fn payload_size(&self) -> usize {
+        u32::from_le_bytes(self.read_array(PAYLOAD_SIZE_OFFSET)) as usize
+    }
+
+    /// Size of the encoded message: signature, header and payload.
+    pub fn message_size(&self) -> usize {
+        self.bytes.len() + self.payload_size()
+    }
+
+    pub fn payload_hash(&self) -> [u8; 32] {
+        self.read_array(PAYLOAD_HASH_OFFSET)
+    }
+
+    pub fn prev(&self) -> Option<MessageRef> {
+        (self.bytes[COUNTS_OFFSET] > 0).then(|| self.read_reference(0))
+    }
+
+    pub fn links(&self) -> impl ExactSizeIterator<Item = MessageRef> + '_ {
+        let first = usize::from(self.bytes[COUNTS_OFFSET]);
+        (first..first + usize::from(self.bytes[COUNTS_OFFSET + 1])).map(|index| self.read_reference(index))
+    }
+
+    /// Printable ASCII, possibly empty.
+    pub fn content_type(&self) -> &str {
+        let offset = self.bytes.len() - usize::from(self.bytes[COUNTS_OFFSET + 2]);
+        str::from_utf8(&self.bytes[offset..]).expect("decode accepts only ASCII content types")
+    }
+
+    fn read_array<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {
+        *self.bytes[offset..].first_chunk().expect("decode checked the header size")
+    }
+
+    fn read_reference(&self, index: usize) -> MessageRef {
+        let offset = FIXED_SIZE + index * REFERENCE_SIZE;
+        MessageRef { slot: read_slot(&mut &self.bytes[offset..]), id: MessageId(self.read_array(offset + 10)) }
+    }
+}
+
+/// A well-formed header and a payload of the declared size. Decoding does not verify the payload hash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    header: Header,
+    bytes: Bytes,
+}
+
+impl Message {
+    pub fn decode(bytes: Bytes) -> Result<Self, MessageError> {
+        let header = Header::decode(bytes.clone())?;
+        if bytes.len() != header.message_size() {
+            return Err(MessageError::Size { actual: bytes.len(), expected: header.message_size() });
+        }
+        Ok(Self { header, bytes })
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The whole encoding, as it is sent and stored.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn payload(&self) -> Bytes {
+        self.bytes.slice(self.header.bytes.len()..)
+    }
+
+    pub fn to_content(&self) -> Content {
+        Content {
+            links: self.header.links().collect(),
+            content_type: self.header.content_type().to_owned(),
+            key_hash: self.header.key_hash(),
+            payload: self.payload(),
+        }
+    }
+}
+
+/// Two validly signed headers with different ids for one slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evidence {
+    pub first: Header,
+    pub second: Header,
+}
+
+fn check_limits(payload_size: usize, link_count: usize, content_type: &[u8]) -> Result<(), MessageError> {
+    if payload_size > MAX_PAYLOAD_SIZE {
+        Err(MessageError::PayloadSize(payload_size))
+    } else if link_count > MAX_LINK_COUNT {
+        Err(MessageError::LinkCount(link_count))
+    } else if content_type.len() > MAX_CONTENT_TYPE_SIZE || content_type.iter().any(|byte| !(32..127).contains(byte)) {
+        Err(MessageError::ContentType(content_type.len()))
+    } else {
+        Ok(())
+    }
+}
+
+fn compute_id(signed_header: &[u8]) -> MessageId {
+    MessageId(blake3::hash(&signed_header[SIGNATURE_SIZE..]).into())
+}
+
+fn write_slot(buffer: &mut Vec<u8>, slot: Slot) {
+    buffer.put_u16_le(slot.sender.0);
+    buffer.put_u64_le(slot.seq.0);
+}
+
+fn read_slot(bytes: &mut &[u8]) -> Slot {
+    Slot { sender: MemberId(bytes.get_u16_le()), seq: Seq(bytes.get_u64_le()) }
+}

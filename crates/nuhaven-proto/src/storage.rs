@@ -1,0 +1,89 @@
+//! What the engine requires of the log.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::frontier::Frontier;
+use crate::message::{Evidence, Header, Message};
+use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
+
+/// The engine's view of the log.
+///
+/// No method waits for a write. Appends take effect in order, a crash keeps a prefix of them, and every read sees
+/// all earlier appends, durable or not. After a failed write no later batch is reported durable.
+pub trait Storage: Send {
+    fn append(&mut self, record: Record<'_>);
+
+    /// Closes the current batch, starts its write and fsync, and returns its number. Numbers ascend from 1 in each
+    /// process. The driver reports completion through `Engine::handle_durable`.
+    fn commit_batch(&mut self) -> u64;
+
+    /// Reads an open or delivered message. `None` if it is unknown, pruned or damaged.
+    fn read_message(&mut self, reference: MessageRef) -> Option<Message>;
+
+    /// Returns the id of the retained delivery in `slot`.
+    fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId>;
+
+    /// Returns the first retained delivery of `sender` with this idempotency key.
+    fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef>;
+
+    /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
+    fn get_retention_floor(&mut self, slot: Slot) -> u32;
+
+    /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
+    fn take_damaged(&mut self) -> Vec<MessageRef>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Record<'a> {
+    /// An undelivered message. It is open, and exempt from retention, until its slot is delivered or it is discarded.
+    Message(&'a Message),
+    /// Releases an open message's payload. Its votes stay.
+    Discard(MessageRef),
+    /// Adds to this node's votes for a version. Votes are exempt from retention until the slot is delivered.
+    Votes(MessageRef, Votes),
+    /// Delivers the open message with this header and closes every version of its slot.
+    Delivery(&'a Header, &'a DeliveryNotes),
+    /// Skips history that no peer retains and closes the slots in it.
+    Gap(Gap),
+    /// An intact copy of a damaged delivered message.
+    Repair(&'a Message),
+    /// Kept forever.
+    Evidence(&'a Evidence),
+    /// An encoded signed roster. Kept forever.
+    Roster(&'a Bytes),
+    /// The first sequence number of an incarnation that this node opened. The last one is kept forever.
+    Incarnation(Seq),
+}
+
+/// The node-local fields of a delivery record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveryNotes {
+    pub delivered_at_micros: u64,
+    pub is_late: bool,
+    pub duplicate_of: Option<MessageId>,
+    /// Bit `i` is set if the id of link `i` could not be matched to a delivered message.
+    pub unverified_links: u64,
+}
+
+/// The indexes `first_index..=last.index()` of one incarnation, which this node will never deliver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub first_index: u32,
+    pub last: Slot,
+    pub last_id: Option<MessageId>,
+}
+
+/// The state that the log holds at start-up. All of it is durable.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    pub frontier: Frontier,
+    /// Headers of the open messages.
+    pub messages: Vec<Header>,
+    /// This node's votes in undelivered slots.
+    pub votes: Vec<(MessageRef, Votes)>,
+    pub evidence: Vec<Evidence>,
+    /// In append order.
+    pub rosters: Vec<Bytes>,
+    pub last_incarnation: Option<Seq>,
+}

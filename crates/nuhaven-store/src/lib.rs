@@ -1,0 +1,1 @@
+//! Nuhaven log, indexes and retention.
