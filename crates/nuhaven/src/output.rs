@@ -1,0 +1,86 @@
+//! Standard output, and escaping of text that other members control.
+
+use std::io::{self, Write};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+/// The reader of standard output has exited, as `head` does. The command ends successfully.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct StdoutClosed;
+
+/// Writes `text` and a newline to standard output. The caller escapes untrusted parts of `text`.
+pub fn print_text(text: &str) -> Result<()> {
+    write_bytes(format!("{text}\n").as_bytes())
+}
+
+/// Writes `value` as one JSON line to standard output.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_text(&format_json(value)?)
+}
+
+/// Writes `bytes` to standard output and flushes it.
+pub fn write_bytes(bytes: &[u8]) -> Result<()> {
+    let mut stdout = io::stdout().lock();
+    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Serializes `value` as one line. JSON permits raw C1 and bidirectional controls, so these get `\u` escapes too.
+pub fn format_json(value: &impl Serialize) -> Result<String> {
+    let line = serde_json::to_string(value)?;
+    if line.bytes().fold(0, u8::max) < 0x7f {
+        return Ok(line);
+    }
+    Ok(replace_controls(&line, |character| format!("\\u{:04x}", u32::from(character))))
+}
+
+/// Replaces each character that a terminal would interpret, line breaks included, with its Rust escape sequence.
+pub fn escape_line(text: &str) -> String {
+    replace_controls(text, |character| character.escape_default().to_string())
+}
+
+/// Escapes each line of `text` and prefixes all but the first with `indent`, so that none can imitate other output.
+pub fn escape_lines(text: &str, indent: &str) -> String {
+    text.lines().map(escape_line).collect::<Vec<_>>().join(&format!("\n{indent}"))
+}
+
+fn replace_controls(text: &str, escape: impl Fn(char) -> String) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if is_terminal_control(character) {
+            escaped.push_str(&escape(character));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// C0 and C1 controls, line and paragraph separators, and bidirectional embeddings, overrides and isolates.
+fn is_terminal_control(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOSTILE_TEXT: &str = "a\u{1b}[2J\u{9b}1m\u{202e}\r\u{7f}\nZürich 東京";
+
+    #[test]
+    fn escapes_terminal_controls_and_keeps_other_text() {
+        assert_eq!(escape_line(HOSTILE_TEXT), r"a\u{1b}[2J\u{9b}1m\u{202e}\r\u{7f}\nZürich 東京");
+        assert_eq!(escape_lines("a\r\nb\u{7}\n", "| "), "a\n| b\\u{7}");
+    }
+
+    #[test]
+    fn json_has_no_terminal_controls_and_round_trips() {
+        let line = format_json(&HOSTILE_TEXT).unwrap();
+        assert!(!line.chars().any(is_terminal_control));
+        assert_eq!(serde_json::from_str::<String>(&line).unwrap(), HOSTILE_TEXT);
+    }
+}
