@@ -1,0 +1,40 @@
+//! Transport settings.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// Size of the largest IP packet to send. Peers may use different values.
+    pub mtu: usize,
+    /// Pacing rate, including IP and UDP headers. `None` disables pacing.
+    pub uplink_bytes_per_second: Option<u64>,
+}
+
+impl Config {
+    /// The IPv6 minimum, and the default.
+    pub const MIN_MTU: usize = 1280;
+    pub const MAX_MTU: usize = 60_000;
+    pub const MIN_UPLINK_BYTES_PER_SECOND: u64 = 8000;
+
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        if !(Self::MIN_MTU..=Self::MAX_MTU).contains(&self.mtu) {
+            return Err(ConfigError::Mtu(self.mtu));
+        }
+        match self.uplink_bytes_per_second {
+            Some(rate) if rate < Self::MIN_UPLINK_BYTES_PER_SECOND => Err(ConfigError::Uplink(rate)),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { mtu: Self::MIN_MTU, uplink_bytes_per_second: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfigError {
+    #[error("mtu {0} is outside the range {min} to {max}", min = Config::MIN_MTU, max = Config::MAX_MTU)]
+    Mtu(usize),
+    #[error("uplink rate of {0} bytes/s is below the minimum of {min}", min = Config::MIN_UPLINK_BYTES_PER_SECOND)]
+    Uplink(u64),
+}

@@ -1,0 +1,45 @@
+//! Statistics of an endpoint and of its peers.
+
+use std::{net::SocketAddr, time::Duration};
+
+/// Totals of one direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Bytes of all datagrams, including IP and UDP headers.
+    pub wire_bytes: u64,
+    pub datagrams: u64,
+    /// Complete packets, indexed by `Class as usize`.
+    pub class_packets: [u64; 5],
+    /// Bytes of complete packets, without transport overhead, indexed by `Class as usize`.
+    pub class_bytes: [u64; 5],
+}
+
+/// Totals since the endpoint was created, except for the fields marked as gauges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub sent: Traffic,
+    pub received: Traffic,
+    /// Datagrams that a peer reported missing and whose content was queued again.
+    pub retransmitted_datagrams: u64,
+    /// Lost datagrams that were reconstructed from parity.
+    pub recovered_datagrams: u64,
+    /// Packets dropped because of a queue, reassembly or age limit, or because the peer is not an active member.
+    pub dropped_packets: u64,
+    /// Received datagrams that were malformed, unauthenticated, replayed or over a rate limit.
+    pub rejected_datagrams: u64,
+    /// Completed handshakes, in either role.
+    pub handshakes: u64,
+    /// Gauge: peers with an established session.
+    pub session_count: u64,
+    /// Gauge: bytes that wait in send queues.
+    pub queued_bytes: u64,
+}
+
+/// State of an established session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerInfo {
+    pub address: SocketAddr,
+    pub round_trip_time: Duration,
+    /// Monotonic time of the last authenticated datagram.
+    pub last_received: Duration,
+}

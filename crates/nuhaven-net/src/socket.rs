@@ -1,0 +1,54 @@
+//! The datagram I/O interface below an endpoint.
+
+use std::{net::SocketAddr, os::fd::BorrowedFd, time::Duration};
+
+/// Consecutive datagrams to or from one address, as segmentation offload passes them.
+#[derive(Clone, Copy, Debug)]
+pub struct Datagrams<'a> {
+    pub address: SocketAddr,
+    pub bytes: &'a [u8],
+    /// Size of each datagram in `bytes`. The last one may be shorter.
+    pub segment_size: usize,
+}
+
+impl<'a> Datagrams<'a> {
+    pub fn from_single(address: SocketAddr, bytes: &'a [u8]) -> Self {
+        Self { address, bytes, segment_size: bytes.len() }
+    }
+
+    pub fn iter(&self) -> std::slice::Chunks<'a, u8> {
+        self.bytes.chunks(self.segment_size.max(1))
+    }
+
+    /// Total size, including IP and UDP headers.
+    pub fn wire_size(&self) -> usize {
+        self.bytes.len() + self.iter().len() * get_header_size(self.address)
+    }
+}
+
+/// A non-blocking datagram socket.
+pub trait Socket: Send {
+    /// Sends `batch` in order. Datagrams that cannot be sent are dropped.
+    fn send(&mut self, now: Duration, batch: &[Datagrams<'_>]);
+
+    /// Passes a bounded number of received datagrams to `handler`. Returns true if more may be waiting.
+    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool;
+
+    fn local_address(&self) -> SocketAddr;
+
+    /// The descriptor that becomes readable when [`Self::receive`] has work.
+    fn readable_fd(&self) -> Option<BorrowedFd<'_>>;
+
+    /// Sends delayed datagrams that are due. Called at the end of every `Endpoint::flush`.
+    fn flush(&mut self, _now: Duration) {}
+
+    /// The time at which [`Self::receive`] or [`Self::flush`] has delayed work.
+    fn next_deadline(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// Size of the IP and UDP headers of a datagram to `address`.
+pub(crate) fn get_header_size(address: SocketAddr) -> usize {
+    if address.is_ipv4() { 28 } else { 48 }
+}
