@@ -1,1 +1,3 @@
 //! Nuhaven API types and client.
+
+pub mod types;

@@ -1,0 +1,382 @@
+//! The JSON documents of the HTTP API.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// `seq >> SEQ_INDEX_BITS` identifies a sender's incarnation.
+pub const SEQ_INDEX_BITS: u32 = 18;
+
+/// Response header of the delivery stream: the cursor after which the stream starts.
+pub const CURSOR_HEADER: &str = "nuhaven-cursor";
+
+/// An RFC 9457 problem document.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// The reason phrase of `status`.
+    pub title: String,
+    pub status: u16,
+    /// Stable identifier of the cause, such as `payload_too_large`.
+    pub code: String,
+    pub detail: String,
+    /// Where to resume after a cursor or checkpoint error, at the cost of a gap or of repeats.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oldest_cursor: Option<String>,
+    /// The `Retry-After` header, before rounding up to seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MessageState {
+    /// Delivered at the sender and on its disk.
+    Saved,
+    /// Signed and on the sender's disk, and sent when the network allows.
+    Pending,
+}
+
+/// The response to a publish request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    pub id: String,
+    pub sender: String,
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub seq: u64,
+    pub state: MessageState,
+}
+
+/// A delivered message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Delivery {
+    /// Position in this node's log.
+    pub cursor: String,
+    pub id: String,
+    pub sender: String,
+    /// Increases per sender, and jumps when the sender restarts.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub seq: u64,
+    /// The sender's previous message.
+    pub prev: Option<String>,
+    pub links: Vec<String>,
+    pub sender_id: u16,
+    /// The sender's clock, RFC 3339. Nothing verifies it.
+    pub timestamp: String,
+    /// This node's clock, RFC 3339.
+    pub delivered_at: String,
+    pub signature: String,
+    pub content_type: String,
+    /// Payload size in bytes.
+    pub size: usize,
+    /// Set if the message was delivered after a newer message of its sender.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
+    /// An earlier delivery with the same sender and idempotency key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duplicate_of: Option<String>,
+    /// Links to pruned history, whose ids this node could not verify.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unverified_links: Vec<String>,
+    /// Standard base64. Absent with `payload=false`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payload: Option<String>,
+}
+
+/// Messages of one incarnation that this node will never deliver, because no peer retains them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Gap {
+    pub cursor: String,
+    pub sender: String,
+    pub sender_id: u16,
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub first_seq: u64,
+    /// Inclusive.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub last_seq: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Heartbeat {
+    pub state: NodeState,
+    pub lag_ms: u64,
+}
+
+/// One line of the delivery stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StreamLine {
+    Heartbeat(Heartbeat),
+    Gap(Gap),
+    /// The last line of a stream that cannot continue.
+    Error(Problem),
+    #[serde(untagged)]
+    Delivery(Delivery),
+}
+
+impl StreamLine {
+    /// Equivalent to `serde_json::from_slice`, without buffering the fields of a delivery.
+    pub fn parse(line: &[u8]) -> serde_json::Result<Self> {
+        serde_json::from_slice(line).map(Self::Delivery).or_else(|_| serde_json::from_slice(line))
+    }
+}
+
+/// The last message seen from one incarnation of a sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LastSeen {
+    pub sender_id: u16,
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub seq: u64,
+}
+
+/// A set of seen messages, from which any node of the federation can resume a stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    /// If present, a node of another federation refuses the checkpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub federation: Option<String>,
+    /// Of several entries for one incarnation, the highest counts.
+    #[serde(with = "last_seen_list")]
+    #[schema(value_type = Vec<LastSeen>)]
+    last_seen: LastSeenMap,
+}
+
+/// The highest `seq` by sender id and incarnation.
+type LastSeenMap = BTreeMap<(u16, u64), u64>;
+
+impl Checkpoint {
+    /// Records the `seq` of a delivery or the `last_seq` of a gap.
+    pub fn advance(&mut self, sender_id: u16, seq: u64) {
+        let last = self.last_seen.entry((sender_id, seq >> SEQ_INDEX_BITS)).or_default();
+        *last = seq.max(*last);
+    }
+
+    /// Returns the highest seen sequence number in the incarnation of `seq`.
+    pub fn get_last_seq(&self, sender_id: u16, seq: u64) -> Option<u64> {
+        self.last_seen.get(&(sender_id, seq >> SEQ_INDEX_BITS)).copied()
+    }
+
+    pub fn contains(&self, sender_id: u16, seq: u64) -> bool {
+        self.get_last_seq(sender_id, seq) >= Some(seq)
+    }
+}
+
+/// The current end of a node's delivery log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LogEnd {
+    pub cursor: String,
+    /// Contains exactly the messages up to `cursor`.
+    pub checkpoint: Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Recovering,
+    Ready,
+    CutOff,
+}
+
+impl NodeState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Recovering => "recovering",
+            Self::Ready => "ready",
+            Self::CutOff => "cut_off",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Read,
+    Publish,
+    Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub name: String,
+    pub member_id: u16,
+    /// Federation id in hex.
+    pub federation: String,
+    /// Software version.
+    pub version: String,
+    pub state: NodeState,
+    /// How long the node has been recovering, cut off or behind its sample.
+    pub lag_ms: u64,
+    /// Messages that the sample has delivered and this node has not.
+    pub backlog_messages: u64,
+    pub uptime_seconds: u64,
+    pub roster_version: u16,
+    /// Members that are not revoked.
+    pub member_count: usize,
+    pub evidence_count: usize,
+    pub sample: SampleStatus,
+    pub buffers: Buffers,
+    pub storage: StorageStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SampleStatus {
+    pub size: usize,
+    pub responsive: usize,
+    /// Responsive members that a new message needs.
+    pub required: usize,
+    /// Members that receive this node's votes.
+    pub subscribers: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Buffers {
+    /// This node's pending messages.
+    pub outbox_messages: usize,
+    pub outbox_bytes: usize,
+    /// Message versions tracked in memory.
+    pub tracked_messages: usize,
+    pub cache_bytes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StorageStatus {
+    pub disk_bytes: u64,
+    /// The cursor before the oldest retained record.
+    pub oldest_cursor: String,
+    pub end_cursor: String,
+    /// Set after a failed write. The node then confirms nothing until it is restarted.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PeerList {
+    pub peers: Vec<Peer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    pub name: String,
+    pub member_id: u16,
+    /// This node counts the peer's votes.
+    pub in_sample: bool,
+    /// The peer receives this node's votes.
+    pub subscriber: bool,
+    /// The peer relays payloads to this node.
+    pub parent: bool,
+    /// This node relays payloads to the peer.
+    pub child: bool,
+    pub responsive: bool,
+    /// Time since the peer's last packet.
+    pub idle_ms: Option<u64>,
+    pub round_trip_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceList {
+    pub evidence: Vec<Evidence>,
+}
+
+/// Proof that a member signed two messages with one sequence number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Evidence {
+    pub sender: String,
+    pub sender_id: u16,
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub seq: u64,
+    pub first: SignedHeader,
+    pub second: SignedHeader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SignedHeader {
+    /// BLAKE3 hash of `header`, in hex.
+    pub id: String,
+    pub timestamp: String,
+    /// Ed25519 signature of `id`, in hex.
+    pub signature: String,
+    /// The canonical header in hex.
+    pub header: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Roster {
+    pub federation: String,
+    pub version: u16,
+    pub thresholds: Thresholds,
+    pub budget: Budget,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Thresholds {
+    pub sample_size: u16,
+    pub echo_threshold: u16,
+    pub feedback_threshold: u16,
+    pub ready_threshold: u16,
+    pub commit_threshold: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Budget {
+    pub messages_per_second: u32,
+    pub bytes_per_second: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Member {
+    pub member_id: u16,
+    pub name: String,
+    /// Ed25519 public key in hex.
+    pub signing_key: String,
+    pub addresses: Vec<String>,
+    pub quota: Quota,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Quota {
+    pub messages_per_second: u32,
+    pub bytes_per_second: u64,
+    pub burst_messages: u32,
+    pub burst_bytes: u64,
+}
+
+/// A `u64` as a decimal string, because it exceeds JavaScript's integers.
+mod decimal {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(value)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        text.parse().map_err(|_| D::Error::custom(format!("seq {text:?} is not a 64-bit decimal number")))
+    }
+}
+
+mod last_seen_list {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{Checkpoint, LastSeen, LastSeenMap};
+
+    pub fn serialize<S: Serializer>(map: &LastSeenMap, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(map.iter().map(|(&(sender_id, _), &seq)| LastSeen { sender_id, seq }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<LastSeenMap, D::Error> {
+        let mut checkpoint = Checkpoint::default();
+        for entry in Vec::<LastSeen>::deserialize(deserializer)? {
+            checkpoint.advance(entry.sender_id, entry.seq);
+        }
+        Ok(checkpoint.last_seen)
+    }
+}
