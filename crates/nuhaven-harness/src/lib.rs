@@ -1,1 +1,3 @@
 //! Workloads, fault injection, simulator and history checker for Nuhaven.
+
+pub mod adversary;
