@@ -24,6 +24,9 @@ use crate::types::{FederationId, KeyHash, MemberId, MessageId, MessageRef, Seq, 
 pub const MAX_PAYLOAD_SIZE: usize = 65_536;
 pub const MAX_LINK_COUNT: usize = 64;
 pub const MAX_CONTENT_TYPE_SIZE: usize = 255;
+/// Upper bound of an encoded message.
+pub const MAX_MESSAGE_SIZE: usize =
+    FIXED_SIZE + (MAX_LINK_COUNT + 1) * REFERENCE_SIZE + MAX_CONTENT_TYPE_SIZE + MAX_PAYLOAD_SIZE;
 
 const FORMAT_VERSION: u8 = 1;
 const SIGNATURE_SIZE: usize = 64;

@@ -1,13 +1,30 @@
 //! The signed, versioned member list.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod draft;
+mod error;
+mod history;
+mod signed;
+mod sync;
+mod transfer;
+mod validate;
 
-use bytes::Bytes;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::keys::PublicKeys;
+use crate::keys::{AuthorityPublicKey, PublicKeys};
 use crate::params::Thresholds;
 use crate::types::{FederationId, MemberId};
+
+pub use draft::RosterDraft;
+pub use error::RosterError;
+pub use history::RosterHistory;
+pub use signed::{MAX_ROSTER_SIZE, Manifest, SignedRoster};
+pub use sync::{RosterPacket, RosterSync};
+pub use validate::{MAX_ADDRESS_COUNT, MAX_BURST_MESSAGES, MAX_MEMBER_COUNT, MAX_NAME_SIZE};
+
+/// Identifies the whole content of one roster version, without its signatures.
+pub type RosterHash = [u8; 32];
 
 /// A member's publishing limit. Bytes are encoded message bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +53,19 @@ pub struct Budget {
     pub bytes_per_second: u64,
 }
 
+impl Budget {
+    /// About half of a 200 Mbit/s link. The remainder carries votes, duplicates and catch-up traffic.
+    pub const DEFAULT: Self = Self { messages_per_second: 12_000, bytes_per_second: 13_000_000 };
+}
+
+/// The offline keys that sign rosters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authority {
+    /// The number of `keys` that must sign.
+    pub threshold: u8,
+    pub keys: Vec<AuthorityPublicKey>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
@@ -46,11 +76,22 @@ pub struct Member {
     pub is_revoked: bool,
 }
 
+impl Member {
+    pub fn new(name: impl Into<String>, keys: PublicKeys, addresses: Vec<String>, quota: Quota) -> Self {
+        Self { name: name.into(), keys, addresses, quota, is_revoked: false }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     pub federation: FederationId,
     /// Starts at 1.
     pub version: u16,
+    /// All zeros in version 1.
+    pub previous_hash: RosterHash,
+    pub authority: Authority,
+    /// The authority of the previous version, if it differs. Both authorities must then sign this version.
+    pub previous_authority: Option<Authority>,
     pub thresholds: Thresholds,
     pub budget: Budget,
     /// Indexed by [`MemberId`]. Revoked members keep their index.
@@ -65,95 +106,5 @@ impl Roster {
 
     pub fn active_ids(&self) -> impl Iterator<Item = MemberId> + '_ {
         (0..self.members.len()).map(|index| MemberId(index as u16)).filter(|id| self.get_active(*id).is_some())
-    }
-}
-
-/// A roster with its authority signatures. Cloning is cheap.
-#[derive(Clone, Debug)]
-pub struct SignedRoster {
-    roster: Arc<Roster>,
-    bytes: Bytes,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RosterError {}
-
-impl SignedRoster {
-    /// Parses the content of a roster file.
-    pub fn decode(_bytes: Bytes) -> Result<Self, RosterError> {
-        unimplemented!()
-    }
-
-    /// Creates version 1 with computed thresholds, signed by the one authority key that `authority_seed` derives.
-    pub fn create_single_authority(
-        _authority_seed: [u8; 32],
-        _members: Vec<Member>,
-        _budget: Budget,
-    ) -> Result<Self, RosterError> {
-        unimplemented!()
-    }
-
-    pub fn roster(&self) -> &Arc<Roster> {
-        &self.roster
-    }
-
-    /// The content of the roster file.
-    pub fn encode(&self) -> Bytes {
-        self.bytes.clone()
-    }
-}
-
-/// The verified roster versions that a node holds. Cloning is cheap.
-#[derive(Clone, Debug)]
-pub struct RosterHistory {
-    versions: BTreeMap<u16, SignedRoster>,
-}
-
-impl RosterHistory {
-    /// Verifies the configured roster and adds the `stored` encodings from the log.
-    pub fn new(_configured: SignedRoster, _stored: &[Bytes]) -> Result<Self, RosterError> {
-        unimplemented!()
-    }
-
-    pub fn current(&self) -> &SignedRoster {
-        self.versions.values().next_back().expect("a history holds at least one roster")
-    }
-
-    pub fn get(&self, version: u16) -> Option<&Arc<Roster>> {
-        self.versions.get(&version).map(SignedRoster::roster)
-    }
-
-    /// Verifies and adds a version. Returns false if that roster is already held.
-    pub fn insert(&mut self, _roster: SignedRoster) -> Result<bool, RosterError> {
-        unimplemented!()
-    }
-}
-
-/// Packets of [`RosterSync`], carried inside `wire::Packet::Roster`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RosterPacket {}
-
-/// Fetches newer and older roster versions from peers, and serves them.
-#[derive(Default)]
-pub struct RosterSync {}
-
-impl RosterSync {
-    /// Records that `peer` claims `version` as its current roster. Called for every status packet.
-    pub fn handle_advertisement(&mut self, _now: Duration, _peer: MemberId, _version: u16, _history: &RosterHistory) {}
-
-    /// Returns a roster that `packet` completed and that was added to `history`.
-    pub fn handle_packet(
-        &mut self,
-        _now: Duration,
-        _peer: MemberId,
-        _packet: RosterPacket,
-        _history: &mut RosterHistory,
-    ) -> Option<SignedRoster> {
-        None
-    }
-
-    /// Handles timeouts and returns the packets to send. Called after each input and at least every 250 ms.
-    pub fn poll_packets(&mut self, _now: Duration, _history: &RosterHistory) -> Vec<(MemberId, RosterPacket)> {
-        Vec::new()
     }
 }

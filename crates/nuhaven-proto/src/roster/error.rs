@@ -1,0 +1,49 @@
+//! The reasons for refusing a roster.
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    #[error("malformed roster file: {0}")]
+    Malformed(&'static str),
+    #[error("roster format version {actual} is not the supported version {supported}; upgrade nuhaven")]
+    FormatVersion { actual: u8, supported: u8 },
+    #[error("{name} {value} is outside the range {min} to {max}")]
+    Range { name: &'static str, value: u64, min: u64, max: u64 },
+    #[error("the name contains a control character, an invisible character, or leading or trailing white space")]
+    Name,
+    #[error("address {0:?} is not HOST:PORT with a port from 1 to 65535")]
+    Address(String),
+    #[error("member {name:?}: {reason}")]
+    Member { name: String, reason: Box<RosterError> },
+    #[error("members {first:?} and {second:?} have the same {field}")]
+    Duplicate { field: &'static str, first: String, second: String },
+    #[error("an authority key is listed twice")]
+    DuplicateAuthorityKey,
+    #[error("member id {id} belongs to {name:?} in the previous version; a member keeps its id and name")]
+    UnstableId { id: usize, name: String },
+    #[error("member {name:?} has a key that is revoked, or belongs to another member, in the previous version")]
+    ReusedKey { name: String },
+    #[error("unsafe roster for {member_count} active members: {reason}")]
+    Unsafe { member_count: usize, reason: String },
+    #[error("roster version {version} has a signature that is invalid, repeated or not from an authority key")]
+    InvalidSignature { version: u16 },
+    #[error("the key is not an authority key of roster version {version} or of its previous version")]
+    UnknownSigner { version: u16 },
+    #[error(
+        "under-signed roster: version {version} has {actual} of the {required} required signatures from the \
+         authority keys of version {authority_version}; add more with `nuhaven roster sign`"
+    )]
+    UnderSigned { version: u16, authority_version: u16, actual: usize, required: usize },
+    #[error("roster version {version} is not authorized by the authority keys of the previous version")]
+    Unauthorized { version: u16 },
+    #[error("foreign roster: it belongs to federation {actual}, not to federation {expected}")]
+    Foreign { actual: String, expected: String },
+    #[error("stale roster: version {version} is older than the current version {current}")]
+    Stale { version: u16, current: u16 },
+    #[error(
+        "conflicting roster: its hash chain has a different version {version} than the one already accepted; \
+         repeat the change on the current roster"
+    )]
+    Conflict { version: u16 },
+    #[error("roster version {version} does not follow an accepted version; apply version {expected} first")]
+    Gap { version: u16, expected: u16 },
+}

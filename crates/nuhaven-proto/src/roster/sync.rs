@@ -1,0 +1,198 @@
+//! Exchange of roster versions between nodes.
+//!
+//! A node asks every peer that advertises a version it needs for that version's manifest, so false advertisements
+//! never delay the request to an honest peer. It verifies the manifest against its history, then fetches the changed
+//! chunks from the peers that sent the manifest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::signed::encode_value;
+use super::transfer::Transfer;
+use super::{Manifest, RosterHash, RosterHistory, SignedRoster};
+use crate::types::MemberId;
+
+/// Interval between manifest requests to one peer. It doubles with each request that gets no valid response.
+const MANIFEST_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// One newer and one older version. More exist only if the authorities signed two rosters with one version.
+const MAX_TRANSFER_COUNT: usize = 4;
+const MAX_REJECTED_COUNT: usize = 16;
+
+/// The period of the three limits on responses.
+const SERVE_WINDOW: Duration = Duration::from_secs(4);
+const MAX_SERVED_BYTES_PER_PEER: usize = 1 << 20;
+const MAX_SERVED_BYTES: usize = 4 << 20;
+/// Responses that a peer gets even if other peers have exhausted `MAX_SERVED_BYTES`.
+const RESERVED_RESPONSE_COUNT: usize = 2;
+/// The least that a request counts toward the byte limits.
+const MIN_RESPONSE_COST: usize = 1 << 10;
+
+/// Packets of [`RosterSync`], carried inside `wire::Packet::Roster`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RosterPacket {
+    GetManifest { version: u16 },
+    Manifest(Box<Manifest>),
+    GetChunk { version: u16, index: u16 },
+    Chunk { version: u16, index: u16, bytes: Bytes },
+}
+
+/// Fetches newer and older roster versions from peers, and serves them. Its maps hold at most one entry per member.
+#[derive(Default)]
+pub struct RosterSync {
+    /// The peers whose last advertisement covered a version that was not held.
+    peers: BTreeMap<MemberId, Peer>,
+    transfers: VecDeque<(RosterHash, Transfer)>,
+    /// Rosters with valid signatures and invalid content, which are not fetched again.
+    rejected: VecDeque<RosterHash>,
+    next_poll: Duration,
+    served: ServeWindow,
+    packets: Vec<(MemberId, RosterPacket)>,
+}
+
+#[derive(Default)]
+struct Peer {
+    version: u16,
+    is_response_pending: bool,
+    backoff_exponent: u32,
+    next_request: Duration,
+}
+
+#[derive(Default)]
+struct ServeWindow {
+    end: Duration,
+    byte_count: usize,
+    /// Response count and byte count.
+    by_peer: BTreeMap<MemberId, (usize, usize)>,
+}
+
+impl RosterSync {
+    /// Records that `peer` claims `version` as its current roster. Called for every status packet.
+    pub fn handle_advertisement(&mut self, now: Duration, peer: MemberId, version: u16, history: &RosterHistory) {
+        let newer_version = (version > history.current_version()).then(|| history.current_version() + 1);
+        let needed_version = newer_version.or_else(|| history.find_missing_version());
+        let Some(needed_version) = needed_version.filter(|needed| *needed <= version) else { return };
+        let state = self.peers.entry(peer).or_default();
+        state.version = version;
+        if state.next_request <= now {
+            state.is_response_pending = true;
+            state.next_request = now + MANIFEST_RETRY_INTERVAL * (1 << state.backoff_exponent);
+            state.backoff_exponent = MAX_BACKOFF_EXPONENT.min(state.backoff_exponent + 1);
+            self.packets.push((peer, RosterPacket::GetManifest { version: needed_version }));
+        }
+    }
+
+    /// Returns a roster that `packet` completed and that was added to `history`.
+    pub fn handle_packet(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        packet: RosterPacket,
+        history: &mut RosterHistory,
+    ) -> Option<SignedRoster> {
+        match packet {
+            RosterPacket::GetManifest { version } => self.send_response(now, peer, || {
+                let manifest = Manifest::clone(&history.get_signed(version)?.manifest);
+                Some((encode_value(&manifest).len(), RosterPacket::Manifest(Box::new(manifest))))
+            }),
+            RosterPacket::GetChunk { version, index } => self.send_response(now, peer, || {
+                let bytes = Bytes::from(encode_value(history.get_signed(version)?.get_chunk(index.into())?));
+                Some((bytes.len(), RosterPacket::Chunk { version, index, bytes }))
+            }),
+            RosterPacket::Manifest(manifest) => self.handle_manifest(now, peer, *manifest, history),
+            RosterPacket::Chunk { version, index, bytes } => {
+                for (_, transfer) in self.transfers.iter_mut().filter(|(_, transfer)| transfer.version() == version) {
+                    if transfer.handle_chunk(peer, index.into(), &bytes) {
+                        self.next_poll = now;
+                    }
+                }
+            }
+        }
+        self.finish_transfer(now, history)
+    }
+
+    /// Handles timeouts and returns the packets to send. Called after each input and at least every 250 ms.
+    pub fn poll_packets(&mut self, now: Duration, history: &RosterHistory) -> Vec<(MemberId, RosterPacket)> {
+        if !self.transfers.is_empty() && self.next_poll <= now {
+            self.next_poll = now + TIMEOUT_CHECK_INTERVAL;
+            self.transfers.retain(|(_, transfer)| history.get(transfer.version()).is_none());
+            self.transfers.iter_mut().for_each(|(_, transfer)| transfer.poll_requests(now, &mut self.packets));
+        }
+        std::mem::take(&mut self.packets)
+    }
+
+    /// Queues the result of `create_response`, a size and a packet, unless `peer` has reached a limit.
+    fn send_response(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        create_response: impl FnOnce() -> Option<(usize, RosterPacket)>,
+    ) {
+        if self.served.end <= now {
+            self.served = ServeWindow { end: now + SERVE_WINDOW, ..ServeWindow::default() };
+        }
+        let (response_count, byte_count) = self.served.by_peer.entry(peer).or_default();
+        let is_within_limits = *byte_count < MAX_SERVED_BYTES_PER_PEER && self.served.byte_count < MAX_SERVED_BYTES;
+        if (is_within_limits || *response_count < RESERVED_RESPONSE_COUNT)
+            && let Some((size, packet)) = create_response()
+        {
+            *response_count += 1;
+            *byte_count += size.max(MIN_RESPONSE_COST);
+            self.served.byte_count += size.max(MIN_RESPONSE_COST);
+            self.packets.push((peer, packet));
+        }
+    }
+
+    fn handle_manifest(&mut self, now: Duration, peer: MemberId, manifest: Manifest, history: &RosterHistory) {
+        let Some(state) = self.peers.get_mut(&peer).filter(|state| state.is_response_pending) else { return };
+        // A late response for a held version must not consume the request for the next version.
+        if history.get(manifest.header.version).is_some() {
+            return;
+        }
+        state.is_response_pending = false;
+        let hash = manifest.compute_hash();
+        if self.rejected.contains(&hash) {
+            return;
+        }
+        let index = self.transfers.iter().position(|(known_hash, _)| *known_hash == hash);
+        if index.is_none() {
+            if let Err(error) = history.check_insertable(&manifest).and_then(|()| manifest.verify_signatures()) {
+                tracing::debug!(%peer, %error, "refused a roster manifest");
+                return;
+            }
+            let seed = now.as_nanos() as u64 ^ u64::from(peer.0);
+            self.transfers.push_front((hash, Transfer::new(manifest, history, seed)));
+            self.transfers.truncate(MAX_TRANSFER_COUNT);
+        }
+        self.transfers[index.unwrap_or(0)].1.add_source(peer);
+        self.next_poll = now;
+    }
+
+    fn finish_transfer(&mut self, now: Duration, history: &mut RosterHistory) -> Option<SignedRoster> {
+        let index = self.transfers.iter().position(|(_, transfer)| transfer.is_complete())?;
+        let (hash, transfer) = self.transfers.remove(index)?;
+        let best_sources = transfer.select_best_sources();
+        let version = transfer.version();
+        match transfer.into_roster().and_then(|roster| history.insert(roster)) {
+            Ok(true) => {}
+            Ok(false) => return None,
+            Err(error) => {
+                tracing::warn!(version, %error, "refused a roster with valid authority signatures");
+                self.rejected.push_front(hash);
+                self.rejected.truncate(MAX_REJECTED_COUNT);
+                return None;
+            }
+        }
+        // Requests the next version without waiting for another advertisement.
+        for peer in best_sources {
+            if let Some(state) = self.peers.remove(&peer) {
+                self.handle_advertisement(now, peer, state.version, history);
+            }
+        }
+        history.get_signed(version).cloned()
+    }
+}
