@@ -1,0 +1,282 @@
+//! The configuration file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::{fmt::Display, ops::RangeInclusive, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use nuhaven_client::types::Scope;
+use nuhaven_proto::engine::Settings;
+use serde::{Deserialize, Serialize};
+
+use crate::files::read_text;
+
+const BYTES_PER_MBIT: f64 = 125_000.0;
+/// The uplink that the engine plans for when pacing is disabled.
+const UNPACED_UPLINK_MBIT: f64 = 10_000.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub key_file: PathBuf,
+    pub roster_file: PathBuf,
+    pub data_directory: PathBuf,
+    pub network: NetworkConfig,
+    pub retention: RetentionConfig,
+    pub log: LogConfig,
+    pub api: ApiConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    pub listen: SocketAddr,
+    pub mtu: usize,
+    /// 0 disables pacing.
+    pub uplink_mbit: f64,
+    pub relay: bool,
+    /// `None` derives it from the subscriber count and the uplink.
+    pub vote_interval_ms: Option<u64>,
+    /// `None` uses the engine's default.
+    pub batch_interval_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RetentionConfig {
+    pub max_age_hours: f64,
+    pub max_size_mib: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    pub format: LogFormat,
+    pub level: LogLevel,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+    Trace,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    pub listen: SocketAddr,
+    /// The base URL for client commands, if it differs from `listen`.
+    pub url: Option<String>,
+    pub max_connections: usize,
+    pub tls: Option<TlsConfig>,
+    pub tokens: Vec<TokenConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// A private certificate authority for client commands to trust.
+    pub ca_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenConfig {
+    pub file: PathBuf,
+    pub scopes: Vec<Scope>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            key_file: "node.key".into(),
+            roster_file: "roster.json".into(),
+            data_directory: "data".into(),
+            network: NetworkConfig::default(),
+            retention: RetentionConfig::default(),
+            log: LogConfig::default(),
+            api: ApiConfig::default(),
+        }
+    }
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 7000).into(),
+            mtu: nuhaven_net::Config::default().mtu,
+            uplink_mbit: Settings::default().uplink_bytes_per_second as f64 / BYTES_PER_MBIT,
+            relay: true,
+            vote_interval_ms: None,
+            batch_interval_ms: None,
+        }
+    }
+}
+
+impl Default for RetentionConfig {
+    fn default() -> Self {
+        let store = nuhaven_store::Config::new(0);
+        Self { max_age_hours: store.max_age.as_secs_f64() / 3600.0, max_size_mib: store.max_bytes >> 20 }
+    }
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        let tokens = [
+            ("admin.token", &[Scope::Read, Scope::Publish, Scope::Admin][..]),
+            ("publish.token", &[Scope::Read, Scope::Publish]),
+            ("read.token", &[Scope::Read]),
+        ];
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 7001).into(),
+            url: None,
+            max_connections: 4096,
+            tls: None,
+            tokens: tokens.map(|(file, scopes)| TokenConfig { file: file.into(), scopes: scopes.into() }).into(),
+        }
+    }
+}
+
+impl Config {
+    /// Reads and validates the file at `path`, and resolves its relative paths against its directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config = Self::parse(&read_text(path)?).with_context(|| format!("config file {path:?} is invalid"))?;
+        config.resolve_paths(std::path::absolute(path)?.parent().context("config path has no directory")?);
+        Ok(config)
+    }
+
+    /// Parses and validates TOML text.
+    pub fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Checks every value without reading a file.
+    pub fn validate(&self) -> Result<()> {
+        let Self { network, retention, api, .. } = self;
+        if network.uplink_mbit != 0.0 {
+            check_range("network.uplink_mbit", network.uplink_mbit, 0.064..=1e6)?;
+        }
+        self.to_transport_config().validate()?;
+        check_range("network.vote_interval_ms", network.vote_interval_ms.unwrap_or(1), 1..=60_000)?;
+        check_range("network.batch_interval_ms", network.batch_interval_ms.unwrap_or(0), 0..=1000)?;
+        check_range("retention.max_age_hours", retention.max_age_hours, 0.001..=1e6)?;
+        check_range("retention.max_size_mib", retention.max_size_mib, 1..=1 << 30)?;
+        check_range("api.max_connections", api.max_connections, 8..=1_000_000)?;
+        ensure!(
+            api.listen.ip().is_loopback() || api.tls.is_some(),
+            "api.listen {} is not a loopback address, so tokens would travel unencrypted; add an [api.tls] section \
+             with certificate_file and key_file",
+            api.listen
+        );
+        ensure!(!api.tokens.is_empty(), "api.tokens is empty; add an [[api.tokens]] section with file and scopes");
+        for token in &api.tokens {
+            ensure!(!token.scopes.is_empty(), "token {:?} has no scopes; list read, publish or admin", token.file);
+        }
+        Ok(())
+    }
+
+    /// The base URL at which a client reaches the API.
+    pub fn get_api_url(&self) -> String {
+        let ApiConfig { listen, url, tls, .. } = &self.api;
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        match url {
+            Some(url) => url.clone(),
+            None if listen.ip().is_unspecified() => format!("{scheme}://localhost:{}", listen.port()),
+            None => format!("{scheme}://{listen}"),
+        }
+    }
+
+    /// Reads the token with the most scopes.
+    pub fn read_token(&self) -> Result<String> {
+        let token = self.api.tokens.iter().max_by_key(|token| token.scopes.len()).context("api.tokens is empty")?;
+        crate::files::read_token(&token.file)
+    }
+
+    /// The content of a commented configuration file.
+    pub fn to_toml(&self) -> Result<String> {
+        let values = toml::Value::try_from(self)?;
+        let mut text = String::new();
+        for section in include_str!("config_template.toml").split("\n\n\n") {
+            let header = section.lines().find(|line| line.starts_with('[')).unwrap_or_default();
+            let mut path = header.trim_matches(['[', ']']).split_terminator('.');
+            match path.try_fold(&values, |table, name| table.get(name)) {
+                Some(toml::Value::Array(tables)) => {
+                    tables.iter().for_each(|table| render_section(&mut text, section, Some(table)));
+                }
+                table => render_section(&mut text, section, table),
+            }
+        }
+        Ok(text.trim_end().to_owned() + "\n")
+    }
+
+    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
+        let mut paths = vec![&mut self.key_file, &mut self.roster_file, &mut self.data_directory];
+        paths.extend(self.api.tokens.iter_mut().map(|token| &mut token.file));
+        if let Some(tls) = &mut self.api.tls {
+            paths.extend([&mut tls.certificate_file, &mut tls.key_file].into_iter().chain(&mut tls.ca_file));
+        }
+        for path in paths {
+            *path = directory.join(&path);
+        }
+    }
+
+    pub(crate) fn to_settings(&self) -> Settings {
+        let NetworkConfig { uplink_mbit, relay, vote_interval_ms, batch_interval_ms, .. } = self.network;
+        let uplink_mbit = if uplink_mbit == 0.0 { UNPACED_UPLINK_MBIT } else { uplink_mbit };
+        Settings {
+            vote_interval: vote_interval_ms.map(Duration::from_millis),
+            batch_interval: batch_interval_ms.map_or(Settings::default().batch_interval, Duration::from_millis),
+            uplink_bytes_per_second: (uplink_mbit * BYTES_PER_MBIT) as u64,
+            is_relay: relay,
+        }
+    }
+
+    pub(crate) fn to_transport_config(&self) -> nuhaven_net::Config {
+        let rate = (self.network.uplink_mbit * BYTES_PER_MBIT) as u64;
+        nuhaven_net::Config { mtu: self.network.mtu, uplink_bytes_per_second: (rate > 0).then_some(rate) }
+    }
+
+    pub(crate) fn to_store_config(&self) -> nuhaven_store::Config {
+        nuhaven_store::Config {
+            max_bytes: self.retention.max_size_mib << 20,
+            max_age: Duration::from_secs_f64(self.retention.max_age_hours * 3600.0),
+            ..nuhaven_store::Config::new(rand::random())
+        }
+    }
+}
+
+/// Copies a template section with the values of `table`. An unset key keeps its example value, commented out.
+fn render_section(text: &mut String, section: &str, table: Option<&toml::Value>) {
+    for line in section.lines() {
+        let key = line.split(" = ").next().unwrap_or_default();
+        let is_literal = line.is_empty() || line.starts_with('#') || line.starts_with('[') && table.is_some();
+        *text += &match table.and_then(|table| table.get(key)) {
+            Some(value) => format!("{key} = {value}\n"),
+            None if is_literal => format!("{line}\n"),
+            None => format!("# {line}\n"),
+        };
+    }
+    text.push('\n');
+}
+
+fn check_range<T: PartialOrd + Display>(name: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+    ensure!(range.contains(&value), "{name} {value} is outside the range {} to {}", range.start(), range.end());
+    Ok(())
+}

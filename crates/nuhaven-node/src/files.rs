@@ -1,0 +1,102 @@
+//! A node's key, token and roster files.
+
+use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::{io::Write, ops::RangeInclusive};
+
+use anyhow::{Context, Result, ensure};
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::roster::SignedRoster;
+
+use crate::Config;
+
+pub const CONFIG_FILE_NAME: &str = "nuhaven.toml";
+const TOKEN_LENGTH: RangeInclusive<usize> = 16..=512;
+
+/// The result of [`init_node`].
+pub struct NodeFiles {
+    /// Absolute path.
+    pub config_file: PathBuf,
+    /// The configuration with absolute paths.
+    pub config: Config,
+    pub key: NodeKey,
+}
+
+/// Writes `config`, a new key and new tokens to `directory`, durably. Fails before writing if any of them exists.
+pub fn init_node(directory: &Path, config: &Config) -> Result<NodeFiles> {
+    let node = write_node(directory, config, rand::random())?;
+    for path in list_created_files(&node) {
+        for path in path.ancestors().take(2) {
+            File::open(path)?.sync_all().with_context(|| format!("cannot sync {path:?}"))?;
+        }
+    }
+    Ok(node)
+}
+
+pub(crate) fn write_node(directory: &Path, config: &Config, key_seed: [u8; 32]) -> Result<NodeFiles> {
+    config.validate()?;
+    let directory = std::path::absolute(directory)?;
+    let config_file = directory.join(CONFIG_FILE_NAME);
+    let mut node = NodeFiles { config_file, config: config.clone(), key: NodeKey::from_seed(key_seed) };
+    node.config.resolve_paths(&directory);
+    for path in list_created_files(&node) {
+        ensure!(!path.exists(), "{path:?} already exists and is never overwritten; use another directory");
+    }
+    create_file(&node.config.key_file, &(const_hex::encode(key_seed) + "\n"), 0o600)?;
+    for token in &node.config.api.tokens {
+        create_file(&token.file, &(const_hex::encode(rand::random::<[u8; 32]>()) + "\n"), 0o600)?;
+    }
+    create_file(&node.config_file, &config.to_toml()?, 0o644)?;
+    Ok(node)
+}
+
+/// Reads a key file, which holds the key's seed as 64 hex digits.
+pub fn read_key(path: &Path) -> Result<NodeKey> {
+    let seed = const_hex::decode_to_array(read_secret(path)?).ok();
+    seed.map(NodeKey::from_seed)
+        .with_context(|| format!("key file {path:?} does not hold 64 hex digits; use the file from `nuhaven init`"))
+}
+
+pub fn read_token(path: &Path) -> Result<String> {
+    let token = read_secret(path)?;
+    ensure!(
+        TOKEN_LENGTH.contains(&token.len()) && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "token file {path:?} holds {} bytes; a token is {} to {} printable ASCII characters without spaces",
+        token.len(),
+        TOKEN_LENGTH.start(),
+        TOKEN_LENGTH.end()
+    );
+    Ok(token)
+}
+
+pub fn read_roster(path: &Path) -> Result<SignedRoster> {
+    let bytes = fs::read(path)
+        .with_context(|| format!("cannot read roster_file {path:?}; copy the federation's signed roster there"))?;
+    SignedRoster::decode(bytes.into()).with_context(|| format!("roster_file {path:?} is invalid"))
+}
+
+/// Reads UTF-8 text without its byte order mark.
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+fn read_secret(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+    ensure!(mode & 0o027 == 0, "{path:?} has mode {mode:o}, which exposes it to other users; run `chmod 600` on it");
+    Ok(text.trim().to_owned())
+}
+
+fn list_created_files(node: &NodeFiles) -> impl Iterator<Item = &PathBuf> {
+    [&node.config_file, &node.config.key_file].into_iter().chain(node.config.api.tokens.iter().map(|token| &token.file))
+}
+
+pub(crate) fn create_file(path: &Path, content: &impl AsRef<[u8]>, mode: u32) -> Result<()> {
+    let write = || {
+        path.parent().map(fs::create_dir_all).transpose()?;
+        OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(content.as_ref())
+    };
+    write().with_context(|| format!("cannot create {path:?}"))
+}
