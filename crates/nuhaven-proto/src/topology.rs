@@ -1,0 +1,114 @@
+//! The relay trees, which every member derives from the roster.
+//!
+//! Traffic is split into stripes, and each member relays one. A stripe's relays are its *roots*, which receive
+//! messages from senders, and in large networks its *branches*, which attach to two roots. All other members are
+//! *leaves* of that stripe and attach to one relay. A member may attach only to its ranked candidates, so a tree has
+//! no cycle and at most three levels, and hostile members cannot take all of a relay's capacity.
+
+use crate::roster::Roster;
+use crate::types::MemberId;
+use crate::wire::Name;
+
+const MAX_STRIPE_COUNT: usize = 16;
+const MIN_RELAYS_PER_STRIPE: usize = 6;
+/// A stripe with at most this many relays has no branches.
+const MAX_SINGLE_LEVEL_RELAYS: usize = 24;
+const MIN_ROOT_COUNT: usize = 12;
+const RELAYS_PER_ROOT: usize = 10;
+const CANDIDATE_COUNT: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Root,
+    Branch,
+    Leaf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topology {
+    /// The relays of each stripe, roots first.
+    relays: Vec<Vec<MemberId>>,
+    /// Each member's index in a pseudorandom order of all members.
+    positions: Vec<u16>,
+}
+
+impl Topology {
+    pub fn new(roster: &Roster) -> Self {
+        let seed = u128::from_le_bytes(roster.federation.0) as u64;
+        let mut members: Vec<_> = roster.active_ids().collect();
+        members.sort_by_key(|member| mix(seed ^ u64::from(member.0)));
+        let stripe_count = (members.len() / MIN_RELAYS_PER_STRIPE).clamp(1, MAX_STRIPE_COUNT);
+        let mut topology = Self { relays: vec![Vec::new(); stripe_count], positions: vec![0; roster.members.len()] };
+        for (position, &member) in members.iter().enumerate() {
+            topology.relays[member.index() % stripe_count].push(member);
+            topology.positions[member.index()] = position as u16;
+        }
+        topology
+    }
+
+    pub fn stripe_count(&self) -> usize {
+        self.relays.len()
+    }
+
+    /// A relay's upload is this count divided by the stripe count, in copies of all traffic.
+    pub fn max_child_count(&self) -> usize {
+        let has_branches = self.relays[0].len() > MAX_SINGLE_LEVEL_RELAYS;
+        self.stripe_count() * if has_branches { 13 } else { 18 } / 8
+    }
+
+    pub fn get_message_stripe(&self, name: Name) -> usize {
+        mix(name.0.into()) as usize % self.stripe_count()
+    }
+
+    /// Returns the stripe that `member` relays.
+    pub fn get_relay_stripe(&self, member: MemberId) -> usize {
+        member.index() % self.stripe_count()
+    }
+
+    pub fn get_roots(&self, stripe: usize) -> &[MemberId] {
+        let relays = &self.relays[stripe];
+        if relays.len() <= MAX_SINGLE_LEVEL_RELAYS {
+            return relays;
+        }
+        &relays[..MIN_ROOT_COUNT.max(relays.len() / RELAYS_PER_ROOT)]
+    }
+
+    pub fn get_role(&self, member: MemberId, stripe: usize) -> Role {
+        if self.get_relay_stripe(member) != stripe {
+            Role::Leaf
+        } else if self.get_roots(stripe).contains(&member) {
+            Role::Root
+        } else {
+            Role::Branch
+        }
+    }
+
+    /// Returns the relays that `member` may attach to in `stripe`, most preferred first.
+    pub fn list_candidates(&self, member: MemberId, stripe: usize) -> Vec<MemberId> {
+        let (relays, roots) = (&self.relays[stripe], self.get_roots(stripe));
+        let pool = match self.get_role(member, stripe) {
+            Role::Root => &[],
+            Role::Branch => roots,
+            // Branches use all the capacity of these roots.
+            Role::Leaf if relays.len() >= MIN_ROOT_COUNT * RELAYS_PER_ROOT => &relays[roots.len()..],
+            Role::Leaf => relays.as_slice(),
+        };
+        let position = self.positions.get(member.index()).copied().unwrap_or_default();
+        let mut pool = pool.to_vec();
+        (0..CANDIDATE_COUNT.min(pool.len()))
+            .map(|rank| {
+                // First choices are spread exactly evenly, later ones at random.
+                let draw = mix(u64::from(member.0) << 32 | (stripe as u64) << 16 | rank as u64);
+                let index = if rank == 0 { position.into() } else { draw as usize };
+                pool.swap_remove(index % pool.len())
+            })
+            .collect()
+    }
+}
+
+/// A fixed, non-cryptographic permutation of 64-bit values (the SplitMix64 finalizer). It is part of the wire format.
+pub(crate) fn mix(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}

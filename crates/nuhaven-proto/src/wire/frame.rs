@@ -1,0 +1,177 @@
+//! Vote frames.
+//!
+//! A voter numbers the message versions that it votes for consecutively within a stream, which lasts for one process.
+//! A frame introduces new entries by [`Name`], binds their ids with one salted hash per group, and casts votes as
+//! bitmaps over entry numbers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::Nonce;
+use crate::types::{MemberId, Slot};
+
+pub const GROUP_SIZE: usize = 32;
+pub const MAX_FRAME_ENTRIES: usize = 4096;
+/// Upper bound of [`VoteFrame::retained_entries`] plus the frame's own entries.
+pub const MAX_RETAINED_ENTRIES: usize = 16_384;
+
+pub type GroupHash = [u8; 16];
+
+/// A short, ambiguous name of a slot: the sender and 16 bits derived from `seq`.
+///
+/// It only selects the id to check against a group hash, so a collision costs time and cannot miscount a vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name(pub u32);
+
+impl Name {
+    pub fn from_slot(slot: Slot) -> Self {
+        let offset = (slot.chain().seq.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16;
+        Self::new(slot.sender.0, offset.wrapping_add(slot.index() as u16))
+    }
+
+    pub fn sender(self) -> MemberId {
+        MemberId((self.0 >> 16) as u16)
+    }
+
+    fn new(sender: u16, suffix: u16) -> Self {
+        Self(u32::from(sender) << 16 | u32::from(suffix))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteFrame<'a> {
+    pub stream: Nonce,
+    pub number: u64,
+    pub salt: Nonce,
+    /// Number of the first entry that this frame introduces.
+    pub first_entry: u64,
+    /// How many entries before `first_entry` this and later frames may refer to.
+    pub retained_entries: u16,
+    /// See [`encode_names`].
+    pub names: &'a [u8],
+    /// The entry count of each group, from 1 to [`GROUP_SIZE`].
+    pub group_sizes: &'a [u8],
+    /// The concatenated [`GroupHash`] of each group.
+    pub group_hashes: &'a [u8],
+    /// Echo, ready and commit votes.
+    #[serde(borrow)]
+    pub bitmaps: [Bitmap<'a>; 3],
+}
+
+/// Bit `i`, least significant first, is a vote for entry `first_entry + i`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bitmap<'a> {
+    pub first_entry: u64,
+    pub bits: &'a [u8],
+}
+
+impl<'a> VoteFrame<'a> {
+    pub fn encode(&self) -> Bytes {
+        super::encode(self)
+    }
+
+    /// Decodes and validates a frame, and replaces the content of `names` with those of its new entries.
+    pub fn decode(bytes: &'a [u8], names: &mut Vec<Name>) -> Option<Self> {
+        const MAX_NUMBER: u64 = 1 << 62;
+        let frame: Self = postcard::from_bytes(bytes).ok()?;
+        decode_names(frame.names, names)?;
+        let is_valid = frame.number.max(frame.first_entry) < MAX_NUMBER
+            && frame.group_hashes.len() == frame.group_sizes.len() * size_of::<GroupHash>()
+            && frame.group_sizes.iter().all(|&size| (1..=GROUP_SIZE).contains(&size.into()))
+            && frame.group_sizes.iter().map(|&size| usize::from(size)).sum::<usize>() == names.len()
+            && usize::from(frame.retained_entries) + names.len() <= MAX_RETAINED_ENTRIES
+            && frame
+                .bitmaps
+                .iter()
+                .all(|map| map.first_entry < MAX_NUMBER && map.bits.len() * 8 <= MAX_RETAINED_ENTRIES);
+        is_valid.then_some(frame)
+    }
+}
+
+/// Returns `first_entry` and `bits` of the [`Bitmap`] that has exactly `entries` set.
+pub fn build_bitmap(entries: &[u64]) -> (u64, Vec<u8>) {
+    let (Some(&first), Some(&last)) = (entries.iter().min(), entries.iter().max()) else {
+        return (0, Vec::new());
+    };
+    let mut bits = vec![0; (last - first) as usize / 8 + 1];
+    for offset in entries.iter().map(|entry| (entry - first) as usize) {
+        bits[offset / 8] |= 1 << (offset % 8);
+    }
+    (first, bits)
+}
+
+const SUCCESSOR_TAG: u8 = 254;
+const ABSOLUTE_TAG: u8 = 255;
+
+/// Encodes each name relative to the one before it: one byte for its successor, three bytes for a sender at most
+/// 253 higher, and otherwise five bytes.
+pub fn encode_names(names: impl IntoIterator<Item = Name>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut previous = Name::default();
+    for name in names {
+        let encoded = name.0.to_le_bytes();
+        match u8::try_from(name.sender().0.wrapping_sub(previous.sender().0)) {
+            _ if name.0 == previous.0.wrapping_add(1) => bytes.push(SUCCESSOR_TAG),
+            Ok(delta) if delta < SUCCESSOR_TAG => bytes.extend([delta, encoded[0], encoded[1]]),
+            _ => bytes.extend([ABSOLUTE_TAG].into_iter().chain(encoded)),
+        }
+        previous = name;
+    }
+    bytes
+}
+
+fn decode_names(mut bytes: &[u8], names: &mut Vec<Name>) -> Option<()> {
+    names.clear();
+    let mut name = Name::default();
+    while let Some((&tag, rest)) = bytes.split_first() {
+        (name, bytes) = match tag {
+            SUCCESSOR_TAG => (Name(name.0.wrapping_add(1)), rest),
+            ABSOLUTE_TAG => rest.split_first_chunk().map(|(name, rest)| (Name(u32::from_le_bytes(*name)), rest))?,
+            delta => {
+                let (suffix, rest) = rest.split_first_chunk()?;
+                (Name::new(name.sender().0.wrapping_add(delta.into()), u16::from_le_bytes(*suffix)), rest)
+            }
+        };
+        if names.len() == MAX_FRAME_ENTRIES {
+            return None;
+        }
+        names.push(name);
+    }
+    Some(())
+}
+
+/// The first 16 bytes of SHA-256 over the salt and the ids.
+pub fn hash_group(salt: Nonce, ids: &[[u8; 32]]) -> GroupHash {
+    let digest = Sha256::new().chain_update(salt).chain_update(ids.as_flattened()).finalize();
+    std::array::from_fn(|index| digest[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_round_trip_in_every_form() {
+        let expected = [1, 2, 0x5_0007, 0x5_0008, 0x5_0001, 0x102_ffff, 0x103_0000, 0x201_0000, u32::MAX, 0].map(Name);
+        let mut names = Vec::new();
+        decode_names(&encode_names(expected), &mut names).unwrap();
+        assert_eq!(names, expected);
+    }
+
+    #[test]
+    fn decode_rejects_groups_that_do_not_cover_the_names() {
+        let names = encode_names([Name(1), Name(2)]);
+        let decode = |group_sizes| {
+            let bytes = VoteFrame { names: &names, group_sizes, group_hashes: &[0; 16], ..Default::default() }.encode();
+            VoteFrame::decode(&bytes, &mut Vec::new()).is_some()
+        };
+        assert!(decode(&[2]));
+        assert!(!decode(&[1]) && !decode(&[3]) && !decode(&[1, 1]));
+    }
+
+    #[test]
+    fn bitmap_starts_at_the_lowest_entry() {
+        assert_eq!(build_bitmap(&[108, 100, 101]), (100, vec![0b11, 0b1]));
+    }
+}
