@@ -1,3 +1,33 @@
-//! Nuhaven API types and client.
+//! Nuhaven API types and asynchronous client.
+//!
+//! [`Client`] sends requests to one node. [`Subscription`] follows the deliveries of any of several nodes.
+//!
+//! ```no_run
+//! use nuhaven_client::{Client, Event, Publication, Subscription, types::Checkpoint};
+//!
+//! # async fn run_example(token: &str) -> nuhaven_client::Result<()> {
+//! let client = Client::new("http://127.0.0.1:7001", token)?;
+//! let receipt = client.publish_with_retry(&Publication::new("Route 9 is closed")).await?;
+//! println!("published {}", receipt.id);
+//!
+//! let mut subscription = Subscription::new(vec![client], Checkpoint::default(), Default::default());
+//! loop {
+//!     if let Event::Delivery(delivery) = subscription.next_event().await? {
+//!         println!("{:?}: {:?}", delivery.sender, delivery.decode_payload()?);
+//!     }
+//! }
+//! # }
+//! ```
 
+mod client;
+mod error;
+mod publish;
+mod stream;
+mod subscription;
 pub mod types;
+
+pub use client::Client;
+pub use error::{Error, Result};
+pub use publish::{Publication, generate_idempotency_key};
+pub use stream::{DeliveryStream, Start, StreamOptions};
+pub use subscription::{Event, Subscription, SubscriptionOptions};

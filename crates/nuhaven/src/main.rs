@@ -1,5 +1,7 @@
 //! The `nuhaven` binary: the node, its client commands and the authority commands.
 
+mod connection;
+mod inspect;
 mod output;
 
 use std::{io, process::ExitCode};
@@ -20,6 +22,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Show a node's state, lag, sample health and buffers.
+    Status(connection::NodeArguments),
+    /// List the members that a node exchanges packets with.
+    Peers(connection::NodeArguments),
     /// Print a shell completion script.
     Completions { shell: clap_complete::Shell },
 }
@@ -27,6 +33,8 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
     let result = match command {
+        Command::Status(node) => connection::block_on(inspect::print_status(node, json)),
+        Command::Peers(node) => connection::block_on(inspect::print_peers(node, json)),
         Command::Completions { shell } => print_completions(shell, json),
     };
     match result {

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use unicode_width::UnicodeWidthStr;
 
 /// The reader of standard output has exited, as `head` does. The command ends successfully.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +47,18 @@ pub fn escape_line(text: &str) -> String {
 /// Escapes each line of `text` and prefixes all but the first with `indent`, so that none can imitate other output.
 pub fn escape_lines(text: &str, indent: &str) -> String {
     text.lines().map(escape_line).collect::<Vec<_>>().join(&format!("\n{indent}"))
+}
+
+/// Escapes all cells and aligns them in columns.
+pub fn format_table<const COLUMNS: usize>(rows: impl IntoIterator<Item = [String; COLUMNS]>) -> String {
+    let rows: Vec<_> = rows.into_iter().map(|row| row.map(|cell| escape_line(&cell))).collect();
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].width()).max().unwrap_or(0));
+    let format_row = |row: &[String; COLUMNS]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| cell.clone() + &" ".repeat(width + 2 - cell.width()));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
 
 fn replace_controls(text: &str, escape: impl Fn(char) -> String) -> String {

@@ -1,0 +1,147 @@
+//! Requests to one node.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+
+use crate::types::{Delivery, EvidenceList, LogEnd, PeerList, Problem, Roster, Status};
+use crate::{Error, Result};
+
+/// Time allowed for a complete response, beyond any time that the request asks the node to wait.
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Time allowed for transferring and verifying a roster, which has hundreds of kilobytes at 3,000 members.
+const ROSTER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A connection pool for the HTTP API of one node. Clones share the pool.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+}
+
+impl Client {
+    /// Creates a client for a base `url` such as `http://127.0.0.1:7001`. HTTPS uses the system's root certificates.
+    pub fn new(url: &str, token: &str) -> Result<Self> {
+        Self::build(url, token, None)
+    }
+
+    /// Creates a client that trusts only the root certificates in `certificate_pem`.
+    pub fn with_root_certificates(url: &str, token: &str, certificate_pem: &[u8]) -> Result<Self> {
+        let certificates = Certificate::from_pem_bundle(certificate_pem)?;
+        if certificates.is_empty() {
+            return Err(Error::InvalidArgument("the root certificate file contains no PEM certificate".into()));
+        }
+        Self::build(url, token, Some(certificates))
+    }
+
+    /// The base URL without a trailing slash.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub async fn get_status(&self) -> Result<Status> {
+        self.get_json("/v1/status").await
+    }
+
+    pub async fn get_peers(&self) -> Result<PeerList> {
+        self.get_json("/v1/peers").await
+    }
+
+    pub async fn get_evidence(&self) -> Result<EvidenceList> {
+        self.get_json("/v1/evidence").await
+    }
+
+    /// Returns the cursor and the checkpoint from which a stream contains only future deliveries.
+    pub async fn get_log_end(&self) -> Result<LogEnd> {
+        self.get_json("/v1/checkpoint").await
+    }
+
+    pub async fn get_roster(&self) -> Result<Roster> {
+        read_json(send_request(self.create_request(Method::GET, "/v1/roster").timeout(ROSTER_TIMEOUT)).await?).await
+    }
+
+    /// Applies the content of a signed roster file and returns the node's current roster. Needs the admin scope.
+    pub async fn put_roster(&self, roster_file: impl Into<Bytes>) -> Result<Roster> {
+        let request = self.create_request(Method::PUT, "/v1/roster").body(roster_file.into());
+        read_json(send_request(request.timeout(ROSTER_TIMEOUT)).await?).await
+    }
+
+    /// Returns a delivery record with its payload, or [`Error::Pending`] for an undelivered message of this node.
+    pub async fn get_message(&self, id: &str) -> Result<Delivery> {
+        read_json(self.get_message_resource(id, "").await?).await
+    }
+
+    pub async fn get_payload(&self, id: &str) -> Result<Bytes> {
+        Ok(self.get_message_resource(id, "/payload").await?.bytes().await?)
+    }
+
+    /// Returns the metrics in Prometheus text format.
+    pub async fn get_metrics(&self) -> Result<String> {
+        Ok(self.get_response("/metrics").await?.text().await?)
+    }
+
+    /// Returns the JSON document at `path`, which starts with a slash.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        read_json(self.get_response(path).await?).await
+    }
+
+    pub(crate) fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url))
+    }
+
+    fn build(url: &str, token: &str, root_certificates: Option<Vec<Certificate>>) -> Result<Self> {
+        let url = Url::parse(url)
+            .ok()
+            .filter(|url| matches!(url.scheme(), "http" | "https") && url.query().or(url.fragment()).is_none())
+            .ok_or_else(|| Error::InvalidArgument(format!("API URL {url:?} is not of the form http[s]://HOST:PORT")))?;
+        let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
+            .map_err(|_| Error::InvalidArgument("the token contains a control character".into()))?;
+        authorization.set_sensitive(true);
+
+        let mut builder = reqwest::Client::builder()
+            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
+            .connect_timeout(RESPONSE_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy();
+        // Plain HTTP must not depend on the system's root certificates, or spend time on loading them.
+        if root_certificates.is_some() || url.scheme() == "http" {
+            builder = builder.tls_certs_only(root_certificates.unwrap_or_default());
+        }
+        Ok(Self { http: builder.build()?, url: url.as_str().trim_end_matches('/').to_owned() })
+    }
+
+    async fn get_response(&self, path: &str) -> Result<Response> {
+        send_request(self.create_request(Method::GET, path).timeout(RESPONSE_TIMEOUT)).await
+    }
+
+    async fn get_message_resource(&self, id: &str, suffix: &str) -> Result<Response> {
+        if id.len() != 64 || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            return Err(Error::InvalidArgument(format!("message id {id:?} is not 64 hex digits")));
+        }
+        let response = self.get_response(&format!("/v1/messages/{id}{suffix}")).await?;
+        if response.status() == StatusCode::ACCEPTED { Err(Error::Pending(id.to_owned())) } else { Ok(response) }
+    }
+}
+
+/// Sends `request` and converts every status other than 2xx to [`Error::Refused`].
+pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    // A reverse proxy in front of the node sends errors that are not problem documents.
+    let problem = read_json(response).await.unwrap_or_else(|_| {
+        let title = status.canonical_reason().unwrap_or_default().to_owned();
+        Problem { status: status.as_u16(), detail: title.clone(), title, ..Problem::default() }
+    });
+    Err(Error::Refused(Box::new(problem)))
+}
+
+pub(crate) async fn read_json<T: DeserializeOwned>(response: Response) -> Result<T> {
+    Ok(serde_json::from_slice(&response.bytes().await?)?)
+}

@@ -1,0 +1,75 @@
+//! The error of every client operation.
+
+use std::time::Duration;
+
+use crate::types::Problem;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Nothing was sent.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The node refused the request.
+    #[error("{} (HTTP {})", .0.detail, .0.status)]
+    Refused(Box<Problem>),
+    /// The connection failed. The node may have executed the request.
+    #[error("the connection to {} failed: {}", .0.url().map_or("the node", reqwest::Url::authority), get_root_cause(.0))]
+    Transport(reqwest::Error),
+    #[error("the node sent nothing for {0:?}")]
+    Silent(Duration),
+    #[error("the node closed the delivery stream")]
+    StreamClosed,
+    #[error("message {0} is pending: this node has signed it and has not delivered it yet")]
+    Pending(String),
+    #[error("the response is not from a compatible Nuhaven node: {0}")]
+    InvalidResponse(String),
+}
+
+impl Error {
+    /// The problem document, if the node refused the request.
+    pub fn problem(&self) -> Option<&Problem> {
+        match self {
+            Self::Refused(problem) => Some(problem),
+            _ => None,
+        }
+    }
+
+    /// Whether the same request to the same node may succeed later without an operator's action.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Refused(problem) => matches!(problem.status, 408 | 429 | 500..),
+            Self::Transport(error) => !is_tls_error(error),
+            Self::Silent(_) | Self::StreamClosed | Self::Pending(_) => true,
+            Self::InvalidArgument(_) | Self::InvalidResponse(_) => false,
+        }
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_builder() {
+            return Self::InvalidArgument(get_root_cause(&error).to_string());
+        }
+        Self::Transport(error)
+    }
+}
+
+impl From<serde_json::Error> for Error {
+    fn from(error: serde_json::Error) -> Self {
+        Self::InvalidResponse(error.to_string())
+    }
+}
+
+/// Follows `source`, and the payload of an `io::Error`, which its `source` skips.
+fn get_root_cause<'a>(error: &'a (dyn std::error::Error + 'static)) -> &'a (dyn std::error::Error + 'static) {
+    match error.downcast_ref().and_then(std::io::Error::get_ref) {
+        Some(payload) => get_root_cause(payload),
+        None => error.source().map_or(error, get_root_cause),
+    }
+}
+
+fn is_tls_error(error: &reqwest::Error) -> bool {
+    error.is_connect() && get_root_cause(error).is::<rustls::Error>()
+}

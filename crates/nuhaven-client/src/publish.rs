@@ -1,0 +1,92 @@
+//! Publishing, with and without retries.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::{Method, header::HeaderValue};
+use tokio::time::{Instant, sleep};
+
+use crate::client::{RESPONSE_TIMEOUT, read_json, send_request};
+use crate::types::Receipt;
+use crate::{Client, Error, Result};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A publish request.
+#[derive(Clone, Debug)]
+pub struct Publication {
+    pub payload: Bytes,
+    /// Ids of delivered messages that every node must deliver before this one.
+    pub links: Vec<String>,
+    pub content_type: Option<String>,
+    /// A repeated request with the same key at the same node returns the first request's message.
+    pub idempotency_key: Option<String>,
+    /// Time after which the node answers `pending` instead of `saved`.
+    pub timeout: Duration,
+}
+
+impl Publication {
+    /// Creates a request without links, content type and idempotency key, with a `timeout` of 10 seconds.
+    pub fn new(payload: impl Into<Bytes>) -> Self {
+        Self {
+            payload: payload.into(),
+            links: Vec::new(),
+            content_type: None,
+            idempotency_key: None,
+            timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Returns 128 random bits in hex.
+pub fn generate_idempotency_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+impl Client {
+    /// Sends one publish request. After [`Error::Transport`], the message may or may not have been published.
+    pub async fn publish(&self, publication: &Publication) -> Result<Receipt> {
+        let mut request = self
+            .create_request(Method::POST, "/v1/messages")
+            .query(&[("timeout_ms", publication.timeout.as_millis().to_string())])
+            .query(&publication.links.iter().map(|link| ("link", link)).collect::<Vec<_>>())
+            .timeout(publication.timeout.saturating_add(RESPONSE_TIMEOUT))
+            .body(publication.payload.clone());
+        let headers = [("Content-Type", &publication.content_type), ("Idempotency-Key", &publication.idempotency_key)];
+        for (name, value) in headers {
+            let Some(value) = value else { continue };
+            let value = HeaderValue::try_from(value)
+                .map_err(|_| Error::InvalidArgument(format!("{name} {value:?} contains a control character")))?;
+            request = request.header(name, value);
+        }
+        read_json(send_request(request).await?).await
+    }
+
+    /// Publishes one message, and retries transient errors until `publication.timeout` has elapsed.
+    ///
+    /// All attempts carry one idempotency key, which is random unless the caller sets it. A caller that retries after
+    /// an error of this method must set it.
+    pub async fn publish_with_retry(&self, publication: &Publication) -> Result<Receipt> {
+        let start = Instant::now();
+        let mut attempt = publication.clone();
+        attempt.idempotency_key.get_or_insert_with(generate_idempotency_key);
+        let mut failure_count = 0;
+        loop {
+            let error = match self.publish(&attempt).await {
+                Err(error) if error.is_transient() => error,
+                result => return result,
+            };
+            let requested_delay = error.problem().and_then(|problem| problem.retry_after_ms);
+            let delay = requested_delay.map_or(compute_retry_delay(failure_count), Duration::from_millis);
+            attempt.timeout = publication.timeout.checked_sub(start.elapsed().saturating_add(delay)).ok_or(error)?;
+            failure_count += 1;
+            sleep(delay).await;
+        }
+    }
+}
+
+/// Exponential backoff from `MIN_RETRY_DELAY` to `MAX_RETRY_DELAY`.
+pub(crate) fn compute_retry_delay(failure_count: u32) -> Duration {
+    MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(failure_count)).min(MAX_RETRY_DELAY)
+}

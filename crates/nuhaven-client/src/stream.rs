@@ -1,0 +1,180 @@
+//! One connection to a node's delivery log.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use reqwest::{Method, Response};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::client::send_request;
+use crate::types::{Checkpoint, Delivery, StreamLine};
+use crate::{Client, Error, Result};
+
+/// A delivery record with the largest payload and the most links has about 100 KB.
+const MAX_LINE_SIZE: usize = 1 << 20;
+
+/// The first record of a stream.
+#[derive(Clone, Debug, Default)]
+pub enum Start {
+    /// The oldest record that the node retains.
+    #[default]
+    Oldest,
+    /// The record after this cursor, which is valid only at the node that issued it.
+    After(String),
+    /// The stream omits the messages in this checkpoint, which is valid at every node of the federation.
+    Checkpoint(Checkpoint),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StreamOptions {
+    /// Whether the stream continues past the current end of the log. Default: true.
+    pub follow: bool,
+    /// Whether records include their payload. Default: true.
+    pub payload: bool,
+    /// Time without data or a heartbeat after which a read fails with [`Error::Silent`]. Default: 6 seconds.
+    pub silence_timeout: Duration,
+}
+
+impl Default for StreamOptions {
+    fn default() -> Self {
+        Self { follow: true, payload: true, silence_timeout: Duration::from_secs(6) }
+    }
+}
+
+impl Client {
+    /// Opens a stream that does not reconnect. [`crate::Subscription`] does.
+    pub async fn stream_deliveries(&self, start: &Start, options: StreamOptions) -> Result<DeliveryStream> {
+        let request = match start {
+            Start::Oldest => self.create_request(Method::GET, "/v1/deliveries"),
+            Start::After(cursor) => self.create_request(Method::GET, "/v1/deliveries").query(&[("after", cursor)]),
+            Start::Checkpoint(checkpoint) => self.create_request(Method::POST, "/v1/deliveries").json(checkpoint),
+        };
+        let StreamOptions { follow, payload, silence_timeout } = options;
+        let response =
+            timeout(silence_timeout, send_request(request.query(&[("follow", follow), ("payload", payload)])))
+                .await
+                .map_err(|_| Error::Silent(silence_timeout))??;
+        Ok(DeliveryStream { response, lines: LineSplitter::default(), silence_timeout, deadline: None })
+    }
+}
+
+/// The lines of one response. Both read methods are cancel-safe.
+pub struct DeliveryStream {
+    response: Response,
+    lines: LineSplitter,
+    silence_timeout: Duration,
+    /// Set by the first wait for a chunk, so that the time a slow consumer spends elsewhere does not count.
+    deadline: Option<Instant>,
+}
+
+impl DeliveryStream {
+    /// Returns the next line, or `None` at the end of the stream. An error line becomes [`Error::Refused`].
+    pub async fn next_event(&mut self) -> Result<Option<StreamLine>> {
+        match self.next_line().await?.map(StreamLine::parse).transpose()? {
+            Some(StreamLine::Error(problem)) => Err(Error::Refused(Box::new(problem))),
+            line => Ok(line),
+        }
+    }
+
+    /// Returns the next JSON line unparsed and without its newline, for callers that deserialize only a few fields.
+    pub async fn next_line(&mut self) -> Result<Option<&[u8]>> {
+        loop {
+            if let Some(range) = self.lines.find_line()? {
+                return Ok(Some(self.lines.take_line(range)));
+            }
+            self.deadline = self.deadline.or_else(|| Instant::now().checked_add(self.silence_timeout));
+            let chunk = match self.deadline {
+                Some(deadline) => timeout_at(deadline, self.response.chunk()).await,
+                None => Ok(self.response.chunk().await),
+            };
+            self.deadline = None;
+            match chunk.map_err(|_| Error::Silent(self.silence_timeout))?? {
+                Some(chunk) => self.lines.push_chunk(chunk),
+                None if self.lines.prefix.is_empty() => return Ok(None),
+                None => return Err(Error::StreamClosed),
+            }
+        }
+    }
+}
+
+impl Delivery {
+    /// Decodes `payload`. Fails for a record from a stream without payloads.
+    pub fn decode_payload(&self) -> Result<Vec<u8>> {
+        let encoded = self.payload.as_ref();
+        let encoded = encoded.ok_or_else(|| Error::InvalidArgument("the record was read with payload=false".into()))?;
+        base64_simd::STANDARD.decode_to_vec(encoded).map_err(|_| Error::InvalidResponse("payload is not base64".into()))
+    }
+}
+
+/// Splits chunks into lines, and copies only the lines that span chunks.
+#[derive(Default)]
+struct LineSplitter {
+    chunk: Bytes,
+    /// Start of the unread part of `chunk`.
+    offset: usize,
+    /// The start of the current line, from earlier chunks.
+    prefix: Vec<u8>,
+    /// The last returned line that spanned chunks.
+    joined: Vec<u8>,
+}
+
+impl LineSplitter {
+    /// Replaces the chunk. `find_line` must have returned `None`.
+    fn push_chunk(&mut self, chunk: Bytes) {
+        (self.chunk, self.offset) = (chunk, 0);
+    }
+
+    /// Returns the range in `chunk` that completes the current line.
+    fn find_line(&mut self) -> Result<Option<Range<usize>>> {
+        let unread = &self.chunk[self.offset..];
+        if let Some(length) = memchr::memchr(b'\n', unread) {
+            return Ok(Some(self.offset..self.offset + length));
+        }
+        self.prefix.extend_from_slice(unread);
+        // Releasing the chunk lets the connection reuse its read buffer.
+        self.push_chunk(Bytes::new());
+        if self.prefix.len() > MAX_LINE_SIZE {
+            return Err(Error::InvalidResponse(format!("a line exceeds max_line_size {MAX_LINE_SIZE}")));
+        }
+        Ok(None)
+    }
+
+    fn take_line(&mut self, range: Range<usize>) -> &[u8] {
+        self.offset = range.end + 1;
+        if self.prefix.is_empty() {
+            return &self.chunk[range];
+        }
+        self.prefix.extend_from_slice(&self.chunk[range]);
+        std::mem::swap(&mut self.prefix, &mut self.joined);
+        self.prefix.clear();
+        &self.joined
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lines_do_not_depend_on_chunk_size() {
+        let input = b"first\nsecond line\n\nfourth\ntruncated";
+        for chunk_size in 1..=input.len() {
+            let (mut splitter, mut lines) = (LineSplitter::default(), Vec::new());
+            for chunk in input.chunks(chunk_size) {
+                splitter.push_chunk(Bytes::from_static(chunk));
+                while let Some(range) = splitter.find_line().unwrap() {
+                    lines.push(String::from_utf8(splitter.take_line(range).to_vec()).unwrap());
+                }
+            }
+            assert_eq!(lines, ["first", "second line", "", "fourth"], "chunk_size {chunk_size}");
+            assert_eq!(splitter.prefix, b"truncated");
+        }
+    }
+
+    #[test]
+    fn rejects_line_over_max_line_size() {
+        let mut splitter = LineSplitter::default();
+        splitter.push_chunk(vec![b'x'; MAX_LINE_SIZE + 1].into());
+        assert!(matches!(splitter.find_line(), Err(Error::InvalidResponse(_))));
+    }
+}

@@ -1,0 +1,223 @@
+//! A delivery stream that reconnects and fails over, with no gap and no repeat.
+//!
+//! Nodes deliver the messages of one incarnation in the same order, and every node's log is in causal order. The
+//! set of seen messages is therefore a causally closed prefix of each incarnation, and any other node's log without
+//! that set continues it in causal order.
+
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+
+use crate::publish::compute_retry_delay;
+use crate::types::{Checkpoint, Delivery, Gap, Heartbeat, NodeState, Status, StreamLine};
+use crate::{Client, DeliveryStream, Error, Result, Start, StreamOptions};
+
+#[derive(Clone, Copy, Debug)]
+pub struct SubscriptionOptions {
+    /// Whether records include their payload. Default: true.
+    pub payload: bool,
+    /// See [`StreamOptions::silence_timeout`].
+    pub silence_timeout: Duration,
+    /// A node that lags more, or is not ready, is replaced as soon as another one is healthy. Default: 5 seconds.
+    pub max_lag: Duration,
+}
+
+impl Default for SubscriptionOptions {
+    fn default() -> Self {
+        let StreamOptions { payload, silence_timeout, .. } = StreamOptions::default();
+        Self { payload, silence_timeout, max_lag: Duration::from_secs(5) }
+    }
+}
+
+impl SubscriptionOptions {
+    pub fn is_healthy(&self, state: NodeState, lag_ms: u64) -> bool {
+        state == NodeState::Ready && Duration::from_millis(lag_ms) <= self.max_lag
+    }
+}
+
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a delivery")]
+pub enum Event {
+    Delivery(Delivery),
+    /// Messages that the current node will never deliver.
+    Gap(Gap),
+    /// The state of the current node.
+    Heartbeat(Heartbeat),
+    /// The node at `url` is now the current node.
+    Connected {
+        url: String,
+    },
+    /// A connection or connection attempt failed. The subscription continues with the next node.
+    Disconnected {
+        url: String,
+        error: Error,
+    },
+}
+
+pub struct Subscription {
+    clients: Vec<Client>,
+    checkpoint: Checkpoint,
+    options: SubscriptionOptions,
+    /// Index in `clients` of the node that `connection` belongs to.
+    client_index: usize,
+    connection: Connection,
+    /// The search for a healthy node, which runs while the current one is not.
+    probe: Option<BoxFuture<'static, Option<usize>>>,
+    /// Failures since the last received line.
+    failure_count: usize,
+    /// Consecutive failures that were not transient.
+    refusal_count: usize,
+}
+
+enum Connection {
+    /// Resolves to the node's federation id and the stream.
+    Opening(BoxFuture<'static, Result<(String, DeliveryStream)>>),
+    Open(Box<DeliveryStream>),
+}
+
+impl Subscription {
+    /// Creates a subscription to the messages that `checkpoint` lacks. It tries `clients` in order.
+    ///
+    /// # Panics
+    ///
+    /// If `clients` is empty.
+    pub fn new(clients: Vec<Client>, checkpoint: Checkpoint, options: SubscriptionOptions) -> Self {
+        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), options, Duration::ZERO);
+        Self {
+            clients,
+            checkpoint,
+            options,
+            client_index: 0,
+            connection,
+            probe: None,
+            failure_count: 0,
+            refusal_count: 0,
+        }
+    }
+
+    /// Contains every delivery and gap returned so far. Store it atomically with the effects of those events.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
+    /// Returns the next event. Cancel-safe.
+    ///
+    /// Fails only when every node in turn has returned an error that is not transient, such as an invalid token or a
+    /// checkpoint older than its retention.
+    pub async fn next_event(&mut self) -> Result<Event> {
+        let error = match self.read_event().await {
+            Ok(event) => return Ok(event),
+            Err(error) => error,
+        };
+        let url = self.get_url();
+        let client_count = self.clients.len();
+        self.refusal_count = if error.is_transient() { 0 } else { self.refusal_count + 1 };
+        self.failure_count += 1;
+        let delay = match self.failure_count % client_count {
+            0 => compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX)),
+            _ => Duration::ZERO,
+        };
+        self.select_client((self.client_index + 1) % client_count, delay);
+        if self.refusal_count >= client_count { Err(error) } else { Ok(Event::Disconnected { url, error }) }
+    }
+
+    async fn read_event(&mut self) -> Result<Event> {
+        loop {
+            let stream = match &mut self.connection {
+                Connection::Open(stream) => stream,
+                Connection::Opening(opening) => {
+                    let (federation, stream) = opening.await?;
+                    self.checkpoint.federation = Some(federation);
+                    self.connection = Connection::Open(Box::new(stream));
+                    return Ok(Event::Connected { url: self.get_url() });
+                }
+            };
+            tokio::select! {
+                biased;
+                Some(healthy_index) = OptionFuture::from(self.probe.as_mut()) => match healthy_index {
+                    Some(index) => self.select_client(index, Duration::ZERO),
+                    None => self.probe = None,
+                },
+                line = stream.next_event() => {
+                    if let Some(event) = self.handle_line(line?.ok_or(Error::StreamClosed)?) {
+                        return Ok(event);
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_line(&mut self, line: StreamLine) -> Option<Event> {
+        (self.failure_count, self.refusal_count) = (0, 0);
+        let (sender_id, seq, event) = match line {
+            StreamLine::Delivery(delivery) => (delivery.sender_id, delivery.seq, Event::Delivery(delivery)),
+            StreamLine::Gap(gap) => (gap.sender_id, gap.last_seq, Event::Gap(gap)),
+            StreamLine::Heartbeat(heartbeat) => {
+                if self.options.is_healthy(heartbeat.state, heartbeat.lag_ms) {
+                    self.probe = None;
+                } else if self.probe.is_none() {
+                    self.probe =
+                        Some(find_healthy_client(self.clients.clone(), self.client_index, self.options).boxed());
+                }
+                return Some(Event::Heartbeat(heartbeat));
+            }
+            StreamLine::Error(_) => unreachable!("DeliveryStream::next_event returns an error line as Err"),
+        };
+        if self.checkpoint.contains(sender_id, seq) {
+            return None;
+        }
+        self.checkpoint.advance(sender_id, seq);
+        Some(event)
+    }
+
+    fn select_client(&mut self, index: usize, delay: Duration) {
+        self.client_index = index;
+        self.probe = None;
+        self.connection = Connection::new(self.clients[index].clone(), self.checkpoint.clone(), self.options, delay);
+    }
+
+    fn get_url(&self) -> String {
+        self.clients[self.client_index].url().to_owned()
+    }
+}
+
+impl Connection {
+    fn new(client: Client, checkpoint: Checkpoint, options: SubscriptionOptions, delay: Duration) -> Self {
+        let SubscriptionOptions { payload, silence_timeout, .. } = options;
+        Self::Opening(Box::pin(async move {
+            sleep(delay).await;
+            let federation = match &checkpoint.federation {
+                Some(federation) => federation.clone(),
+                None => get_status_within(&client, silence_timeout).await?.federation,
+            };
+            let options = StreamOptions { follow: true, payload, silence_timeout };
+            Ok((federation, client.stream_deliveries(&Start::Checkpoint(checkpoint), options).await?))
+        }))
+    }
+}
+
+/// Returns the index of the first client, other than `excluded_index`, whose node answers that it is healthy.
+async fn find_healthy_client(
+    clients: Vec<Client>,
+    excluded_index: usize,
+    options: SubscriptionOptions,
+) -> Option<usize> {
+    let mut responses = FuturesUnordered::new();
+    for (index, client) in clients.into_iter().enumerate() {
+        if index != excluded_index {
+            responses.push(async move { (index, get_status_within(&client, options.silence_timeout).await) });
+        }
+    }
+    while let Some((index, response)) = responses.next().await {
+        if response.is_ok_and(|status| options.is_healthy(status.state, status.lag_ms)) {
+            return Some(index);
+        }
+    }
+    None
+}
+
+async fn get_status_within(client: &Client, duration: Duration) -> Result<Status> {
+    timeout(duration, client.get_status()).await.map_err(|_| Error::Silent(duration))?
+}

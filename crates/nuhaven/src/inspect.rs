@@ -1,0 +1,54 @@
+//! `nuhaven status` and `nuhaven peers`.
+
+use anyhow::Result;
+use nuhaven_client::types::{Peer, Status};
+
+use crate::connection::NodeArguments;
+use crate::output::{format_table, print_json, print_text};
+
+pub async fn print_status(node: NodeArguments, json: bool) -> Result<()> {
+    let status = node.connect()?.get_status().await?;
+    if json { print_json(&status) } else { print_text(&format_status(&status)) }
+}
+
+pub async fn print_peers(node: NodeArguments, json: bool) -> Result<()> {
+    let list = node.connect()?.get_peers().await?;
+    if json {
+        return print_json(&list);
+    }
+    let heading = ["ID", "NAME", "RESPONSIVE", "IDLE", "ROUND TRIP", "ROLES"].map(String::from);
+    print_text(&format_table([heading].into_iter().chain(list.peers.iter().map(format_peer))))
+}
+
+fn format_status(status: &Status) -> String {
+    let Status { sample, buffers, storage, .. } = status;
+    let mut rows = vec![
+        ("node", format!("{} (member {})", status.name, status.member_id)),
+        ("state", status.state.as_str().to_owned()),
+        ("lag", format!("{} ms, {} messages", status.lag_ms, status.backlog_messages)),
+        ("sample", format!("{} of {} responsive, {} required", sample.responsive, sample.size, sample.required)),
+        ("roster", format!("version {}, {} members", status.roster_version, status.member_count)),
+        ("evidence", format!("{} equivocations", status.evidence_count)),
+        ("outbox", format!("{} messages, {} bytes", buffers.outbox_messages, buffers.outbox_bytes)),
+        ("cache", format!("{} messages, {} bytes", buffers.tracked_messages, buffers.cache_bytes)),
+        ("log", format!("{} bytes", storage.disk_bytes)),
+        ("federation", status.federation.clone()),
+        ("process", format!("version {}, uptime {} s", status.version, status.uptime_seconds)),
+    ];
+    rows.extend(storage.error.clone().map(|error| ("storage error", error)));
+    format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value]))
+}
+
+fn format_peer(peer: &Peer) -> [String; 6] {
+    let format_duration = |milliseconds: Option<u64>| milliseconds.map_or("-".into(), |value| format!("{value} ms"));
+    let roles =
+        [(peer.in_sample, "sample"), (peer.subscriber, "subscriber"), (peer.parent, "parent"), (peer.child, "child")];
+    [
+        peer.member_id.to_string(),
+        peer.name.clone(),
+        if peer.responsive { "yes" } else { "no" }.into(),
+        format_duration(peer.idle_ms),
+        format_duration(peer.round_trip_ms),
+        roles.into_iter().filter_map(|(has_role, role)| has_role.then_some(role)).collect::<Vec<_>>().join(", "),
+    ]
+}
