@@ -2,4 +2,8 @@
 
 pub mod adversary;
 
+pub mod checker;
 pub mod emulation;
+pub mod history;
+pub mod report;
+pub mod scenario;

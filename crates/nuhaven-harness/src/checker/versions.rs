@@ -1,0 +1,102 @@
+//! Authenticity and consistency: properties of the set of delivered messages.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
+
+use super::{Promise, Violations, map_publications};
+use crate::history::{Catalog, History, Version};
+use crate::report::Digest;
+use crate::scenario::{Scenario, create_rng};
+
+const DIGEST_BUCKET_COUNT: usize = 64;
+const SIGNATURE_BATCH_SIZE: usize = 1024;
+
+pub(super) fn check_versions(scenario: &Scenario, history: &History, violations: &mut Violations) {
+    let (catalog, versions) = (&history.catalog, history.catalog.versions());
+    let publications = map_publications(scenario, history);
+    let mut ids_by_slot = HashMap::with_capacity(versions.len());
+    for (index, version) in versions.iter().enumerate() {
+        let Version { id, slot, .. } = version;
+        if catalog.find_index(id) != Some(index as u32) {
+            violations.add(Promise::Authenticity, format_args!("records of message {id} have different fields"));
+        }
+        let first_id = *ids_by_slot.entry(slot).or_insert(id);
+        if first_id != id {
+            violations.add(Promise::Consistency, format_args!("slot {slot:?} was delivered as {first_id} and as {id}"));
+        }
+        if scenario.is_honest(slot.sender.index()) && !matches_publication(scenario, catalog, &publications, index) {
+            let message = format_args!("message {id} in slot {slot:?} differs from all that its sender published");
+            violations.add(Promise::Authenticity, message);
+        }
+    }
+    for node in &history.nodes {
+        for member in node.accused.iter().filter(|member| scenario.is_honest(member.index())) {
+            let message = format_args!("node {} holds equivocation evidence against honest node {member}", node.node);
+            violations.add(Promise::Authenticity, message);
+        }
+    }
+    check_signatures(scenario, history, violations);
+}
+
+/// Returns order-independent digests of the delivered messages, bucketed by sender.
+pub(super) fn compute_digests(catalog: &Catalog) -> Vec<Digest> {
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    let mut digests = vec![Digest::default(); DIGEST_BUCKET_COUNT];
+    for version in catalog.versions() {
+        let digest = &mut digests[version.slot.sender.index() % DIGEST_BUCKET_COUNT];
+        digest.message_count += 1;
+        digest.slots = digest.slots.wrapping_add(hasher.hash_one(version.slot));
+        digest.versions = digest.versions.wrapping_add(hasher.hash_one(version));
+    }
+    digests
+}
+
+/// Whether the version at `index` has the sender, size and links of the publication that it names.
+fn matches_publication(scenario: &Scenario, catalog: &Catalog, publications: &[Option<u32>], index: usize) -> bool {
+    let Some(publication) = publications[index] else { return false };
+    let (publication, version) = (&scenario.publications[publication as usize], &catalog.versions()[index]);
+    let (mut cited, mut byzantine_count) = (Vec::new(), 0);
+    // A link that is absent from the catalog is left to the causal order check.
+    for link in version.links.iter().filter_map(|link| catalog.find_index(link)) {
+        match publications[link as usize] {
+            Some(link) if publication.links.contains(&link) && !cited.contains(&link) => cited.push(link),
+            Some(_) => return false,
+            None => byzantine_count += 1,
+        }
+    }
+    let min_link_count = publication.links.len() + byzantine_count;
+    let max_link_count = publication.links.len() + usize::from(publication.cites_byzantine);
+    version.size == publication.size && (min_link_count..=max_link_count).contains(&version.links.len())
+}
+
+/// Verifies the signatures of Byzantine senders and of this host's senders. Other hosts verify their own, and the
+/// digests cover signatures.
+fn check_signatures(scenario: &Scenario, history: &History, violations: &mut Violations) {
+    let local_nodes: HashSet<_> = history.nodes.iter().map(|node| node.node).collect();
+    let mut by_sender = BTreeMap::<_, Vec<_>>::new();
+    for version in history.catalog.versions() {
+        let sender = version.slot.sender.index();
+        if sender >= scenario.node_count() {
+            violations.add(Promise::Authenticity, format_args!("sender {sender} of {} is not a member", version.id));
+        } else if !scenario.is_honest(sender) || local_nodes.contains(&sender) {
+            by_sender.entry(sender).or_default().push(version);
+        }
+    }
+    let mut rng = create_rng(scenario.arguments.seed, "signature batches");
+    for (sender, versions) in by_sender {
+        let key = VerificationKeyBytes::from(scenario.derive_key(sender).public_keys().signing);
+        let to_item = |version: &Version| batch::Item::from((key, Signature::from(version.signature), &version.id.0));
+        for versions in versions.chunks(SIGNATURE_BATCH_SIZE) {
+            let mut verifier = batch::Verifier::new();
+            versions.iter().for_each(|version| verifier.queue(to_item(version)));
+            if verifier.verify(&mut rng).is_err() {
+                for version in versions.iter().filter(|version| to_item(version).verify_single().is_err()) {
+                    let message = format_args!("message {} has no valid signature of node {sender}", version.id);
+                    violations.add(Promise::Authenticity, message);
+                }
+            }
+        }
+    }
+}

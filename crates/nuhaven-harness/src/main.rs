@@ -1,0 +1,48 @@
+//! The `nuhaven-harness` command.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
+
+/// Runs a Nuhaven network under load and faults, and checks every promise on the clients' history.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the report as one JSON line
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Check a scenario and print its size, without running it
+    Plan(Box<ScenarioArguments>),
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, json } = Arguments::parse();
+    let result = match command {
+        Command::Plan(arguments) => print_plan(&arguments, json),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn print_plan(arguments: &ScenarioArguments, is_json: bool) -> anyhow::Result<ExitCode> {
+    let scenario = Scenario::new(arguments)?;
+    let plan = serde_json::json!({
+        "duration_seconds": scenario.duration.as_secs_f64(),
+        "honest_nodes": scenario.honest_nodes().count(),
+        "publications": scenario.publications.len(),
+        "payload_bytes": scenario.publications.iter().map(|publication| u64::from(publication.size)).sum::<u64>(),
+        "faults": scenario.faults.len(),
+        "budget": scenario.budget,
+    });
+    println!("{}", if is_json { format!("{plan}") } else { format!("{plan:#}") });
+    Ok(ExitCode::SUCCESS)
+}

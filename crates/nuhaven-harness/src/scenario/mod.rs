@@ -1,0 +1,292 @@
+//! What a run does: members and their roles, quotas, publications and faults, all derived from one seed.
+
+mod arguments;
+mod faults;
+mod reachability;
+mod trace;
+mod workload;
+
+use std::time::Duration;
+
+use anyhow::Context;
+pub use arguments::*;
+use bytes::Bytes;
+use nuhaven_proto::engine::Settings;
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::roster::{Budget, Member, Quota, RosterError, SignedRoster};
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+pub use reachability::{Outage, compute_outages};
+
+/// Event times must fit the 32-bit timestamps of a history, with room for the drain phase.
+const MAX_EVENT_TIME_MS: u64 = 36_000_000;
+const SITE_COUNT: usize = 8;
+const CONTENT_TYPE_PREFIX: &str = "application/x-load;i=";
+/// Typical size of a signed header, which quotas and the budget count.
+const HEADER_SIZE: u64 = 270;
+const BYTES_PER_MBIT: f64 = 125_000.0;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub arguments: ScenarioArguments,
+    /// Indexed by node, which equals the member id.
+    pub roles: Vec<Role>,
+    /// Sorted by time. A publication's index identifies it.
+    pub publications: Vec<Publication>,
+    /// Sorted by time. Faults with equal times apply in order.
+    pub faults: Vec<Fault>,
+    /// End of the schedule.
+    pub duration: Duration,
+    pub budget: Budget,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Role {
+    /// Name of the Byzantine behavior; `None` for an honest node.
+    pub behavior: Option<String>,
+    /// Site of the `wan` profile, 0 to 7.
+    pub site: u8,
+    pub is_satellite: bool,
+    pub quota: Quota,
+}
+
+/// A message that a client publishes at `at`, or as soon after as `node` is up and has delivered `links`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Publication {
+    pub at: Duration,
+    pub node: usize,
+    pub size: u32,
+    /// Indexes of earlier publications.
+    pub links: Vec<u32>,
+    /// Whether it also cites the latest Byzantine sender's message that `node` has delivered, if there is one.
+    pub cites_byzantine: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    pub at: Duration,
+    pub operation: Operation,
+    /// Empty for [`Operation::Heal`].
+    pub nodes: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Kill,
+    Restart,
+    Pause,
+    Resume,
+    Wipe,
+    Snapshot,
+    Rollback,
+    /// Moves the nodes to a new side. Only nodes on the same side can communicate.
+    Partition,
+    /// Moves all nodes to one side.
+    Heal,
+}
+
+impl Scenario {
+    /// Generates the scenario, or reads it from `arguments.trace`.
+    pub fn new(arguments: &ScenarioArguments) -> anyhow::Result<Self> {
+        arguments.check_ranges()?;
+        let Some(path) = &arguments.trace else {
+            let roles = assign_roles(arguments, Vec::new());
+            let publications = workload::generate_publications(arguments, &roles);
+            let faults = faults::generate_faults(arguments, &roles)?;
+            return Ok(Self::from_parts(arguments, roles, publications, faults));
+        };
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read trace {}", path.display()))?;
+        Self::from_trace(arguments, &text).with_context(|| format!("invalid trace {}", path.display()))
+    }
+
+    /// Derives the duration, quotas and budget. `publications` and `faults` must be sorted by time.
+    pub fn from_parts(
+        arguments: &ScenarioArguments,
+        roles: Vec<Role>,
+        publications: Vec<Publication>,
+        faults: Vec<Fault>,
+    ) -> Self {
+        let generated = arguments.trace.is_none().then(|| Duration::from_secs_f64(arguments.duration));
+        let last_event = publications.last().map(|last| last.at).max(faults.last().map(|last| last.at));
+        let duration = generated.max(last_event).unwrap_or_default();
+        let budget = compute_budget(arguments, &publications);
+        let mut scenario = Self { arguments: arguments.clone(), roles, publications, faults, duration, budget };
+        scenario.assign_quotas();
+        scenario
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.roles.len()
+    }
+
+    pub fn is_honest(&self, node: usize) -> bool {
+        self.roles.get(node).is_some_and(|role| role.behavior.is_none())
+    }
+
+    pub fn honest_nodes(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.node_count()).filter(|node| self.is_honest(*node))
+    }
+
+    pub fn derive_key_seed(&self, node: usize) -> [u8; 32] {
+        derive_seed(self.arguments.seed, "node key", node as u64)
+    }
+
+    pub fn derive_key(&self, node: usize) -> NodeKey {
+        NodeKey::from_seed(self.derive_key_seed(node))
+    }
+
+    pub fn derive_authority_seed(&self) -> [u8; 32] {
+        derive_seed(self.arguments.seed, "authority key", 0)
+    }
+
+    /// Creates the signed roster. `get_address` returns a node's `host:port`.
+    pub fn create_roster(&self, get_address: impl Fn(usize) -> String) -> Result<SignedRoster, RosterError> {
+        let members = self.roles.iter().enumerate().map(|(node, role)| Member {
+            name: format_node_name(node),
+            keys: self.derive_key(node).public_keys(),
+            addresses: vec![get_address(node)],
+            quota: role.quota,
+            is_revoked: false,
+        });
+        SignedRoster::create_single_authority(self.derive_authority_seed(), members.collect(), self.budget)
+    }
+
+    /// Returns the incompressible payload of publication `index`.
+    pub fn generate_payload(&self, index: u32) -> Bytes {
+        let mut payload = vec![0; self.publications[index as usize].size as usize];
+        let key = derive_seed(self.arguments.seed, "payload", index.into());
+        blake3::Hasher::new_keyed(&key).finalize_xof().fill(&mut payload);
+        payload.into()
+    }
+
+    /// Returns the downlink and uplink speeds of `node` in bytes per second; `None` if they are unlimited.
+    pub fn get_link_speeds(&self, node: usize) -> Option<(u64, u64)> {
+        if self.roles[node].is_satellite {
+            return Some((20 * BYTES_PER_MBIT as u64, 3 * BYTES_PER_MBIT as u64));
+        }
+        get_link_speed(&self.arguments).map(|speed| (speed, speed))
+    }
+
+    /// Returns the engine settings of `node`.
+    pub fn get_settings(&self, node: usize) -> Settings {
+        let mut settings = self.arguments.to_settings();
+        settings.is_relay &= !self.roles[node].is_satellite;
+        if let Some((_, uplink)) = self.get_link_speeds(node) {
+            settings.uplink_bytes_per_second = uplink;
+        }
+        settings
+    }
+
+    /// Senders share the budget in proportion to their quotas, so honest quotas must outweigh the Byzantine ones.
+    fn assign_quotas(&mut self) {
+        const SHARE_FACTOR: f64 = 20.0;
+        const MIN_FACTOR: u32 = 10;
+        let mut totals = vec![(0.0, 0.0); self.roles.len()];
+        for publication in &self.publications {
+            totals[publication.node].0 += 1.0;
+            totals[publication.node].1 += (u64::from(publication.size) + HEADER_SIZE) as f64;
+        }
+        let scale = SHARE_FACTOR / self.publications.last().map_or(1.0, |last| last.at.as_secs_f64().max(1.0));
+        let (default, hub) = (Quota::DEFAULT, Quota::HUB);
+        for (role, totals) in self.roles.iter_mut().zip(totals).filter(|(role, _)| role.behavior.is_none()) {
+            let (messages, bytes) = ((totals.0 * scale) as u32, (totals.1 * scale) as u64);
+            role.quota = Quota {
+                messages_per_second: messages.max(MIN_FACTOR * default.messages_per_second),
+                bytes_per_second: bytes.max(u64::from(MIN_FACTOR) * default.bytes_per_second),
+                burst_messages: messages.clamp(MIN_FACTOR * default.burst_messages, hub.burst_messages),
+                burst_bytes: bytes.clamp(u64::from(MIN_FACTOR) * default.burst_bytes, hub.burst_bytes),
+            };
+        }
+    }
+}
+
+/// Assigns sites, satellite links and, unless `behaviors` names Byzantine nodes, `arguments.byzantine` at random.
+pub fn assign_roles(arguments: &ScenarioArguments, mut behaviors: Vec<(usize, String)>) -> Vec<Role> {
+    let honest = Role { behavior: None, site: 0, is_satellite: false, quota: Quota::DEFAULT };
+    let mut roles = vec![honest; arguments.node_count];
+    if behaviors.is_empty() {
+        behaviors = select_byzantine(arguments, |_| true);
+    }
+    for (node, behavior) in behaviors {
+        roles[node].behavior = Some(behavior);
+    }
+    let mut satellite_count = (arguments.satellite * arguments.node_count as f64).round() as usize;
+    for (rank, node) in shuffle_nodes(arguments, "sites").into_iter().enumerate() {
+        roles[node].site = (rank % SITE_COUNT) as u8;
+        if satellite_count > 0 && roles[node].behavior.is_none() {
+            roles[node].is_satellite = true;
+            satellite_count -= 1;
+        }
+    }
+    roles
+}
+
+pub fn format_node_name(node: usize) -> String {
+    format!("node-{node:04}")
+}
+
+/// Returns the content type, which also serves as the idempotency key, of publication `index`.
+pub fn format_content_type(index: u32) -> String {
+    format!("{CONTENT_TYPE_PREFIX}{index}")
+}
+
+/// Returns the publication index in a content type.
+pub fn parse_content_type(content_type: &str) -> Option<u32> {
+    content_type.strip_prefix(CONTENT_TYPE_PREFIX)?.parse().ok()
+}
+
+/// Derives an independent seed for each `purpose` and `index`.
+pub fn derive_seed(seed: u64, purpose: &str, index: u64) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&seed.to_le_bytes()).update(&index.to_le_bytes()).update(purpose.as_bytes()).finalize().into()
+}
+
+pub fn create_rng(seed: u64, purpose: &str) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(derive_seed(seed, purpose, 0))
+}
+
+/// Returns all nodes in a random order that is independent for each `purpose`.
+pub fn shuffle_nodes(arguments: &ScenarioArguments, purpose: &str) -> Vec<usize> {
+    let mut nodes: Vec<_> = (0..arguments.node_count).collect();
+    nodes.shuffle(&mut create_rng(arguments.seed, purpose));
+    nodes
+}
+
+fn select_byzantine(arguments: &ScenarioArguments, is_eligible: impl Fn(&usize) -> bool) -> Vec<(usize, String)> {
+    // Rounded down, so that a fraction of 0.2 never exceeds the fault model.
+    let count = (arguments.byzantine * arguments.node_count as f64 + 1e-9) as usize;
+    let nodes = shuffle_nodes(arguments, "byzantine").into_iter().filter(is_eligible).take(count);
+    nodes.map(|node| (node, arguments.behavior.clone())).collect()
+}
+
+fn get_link_speed(arguments: &ScenarioArguments) -> Option<u64> {
+    let link_mbit = arguments.link_mbit.or((arguments.network == Network::Wan).then_some(200.0));
+    link_mbit.map(|link_mbit| (link_mbit * BYTES_PER_MBIT) as u64)
+}
+
+fn compute_budget(arguments: &ScenarioArguments, publications: &[Publication]) -> Budget {
+    const MIN_BUDGET: Budget = Budget { messages_per_second: 300, bytes_per_second: 1 << 20 };
+    const HEADROOM: f64 = 1.35;
+    let compute_limit = |get_cost: fn(&Publication) -> u64| {
+        let find_peak_rate = |window_seconds: u64| {
+            let (mut first_index, mut sum, mut peak) = (0, 0, 0);
+            for publication in publications {
+                sum += get_cost(publication);
+                while publications[first_index].at + Duration::from_secs(window_seconds) <= publication.at {
+                    sum -= get_cost(&publications[first_index]);
+                    first_index += 1;
+                }
+                peak = peak.max(sum);
+            }
+            peak / window_seconds
+        };
+        // The longer window keeps the variance of Poisson arrivals out of the peak.
+        ((find_peak_rate(3) as f64 * HEADROOM) as u64).max(find_peak_rate(1))
+    };
+    let max_bytes = get_link_speed(arguments).map_or(u64::MAX, |speed| speed * 7 / 10);
+    let bytes = compute_limit(|publication| u64::from(publication.size) + HEADER_SIZE);
+    Budget {
+        messages_per_second: (compute_limit(|_| 1) as u32).max(MIN_BUDGET.messages_per_second),
+        bytes_per_second: bytes.max(MIN_BUDGET.bytes_per_second).min(max_bytes),
+    }
+}

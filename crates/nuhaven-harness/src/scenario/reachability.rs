@@ -1,0 +1,49 @@
+//! When each honest node is unreachable, according to the fault schedule alone.
+
+use std::time::Duration;
+
+use super::{Operation, Scenario};
+
+/// An interval in which a node is killed, paused, or connected to fewer than 70% of the members that vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outage {
+    pub start: Duration,
+    /// `Duration::MAX` if the node never returns.
+    pub end: Duration,
+}
+
+pub(super) fn get_min_voter_count(node_count: usize) -> usize {
+    (node_count * 7).div_ceil(10)
+}
+
+/// Returns each node's outages in ascending order. Byzantine members count as not voting.
+pub fn compute_outages(scenario: &Scenario) -> Vec<Vec<Outage>> {
+    let node_count = scenario.node_count();
+    let mut outages = vec![Vec::<Outage>::new(); node_count];
+    let mut is_running = vec![true; node_count];
+    let mut sides = vec![0; node_count];
+    for (fault_index, fault) in scenario.faults.iter().enumerate() {
+        if fault.operation == Operation::Heal {
+            sides.fill(0);
+        }
+        for &node in &fault.nodes {
+            match fault.operation {
+                Operation::Kill | Operation::Pause => is_running[node] = false,
+                Operation::Restart | Operation::Resume => is_running[node] = true,
+                Operation::Partition => sides[node] = fault_index + 1,
+                Operation::Wipe | Operation::Snapshot | Operation::Rollback | Operation::Heal => {}
+            }
+        }
+        let mut voter_counts = vec![0; fault_index + 2];
+        scenario.honest_nodes().for_each(|node| voter_counts[sides[node]] += usize::from(is_running[node]));
+        for node in scenario.honest_nodes() {
+            let is_reachable = is_running[node] && voter_counts[sides[node]] >= get_min_voter_count(node_count);
+            match (outages[node].last_mut().filter(|outage| outage.end == Duration::MAX), is_reachable) {
+                (Some(outage), true) => outage.end = fault.at,
+                (None, false) => outages[node].push(Outage { start: fault.at, end: Duration::MAX }),
+                _ => {}
+            }
+        }
+    }
+    outages
+}
