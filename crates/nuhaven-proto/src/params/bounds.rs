@@ -38,7 +38,8 @@ impl Bounds {
             reliable_count: honest_count - offline_count.min((node_count * LOST_READY_PERCENT).div_ceil(100)),
             honest_count,
             byzantine_count,
-            double_echo_count: (node_count * DOUBLE_ECHO_PERCENT).div_ceil(100),
+            // A single node has no other node to disagree with.
+            double_echo_count: (node_count * DOUBLE_ECHO_PERCENT).div_ceil(100).min(node_count - 1),
         }
     }
 
