@@ -4,6 +4,7 @@ pub mod adversary;
 
 pub mod checker;
 pub mod emulation;
+pub mod generate;
 pub mod history;
 pub mod report;
 pub mod scenario;

@@ -20,12 +20,15 @@ struct Arguments {
 enum Command {
     /// Check a scenario and print its size, without running it
     Plan(Box<ScenarioArguments>),
+    /// Print the generated workload as a trace
+    Generate(Box<ScenarioArguments>),
 }
 
 fn main() -> ExitCode {
     let Arguments { command, json } = Arguments::parse();
     let result = match command {
         Command::Plan(arguments) => print_plan(&arguments, json),
+        Command::Generate(arguments) => nuhaven_harness::generate::print_trace(&arguments),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

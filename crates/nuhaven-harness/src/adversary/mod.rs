@@ -37,6 +37,14 @@ pub enum Behavior {
     Mixed,
 }
 
+impl std::str::FromStr for Behavior {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        clap::ValueEnum::from_str(name, true)
+    }
+}
+
 /// The knowledge that colluders share. Every member of one coalition gets an equal value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coalition {
