@@ -33,11 +33,13 @@ pub struct StreamOptions {
     pub payload: bool,
     /// Time without data or a heartbeat after which a read fails with [`Error::Silent`]. Default: 6 seconds.
     pub silence_timeout: Duration,
+    /// Whether pruned messages after [`Start::Checkpoint`] yield gap records instead of HTTP 410. Default: false.
+    pub accept_gap: bool,
 }
 
 impl Default for StreamOptions {
     fn default() -> Self {
-        Self { follow: true, payload: true, silence_timeout: Duration::from_secs(6) }
+        Self { follow: true, payload: true, silence_timeout: Duration::from_secs(6), accept_gap: false }
     }
 }
 
@@ -47,9 +49,12 @@ impl Client {
         let request = match start {
             Start::Oldest => self.create_request(Method::GET, "/v1/deliveries"),
             Start::After(cursor) => self.create_request(Method::GET, "/v1/deliveries").query(&[("after", cursor)]),
-            Start::Checkpoint(checkpoint) => self.create_request(Method::POST, "/v1/deliveries").json(checkpoint),
+            Start::Checkpoint(checkpoint) => self
+                .create_request(Method::POST, "/v1/deliveries")
+                .query(&[("accept_gap", options.accept_gap)])
+                .json(checkpoint),
         };
-        let StreamOptions { follow, payload, silence_timeout } = options;
+        let StreamOptions { follow, payload, silence_timeout, .. } = options;
         let response =
             timeout(silence_timeout, send_request(request.query(&[("follow", follow), ("payload", payload)])))
                 .await

@@ -22,18 +22,25 @@ pub struct SubscriptionOptions {
     pub silence_timeout: Duration,
     /// A node that lags more, or is not ready, is replaced as soon as another one is healthy. Default: 5 seconds.
     pub max_lag: Duration,
+    /// See [`StreamOptions::accept_gap`]. An empty checkpoint implies it until the first delivery.
+    pub accept_gap: bool,
 }
 
 impl Default for SubscriptionOptions {
     fn default() -> Self {
         let StreamOptions { payload, silence_timeout, .. } = StreamOptions::default();
-        Self { payload, silence_timeout, max_lag: Duration::from_secs(5) }
+        Self { payload, silence_timeout, max_lag: Duration::from_secs(5), accept_gap: false }
     }
 }
 
 impl SubscriptionOptions {
     pub fn is_healthy(&self, state: NodeState, lag_ms: u64) -> bool {
         state == NodeState::Ready && Duration::from_millis(lag_ms) <= self.max_lag
+    }
+
+    fn to_stream_options(self, is_starting: bool) -> StreamOptions {
+        let Self { payload, silence_timeout, accept_gap, .. } = self;
+        StreamOptions { follow: true, payload, silence_timeout, accept_gap: accept_gap || is_starting }
     }
 }
 
@@ -60,6 +67,8 @@ pub struct Subscription {
     clients: Vec<Client>,
     checkpoint: Checkpoint,
     options: SubscriptionOptions,
+    /// True from an empty checkpoint until the first delivery.
+    is_starting: bool,
     /// Index in `clients` of the node that `connection` belongs to.
     client_index: usize,
     connection: Connection,
@@ -84,11 +93,14 @@ impl Subscription {
     ///
     /// If `clients` is empty.
     pub fn new(clients: Vec<Client>, checkpoint: Checkpoint, options: SubscriptionOptions) -> Self {
-        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), options, Duration::ZERO);
+        let is_starting = checkpoint.entries().next().is_none();
+        let stream_options = options.to_stream_options(is_starting);
+        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), stream_options, Duration::ZERO);
         Self {
             clients,
             checkpoint,
             options,
+            is_starting,
             client_index: 0,
             connection,
             probe: None,
@@ -169,13 +181,15 @@ impl Subscription {
             return None;
         }
         self.checkpoint.advance(sender_id, seq);
+        self.is_starting &= matches!(event, Event::Gap(_));
         Some(event)
     }
 
     fn select_client(&mut self, index: usize, delay: Duration) {
         self.client_index = index;
         self.probe = None;
-        self.connection = Connection::new(self.clients[index].clone(), self.checkpoint.clone(), self.options, delay);
+        let options = self.options.to_stream_options(self.is_starting);
+        self.connection = Connection::new(self.clients[index].clone(), self.checkpoint.clone(), options, delay);
     }
 
     fn get_url(&self) -> String {
@@ -184,15 +198,13 @@ impl Subscription {
 }
 
 impl Connection {
-    fn new(client: Client, checkpoint: Checkpoint, options: SubscriptionOptions, delay: Duration) -> Self {
-        let SubscriptionOptions { payload, silence_timeout, .. } = options;
+    fn new(client: Client, checkpoint: Checkpoint, options: StreamOptions, delay: Duration) -> Self {
         Self::Opening(Box::pin(async move {
             sleep(delay).await;
             let federation = match &checkpoint.federation {
                 Some(federation) => federation.clone(),
-                None => get_status_within(&client, silence_timeout).await?.federation,
+                None => get_status_within(&client, options.silence_timeout).await?.federation,
             };
-            let options = StreamOptions { follow: true, payload, silence_timeout };
             Ok((federation, client.stream_deliveries(&Start::Checkpoint(checkpoint), options).await?))
         }))
     }

@@ -163,6 +163,11 @@ impl Checkpoint {
         self.last_seen.get(&(sender_id, seq >> SEQ_INDEX_BITS)).copied()
     }
 
+    /// One entry per incarnation, ordered by `sender_id` and `seq`.
+    pub fn entries(&self) -> impl Iterator<Item = LastSeen> {
+        self.last_seen.iter().map(|(&(sender_id, _), &seq)| LastSeen { sender_id, seq })
+    }
+
     pub fn contains(&self, sender_id: u16, seq: u64) -> bool {
         self.get_last_seq(sender_id, seq) >= Some(seq)
     }

@@ -77,7 +77,7 @@ pub fn read_roster(path: &Path) -> Result<SignedRoster> {
 }
 
 /// Reads UTF-8 text without its byte order mark.
-pub(crate) fn read_text(path: &Path) -> Result<String> {
+pub fn read_text(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }

@@ -1,24 +1,25 @@
 //! Selection of the nodes that a client command talks to.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use nuhaven_client::Client;
+use nuhaven_node::{Config, files::read_text};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Node selection")]
 pub struct NodeArguments {
+    /// A node's configuration file, which supplies the API URL and the token [default: $NUHAVEN_CONFIG]
+    #[arg(long, value_name = "FILE")]
+    config: Vec<PathBuf>,
     /// Base URL of the node's API, such as http://127.0.0.1:7001.
     #[arg(long, value_name = "URL")]
     api: Vec<String>,
     /// File that contains the token for --api.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "api", conflicts_with = "token")]
     token_file: Vec<PathBuf>,
-    /// The token for --api. Other local users can read arguments, so prefer the variable or --token-file.
-    #[arg(long, env = "NUHAVEN_TOKEN", hide_env_values = true, allow_hyphen_values = true)]
+    /// The token for --api. Other local users can read it from the process list [default: $NUHAVEN_TOKEN]
+    #[arg(long, requires = "api", allow_hyphen_values = true)]
     token: Vec<String>,
     /// PEM file with the root certificates to trust for HTTPS, instead of the system's.
     #[arg(long, value_name = "FILE", env = "NUHAVEN_CA_FILE")]
@@ -34,28 +35,44 @@ impl NodeArguments {
         }
     }
 
-    /// Returns one client per selected node, and at least one.
+    /// Returns at least one client: those of `--config`, then those of `--api`.
     pub fn connect_all(&self) -> Result<Vec<Client>> {
-        let mut tokens = self.token_file.iter().map(|path| read_token(path)).collect::<Result<Vec<_>>>()?;
+        let mut clients = self.config.iter().map(|path| self.connect_config(path)).collect::<Result<Vec<_>>>()?;
+        if !self.api.is_empty() {
+            for (url, token) in self.api.iter().zip(self.read_tokens()?.iter().cycle()) {
+                clients.push(create_client(url, token.trim(), self.ca_file.as_ref())?);
+            }
+        }
+        if clients.is_empty() {
+            let Some(path) = std::env::var_os("NUHAVEN_CONFIG") else {
+                bail!("no node is selected; pass --config FILE, or --api URL with a token");
+            };
+            clients.push(self.connect_config(path.as_ref())?);
+        }
+        Ok(clients)
+    }
+
+    fn connect_config(&self, path: &Path) -> Result<Client> {
+        let config = Config::load(path)?;
+        let ca_file = self.ca_file.as_ref().or(config.api.tls.as_ref().and_then(|tls| tls.ca_file.as_ref()));
+        create_client(&config.get_api_url(), &config.read_token()?, ca_file)
+    }
+
+    fn read_tokens(&self) -> Result<Vec<String>> {
+        let mut tokens = self.token_file.iter().map(|path| read_text(path)).collect::<Result<Vec<_>>>()?;
         if tokens.is_empty() {
             tokens.clone_from(&self.token);
         }
-        let url_count = self.api.len();
-        ensure!(url_count > 0, "no node is selected; pass --config FILE, or --api URL with a token");
-        ensure!(!tokens.is_empty(), "--api needs a token; set NUHAVEN_TOKEN, or pass --token-file or --token");
+        if tokens.is_empty() {
+            tokens.extend(std::env::var("NUHAVEN_TOKEN"));
+        }
+        let (token_count, url_count) = (tokens.len(), self.api.len());
+        ensure!(token_count > 0, "--api needs a token; set NUHAVEN_TOKEN, or pass --token-file or --token");
         ensure!(
-            tokens.len() == 1 || tokens.len() == url_count,
-            "{} tokens are given for {url_count} nodes; pass 1 token, or 1 per node",
-            tokens.len()
+            token_count == 1 || token_count == url_count,
+            "{token_count} tokens are given for {url_count} --api URLs; pass 1 token, or 1 per URL"
         );
-        self.api.iter().zip(tokens.iter().cycle()).map(|(url, token)| self.create_client(url, token)).collect()
-    }
-
-    fn create_client(&self, url: &str, token: &str) -> Result<Client> {
-        Ok(match &self.ca_file {
-            Some(path) => Client::with_root_certificates(url, token, read_text(path)?.as_bytes())?,
-            None => Client::new(url, token)?,
-        })
+        Ok(tokens)
     }
 }
 
@@ -64,12 +81,9 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }
 
-/// Reads a UTF-8 file without its byte order mark.
-pub fn read_text(path: &Path) -> Result<String> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
-}
-
-fn read_token(path: &Path) -> Result<String> {
-    Ok(read_text(path)?.trim().to_owned())
+fn create_client(url: &str, token: &str, ca_file: Option<&PathBuf>) -> Result<Client> {
+    Ok(match ca_file {
+        Some(path) => Client::with_root_certificates(url, token, read_text(path)?.as_bytes())?,
+        None => Client::new(url, token)?,
+    })
 }

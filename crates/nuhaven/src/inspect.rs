@@ -1,10 +1,36 @@
-//! `nuhaven status` and `nuhaven peers`.
+//! `nuhaven get`, `nuhaven status` and `nuhaven peers`.
+
+use std::io::{self, IsTerminal};
 
 use anyhow::Result;
 use nuhaven_client::types::{Peer, Status};
 
 use crate::connection::NodeArguments;
-use crate::output::{format_table, print_json, print_text};
+use crate::output::{escape_lines, format_table, print_json, print_text, write_bytes};
+use crate::record::print_delivery;
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    /// The message id, 64 hex digits.
+    id: String,
+    /// Print only the payload: byte for byte to a file or pipe, escaped to a terminal.
+    #[arg(long, conflicts_with = "json")]
+    payload: bool,
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+pub async fn print_message(arguments: GetArguments, json: bool) -> Result<()> {
+    let client = arguments.node.connect()?;
+    if !arguments.payload {
+        return print_delivery(&client.get_message(&arguments.id).await?, json);
+    }
+    let payload = client.get_payload(&arguments.id).await?;
+    if io::stdout().is_terminal() {
+        return print_text(&escape_lines(&String::from_utf8_lossy(&payload), ""));
+    }
+    write_bytes(&payload)
+}
 
 pub async fn print_status(node: NodeArguments, json: bool) -> Result<()> {
     let status = node.connect()?.get_status().await?;

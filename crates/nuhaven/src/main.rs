@@ -1,13 +1,24 @@
 //! The `nuhaven` binary: the node, its client commands and the authority commands.
 
+mod checkpoint;
 mod connection;
+mod files;
 mod inspect;
+mod operate;
 mod output;
+mod publish;
+mod record;
+mod signals;
+mod subscribe;
+mod testnet;
 
 use std::{io, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::connection::block_on;
+use crate::operate::{ConfigCommand, StorageCommand};
 
 /// Byzantine-tolerant, causally ordered broadcast network.
 #[derive(Parser)]
@@ -22,10 +33,28 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Create a federation on loopback and run one process per node until Ctrl-C.
+    Testnet(testnet::Arguments),
+    /// Create a node's key, tokens and configuration file.
+    Init(operate::InitArguments),
+    /// Run one node until SIGTERM or Ctrl-C.
+    Run(operate::ConfigArguments),
+    /// Publish a message and print its id.
+    Publish(publish::Arguments),
+    /// Print deliveries in causal order, from the oldest retained one, until Ctrl-C.
+    Subscribe(subscribe::Arguments),
+    /// Print one delivered message.
+    Get(inspect::GetArguments),
     /// Show a node's state, lag, sample health and buffers.
     Status(connection::NodeArguments),
     /// List the members that a node exchanges packets with.
     Peers(connection::NodeArguments),
+    /// Check a node's configuration.
+    #[command(subcommand)]
+    Config(ConfigCommand),
+    /// Check a node's data directory.
+    #[command(subcommand)]
+    Storage(StorageCommand),
     /// Print a shell completion script.
     Completions { shell: clap_complete::Shell },
 }
@@ -33,8 +62,16 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
     let result = match command {
-        Command::Status(node) => connection::block_on(inspect::print_status(node, json)),
-        Command::Peers(node) => connection::block_on(inspect::print_peers(node, json)),
+        Command::Testnet(arguments) => block_on(testnet::run(arguments, json)),
+        Command::Init(arguments) => operate::create_node(arguments, json),
+        Command::Run(arguments) => operate::run_node(arguments, json),
+        Command::Config(ConfigCommand::Check(arguments)) => operate::check_config(arguments, json),
+        Command::Storage(StorageCommand::Verify(arguments)) => operate::verify_storage(arguments, json),
+        Command::Publish(arguments) => block_on(publish::run(arguments, json)),
+        Command::Subscribe(arguments) => block_on(subscribe::run(arguments, json)),
+        Command::Get(arguments) => block_on(inspect::print_message(arguments, json)),
+        Command::Status(node) => block_on(inspect::print_status(node, json)),
+        Command::Peers(node) => block_on(inspect::print_peers(node, json)),
         Command::Completions { shell } => print_completions(shell, json),
     };
     match result {

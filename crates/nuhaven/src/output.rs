@@ -1,6 +1,7 @@
 //! Standard output, and escaping of text that other members control.
 
 use std::io::{self, Write};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -47,6 +48,11 @@ pub fn escape_line(text: &str) -> String {
 /// Escapes each line of `text` and prefixes all but the first with `indent`, so that none can imitate other output.
 pub fn escape_lines(text: &str, indent: &str) -> String {
     text.lines().map(escape_line).collect::<Vec<_>>().join(&format!("\n{indent}"))
+}
+
+/// Formats `path` as one shell word.
+pub fn quote_path(path: &Path) -> String {
+    shell_words::quote(&escape_line(&path.to_string_lossy())).into_owned()
 }
 
 /// Escapes all cells and aligns them in columns.

@@ -1,0 +1,81 @@
+//! `nuhaven publish`.
+
+use std::io::{self, IsTerminal, Read};
+use std::{fs::File, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use nuhaven_client::{Publication, generate_idempotency_key, types::MessageState};
+use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
+
+use crate::connection::NodeArguments;
+use crate::output::{escape_line, print_json, print_text};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// File with the payload, at most 65,536 bytes. Without it, or with -, standard input is read.
+    file: Option<PathBuf>,
+    /// Id of a delivered message that this one cites. Repeatable.
+    #[arg(long = "link", value_name = "ID")]
+    links: Vec<String>,
+    /// Media type [default: from the file extension, else text/plain for UTF-8, else application/octet-stream]
+    #[arg(long, value_name = "TYPE")]
+    content_type: Option<String>,
+    /// Repeating the command with the same key at the same node publishes nothing new [default: random]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    /// Time for retries and for waiting until the message is saved.
+    #[arg(long, value_name = "MS", default_value_t = 10_000)]
+    timeout_ms: u64,
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
+    let client = arguments.node.connect()?;
+    let file = arguments.file.filter(|path| path.as_os_str() != "-");
+    let payload = read_payload(file.as_ref())?;
+    let content_type = arguments.content_type.unwrap_or_else(|| {
+        let by_content = if str::from_utf8(&payload).is_ok() { "text/plain" } else { "application/octet-stream" };
+        file.and_then(|path| mime_guess::from_path(path).first_raw()).unwrap_or(by_content).to_owned()
+    });
+    let key = arguments.idempotency_key.unwrap_or_else(generate_idempotency_key);
+    let publication = Publication {
+        payload: payload.into(),
+        links: arguments.links,
+        content_type: Some(content_type),
+        idempotency_key: Some(key.clone()),
+        timeout: Duration::from_millis(arguments.timeout_ms),
+    };
+    let receipt = match client.publish_with_retry(&publication).await {
+        Err(error) if error.is_transient() => {
+            anyhow::bail!("{error}; to retry without a duplicate, pass --idempotency-key {key}")
+        }
+        result => result?,
+    };
+    if receipt.state == MessageState::Pending {
+        eprintln!("warning: the message is pending: it is on the node's disk and is sent when the network allows");
+    }
+    if json { print_json(&receipt) } else { print_text(&escape_line(&receipt.id)) }
+}
+
+fn read_payload(file: Option<&PathBuf>) -> Result<Vec<u8>> {
+    let reader: Box<dyn Read> = match file {
+        Some(path) => {
+            let file = File::open(path).with_context(|| format!("cannot read payload file {path:?}"))?;
+            let size = file.metadata()?.len();
+            ensure!(size <= MAX_PAYLOAD_SIZE as u64, "payload_size {size} exceeds max_payload_size {MAX_PAYLOAD_SIZE}");
+            Box::new(file)
+        }
+        None => {
+            if io::stdin().is_terminal() {
+                eprintln!("Type the payload, then press Ctrl-D.");
+            }
+            Box::new(io::stdin())
+        }
+    };
+    let mut payload = Vec::new();
+    reader.take(MAX_PAYLOAD_SIZE as u64 + 1).read_to_end(&mut payload).context("cannot read the payload")?;
+    let size = payload.len();
+    ensure!(size <= MAX_PAYLOAD_SIZE, "payload_size of at least {size} exceeds max_payload_size {MAX_PAYLOAD_SIZE}");
+    Ok(payload)
+}
