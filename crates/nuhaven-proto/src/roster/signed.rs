@@ -223,7 +223,7 @@ impl Manifest {
 
     fn check_limits(&self) -> Result<(), RosterError> {
         check_range("roster version", self.header.version.into(), 1, Seq::MAX_ROSTER_VERSION.into())?;
-        let max_chunk_count = MAX_MEMBER_COUNT / CHUNK_MEMBER_COUNT;
+        let max_chunk_count = MAX_MEMBER_COUNT.div_ceil(CHUNK_MEMBER_COUNT);
         check_range("member chunk_count", self.header.chunk_hashes.len() as u64, 0, max_chunk_count as u64)?;
         self.iter_authorities().try_for_each(|(_, authority)| authority.validate())
     }

@@ -8,8 +8,8 @@ use super::{Authority, Budget, Member, Quota, Roster, RosterError};
 use crate::message::MAX_MESSAGE_SIZE;
 use crate::params;
 
-/// Revoked members count too.
-pub const MAX_MEMBER_COUNT: usize = params::MAX_NODE_COUNT;
+/// Revoked members count too. A frontier query lists every sender in one packet, which sets this limit.
+pub const MAX_MEMBER_COUNT: usize = 5_000;
 pub const MAX_NAME_SIZE: usize = 200;
 pub const MAX_ADDRESS_COUNT: usize = 4;
 pub const MAX_BURST_MESSAGES: u32 = 16_384;
@@ -23,14 +23,15 @@ impl Roster {
     pub fn validate(&self) -> Result<(), RosterError> {
         self.authority.validate()?;
         self.budget.validate()?;
-        check_range("member_count", self.members.len() as u64, 1, MAX_MEMBER_COUNT as u64)?;
         self.validate_members()?;
         let member_count = self.active_ids().count();
+        check_range("active member_count", member_count as u64, 1, MAX_MEMBER_COUNT as u64)?;
         params::check_thresholds(member_count, self.thresholds)
             .map_err(|error| RosterError::Unsafe { member_count, reason: error.to_string() })
     }
 
     pub(super) fn validate_members(&self) -> Result<(), RosterError> {
+        check_range("member_count", self.members.len() as u64, 0, MAX_MEMBER_COUNT as u64)?;
         self.members.iter().try_for_each(|member| member.validate())?;
         self.check_unique("name", |member| member.name.to_lowercase())?;
         self.check_unique("public key", |member| &member.keys.signing)?;
