@@ -4,6 +4,7 @@
 //! writes and syncs the log. The calling thread serves HTTP.
 
 pub mod config;
+pub mod console;
 pub mod federation;
 pub mod files;
 mod node;
