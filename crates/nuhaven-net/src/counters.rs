@@ -2,6 +2,8 @@
 
 use std::{net::SocketAddr, time::Duration};
 
+use nuhaven_proto::types::Class;
+
 /// Totals of one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
@@ -12,6 +14,13 @@ pub struct Traffic {
     pub class_packets: [u64; 5],
     /// Bytes of complete packets, without transport overhead, indexed by `Class as usize`.
     pub class_bytes: [u64; 5],
+}
+
+impl Traffic {
+    pub(crate) fn record_packet(&mut self, class: Class, size: usize) {
+        self.class_packets[class as usize] += 1;
+        self.class_bytes[class as usize] += size as u64;
+    }
 }
 
 /// Totals since the endpoint was created, except for the fields marked as gauges.
@@ -33,6 +42,8 @@ pub struct Counters {
     pub session_count: u64,
     /// Gauge: bytes that wait in send queues.
     pub queued_bytes: u64,
+    /// Gauge: bytes in retransmit and reassembly buffers.
+    pub buffered_bytes: u64,
 }
 
 /// State of an established session.

@@ -1,47 +1,119 @@
-//! The transport's public interface.
+//! The transport's public interface, and the timers and scheduling of its peers.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::types::{Class, MemberId, Transmit};
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
 
-use crate::{Config, ConfigError, Counters, PeerInfo, Socket, Waker};
+use crate::context::{Context, find_earliest};
+use crate::peer::Peer;
+use crate::resolver::Resolver;
+use crate::scheduler::Scheduler;
+use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, Waker, wire};
+
+/// `receive` reads no further batch from the socket after any of these limits. The last one also bounds `flush`.
+const MAX_DATAGRAMS_PER_CALL: u64 = 2048;
+const MAX_BYTES_PER_CALL: u64 = 4 << 20;
+const MAX_KEY_EXCHANGES_PER_CALL: u64 = 128;
 
 pub struct Endpoint {
     socket: Box<dyn Socket>,
+    table: PeerTable,
+    /// Holds the plaintext of one received datagram.
+    plaintext: Vec<u8>,
 }
 
 impl Endpoint {
     pub fn new(
         socket: Box<dyn Socket>,
-        _key: &NodeKey,
-        _own_id: MemberId,
-        _roster: Arc<Roster>,
+        key: &NodeKey,
+        own_id: MemberId,
+        roster: Arc<Roster>,
         config: Config,
     ) -> Result<Self, ConfigError> {
         config.validate()?;
-        Ok(Self { socket })
+        let resolver = Resolver::new(socket.local_address().ip());
+        let table = PeerTable {
+            context: Context::new(key, own_id, roster.federation, config.mtu, resolver),
+            roster,
+            peers: Vec::new(),
+            scheduler: Scheduler::new(config.uplink_bytes_per_second),
+            timers: BTreeSet::new(),
+        };
+        Ok(Self { socket, table, plaintext: vec![0; Config::MAX_MTU] })
     }
 
     /// Replaces the roster, and closes the sessions of revoked members and of replaced keys.
-    pub fn set_roster(&mut self, _roster: Arc<Roster>) {}
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        for (index, entry) in self.table.peers.iter_mut().enumerate() {
+            let member = roster.members.get(index);
+            if let Some(peer) = entry.take_if(|peer| !member.is_some_and(|member| peer.update_member(member))) {
+                peer.close(&mut self.table.context);
+            }
+        }
+        self.table.roster = roster;
+    }
 
     /// Queues a packet until the next [`Self::flush`], and opens a session if there is none.
-    pub fn send(&mut self, _now: Duration, _transmit: Transmit) {}
+    ///
+    /// The packet is dropped if it exceeds `MAX_PACKET_SIZE`, its queue is full, or its peer is this node or not an
+    /// active member.
+    pub fn send(&mut self, now: Duration, transmit: Transmit) {
+        let Transmit { peer: id, class, bytes } = transmit;
+        self.table.context.now = now;
+        if bytes.len() > MAX_PACKET_SIZE
+            || self.table.update_peer(id, |peer, context| peer.push_packet(context, class, bytes)).is_none()
+        {
+            self.table.context.counters.dropped_packets += 1;
+        }
+    }
 
     /// Handles timeouts and sends as much as pacing allows.
-    pub fn flush(&mut self, _now: Duration) {}
+    pub fn flush(&mut self, now: Duration) {
+        let Self { socket, table, .. } = self;
+        table.context.now = now;
+        table.scheduler.refill_tokens(now);
+        // Timers run first, so that no expired packet is sent.
+        table.run_timers();
+        while let Some(turn) = table.scheduler.start_turn(&table.context) {
+            table.update_peer(turn.peer, |peer, context| {
+                peer.scheduled_classes = peer.scheduled_classes.without(turn.class);
+                peer.send_turn(context, turn);
+            });
+            table.scheduler.finish_turn(&table.context, turn);
+            if table.context.batch.is_full() {
+                table.context.batch.send_to(now, socket.as_mut());
+            }
+        }
+        table.context.batch.send_to(now, socket.as_mut());
+        socket.flush(now);
+    }
 
     /// Passes received packets to `handler`. Returns true if it stopped at its work limit and more may be waiting.
-    pub fn receive(&mut self, _now: Duration, _handler: impl FnMut(MemberId, Class, Bytes)) -> bool {
+    pub fn receive(&mut self, now: Duration, mut handler: impl FnMut(MemberId, Class, Bytes)) -> bool {
+        let Self { socket, table, plaintext } = self;
+        table.context.now = now;
+        let (start, start_key_exchange_count) = (table.context.counters.received, table.context.key_exchange_count);
+        while socket.receive(now, &mut |datagrams| table.handle_datagrams(datagrams, plaintext, &mut handler)) {
+            let received = &table.context.counters.received;
+            if received.datagrams - start.datagrams >= MAX_DATAGRAMS_PER_CALL
+                || received.wire_bytes - start.wire_bytes >= MAX_BYTES_PER_CALL
+                || table.context.key_exchange_count - start_key_exchange_count >= MAX_KEY_EXCHANGES_PER_CALL
+            {
+                return true;
+            }
+        }
         false
     }
 
     /// The time at which [`Self::receive`] and [`Self::flush`] are due even if nothing arrives.
     pub fn next_deadline(&self) -> Option<Duration> {
-        self.socket.next_deadline()
+        let PeerTable { context, scheduler, timers, .. } = &self.table;
+        let timer = timers.first().map(|(deadline, _)| *deadline);
+        let unsent = (!context.batch.is_empty()).then_some(context.now);
+        find_earliest([timer, unsent, scheduler.next_deadline(), self.socket.next_deadline()])
     }
 
     /// Blocks until `timeout` elapses, `waker` is woken or, if `wake_on_readable` is set, a datagram arrives.
@@ -54,11 +126,91 @@ impl Endpoint {
     }
 
     pub fn counters(&self) -> Counters {
-        Counters::default()
+        let context = &self.table.context;
+        let mut counters = context.counters;
+        counters.sent.wire_bytes = context.batch.wire_bytes;
+        counters.sent.datagrams = context.batch.datagram_count;
+        counters.queued_bytes = context.memory.queued.iter().sum::<usize>() as u64;
+        counters.buffered_bytes = (context.memory.retransmit + context.memory.reassembly) as u64;
+        counters
     }
 
     /// Returns `None` if there is no established session with `peer`.
-    pub fn get_peer_info(&self, _peer: MemberId) -> Option<PeerInfo> {
-        None
+    pub fn get_peer_info(&self, peer: MemberId) -> Option<PeerInfo> {
+        self.table.peers.get(peer.index())?.as_ref()?.get_info()
+    }
+}
+
+struct PeerTable {
+    context: Context,
+    roster: Arc<Roster>,
+    /// Indexed by member id, and allocated at first use.
+    peers: Vec<Option<Box<Peer>>>,
+    scheduler: Scheduler,
+    /// Each peer's `scheduled_deadline`.
+    timers: BTreeSet<(Duration, MemberId)>,
+}
+
+impl PeerTable {
+    /// Applies `update` to an active member other than this node, then updates its timer and scheduler entries.
+    fn update_peer<T>(&mut self, id: MemberId, update: impl FnOnce(&mut Peer, &mut Context) -> T) -> Option<T> {
+        if self.peers.get(id.index()).is_none_or(Option::is_none) {
+            self.roster.get_active(id).filter(|_| id != self.context.identity.id)?;
+            self.peers.resize_with(self.peers.len().max(self.roster.members.len()), || None);
+            self.peers[id.index()] = Some(Box::new(Peer::new(id, self.roster.members[id.index()].clone())));
+        }
+        let peer = self.peers[id.index()].as_mut()?;
+        let result = update(peer, &mut self.context);
+        for class in peer.get_sendable_classes(&self.context).iter() {
+            if !peer.scheduled_classes.contains(class) {
+                peer.scheduled_classes = peer.scheduled_classes.with(class);
+                self.scheduler.push_peer(class, id);
+            }
+        }
+        // A later deadline leaves the entry as it is. The entry then fires early and is scheduled again.
+        if let Some(deadline) = peer.next_deadline()
+            && peer.scheduled_deadline.is_none_or(|scheduled| deadline < scheduled)
+        {
+            if let Some(scheduled) = peer.scheduled_deadline.replace(deadline) {
+                self.timers.remove(&(scheduled, id));
+            }
+            self.timers.insert((deadline, id));
+        }
+        Some(result)
+    }
+
+    fn run_timers(&mut self) {
+        let key_exchange_limit = self.context.key_exchange_count + MAX_KEY_EXCHANGES_PER_CALL;
+        while let Some(&(deadline, id)) = self.timers.first()
+            && deadline <= self.context.now
+            && self.context.key_exchange_count < key_exchange_limit
+        {
+            self.timers.pop_first();
+            self.update_peer(id, |peer, context| {
+                peer.scheduled_deadline.take_if(|scheduled| *scheduled == deadline);
+                peer.handle_timeout(context);
+            });
+        }
+    }
+
+    fn handle_datagrams(
+        &mut self,
+        datagrams: Datagrams<'_>,
+        plaintext: &mut [u8],
+        handler: &mut impl FnMut(MemberId, Class, Bytes),
+    ) {
+        // Datagrams that the kernel coalesced come from one socket. Any that names another sender fails authentication.
+        let accepted_count = wire::parse_sender(datagrams.bytes).and_then(|id| {
+            self.update_peer(id, |peer, context| {
+                let handler = &mut |class, packet| handler(id, class, packet);
+                let handle_datagram =
+                    |datagram| peer.handle_datagram(context, datagrams.address, datagram, plaintext, handler);
+                datagrams.iter().filter_map(handle_datagram).count()
+            })
+        });
+        let counters = &mut self.context.counters;
+        counters.received.datagrams += datagrams.iter().len() as u64;
+        counters.received.wire_bytes += datagrams.wire_size() as u64;
+        counters.rejected_datagrams += (datagrams.iter().len() - accepted_count.unwrap_or(0)) as u64;
     }
 }

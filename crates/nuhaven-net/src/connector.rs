@@ -1,0 +1,160 @@
+//! Handshakes with one peer: retries, address selection and rate limits.
+
+use std::{net::SocketAddr, time::Duration};
+
+use nuhaven_proto::roster::Member;
+use nuhaven_proto::types::MemberId;
+
+use crate::cipher::{Cipher, Decrypted};
+use crate::context::Context;
+use crate::handshake::{HANDSHAKE_SIZE, Initiator, PeerKey};
+use crate::session::Session;
+
+/// Timeouts of consecutive attempts. The last one repeats.
+const RETRY_TIMEOUTS_MILLIS: [u64; 3] = [250, 500, 1000];
+/// An attempt goes to this many of the peer's addresses, in rotation.
+const MAX_PARALLEL_ADDRESSES: usize = 3;
+/// Each responder runs `RESPONSE_BURST` key exchanges at once, and then one per `RESPONSE_INTERVAL`.
+const RESPONSE_BURST: u32 = 4;
+const RESPONSE_INTERVAL: Duration = Duration::from_secs(3);
+/// Limits a handshake's round-trip sample, which a busy peer inflates.
+const MAX_INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(700);
+
+#[derive(Default)]
+pub struct Connector {
+    /// Derived at first use. The inner value is `None` if the roster lists an invalid key.
+    peer_key: Option<Option<PeerKey>>,
+    /// Kept until a session is established, so that a retry costs no key exchange.
+    initiator: Option<Box<Initiator>>,
+    attempt_count: usize,
+    last_attempt_time: Duration,
+    pub next_attempt_time: Duration,
+    /// An unauthenticated address that the next attempt also goes to.
+    pub address_hint: Option<SocketAddr>,
+    newest_timestamp: u64,
+    /// Index 1 serves initiations above `newest_timestamp`. Index 0 serves the rest: replays, which therefore cannot
+    /// displace a new handshake, and a peer whose clock went backwards.
+    responders: [Responder; 2],
+}
+
+#[derive(Default)]
+struct Responder {
+    /// The time at which the rate limit's whole burst is available again.
+    refill_time: Duration,
+    pending: Option<Box<PendingSession>>,
+}
+
+/// A response whose initiator has not yet proved, with a first datagram, that its initiation was not a replay.
+struct PendingSession {
+    timestamp: u64,
+    response: Vec<u8>,
+    response_time: Duration,
+    cipher: Cipher,
+}
+
+impl Connector {
+    /// Derives the key that the other methods need, unless that is done.
+    pub fn prepare_key(&mut self, context: &mut Context, id: MemberId, member: &Member) {
+        self.peer_key.get_or_insert_with(|| {
+            context.key_exchange_count += 1;
+            PeerKey::new(&context.identity, id, member.keys.transport)
+        });
+    }
+
+    pub fn send_initiation(&mut self, context: &mut Context, member: &Member) {
+        let timeout = RETRY_TIMEOUTS_MILLIS[self.attempt_count.min(RETRY_TIMEOUTS_MILLIS.len() - 1)];
+        let mut addresses = context.resolver.resolve_names(context.now, &member.addresses);
+        let rotation = self.attempt_count * MAX_PARALLEL_ADDRESSES % addresses.len().max(1);
+        addresses.rotate_left(rotation);
+        addresses.truncate(MAX_PARALLEL_ADDRESSES);
+        addresses.extend(self.address_hint.take().filter(|hint| !addresses.contains(hint)));
+        self.attempt_count += 1;
+        self.last_attempt_time = context.now;
+        self.next_attempt_time = context.now + Duration::from_millis(timeout);
+        if self.initiator.is_none() {
+            context.key_exchange_count += 1;
+            self.initiator = self.peer_key().and_then(|key| Initiator::new(&context.identity, key)).map(Box::new);
+        }
+        if let Some(initiator) = &self.initiator {
+            addresses.into_iter().for_each(|address| context.batch.push_copy(address, &initiator.datagram));
+        }
+    }
+
+    /// Returns `None` if the datagram is rejected.
+    pub fn handle_initiation(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        datagram: &[u8; HANDSHAKE_SIZE],
+    ) -> Option<()> {
+        let peer_key = self.peer_key.as_ref()?.as_ref()?;
+        let initiation = peer_key.verify_datagram(datagram)?;
+        let timestamp = initiation.timestamp;
+        let mut pending_sessions = self.responders.iter_mut().filter_map(|responder| responder.pending.as_mut());
+        if let Some(pending) = pending_sessions.find(|pending| pending.timestamp == timestamp) {
+            pending.response_time = context.now;
+            context.batch.push_copy(source, &pending.response);
+            return Some(());
+        }
+        let responder = &mut self.responders[usize::from(timestamp > self.newest_timestamp)];
+        let refill_time = responder.refill_time.max(context.now) + RESPONSE_INTERVAL;
+        if refill_time > context.now + RESPONSE_INTERVAL * RESPONSE_BURST {
+            return None;
+        }
+        responder.refill_time = refill_time;
+        context.key_exchange_count += 1;
+        let (response, cipher) = peer_key.create_response(&context.identity, &initiation)?;
+        context.batch.push_copy(source, &response);
+        responder.pending = Some(Box::new(PendingSession { timestamp, response, response_time: context.now, cipher }));
+        if timestamp > self.newest_timestamp {
+            self.newest_timestamp = timestamp;
+            // This handshake is expected to complete, which makes one in the other direction redundant.
+            self.next_attempt_time = context.now + Duration::from_millis(RETRY_TIMEOUTS_MILLIS[0]);
+        }
+        Some(())
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        datagram: &[u8; HANDSHAKE_SIZE],
+    ) -> Option<Box<Session>> {
+        let response = self.peer_key()?.verify_datagram(datagram)?;
+        let initiator = self.initiator.take_if(|initiator| initiator.timestamp == response.timestamp)?;
+        context.key_exchange_count += 1;
+        let cipher = initiator.complete_handshake(&context.identity, &response)?;
+        Some(self.create_session(context, cipher, source, self.last_attempt_time))
+    }
+
+    /// Establishes the pending session that authenticates `datagram`, and decrypts the datagram into `plaintext`.
+    pub fn confirm_session(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        datagram: &[u8],
+        plaintext: &mut [u8],
+    ) -> Option<(Box<Session>, Decrypted)> {
+        let (decrypted, pending) = self.responders.iter_mut().find_map(|Responder { pending, .. }| {
+            Some((pending.as_mut()?.cipher.decrypt_datagram(datagram, plaintext)?, pending.take()?))
+        })?;
+        Some((self.create_session(context, pending.cipher, source, pending.response_time), decrypted))
+    }
+
+    fn peer_key(&self) -> Option<&PeerKey> {
+        self.peer_key.as_ref()?.as_ref()
+    }
+
+    fn create_session(
+        &mut self,
+        context: &mut Context,
+        cipher: Cipher,
+        address: SocketAddr,
+        send_time: Duration,
+    ) -> Box<Session> {
+        context.counters.handshakes += 1;
+        self.initiator = None;
+        self.attempt_count = 0;
+        Session::new(cipher, address, context.now.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME))
+    }
+}

@@ -1,0 +1,60 @@
+//! The endpoint state that all peers share.
+
+use std::time::Duration;
+
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::types::{FederationId, MemberId};
+
+use crate::Counters;
+use crate::batch::Batch;
+use crate::handshake::Identity;
+use crate::resolver::Resolver;
+
+/// Parity is sent for this long after a loss on any link.
+const PARITY_DURATION: Duration = Duration::from_secs(60);
+
+pub struct Context {
+    pub now: Duration,
+    pub identity: Identity,
+    pub mtu: usize,
+    pub batch: Batch,
+    pub resolver: Resolver,
+    pub counters: Counters,
+    pub memory: MemoryUsage,
+    /// Number of handshake steps so far that needed X25519. It bounds the work of one call.
+    pub key_exchange_count: u64,
+    pub parity_until: Duration,
+}
+
+/// Bytes held for all peers.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct MemoryUsage {
+    /// Send queues, by class.
+    pub queued: [usize; 5],
+    pub retransmit: usize,
+    pub reassembly: usize,
+}
+
+impl Context {
+    pub fn new(key: &NodeKey, own_id: MemberId, federation: FederationId, mtu: usize, resolver: Resolver) -> Self {
+        Self {
+            now: Duration::ZERO,
+            identity: Identity::new(key, own_id, federation),
+            mtu,
+            batch: Batch::default(),
+            resolver,
+            counters: Counters::default(),
+            memory: MemoryUsage::default(),
+            key_exchange_count: 0,
+            parity_until: Duration::ZERO,
+        }
+    }
+
+    pub fn record_loss(&mut self) {
+        self.parity_until = self.now + PARITY_DURATION;
+    }
+}
+
+pub fn find_earliest(deadlines: impl IntoIterator<Item = Option<Duration>>) -> Option<Duration> {
+    deadlines.into_iter().flatten().min()
+}

@@ -1,0 +1,141 @@
+//! The Noise handshake, and the MAC that filters handshake datagrams before any per-handshake key exchange.
+
+use std::time::SystemTime;
+
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::roster::Roster;
+use nuhaven_proto::types::{FederationId, MemberId};
+
+use crate::cipher::Cipher;
+use crate::wire;
+
+const NOISE_PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
+/// An ephemeral key and the tag of an empty payload.
+const NOISE_MESSAGE_SIZE: usize = 48;
+const MAC_SIZE: usize = 16;
+const TIMESTAMP_SIZE: usize = 8;
+const NOISE_OFFSET: usize = wire::HEADER_SIZE + TIMESTAMP_SIZE;
+/// Size of both datagrams, so a response does not amplify an initiation.
+pub const HANDSHAKE_SIZE: usize = NOISE_OFFSET + NOISE_MESSAGE_SIZE + MAC_SIZE;
+
+/// Returns a new datagram that opens a session with `peer`, or `None` if `peer` is not an active member.
+///
+/// An [`Endpoint`](crate::Endpoint) sends these by itself. Load tests use this function to exercise the rate limits.
+pub fn create_initiation(key: &NodeKey, own_id: MemberId, roster: &Roster, peer: MemberId) -> Option<Vec<u8>> {
+    let identity = Identity::new(key, own_id, roster.federation);
+    let peer_key = PeerKey::new(&identity, peer, roster.get_active(peer)?.keys.transport)?;
+    Some(Initiator::new(&identity, &peer_key)?.datagram)
+}
+
+/// This node's side of every handshake.
+pub struct Identity {
+    pub id: MemberId,
+    federation: FederationId,
+    secret: [u8; 32],
+}
+
+impl Identity {
+    pub fn new(key: &NodeKey, id: MemberId, federation: FederationId) -> Self {
+        Self { id, federation, secret: key.transport_secret() }
+    }
+}
+
+/// A peer's static key, and the MAC key that only this pair of members can derive.
+pub struct PeerKey {
+    id: MemberId,
+    public_key: [u8; 32],
+    mac_key: [u8; 32],
+}
+
+/// A handshake datagram with a valid MAC. It may be a replay.
+pub struct HandshakeMessage<'a> {
+    /// The initiator's clock in microseconds, which the response repeats.
+    pub timestamp: u64,
+    noise_message: &'a [u8],
+}
+
+impl PeerKey {
+    /// Costs one X25519 operation. Returns `None` if `public_key` has low order.
+    pub fn new(identity: &Identity, id: MemberId, public_key: [u8; 32]) -> Option<Self> {
+        let shared_secret = curve25519_dalek::MontgomeryPoint(public_key).mul_clamped(identity.secret).0;
+        let mac_key =
+            blake3::derive_key("nuhaven 1 handshake mac", &[&shared_secret[..], &identity.federation.0].concat());
+        (shared_secret != [0; 32]).then_some(Self { id, public_key, mac_key })
+    }
+
+    pub fn verify_datagram<'a>(&self, datagram: &'a [u8]) -> Option<HandshakeMessage<'a>> {
+        let (content, mac) = datagram.split_at_checked(HANDSHAKE_SIZE - MAC_SIZE)?;
+        aws_lc_rs::constant_time::verify_slices_are_equal(&self.compute_mac(content), mac).ok()?;
+        let timestamp = u64::from_le_bytes(*content[wire::HEADER_SIZE..].first_chunk()?);
+        Some(HandshakeMessage { timestamp, noise_message: &content[NOISE_OFFSET..] })
+    }
+
+    /// Returns the response to `initiation` and the new session's cipher.
+    pub fn create_response(&self, identity: &Identity, initiation: &HandshakeMessage<'_>) -> Option<(Vec<u8>, Cipher)> {
+        let mut state = self.build_state(identity, false, initiation.timestamp).ok()?;
+        state.read_message(initiation.noise_message, &mut []).ok()?;
+        let datagram = self.write_datagram(identity, wire::RESPONSE, initiation.timestamp, &mut state)?;
+        Some((datagram, Cipher::new(identity.id, &mut state)))
+    }
+
+    fn build_state(
+        &self,
+        identity: &Identity,
+        is_initiator: bool,
+        timestamp: u64,
+    ) -> Result<snow::HandshakeState, snow::Error> {
+        let ids =
+            if is_initiator { [identity.id, self.id] } else { [self.id, identity.id] }.map(|id| id.0.to_le_bytes());
+        let prologue =
+            [&b"nuhaven"[..], &[wire::VERSION], &identity.federation.0, ids.as_flattened(), &timestamp.to_le_bytes()]
+                .concat();
+        let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?)
+            .prologue(&prologue)?
+            .local_private_key(&identity.secret)?
+            .remote_public_key(&self.public_key)?;
+        if is_initiator { builder.build_initiator() } else { builder.build_responder() }
+    }
+
+    fn write_datagram(
+        &self,
+        identity: &Identity,
+        datagram_type: u8,
+        timestamp: u64,
+        state: &mut snow::HandshakeState,
+    ) -> Option<Vec<u8>> {
+        let mut datagram = Vec::with_capacity(HANDSHAKE_SIZE);
+        wire::write_header(&mut datagram, datagram_type, identity.id);
+        datagram.extend(timestamp.to_le_bytes());
+        datagram.resize(NOISE_OFFSET + NOISE_MESSAGE_SIZE, 0);
+        state.write_message(&[], &mut datagram[NOISE_OFFSET..]).ok()?;
+        datagram.extend(self.compute_mac(&datagram));
+        Some(datagram)
+    }
+
+    fn compute_mac(&self, content: &[u8]) -> [u8; MAC_SIZE] {
+        let hash = blake3::keyed_hash(&self.mac_key, content);
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+}
+
+/// An initiation that awaits its response.
+pub struct Initiator {
+    pub datagram: Vec<u8>,
+    pub timestamp: u64,
+    state: snow::HandshakeState,
+}
+
+impl Initiator {
+    pub fn new(identity: &Identity, peer_key: &PeerKey) -> Option<Self> {
+        // A wrong wall clock only moves this node's initiations to the responder's second rate limit.
+        let timestamp = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let mut state = peer_key.build_state(identity, true, timestamp).ok()?;
+        let datagram = peer_key.write_datagram(identity, wire::INITIATION, timestamp, &mut state)?;
+        Some(Self { datagram, timestamp, state })
+    }
+
+    pub fn complete_handshake(mut self, identity: &Identity, response: &HandshakeMessage<'_>) -> Option<Cipher> {
+        self.state.read_message(response.noise_message, &mut []).ok()?;
+        Some(Cipher::new(identity.id, &mut self.state))
+    }
+}

@@ -1,0 +1,234 @@
+//! An established session: converts between packets and encrypted datagrams.
+
+use std::{net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use nuhaven_proto::types::Class;
+
+use crate::cipher::{CIPHER_OVERHEAD, Cipher};
+use crate::context::{Context, find_earliest};
+use crate::parity::{self, GroupPart, ParityDecoder};
+use crate::queue::{ClassSet, SendQueues};
+use crate::reassembly::Reassembly;
+use crate::receiver::Receiver;
+use crate::scheduler::Turn;
+use crate::sender::Sender;
+use crate::socket::get_header_size;
+use crate::wire::{self, Plaintext, Prefix};
+
+/// A new handshake starts if nothing arrives for this long after a report request. The session stays in use.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Session {
+    pub cipher: Cipher,
+    sender: Sender,
+    receiver: Receiver,
+    parity_decoder: ParityDecoder,
+    reassembly: Reassembly,
+    /// The source of the newest authenticated datagram.
+    pub address: SocketAddr,
+}
+
+/// The parity group that is being sent.
+#[derive(Default)]
+struct ParityGroup {
+    size: u8,
+    accumulator: Vec<u8>,
+}
+
+impl Session {
+    pub fn new(cipher: Cipher, address: SocketAddr, round_trip_time: Duration) -> Box<Self> {
+        Box::new(Self {
+            cipher,
+            sender: Sender::new(round_trip_time),
+            receiver: Receiver::default(),
+            parity_decoder: ParityDecoder::default(),
+            reassembly: Reassembly::default(),
+            address,
+        })
+    }
+
+    pub fn round_trip_time(&self) -> Duration {
+        self.sender.round_trip_time()
+    }
+
+    /// The time from which a new handshake is to replace this session.
+    pub fn get_replacement_time(&self) -> Option<Duration> {
+        if self.cipher.needs_rekey() {
+            return Some(Duration::ZERO);
+        }
+        self.sender.unanswered_since.map(|request_time| request_time + RESPONSE_TIMEOUT)
+    }
+
+    /// Handles the plaintext of the authenticated datagram with `nonce`.
+    pub fn handle_plaintext(
+        &mut self,
+        context: &mut Context,
+        nonce: u32,
+        plaintext: &[u8],
+        handler: &mut impl FnMut(Class, Bytes),
+    ) {
+        self.sender.unanswered_since = None;
+        let Some((plaintext, is_report_requested)) = Plaintext::parse(plaintext) else {
+            context.counters.rejected_datagrams += 1;
+            return;
+        };
+        if is_report_requested {
+            self.receiver.request_report(context.now, nonce);
+        }
+        match plaintext {
+            Plaintext::Unsequenced(body) => self.deliver_frames(context, body, handler),
+            Plaintext::Sequenced(prefix, body) => {
+                if self.receiver.accept_sequence(context.now, prefix) {
+                    self.deliver_frames(context, body, handler);
+                }
+                if let Some(index) = prefix.group.checked_sub(1) {
+                    let first = Prefix { sequence: prefix.sequence.saturating_sub(index.into()), ..prefix };
+                    self.handle_group_part(context, first, GroupPart::Data { index }, body, handler);
+                }
+            }
+            Plaintext::Parity(first, body) => {
+                self.handle_group_part(context, first, GroupPart::Parity { group_size: first.group }, body, handler);
+                self.receiver.advance_to(context.now, first, first.sequence + u32::from(first.group));
+            }
+            Plaintext::Probe(prefix) => self.receiver.advance_to(context.now, prefix, prefix.sequence),
+            Plaintext::Report(report, missing) => self.sender.handle_report(context, report, missing),
+        }
+    }
+
+    /// The classes of `queues` that can be sent now.
+    pub fn get_sendable_classes(&self, context: &Context, queues: &SendQueues) -> ClassSet {
+        let is_sendable = |class: &Class| !queues.needs_repair(*class) || self.sender.is_window_open(context);
+        queues.iter_non_empty(ClassSet::ALL).filter(is_sendable).fold(ClassSet::default(), ClassSet::with)
+    }
+
+    pub fn next_retransmission_class(&self) -> Option<Class> {
+        self.sender.next_retransmission_class()
+    }
+
+    pub fn send_retransmissions(&mut self, context: &mut Context, turn: Turn) {
+        while turn.has_budget(context)
+            && self.next_retransmission_class().is_some_and(|class| turn.classes.contains(class))
+        {
+            if let Some(prefix) = self.sender.pop_retransmission() {
+                self.send_record(context, prefix, None);
+            }
+        }
+    }
+
+    /// Sends new datagrams until `turn` or the window is exhausted.
+    pub fn send_queued(&mut self, context: &mut Context, queues: &mut SendQueues, turn: Turn) {
+        let capacity = context.mtu - get_header_size(self.address) - CIPHER_OVERHEAD - wire::SEQUENCED_PREFIX_SIZE;
+        let needs_parity = context.now < context.parity_until
+            && capacity <= parity::MAX_BODY_SIZE
+            && queues.count_bytes(turn.classes).min(turn.quantum) > (parity::MIN_BURST_SIZE - 1) * capacity;
+        let mut group = needs_parity.then(ParityGroup::default);
+        while turn.has_budget(context) {
+            let is_sequenced = queues.iter_non_empty(turn.classes).any(|class| queues.needs_repair(class))
+                && self.sender.is_window_open(context);
+            let frames = queues.take_frames(context, turn.classes, capacity, is_sequenced);
+            if frames.is_empty() {
+                break;
+            }
+            if !is_sequenced {
+                self.send_datagram(context, |output| {
+                    output.push(wire::UNSEQUENCED);
+                    frames.iter().for_each(|frame| frame.write_to(output));
+                });
+                continue;
+            }
+            let prefix = self.sender.next_prefix();
+            self.sender.push_record(context, frames);
+            self.send_record(context, prefix, group.as_mut());
+            if let Some(group) = group.as_mut().filter(|group| group.size == parity::MAX_GROUP_SIZE) {
+                self.send_parity(context, std::mem::take(group));
+            }
+        }
+        if let Some(group) = group.filter(|group| group.size > 1) {
+            self.send_parity(context, group);
+        }
+    }
+
+    /// Sends a datagram without frames, which announces the next sequence number and may request a report.
+    pub fn send_probe(&mut self, context: &mut Context) {
+        let flag = self.sender.poll_request_flag(context, self.cipher.next_nonce());
+        let prefix = self.sender.next_prefix();
+        self.send_datagram(context, |output| prefix.write_to(output, wire::PROBE | flag));
+    }
+
+    pub fn next_deadline(&self) -> Option<Duration> {
+        find_earliest([self.sender.next_deadline(), self.receiver.next_deadline(), self.reassembly.next_deadline()])
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.drop_expired(context, context.now);
+        if let Some((report, missing)) = self.receiver.poll_report(context.now) {
+            self.send_datagram(context, |output| report.write_to(output, missing.into_iter()));
+        }
+        if self.sender.poll_probe(context.now) {
+            self.send_probe(context);
+        }
+    }
+
+    /// Releases the buffers that expire by `time`.
+    pub fn drop_expired(&mut self, context: &mut Context, time: Duration) {
+        self.sender.drop_expired(context, time);
+        self.reassembly.drop_expired(context, time);
+    }
+
+    fn deliver_frames(&mut self, context: &mut Context, body: &[u8], handler: &mut impl FnMut(Class, Bytes)) {
+        for frame in wire::parse_frames(body) {
+            if let Some(packet) = self.reassembly.insert_frame(context, &frame) {
+                context.counters.received.record_packet(frame.class, packet.len());
+                handler(frame.class, packet);
+            }
+        }
+    }
+
+    fn handle_group_part(
+        &mut self,
+        context: &mut Context,
+        first: Prefix,
+        part: GroupPart,
+        body: &[u8],
+        handler: &mut impl FnMut(Class, Bytes),
+    ) {
+        if let Some((sequence, body)) = self.parity_decoder.insert_part(first.sequence, part, body)
+            && self.receiver.accept_sequence(context.now, Prefix { sequence, ..first })
+        {
+            context.counters.recovered_datagrams += 1;
+            context.record_loss();
+            self.deliver_frames(context, &body, handler);
+        }
+    }
+
+    /// Sends the buffered frames of `prefix.sequence`, and adds them to `group`.
+    fn send_record(&mut self, context: &mut Context, prefix: Prefix, group: Option<&mut ParityGroup>) {
+        let flag = self.sender.poll_request_flag(context, self.cipher.next_nonce());
+        let prefix = Prefix { group: group.as_ref().map_or(0, |group| group.size + 1), ..prefix };
+        let write_plaintext = |output: &mut Vec<u8>| {
+            prefix.write_to(output, wire::SEQUENCED | flag);
+            let body_start = output.len();
+            self.sender.get_frames(prefix.sequence).iter().for_each(|frame| frame.write_to(output));
+            if let Some(group) = group {
+                group.size += 1;
+                parity::xor_into(&mut group.accumulator, &output[body_start..]);
+            }
+        };
+        context.batch.push_datagram(self.address, |output| self.cipher.write_datagram(output, write_plaintext));
+    }
+
+    /// Sends the parity of a group that ends with the last new datagram.
+    fn send_parity(&mut self, context: &mut Context, group: ParityGroup) {
+        let next = self.sender.next_prefix();
+        let prefix = Prefix { sequence: next.sequence - u32::from(group.size), group: group.size, ..next };
+        self.send_datagram(context, |output| {
+            prefix.write_to(output, wire::PARITY);
+            output.extend_from_slice(&group.accumulator);
+        });
+    }
+
+    fn send_datagram(&mut self, context: &mut Context, write_plaintext: impl FnOnce(&mut Vec<u8>)) {
+        context.batch.push_datagram(self.address, |output| self.cipher.write_datagram(output, write_plaintext));
+    }
+}

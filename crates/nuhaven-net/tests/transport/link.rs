@@ -1,0 +1,146 @@
+//! Packing, repair, pacing and memory bounds.
+
+use std::{collections::HashSet, time::Duration};
+
+use nuhaven_net::Config;
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE};
+use rand::RngExt;
+
+use crate::network::{Network, ROUND_TRIP_MILLIS};
+
+const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull];
+
+#[test]
+fn every_size_near_a_boundary_arrives_within_the_mtu() {
+    for mtu in [Config::MIN_MTU, 1500, Config::MAX_MTU] {
+        let mut network = Network::new_connected(2, Config { mtu, ..Config::default() });
+        for size in (mtu - 80..mtu - 50).chain([0, 1, 65_536, MAX_PACKET_SIZE]) {
+            let expected = CLASSES.map(|class| network.send_packet(0, 1, class, size));
+            network.run_for(3 * ROUND_TRIP_MILLIS);
+            assert!(network.delivered.drain(..).eq(expected), "mtu {mtu}, size {size}");
+        }
+        assert_eq!(network.lock_medium().log.iter().map(|datagram| datagram.bytes.len() + 28).max(), Some(mtu));
+        assert_eq!(network.get_counters(0).sent, network.get_counters(1).received);
+    }
+}
+
+#[test]
+fn invalid_packets_and_settings_are_refused() {
+    let mut network = Network::new(2, Config::default(), 0);
+    for (receiver, size) in [(1, MAX_PACKET_SIZE + 1), (0, 10), (2, 10)] {
+        network.send_packet(0, receiver, Class::Push, size);
+    }
+    assert_eq!(network.get_counters(0).dropped_packets, 3);
+    network.assert_idle();
+    let error = Config { mtu: 576, ..Config::default() }.validate().unwrap_err();
+    assert_eq!(error.to_string(), "mtu 576 is outside the range 1280 to 60000");
+}
+
+#[test]
+fn packets_arrive_intact_and_at_most_once_under_loss_duplication_reordering_and_restarts() {
+    for seed in 0..12 {
+        let (loss_probability, has_restarts) = [(0.005, false), (0.05, false), (0.3, true)][seed as usize % 3];
+        let mut network = Network::new(2, Config::default(), seed);
+        let mut medium = network.lock_medium();
+        (medium.loss_probability, medium.duplicate_probability) = (loss_probability, 0.05);
+        medium.jitter = Duration::from_millis(4);
+        drop(medium);
+        let mut undelivered = HashSet::new();
+        for step in 0..600 {
+            let size =
+                network.lock_medium().random.random_range(16..[2000, MAX_PACKET_SIZE][usize::from(step % 7 == 0)]);
+            undelivered.insert(network.send_packet(step % 2, 1 - step % 2, CLASSES[step % 5], size));
+            network.run_for(10);
+            if has_restarts && step % 151 == 150 {
+                network.restart_node(step % 2);
+            }
+        }
+        network.run_for(10_000);
+        assert!(network.delivered.iter().all(|packet| undelivered.remove(packet)), "seed {seed}");
+        assert!(network.delivered.len() > 100, "seed {seed}");
+        assert!(has_restarts || undelivered.iter().all(|packet| packet.2 <= Class::Control), "seed {seed}");
+        network.assert_idle();
+    }
+}
+
+#[test]
+fn votes_and_small_control_packets_cause_no_other_datagram() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.lock_medium().loss_probability = 0.1;
+    network.lock_medium().log.clear();
+    for _ in 0..200 {
+        network.send_packet(0, 1, Class::Vote, 1000);
+        network.send_packet(0, 1, Class::Control, 100);
+        network.run_for(125);
+    }
+    assert_eq!(network.lock_medium().log.len(), 200);
+}
+
+#[test]
+fn steady_push_with_jitter_needs_few_reports_and_no_retransmission() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.lock_medium().jitter = Duration::from_millis(4);
+    for _ in 0..1000 {
+        network.send_packet(0, 1, Class::Push, 10_000);
+        network.run_for(5);
+    }
+    network.run_for(ROUND_TRIP_MILLIS / 2);
+    assert_eq!((network.delivered.len(), network.get_counters(0).retransmitted_datagrams), (1000, 0));
+    assert!(network.get_counters(1).sent.datagrams <= 55);
+}
+
+#[test]
+fn tail_loss_is_repaired_in_one_round_trip_and_enables_parity() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.lose_datagram(0);
+    let small = network.send_packet(0, 1, Class::Push, 1000);
+    network.run_for(ROUND_TRIP_MILLIS * 3 / 2 + 30);
+    assert!(network.delivered.drain(..).eq([small]));
+    for offset in [0, 10, 30, 55] {
+        network.run_for(1000);
+        network.lose_datagram(offset);
+        let large = network.send_packet(0, 1, Class::Push, 65_536);
+        network.run_for(ROUND_TRIP_MILLIS / 2 + 1);
+        assert!(network.delivered.drain(..).eq([large]), "offset {offset}");
+    }
+    assert_eq!((network.get_counters(0).retransmitted_datagrams, network.get_counters(1).recovered_datagrams), (1, 4));
+}
+
+#[test]
+fn unresponsive_peer_costs_bounded_traffic_and_memory() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.lock_medium().loss_probability = 1.0;
+    for _ in 0..1000 {
+        network.send_packet(0, 1, Class::Pull, 50_000);
+        network.run_for(10);
+        let counters = network.get_counters(0);
+        assert!(counters.queued_bytes + counters.buffered_bytes < 5 << 20 && counters.sent.wire_bytes < 1 << 20);
+    }
+    network.run_for(7000);
+    network.assert_idle();
+    network.lock_medium().loss_probability = 0.0;
+    let expected = [(); 16].map(|()| network.send_packet(0, 1, Class::Pull, 65_536));
+    network.run_for(8 * ROUND_TRIP_MILLIS);
+    assert!(network.delivered == expected);
+}
+
+#[test]
+fn saturated_uplink_is_paced_and_shared_among_classes_and_peers() {
+    let rate = 2_000_000;
+    let mut network = Network::new_connected(5, Config { uplink_bytes_per_second: Some(rate), ..Config::default() });
+    let flows = [(1, Class::Control), (2, Class::Push), (3, Class::Push), (3, Class::Push), (4, Class::Pull)];
+    for _ in 0..40 {
+        for (receiver, class) in flows {
+            network.send_packet(0, receiver, class, 60_000);
+        }
+        let vote = network.send_packet(0, 1, Class::Vote, 1000);
+        network.run_for(50);
+        assert!(network.delivered.contains(&vote));
+    }
+    let total = network.get_counters(0).sent.wire_bytes;
+    assert!(total.abs_diff(2 * rate) < rate / 20, "sent {total} bytes");
+    for (receiver, expected_percent) in [(1, 40), (2, 20), (3, 20), (4, 20)] {
+        let percent = network.get_counters(receiver).received.wire_bytes * 100 / total;
+        assert!(percent.abs_diff(expected_percent) <= 3, "node {receiver} received {percent}%");
+    }
+}

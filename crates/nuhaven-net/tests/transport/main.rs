@@ -1,0 +1,6 @@
+//! Tests of the public interface, on a seeded in-memory network and on loopback sockets.
+
+mod link;
+mod loopback;
+mod network;
+mod sessions;
