@@ -8,3 +8,4 @@ pub mod generate;
 pub mod history;
 pub mod report;
 pub mod scenario;
+pub mod simulator;

@@ -22,6 +22,8 @@ enum Command {
     Plan(Box<ScenarioArguments>),
     /// Print the generated workload as a trace
     Generate(Box<ScenarioArguments>),
+    /// Run the engine and the log on a simulated network and disk, deterministically from the seed
+    Simulate(Box<nuhaven_harness::simulator::Arguments>),
 }
 
 fn main() -> ExitCode {
@@ -29,6 +31,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Plan(arguments) => print_plan(&arguments, json),
         Command::Generate(arguments) => nuhaven_harness::generate::print_trace(&arguments),
+        Command::Simulate(arguments) => nuhaven_harness::simulator::run_command(&arguments, json),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -86,8 +86,16 @@ fn check_signatures(scenario: &Scenario, history: &History, violations: &mut Vio
     }
     let mut rng = create_rng(scenario.arguments.seed, "signature batches");
     for (sender, versions) in by_sender {
-        let key = VerificationKeyBytes::from(scenario.derive_key(sender).public_keys().signing);
-        let to_item = |version: &Version| batch::Item::from((key, Signature::from(version.signature), &version.id.0));
+        let first_keys = scenario.derive_key(sender).public_keys();
+        let to_item = |version: &Version| {
+            let roster = history.rosters.iter().find(|roster| roster.version == version.slot.seq.roster_version());
+            let keys = roster.and_then(|roster| roster.members.get(sender)).map_or(first_keys, |member| member.keys);
+            batch::Item::from((
+                VerificationKeyBytes::from(keys.signing),
+                Signature::from(version.signature),
+                &version.id.0,
+            ))
+        };
         for versions in versions.chunks(SIGNATURE_BATCH_SIZE) {
             let mut verifier = batch::Verifier::new();
             versions.iter().for_each(|version| verifier.queue(to_item(version)));

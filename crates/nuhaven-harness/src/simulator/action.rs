@@ -1,0 +1,255 @@
+//! Faults and operator actions.
+
+use std::time::Duration;
+
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::roster::RosterDraft;
+use rand::RngExt;
+
+use super::Simulation;
+use super::environment::create_member;
+use super::transport::get_key_prefix;
+use crate::checker::Promise;
+use crate::scenario::{Fault, Operation, derive_seed};
+
+/// Above this loss probability, no time limit applies to any node.
+const MAX_TOLERATED_LOSS: f64 = 0.05;
+/// How long [`Action::Revoke`] waits for a delivery.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An action that does not apply to a node's state, such as restarting a running node, has no effect on that node.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// An operation of the trace format. Those on a data directory first kill the process.
+    Trace(Operation, Vec<usize>),
+    /// Kills the processes and drops or tears their unsynced writes.
+    LosePower(Vec<usize>),
+    FillDisk {
+        node: usize,
+        free_bytes: u64,
+    },
+    /// Removes the capacity limit and restarts the process.
+    FreeDisk {
+        node: usize,
+    },
+    FlipBit {
+        node: usize,
+    },
+    SetClock {
+        node: usize,
+        offset_micros: i64,
+    },
+    /// Sets the loss probability per datagram; `None` restores that of the network profile.
+    SetLoss(Option<f64>),
+    /// Signs a roster that adds the next node, and starts it.
+    Join,
+    /// Waits for the first delivery of one of the node's messages, then applies its revocation at every running node.
+    Revoke {
+        node: usize,
+    },
+    /// Signs a roster with a new key for the node, and restarts the node with both.
+    RotateKey {
+        node: usize,
+    },
+    /// Applies the latest roster at the node.
+    ApplyRoster {
+        node: usize,
+    },
+    /// Applies the latest roster at one available member. New and rekeyed members count as available from then on.
+    SpreadRoster,
+}
+
+/// Which nodes the checker holds to its time limits, according to the actions alone.
+pub struct Availability {
+    is_available: Vec<bool>,
+    /// Whether the other members may lack the roster that admits the node's key.
+    is_awaiting_roster: Vec<bool>,
+}
+
+impl Availability {
+    pub fn new(node_count: usize) -> Self {
+        Self { is_available: vec![true; node_count], is_awaiting_roster: vec![false; node_count] }
+    }
+
+    pub fn is_available(&self, node: usize) -> bool {
+        self.is_available[node]
+    }
+}
+
+impl Simulation {
+    pub fn apply_action(&mut self, action: &Action) {
+        tracing::info!(at = ?self.now(), ?action);
+        match *action {
+            Action::Trace(operation @ (Operation::Partition | Operation::Heal), ref nodes) => {
+                self.record_fault(operation, nodes.clone());
+                let (hosts, side) = (&mut self.environment.network.hosts, self.environment.scenario.faults.len());
+                match operation {
+                    Operation::Heal => hosts.iter_mut().for_each(|host| host.side = 0),
+                    _ => nodes.iter().for_each(|node| hosts[*node].side = side),
+                }
+            }
+            Action::Trace(operation, ref nodes) => nodes.iter().for_each(|node| self.apply_operation(operation, *node)),
+            Action::LosePower(ref nodes) => {
+                for index in nodes {
+                    let node = &mut self.nodes[*index];
+                    node.kill_process();
+                    node.file_system.lose_power(node.rng.random());
+                }
+            }
+            Action::FillDisk { node, free_bytes } => {
+                let node = &mut self.nodes[node];
+                node.is_disk_full = true;
+                node.file_system.set_capacity(Some(node.file_system.get_used_bytes() + free_bytes));
+            }
+            Action::FreeDisk { node } => {
+                self.apply_action(&Action::Trace(Operation::Kill, vec![node]));
+                self.nodes[node].is_disk_full = false;
+                self.nodes[node].file_system.set_capacity(None);
+                self.start_node(node);
+            }
+            Action::FlipBit { node: index } => {
+                let node = &mut self.nodes[index];
+                let location = node.file_system.flip_random_bit(node.rng.random());
+                tracing::info!(?location);
+            }
+            Action::SetClock { node, offset_micros } => self.nodes[node].clock_offset_micros = offset_micros,
+            Action::SetLoss(probability) => self.environment.network.set_loss(probability),
+            Action::Join => {
+                let node = self.roster().roster().members.len();
+                let member = create_member(self.scenario(), node);
+                self.sign_roster(|draft| draft.members.push(member));
+                self.start_with_latest_roster(node);
+            }
+            Action::Revoke { node } => {
+                self.wait_for_delivery(node);
+                self.sign_roster(|draft| draft.members[node].is_revoked = true);
+                (0..self.nodes.len()).for_each(|node| self.apply_rosters(node));
+            }
+            Action::RotateKey { node } => {
+                let key = NodeKey::from_seed(derive_seed(
+                    self.scenario().arguments.seed,
+                    "rotated key",
+                    self.rosters.len() as u64,
+                ));
+                self.sign_roster(|draft| draft.members[node].keys = key.public_keys());
+                self.nodes[node].kill_process();
+                self.nodes[node].key = key;
+                self.start_with_latest_roster(node);
+            }
+            Action::ApplyRoster { node } => self.apply_rosters(node),
+            Action::SpreadRoster => {
+                let available = self.scenario().honest_nodes().find(|node| self.availability.is_available(*node));
+                available.into_iter().for_each(|node| self.apply_rosters(node));
+                self.availability.is_awaiting_roster.fill(false);
+            }
+        }
+        self.update_availability();
+    }
+
+    /// Makes a new process known to the network model.
+    pub(super) fn register_process(&mut self, index: usize) {
+        let identity = &mut self.environment.network.hosts[index].identity;
+        identity.generation += 1;
+        identity.key_prefix = get_key_prefix(&self.nodes[index].key.public_keys());
+        self.nodes[index].transport.clear();
+    }
+
+    /// Records each change of availability as a pause or a resume, from which the checker derives outages.
+    pub(super) fn update_availability(&mut self) {
+        let (mut resumed, mut paused) = (Vec::new(), Vec::new());
+        for (index, node) in self.nodes.iter().enumerate() {
+            let is_responsive = node.process.as_ref().is_some_and(|process| !process.is_paused);
+            self.environment.network.hosts[index].is_responsive = is_responsive;
+            let is_available = is_responsive
+                && !node.is_disk_full
+                && !self.availability.is_awaiting_roster[index]
+                && self.roster().roster().get_active(node.member).is_some()
+                && self.environment.network.loss_probability <= MAX_TOLERATED_LOSS;
+            if std::mem::replace(&mut self.availability.is_available[index], is_available) != is_available {
+                if is_available { &mut resumed } else { &mut paused }.push(index);
+            }
+        }
+        for (operation, nodes) in [(Operation::Pause, paused), (Operation::Resume, resumed)] {
+            if !nodes.is_empty() {
+                self.record_fault(operation, nodes);
+            }
+        }
+    }
+
+    fn record_fault(&mut self, operation: Operation, nodes: Vec<usize>) {
+        let at = self.now();
+        self.environment.scenario.faults.push(Fault { at, operation, nodes });
+    }
+
+    fn apply_operation(&mut self, operation: Operation, index: usize) {
+        let (at, node) = (self.now(), &mut self.nodes[index]);
+        match operation {
+            Operation::Restart => return self.start_node(index),
+            Operation::Pause | Operation::Resume => {
+                return node.process.iter_mut().for_each(|process| {
+                    process.is_paused = operation == Operation::Pause;
+                    process.request_poll(self.time);
+                });
+            }
+            _ => node.kill_process(),
+        }
+        match (operation, &node.snapshot) {
+            (Operation::Snapshot, _) => {
+                node.snapshot = Some(node.file_system.take_snapshot());
+                return node.client.iter_mut().for_each(|client| client.take_snapshot());
+            }
+            (Operation::Rollback, Some(snapshot)) => {
+                node.file_system.restore_snapshot(snapshot);
+                node.client.iter_mut().for_each(|client| client.restore_snapshot(at));
+            }
+            (Operation::Wipe, _) => {
+                node.file_system.remove_all_files();
+                node.client.iter_mut().for_each(|client| client.handle_wipe(at));
+            }
+            _ => return,
+        }
+        node.monitor.iter().for_each(|monitor| monitor.lock().handle_disk_loss());
+    }
+
+    fn start_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        if node.process.is_some() {
+            return;
+        }
+        match node.start_process(self.time, &self.environment) {
+            Ok(()) => self.register_process(index),
+            Err(_) if node.is_disk_full => {}
+            Err(error) => node.violations.add(Promise::Liveness, format_args!("node {index} failed to start: {error}")),
+        }
+    }
+
+    fn start_with_latest_roster(&mut self, node: usize) {
+        self.nodes[node].configured_roster = self.roster().clone();
+        self.availability.is_awaiting_roster[node] = true;
+        self.start_node(node);
+    }
+
+    fn sign_roster(&mut self, edit: impl FnOnce(&mut RosterDraft)) {
+        let roster = self.roster().create_successor(self.scenario().derive_authority_seed(), edit);
+        self.rosters.push(roster.expect("actions make only valid roster changes"));
+    }
+
+    fn apply_rosters(&mut self, node: usize) {
+        if self.environment.network.hosts[node].is_responsive {
+            self.nodes[node].apply_rosters(self.time, &self.rosters);
+        }
+    }
+
+    /// Runs until some client reads a new message of `sender`, or until [`REVOCATION_TIMEOUT`].
+    fn wait_for_delivery(&mut self, sender: usize) {
+        let (known_count, deadline) =
+            (self.environment.catalog.read().versions().len(), self.now() + REVOCATION_TIMEOUT);
+        let is_delivered = |simulation: &Self| {
+            let catalog = simulation.environment.catalog.read();
+            catalog.versions()[known_count..].iter().any(|version| version.slot.sender.index() == sender)
+        };
+        while self.now() < deadline && !is_delivered(self) {
+            self.run_for(Duration::from_millis(1));
+        }
+    }
+}

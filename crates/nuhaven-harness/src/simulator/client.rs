@@ -1,0 +1,250 @@
+//! An honest node's client: it publishes its share of the workload and follows the delivery log.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use nuhaven_proto::engine::{Engine, Event, PublishError, Published};
+use nuhaven_proto::message::{Content, Header};
+use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
+use nuhaven_store::{Cursor, Delivery, EntryBody, ReadError, ReadOptions, Reader};
+
+use super::environment::Environment;
+use super::time::{MILLISECOND, Nanos, to_nanos};
+use crate::checker::{Promise, Violations};
+use crate::history::{Marks, NodeHistory, Version};
+use crate::scenario::{format_content_type, parse_content_type};
+
+const RETRY_INTERVAL: Nanos = 100 * MILLISECOND;
+/// Above this size, clients read delivery records without payloads.
+const MAX_NODE_COUNT_WITH_PAYLOADS: usize = 300;
+
+/// What a client knows of one delivery log. It is saved, restored and lost together with the data directory.
+#[derive(Clone, Default)]
+struct LogState {
+    cursor: Option<Cursor>,
+    /// For each publication, the catalog index of its first delivered copy.
+    versions: Vec<Option<u32>>,
+    last_byzantine: Option<MessageRef>,
+}
+
+struct Request {
+    publication: u32,
+    /// Fixed at the first attempt, so that a retry has the same content.
+    content: Option<Content>,
+}
+
+pub struct Client {
+    pub history: NodeHistory,
+    /// Publications that the node refused because it had pruned one of their links.
+    pub abandoned: Vec<u32>,
+    /// Publications that are not due yet.
+    scheduled: VecDeque<u32>,
+    /// Requests that are due and that the running process has not accepted.
+    waiting: Vec<Request>,
+    retry_at: Option<Nanos>,
+    pending: BTreeMap<MessageId, (Request, Published)>,
+    state: LogState,
+    snapshot: LogState,
+}
+
+impl Client {
+    pub fn new(node: usize, scheduled: VecDeque<u32>) -> Self {
+        let (abandoned, waiting, retry_at, pending, state, snapshot) = Default::default();
+        Self { history: NodeHistory::new(node), abandoned, scheduled, waiting, retry_at, pending, state, snapshot }
+    }
+
+    /// The publications whose links this client has received and that its node has not confirmed.
+    pub fn iter_unconfirmed(&self) -> impl Iterator<Item = u32> {
+        let requests = self.waiting.iter().chain(self.pending.values().map(|(request, _)| request));
+        requests.filter(|request| request.content.is_some()).map(|request| request.publication)
+    }
+
+    pub fn next_deadline(&self, environment: &Environment) -> Nanos {
+        let scheduled = self.scheduled.front().map(|index| Self::get_due_time(environment, *index));
+        scheduled.unwrap_or(Nanos::MAX).min(self.retry_at.unwrap_or(Nanos::MAX))
+    }
+
+    /// Queues the unconfirmed requests for a retry under their idempotency keys.
+    pub fn handle_disconnect(&mut self) {
+        self.waiting.extend(std::mem::take(&mut self.pending).into_values().map(|(request, _)| request));
+        self.waiting.sort_by_key(|request| request.publication);
+    }
+
+    pub fn take_snapshot(&mut self) {
+        self.snapshot = self.state.clone();
+        self.history.record_snapshot();
+    }
+
+    pub fn restore_snapshot(&mut self, at: Duration) {
+        self.state = self.snapshot.clone();
+        self.history.record_rollback(at);
+    }
+
+    pub fn handle_wipe(&mut self, at: Duration) {
+        self.state = LogState::default();
+        self.history.record_wipe(at);
+    }
+
+    pub fn publish_due(
+        &mut self,
+        now: Nanos,
+        environment: &Environment,
+        violations: &mut Violations,
+        mut publish: impl FnMut(Content) -> Result<Published, PublishError>,
+    ) {
+        while let Some(index) = self.scheduled.pop_front_if(|index| Self::get_due_time(environment, *index) <= now) {
+            self.waiting.push(Request { publication: index, content: None });
+        }
+        if self.retry_at.is_some_and(|retry_at| now < retry_at) {
+            return;
+        }
+        self.retry_at = None;
+        for mut request in std::mem::take(&mut self.waiting) {
+            request.content = request.content.or_else(|| self.create_content(environment, request.publication));
+            match request.content.clone().map(&mut publish) {
+                Some(Ok(published)) => drop(self.pending.insert(published.reference.id, (request, published))),
+                None => self.waiting.push(request),
+                // A link that is pruned can never be cited again.
+                Some(Err(PublishError::UnknownLink(id))) if self.has_passed(environment, id) => {
+                    self.abandoned.push(request.publication);
+                }
+                Some(Err(
+                    error @ (PublishError::Invalid(_) | PublishError::Equivocated | PublishError::KeyReused(_)),
+                )) => {
+                    let (node, index) = (self.history.node, request.publication);
+                    violations.add(Promise::Liveness, format_args!("node {node} refused publication {index}: {error}"));
+                }
+                Some(Err(_)) => {
+                    self.retry_at = Some(now + RETRY_INTERVAL);
+                    self.waiting.push(request);
+                }
+            }
+        }
+    }
+
+    pub fn handle_event(&mut self, at: Duration, event: &Event) {
+        match event {
+            Event::Delivered(header) => {
+                if let Some((request, _)) = self.pending.remove(&header.id()) {
+                    self.history.record_confirmation(at, request.publication, header.id());
+                }
+            }
+            Event::Replaced { old, new } => {
+                if let Some((request, _)) = self.pending.remove(old) {
+                    self.pending.insert(new.reference.id, (request, *new));
+                }
+            }
+            Event::RosterChanged(_) => {}
+        }
+    }
+
+    /// Confirms the retries whose idempotency key named a delivered message, once that delivery is durable.
+    pub fn confirm_retries(&mut self, at: Duration, engine: &Engine) {
+        let is_saved = |published: &Published| published.is_delivered && published.batch <= engine.durable_batch();
+        for (id, (request, _)) in self.pending.extract_if(.., |_, (_, published)| is_saved(published)) {
+            self.history.record_confirmation(at, request.publication, id);
+        }
+    }
+
+    /// Reads the delivery log from the last cursor to its end, or to a message that waits for a repair.
+    pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
+        let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;
+        let mut cursor = self.state.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
+        while cursor != reader.get_end_cursor() {
+            let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
+                Ok(entries) if !entries.is_empty() => entries,
+                Ok(_) | Err(ReadError::Damaged(_)) => return,
+                Err(error) => {
+                    let node = self.history.node;
+                    violations.add(
+                        Promise::Durability,
+                        format_args!("node {node} rejects cursor {cursor} at {at:.3?}: {error}"),
+                    );
+                    return;
+                }
+            };
+            for entry in entries {
+                cursor = entry.cursor;
+                match entry.body {
+                    EntryBody::Delivery(delivery) => self.record_delivery(at, environment, delivery, violations),
+                    EntryBody::Gap(gap) => self.history.record_gap(gap),
+                }
+            }
+            self.state.cursor = Some(cursor);
+        }
+    }
+
+    /// Whether the log holds every message of the catalog, as a delivery or inside a gap.
+    pub fn has_all_messages(&self, environment: &Environment) -> bool {
+        let catalog = environment.catalog.read();
+        let skipped_count = match self.history.log.gaps.is_empty() {
+            true => 0,
+            false => catalog.versions().iter().filter(|version| self.is_in_gap(version)).count(),
+        };
+        self.history.log.deliveries.len() + skipped_count >= catalog.versions().len()
+    }
+
+    fn is_in_gap(&self, version: &Version) -> bool {
+        let mut gaps = self.history.log.gaps.iter();
+        gaps.any(|(_, gap)| (gap.last.with_index(gap.first_index)..=gap.last).contains(&version.slot))
+    }
+
+    /// Whether nodes prune and this log has already delivered or skipped the message `id`.
+    fn has_passed(&self, environment: &Environment, id: MessageId) -> bool {
+        let catalog = environment.catalog.read();
+        environment.scenario.arguments.retention_bytes.is_some()
+            && catalog.find_index(&id).is_some_and(|index| {
+                self.history.log.deliveries.iter().any(|delivery| delivery.version == index)
+                    || self.is_in_gap(&catalog.versions()[index as usize])
+            })
+    }
+
+    fn record_delivery(
+        &mut self,
+        at: Duration,
+        environment: &Environment,
+        delivery: Delivery,
+        violations: &mut Violations,
+    ) {
+        let Delivery { header, payload, notes } = delivery;
+        if payload.is_some_and(|payload| blake3::hash(&payload) != header.payload_hash()) {
+            let (node, id) = (self.history.node, header.id());
+            violations.add(Promise::Authenticity, format_args!("node {node} served {id} with another payload"));
+        }
+        let version = Self::intern_header(environment, &header);
+        self.history.record_delivery(at, version, Marks::from_notes(&header, &notes));
+        if !environment.scenario.is_honest(header.slot().sender.index()) {
+            self.state.last_byzantine = Some(header.reference());
+        } else if let Some(index) = parse_content_type(header.content_type()) {
+            self.state.versions.resize(environment.scenario.publications.len(), None);
+            self.state.versions[index as usize].get_or_insert(version);
+        }
+    }
+
+    fn intern_header(environment: &Environment, header: &Header) -> u32 {
+        // The store computes the id from the header's bytes, so a known id has known fields.
+        let known_index = environment.catalog.read().find_index(&header.id());
+        known_index.unwrap_or_else(|| environment.catalog.write().intern(Version::from_header(header)))
+    }
+
+    /// Returns `None` until this client has received every link of publication `index`.
+    fn create_content(&self, environment: &Environment, index: u32) -> Option<Content> {
+        let publication = &environment.scenario.publications[index as usize];
+        let versions = publication.links.iter().map(|link| *self.state.versions.get(*link as usize)?);
+        let versions = versions.collect::<Option<Vec<_>>>()?;
+        let catalog = environment.catalog.read();
+        let links = versions.iter().map(|version| &catalog.versions()[*version as usize]);
+        let links = links.map(|version| MessageRef { slot: version.slot, id: version.id });
+        let content_type = format_content_type(index);
+        Some(Content {
+            links: links.chain(self.state.last_byzantine.filter(|_| publication.cites_byzantine)).collect(),
+            key_hash: KeyHash::from_key(content_type.as_bytes()),
+            content_type,
+            payload: environment.scenario.generate_payload(index),
+        })
+    }
+
+    fn get_due_time(environment: &Environment, index: u32) -> Nanos {
+        environment.origin + to_nanos(environment.scenario.publications[index as usize].at)
+    }
+}

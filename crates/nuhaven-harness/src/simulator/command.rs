@@ -1,0 +1,108 @@
+//! The `simulate` command.
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressIterator};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::{Options, Schedule, Simulation};
+use crate::checker::Violations;
+use crate::report::CounterMap;
+use crate::scenario::{Scenario, ScenarioArguments};
+
+const PROGRESS_STEP_COUNT: u32 = 100;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    scenario: ScenarioArguments,
+    #[command(flatten)]
+    options: Options,
+    /// Run this many random fault schedules on small networks, with consecutive seeds from --seed. Each seed
+    /// determines all other options
+    #[arg(long, value_name = "N", conflicts_with_all = ["node_count", "rate", "duration", "byzantine", "behavior", "network", "trace"])]
+    schedules: Option<std::num::NonZeroU32>,
+}
+
+/// Totals over schedules.
+#[derive(Default, Serialize)]
+struct ScheduleTotals {
+    schedules: u64,
+    failed_seeds: Vec<u64>,
+    #[serde(flatten)]
+    violations: Violations,
+    published: u64,
+    delivered_everywhere: u64,
+    /// The number of schedules with each fault and behavior.
+    features: CounterMap,
+    counters: CounterMap,
+}
+
+pub fn run_command(arguments: &Arguments, is_json: bool) -> anyhow::Result<ExitCode> {
+    let filter = tracing_subscriber::EnvFilter::builder()
+        .with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
+    tracing_subscriber::fmt().with_env_filter(filter.from_env()?).without_time().with_writer(std::io::stderr).init();
+    if let Some(count) = arguments.schedules {
+        return run_schedules(arguments.scenario.seed, count.get(), is_json);
+    }
+    let started_at = Instant::now();
+    let mut simulation = Simulation::new(Scenario::new(&arguments.scenario)?, arguments.options.clone())?;
+    let duration: Duration = simulation.scenario().duration;
+    for step in (0..PROGRESS_STEP_COUNT).progress() {
+        simulation.run_until(duration * (step + 1) / PROGRESS_STEP_COUNT);
+    }
+    let mut report = simulation.finish();
+    report.add_detail("elapsed_seconds", started_at.elapsed().as_secs());
+    report.print(is_json)
+}
+
+fn run_schedules(first_seed: u64, count: u32, is_json: bool) -> anyhow::Result<ExitCode> {
+    let progress_bar = ProgressBar::new(count.into());
+    let run_schedule = |offset: u32| {
+        let seed = first_seed.wrapping_add(offset.into());
+        let schedule = Schedule::from_seed(seed);
+        let features = schedule.features.clone();
+        // The thread's name puts the seed into a panic message.
+        let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(|| schedule.run())?;
+        let report = thread.join().map_err(|_| anyhow::anyhow!("the schedule with seed {seed} panicked"))??;
+        progress_bar.inc(1);
+        Ok((seed, features, report))
+    };
+    let results = (0..count).into_par_iter().with_max_len(1).map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
+    progress_bar.finish_and_clear();
+
+    let (mut totals, mut stdout) = (ScheduleTotals::default(), std::io::stdout());
+    for (seed, features, report) in results {
+        if let Some(violation) = report.violations.examples.first() {
+            eprintln!(
+                "--schedules 1 --seed {seed} ({} nodes; {}): {:?}: {}",
+                report.nodes,
+                features.join(", "),
+                violation.promise,
+                violation.message
+            );
+            totals.failed_seeds.push(seed);
+        }
+        totals.schedules += 1;
+        totals.violations.merge(report.violations);
+        totals.published += report.latencies.published;
+        totals.delivered_everywhere += report.latencies.delivered_everywhere;
+        features.iter().for_each(|feature| totals.features.add(feature, 1));
+        totals.counters.add_fields(&report.history_counters);
+        totals.counters.add_fields(&report.engine_counters);
+    }
+    if is_json {
+        writeln!(stdout, "{}", serde_json::to_string(&totals)?)?;
+    } else {
+        let ScheduleTotals { schedules, failed_seeds, published, .. } = &totals;
+        writeln!(
+            stdout,
+            "{schedules} schedules, {published} messages, {} schedules with a violation",
+            failed_seeds.len()
+        )?;
+    }
+    Ok(if totals.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

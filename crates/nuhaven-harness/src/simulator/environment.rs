@@ -1,0 +1,78 @@
+//! The state that all simulated nodes share.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use clap::ValueEnum;
+use nuhaven_proto::roster::{Member, RosterHistory, SignedRoster};
+use nuhaven_proto::types::MemberId;
+use parking_lot::RwLock;
+
+use super::Options;
+use super::network::Network;
+use super::time::{MILLISECOND, Nanos, to_nanos, to_unix_micros};
+use super::verifier::SharedVerifier;
+use crate::adversary::{Behavior, Coalition};
+use crate::history::Catalog;
+use crate::scenario::{Scenario, format_node_name};
+
+pub struct Environment {
+    pub scenario: Scenario,
+    pub options: Options,
+    pub network: Network,
+    /// The time at which the scenario's schedule starts.
+    pub origin: Nanos,
+    /// The first roster, verified once for all nodes.
+    pub first_rosters: RosterHistory,
+    /// Keyed by behavior name.
+    pub coalitions: BTreeMap<String, Coalition>,
+    pub verifier: SharedVerifier,
+    /// The order of its entries depends on thread timing, so no behavior may depend on an index's value.
+    pub catalog: RwLock<Catalog>,
+}
+
+impl Environment {
+    pub fn new(scenario: Scenario, options: Options) -> anyhow::Result<Self> {
+        let origin = Nanos::from(options.warm_up_ms) * MILLISECOND;
+        let member_count = scenario.node_count() - options.joining_node_count;
+        let roster = SignedRoster::create_first(scenario.derive_authority_seed(), |draft| {
+            draft.members = (0..member_count).map(|node| create_member(&scenario, node)).collect();
+            draft.budget = scenario.budget;
+            draft.sample_size = options.full_quorums.then_some(member_count as u16);
+        })?;
+        let mut coalitions = BTreeMap::new();
+        for (node, role) in scenario.roles.iter().enumerate() {
+            let Some(name) = &role.behavior else { continue };
+            let coalition = Coalition {
+                behavior: Behavior::from_str(name, true).map_err(|_| anyhow!("unknown behavior {name:?}"))?,
+                members: Vec::new(),
+                seed: scenario.arguments.seed,
+                start_unix_micros: to_unix_micros(origin),
+                end_unix_micros: to_unix_micros(origin + to_nanos(scenario.duration)),
+            };
+            coalitions.entry(name.clone()).or_insert(coalition).members.push(MemberId(node as u16));
+        }
+        Ok(Self {
+            network: Network::new(&scenario, options.mtu.into()),
+            scenario,
+            options,
+            origin,
+            first_rosters: RosterHistory::new(roster, &[])?,
+            coalitions,
+            verifier: SharedVerifier::default(),
+            catalog: RwLock::default(),
+        })
+    }
+
+    /// Converts to the time since the start of the schedule, which histories use.
+    pub fn to_schedule_time(&self, time: Nanos) -> Duration {
+        Duration::from_nanos(time.saturating_sub(self.origin))
+    }
+}
+
+pub fn create_member(scenario: &Scenario, node: usize) -> Member {
+    let (name, keys) = (format_node_name(node), scenario.derive_key(node).public_keys());
+    let addresses = vec![format!("{name}.invalid:1")];
+    Member::new(name, keys, addresses, scenario.roles[node].quota)
+}

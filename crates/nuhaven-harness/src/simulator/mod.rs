@@ -1,0 +1,212 @@
+//! The product's engine and log on a simulated network and disk, in virtual time, deterministic from the seed.
+//!
+//! Time advances in steps no longer than the smallest network delay. Within a step no node can affect another, so
+//! nodes run in parallel and the result is independent of the thread count.
+
+mod action;
+mod client;
+mod command;
+mod disk;
+mod environment;
+mod link;
+mod monitor;
+mod network;
+mod node;
+mod options;
+mod results;
+mod schedule;
+mod time;
+mod transport;
+mod verifier;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub use action::Action;
+pub use command::{Arguments, run_command};
+pub use network::{Packet, PacketFilter};
+use nuhaven_proto::engine::Engine;
+use nuhaven_proto::roster::SignedRoster;
+use nuhaven_proto::types::{MessageId, Transmit};
+use nuhaven_store::Reader;
+pub use options::Options;
+use rand::RngExt;
+use rayon::prelude::*;
+pub use schedule::Schedule;
+
+use crate::history::Version;
+use crate::report::Report;
+use crate::scenario::Scenario;
+use client::Client;
+use environment::Environment;
+use node::Node;
+use time::{MILLISECOND, Nanos, SECOND, to_nanos};
+
+/// Smaller networks have too little work per step to share among threads.
+const MIN_PARALLEL_NODE_COUNT: usize = 128;
+/// Processes first start at random times up to this, so that their timers are out of phase.
+const START_SPREAD: Nanos = 500 * MILLISECOND;
+const CONVERGENCE_CHECK_INTERVAL: Nanos = 100 * MILLISECOND;
+/// The convergence phase ends after this time without a delivery or gap at any client.
+const CONVERGENCE_TIMEOUT: Nanos = 15 * SECOND;
+
+/// Runs `scenario` with its faults, waits for convergence and checks the history.
+pub fn simulate_scenario(scenario: Scenario, options: Options) -> anyhow::Result<Report> {
+    Ok(Simulation::new(scenario, options)?.finish())
+}
+
+/// A running network. All times in its interface are relative to the start of the scenario's schedule.
+pub struct Simulation {
+    /// Its `scenario.faults` lists the outages so far, for the checker.
+    environment: Environment,
+    nodes: Vec<Node>,
+    time: Nanos,
+    /// Future actions in time order.
+    actions: VecDeque<(Duration, Action)>,
+    /// Every roster that the authority has signed, in version order.
+    rosters: Vec<SignedRoster>,
+    availability: action::Availability,
+    /// The mean number of datagrams that an honest node received in each second of the schedule, cumulatively.
+    datagram_totals: Vec<f64>,
+}
+
+impl Simulation {
+    /// Starts the members of the first roster and runs the warm-up.
+    pub fn new(mut scenario: Scenario, options: Options) -> anyhow::Result<Self> {
+        let faults = std::mem::take(&mut scenario.faults);
+        let mut publications = vec![VecDeque::new(); scenario.node_count()];
+        (0..)
+            .zip(&scenario.publications)
+            .for_each(|(index, publication)| publications[publication.node].push_back(index));
+        let environment = Environment::new(scenario, options)?;
+        let roster = environment.first_rosters.current().clone();
+        let member_count = roster.roster().members.len();
+        let create_node = |(index, scheduled)| {
+            let client = environment.scenario.is_honest(index).then(|| Client::new(index, scheduled));
+            let mut node = Node::new(&environment, index, client);
+            if index < member_count {
+                let start = node.rng.random_range(0..=START_SPREAD.min(environment.origin));
+                node.start_process(start, &environment)?;
+            }
+            Ok(node)
+        };
+        let nodes = publications.into_iter().enumerate().map(create_node).collect::<anyhow::Result<Vec<_>>>()?;
+        let mut simulation = Self {
+            availability: action::Availability::new(nodes.len()),
+            environment,
+            nodes,
+            time: 0,
+            actions: faults.into_iter().map(|fault| (fault.at, Action::Trace(fault.operation, fault.nodes))).collect(),
+            rosters: vec![roster],
+            datagram_totals: Vec::new(),
+        };
+        (0..member_count).for_each(|index| simulation.register_process(index));
+        simulation.update_availability();
+        simulation.run_steps(simulation.environment.origin);
+        simulation.nodes.iter_mut().for_each(|node| node.transport.counters = Default::default());
+        Ok(simulation)
+    }
+
+    pub fn now(&self) -> Duration {
+        self.environment.to_schedule_time(self.time)
+    }
+
+    pub fn scenario(&self) -> &Scenario {
+        &self.environment.scenario
+    }
+
+    /// The latest roster that the authority has signed.
+    pub fn roster(&self) -> &SignedRoster {
+        self.rosters.last().expect("a simulation starts with one roster")
+    }
+
+    /// Panics if `node` has no process.
+    pub fn get_engine(&mut self, node: usize) -> &mut Engine {
+        self.nodes[node].process.as_mut().expect("the node is running").protocol.engine()
+    }
+
+    /// Panics if `node` has no process.
+    pub fn get_reader(&self, node: usize) -> &Reader {
+        &self.nodes[node].process.as_ref().expect("the node is running").disk.reader
+    }
+
+    /// Returns the messages in the delivery log that the client of `node` has read.
+    pub fn list_deliveries(&self, node: usize) -> Vec<Version> {
+        let catalog = self.environment.catalog.read();
+        let deliveries = self.nodes[node].client.iter().flat_map(|client| &client.history.log.deliveries);
+        deliveries.map(|delivery| catalog.versions()[delivery.version as usize].clone()).collect()
+    }
+
+    /// Returns the number of clients that have read the message `id`.
+    pub fn count_deliveries(&self, id: MessageId) -> usize {
+        let index = self.environment.catalog.read().find_index(&id);
+        let deliveries = self.iter_clients().flat_map(|client| &client.history.log.deliveries);
+        deliveries.filter(|delivery| Some(delivery.version) == index).count()
+    }
+
+    /// Sends a packet that the sender's engine did not create.
+    pub fn inject_packet(&mut self, Packet { sender, receiver, class, bytes }: Packet) {
+        self.nodes[sender.index()].send_packet(self.time, &self.environment, Transmit { peer: receiver, class, bytes });
+    }
+
+    /// The checker does not count the packets that `filter` drops as an outage.
+    pub fn set_packet_filter(&mut self, filter: Option<PacketFilter>) {
+        self.environment.network.filter = filter;
+    }
+
+    /// Advances to `end` and applies the scenario's faults up to then.
+    pub fn run_until(&mut self, end: Duration) {
+        while let Some((at, action)) = self.actions.pop_front_if(|(at, _)| *at <= end) {
+            self.run_steps(self.environment.origin + to_nanos(at));
+            self.apply_action(&action);
+        }
+        self.run_steps(self.environment.origin + to_nanos(end));
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(self.now() + duration);
+    }
+
+    /// Runs the rest of the schedule, then until all available nodes have delivered everything or stop progressing.
+    pub fn wait_for_convergence(&mut self) {
+        self.run_until(self.scenario().duration);
+        let (mut entry_count, mut progress_at) = (0, self.time);
+        while self.time < progress_at + CONVERGENCE_TIMEOUT {
+            self.run_steps(self.time + CONVERGENCE_CHECK_INTERVAL);
+            let mut clients = self.iter_clients().filter(|client| self.availability.is_available(client.history.node));
+            if clients
+                .all(|client| client.iter_unconfirmed().next().is_none() && client.has_all_messages(&self.environment))
+            {
+                return;
+            }
+            let logs = self.iter_clients().map(|client| &client.history.log);
+            let count = logs.map(|log| log.deliveries.len() + log.gaps.len()).sum();
+            if count != entry_count {
+                (entry_count, progress_at) = (count, self.time);
+            }
+        }
+    }
+
+    fn iter_clients(&self) -> impl Iterator<Item = &Client> {
+        self.nodes.iter().filter_map(|node| node.client.as_ref())
+    }
+
+    fn run_steps(&mut self, end: Nanos) {
+        while self.time < end {
+            let sample_at = self.environment.origin + (self.datagram_totals.len() as Nanos + 1) * SECOND;
+            let (start, limit) = (self.time, end.min(sample_at));
+            let step_end = limit.min(start + self.environment.network.min_delay());
+            let run_node = |node: &mut Node| node.run_step(start, step_end, &self.environment);
+            let next_event = match self.nodes.len() < MIN_PARALLEL_NODE_COUNT {
+                true => self.nodes.iter_mut().map(run_node).min(),
+                false => self.nodes.par_iter_mut().with_max_len(4).map(run_node).min(),
+            };
+            self.time = next_event.unwrap_or(Nanos::MAX).min(limit);
+            if self.time == sample_at {
+                let honest = self.nodes.iter().filter(|node| node.client.is_some());
+                let total: u64 = honest.flat_map(|node| node.transport.counters.received_datagrams).sum();
+                self.datagram_totals.push(total as f64 / self.iter_clients().count() as f64);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The paths between nodes: delay, loss and partitions.
+
+use bytes::Bytes;
+use nuhaven_proto::types::{Class, MemberId};
+use parking_lot::Mutex;
+
+use super::time::{MILLISECOND, Nanos};
+use crate::scenario::{self, Scenario};
+
+const LAN_DELAY: Nanos = MILLISECOND / 4;
+/// One-way delay within a site, and the increment per site of distance.
+const SITE_DELAY: Nanos = 10 * MILLISECOND;
+/// Extra one-way delay, which gives a round trip of 650 ms within a site.
+const SATELLITE_DELAY: Nanos = 315 * MILLISECOND;
+const WAN_LOSS_PROBABILITY: f64 = 0.005;
+
+/// Returns whether the network carries a packet.
+pub type PacketFilter = Box<dyn Fn(&Packet) -> bool + Send + Sync>;
+
+/// One `Transmit` of an engine.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub sender: MemberId,
+    pub receiver: MemberId,
+    pub class: Class,
+    pub bytes: Bytes,
+}
+
+/// A packet with the state of its transmission.
+pub struct Envelope {
+    pub packet: Packet,
+    pub sender_identity: Identity,
+    /// The identity that the sender's session expects of the receiver.
+    pub receiver_identity: Identity,
+    /// Datagrams that this packet started; it may also fill the end of an earlier one.
+    pub datagram_count: u32,
+    /// Size with transport, UDP and IP headers.
+    pub wire_size: u32,
+}
+
+/// What a handshake authenticates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Identity {
+    /// Number of process starts.
+    pub generation: u32,
+    /// Prefix of the public transport key.
+    pub key_prefix: [u8; 4],
+}
+
+/// Arrival time, sender and the sender's packet number: a total order that is independent of thread timing.
+pub type ArrivalKey = (Nanos, MemberId, u32);
+
+#[derive(Default)]
+pub struct Host {
+    pub identity: Identity,
+    /// Whether a process runs and is not paused.
+    pub is_responsive: bool,
+    /// Only hosts on the same side of a partition can communicate.
+    pub side: usize,
+    /// Packets sent to this host that it has not collected yet, in any order.
+    pub inbox: Mutex<Vec<(ArrivalKey, Envelope)>>,
+    site: u8,
+    access_delay: Nanos,
+}
+
+/// Except for the inboxes, this state changes only between time steps.
+pub struct Network {
+    pub hosts: Vec<Host>,
+    pub mtu: usize,
+    /// Per datagram.
+    pub loss_probability: f64,
+    pub filter: Option<PacketFilter>,
+    is_wan: bool,
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario, mtu: usize) -> Self {
+        let hosts = scenario.roles.iter().map(|role| Host {
+            site: role.site,
+            access_delay: if role.is_satellite { SATELLITE_DELAY } else { 0 },
+            ..Host::default()
+        });
+        let is_wan = scenario.arguments.network == scenario::Network::Wan;
+        let mut network = Self { hosts: hosts.collect(), mtu, loss_probability: 0.0, filter: None, is_wan };
+        network.set_loss(None);
+        network
+    }
+
+    /// `None` restores the loss probability of the profile.
+    pub fn set_loss(&mut self, probability: Option<f64>) {
+        self.loss_probability = probability.unwrap_or(if self.is_wan { WAN_LOSS_PROBABILITY } else { 0.0 });
+    }
+
+    /// Lower bound of every delay. Nodes cannot affect each other within a time step of this length.
+    pub fn min_delay(&self) -> Nanos {
+        if self.is_wan { SITE_DELAY } else { LAN_DELAY }
+    }
+
+    /// Returns the one-way delay without jitter.
+    pub fn get_delay(&self, first: MemberId, second: MemberId) -> Nanos {
+        let (first, second) = (&self.hosts[first.index()], &self.hosts[second.index()]);
+        let distance = if self.is_wan { Nanos::from(first.site.abs_diff(second.site)) } else { 0 };
+        self.min_delay() + distance * SITE_DELAY + first.access_delay + second.access_delay
+    }
+
+    pub fn is_connected(&self, first: MemberId, second: MemberId) -> bool {
+        self.hosts[first.index()].side == self.hosts[second.index()].side
+    }
+}

@@ -1,0 +1,87 @@
+//! The final checks of a simulation, and its report.
+
+use std::hash::Hasher;
+
+use rayon::prelude::*;
+
+use super::Simulation;
+use super::time::MILLISECOND;
+use crate::checker::{Promise, check_history};
+use crate::history::History;
+use crate::report::{Measurements, NodeUsage, Report};
+use crate::scenario::compute_outages;
+
+impl Simulation {
+    /// Waits for convergence, then checks every promise on the history of every honest node.
+    ///
+    /// The report's `state_hash` covers the time, size and first bytes of every packet.
+    pub fn finish(mut self) -> Report {
+        self.wait_for_convergence();
+        let mut history = History { end: self.now(), ..History::default() };
+        let mut measurements = Measurements::default();
+        let mut state_hasher = blake3::Hasher::new();
+        let mut abandoned = Vec::new();
+        let honest = self.nodes.iter().filter(|node| node.client.is_some());
+        let ready_times = honest.map(|node| node.first_ready_at).collect::<Option<Vec<_>>>();
+        measurements.startup_ms = ready_times.and_then(|times| Some((times.iter().max()? / MILLISECOND) as f64));
+        let outages = compute_outages(self.scenario());
+        for (node, outages) in self.nodes.iter_mut().zip(outages) {
+            node.check_sample();
+            node.collect_results();
+            state_hasher.update(&node.transport.hasher.finish().to_le_bytes());
+            measurements.attack_counters.add_fields(&node.attack_counters.to_map());
+            let Some(client) = node.client.take() else { continue };
+            if let Some(process) = &mut node.process {
+                tracing::info!(node = node.member.0, status = ?process.protocol.engine().get_status());
+            }
+            history.violations.merge(node.violations.clone());
+            if let Some(monitor) = node.monitor.as_ref().map(|monitor| monitor.lock()) {
+                history.violations.merge(monitor.violations.clone());
+                measurements.transport_counters.add("monitored_votes", monitor.checked_vote_count);
+            }
+            if outages.last().is_none_or(|outage| outage.end <= history.end) {
+                for index in client.iter_unconfirmed() {
+                    let message = format_args!("node {} never confirmed publication {index}", node.member);
+                    history.violations.add(Promise::Liveness, message);
+                }
+            }
+            let traffic = &node.transport.counters;
+            traffic.add_to(&mut measurements.transport_counters);
+            measurements.engine_counters.add_fields(&node.engine_counters);
+            measurements.usage.push(NodeUsage {
+                seconds: history.end.as_secs_f64(),
+                delivered_messages: node.engine_counters.get("delivered_messages"),
+                delivered_payload_bytes: node.engine_counters.get("delivered_payload_bytes"),
+                received_bytes: traffic.received_bytes.iter().sum(),
+                sent_bytes: traffic.sent_bytes,
+                received_packets: traffic.received_datagrams.iter().sum(),
+                ..NodeUsage::default()
+            });
+            abandoned.extend(client.abandoned);
+            history.nodes.push(client.history);
+        }
+        if self.nodes.len() >= super::MIN_PARALLEL_NODE_COUNT {
+            self.nodes.into_par_iter().for_each(drop);
+        }
+        history.catalog = self.environment.catalog.into_inner();
+        history.rosters = self.rosters.iter().map(|roster| roster.roster().clone()).collect();
+
+        let scenario = &self.environment.scenario;
+        let mut summary = check_history(scenario, &history);
+        summary.measurements = measurements;
+        // A refused request is unpublished, unless an earlier attempt was delivered.
+        abandoned.retain(|index| history.catalog.versions().iter().all(|version| version.publication != Some(*index)));
+        for index in abandoned {
+            summary.delays.iter_mut().for_each(|delays| delays[index as usize] = 0.0);
+        }
+        let mut report = Report::new(scenario, [summary]);
+        let previous_totals = [0.0].iter().chain(&self.datagram_totals);
+        let rates = self.datagram_totals.iter().zip(previous_totals).map(|(total, previous)| total - previous);
+        report.add_detail("peak_packets_per_second", rates.reduce(f64::max).map(f64::round));
+        report.add_detail("sample_size", history.rosters[0].thresholds.sample_size);
+        report.add_detail("mtu", self.environment.options.mtu);
+        report.add_detail("simulated_seconds", history.end.as_secs_f64());
+        report.add_detail("state_hash", &state_hasher.finalize().to_hex()[..32]);
+        report
+    }
+}

@@ -1,0 +1,337 @@
+//! Random fault schedules on small networks.
+//!
+//! In the safety phase, faults overlap freely and may leave too few voters for progress. The convergence phase then
+//! ends every fault, except that up to 30% of the members may stay Byzantine or offline.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Action, Options, Simulation};
+use crate::adversary::Behavior;
+use crate::report::Report;
+use crate::scenario::{Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, create_rng};
+
+const DAY_MICROS: i64 = 86_400_000_000;
+
+/// A fault together with the action that ends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Episode {
+    Crash,
+    Pause,
+    Partition,
+    PowerLoss,
+    TotalPowerLoss,
+    RestartLoop,
+    Wipe,
+    Rollback,
+    FullDisk,
+    FlippedBit,
+    ClockJump,
+    PacketLoss,
+    OutageBeyondRetention,
+    Join,
+    Revocation,
+    KeyRotation,
+}
+
+/// Everything that one seed determines.
+pub struct Schedule {
+    pub scenario: Scenario,
+    pub options: Options,
+    /// In time order.
+    pub actions: Vec<(Duration, Action)>,
+    /// Names of the episodes, behaviors and other features in this schedule.
+    pub features: Vec<String>,
+}
+
+struct Generator {
+    rng: ChaCha8Rng,
+    node_count: usize,
+    /// The honest members of the first roster, in random order.
+    honest: Vec<usize>,
+    /// How many more members may be absent in the convergence phase.
+    spare_voter_count: usize,
+    /// End of the safety phase; this and the other times are in milliseconds.
+    end: u64,
+    options: Options,
+    actions: Vec<(u64, Action)>,
+    /// Times and senders.
+    publications: Vec<(u64, usize)>,
+    episodes: Vec<Episode>,
+}
+
+impl Schedule {
+    pub fn from_seed(seed: u64) -> Self {
+        let mut rng = create_rng(seed, "schedule");
+        let (mut arguments, options) = sample_settings(&mut rng, seed);
+        let mut roles = assign_roles(&arguments, Vec::new());
+        let mut honest: Vec<_> = (0..roles.len()).filter(|node| roles[*node].behavior.is_none()).collect();
+        honest.shuffle(&mut rng);
+        let retention_time = options.max_age.map_or(0, |age| age.as_millis() as u64);
+        let mut generator = Generator {
+            node_count: roles.len(),
+            spare_voter_count: honest.len() - (roles.len() * 7).div_ceil(10),
+            honest,
+            end: rng.random_range(2000..12_000) + 2 * retention_time,
+            rng,
+            options,
+            actions: Vec::new(),
+            publications: Vec::new(),
+            episodes: Vec::new(),
+        };
+        for _ in 0..generator.rng.random_range(1..=8) {
+            let episode = *Episode::value_variants().choose(&mut generator.rng).expect("there are episodes");
+            generator.add_episode(episode);
+        }
+        generator.add_episode(Episode::OutageBeyondRetention);
+        let mut features: Vec<_> = generator.episodes.iter().map(get_value_name).collect();
+        features.extend(roles.iter().find_map(|role| role.behavior.clone()));
+        arguments.duration = generator.end as f64 / 1e3;
+        arguments.node_count += generator.options.joining_node_count;
+        roles.resize(arguments.node_count, roles[generator.honest[0]].clone());
+        generator.add_workload();
+        generator.add_convergence(&mut features);
+        features.sort_unstable();
+        features.dedup();
+
+        let publications = generator.build_publications();
+        generator.actions.sort_by_key(|(at, _)| *at);
+        Self {
+            scenario: Scenario::from_parts(&arguments, roles, publications, Vec::new()),
+            options: generator.options,
+            actions: generator.actions.into_iter().map(|(at, action)| (Duration::from_millis(at), action)).collect(),
+            features,
+        }
+    }
+
+    pub fn run(self) -> anyhow::Result<Report> {
+        tracing::info!(arguments = ?self.scenario.arguments, options = ?self.options);
+        let mut simulation = Simulation::new(self.scenario, self.options)?;
+        for (at, action) in &self.actions {
+            simulation.run_until(*at);
+            simulation.apply_action(action);
+        }
+        Ok(simulation.finish())
+    }
+}
+
+fn get_value_name(value: &impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is skipped").get_name().to_owned()
+}
+
+fn sample_settings(rng: &mut ChaCha8Rng, seed: u64) -> (ScenarioArguments, Options) {
+    let node_count = match rng.random_range(0..200) {
+        0..120 => rng.random_range(4..=12),
+        120..180 => rng.random_range(13..=24),
+        180..198 => rng.random_range(25..=40),
+        // Large enough for samples that are true subsets.
+        _ => rng.random_range(90..=110),
+    };
+    let is_pruning = rng.random_bool(0.3);
+    let arguments = ScenarioArguments {
+        node_count,
+        seed,
+        byzantine: *[0.0, 0.1, 0.2, 0.2].choose(rng).expect("the array is not empty"),
+        behavior: get_value_name(Behavior::value_variants().choose(rng).expect("there are behaviors")),
+        network: if rng.random_bool(0.8) { Network::Wan } else { Network::Lan },
+        vote_interval_ms: rng.random_bool(0.3).then(|| rng.random_range(20..=125)),
+        no_relay: rng.random_bool(0.1),
+        retention_bytes: is_pruning.then_some(64 << 20),
+        ..ScenarioArguments::default()
+    };
+    let options = Options {
+        fsync_ms: *[1, 5, 40].choose(rng).expect("the array is not empty"),
+        warm_up_ms: rng.random_range(0..2000),
+        monitor: true,
+        segment_size: (is_pruning || rng.random_bool(0.5)).then(|| rng.random_range(4096..16_384)),
+        max_age: is_pruning.then(|| Duration::from_secs(rng.random_range(6..=10))),
+        ..Options::default()
+    };
+    (arguments, options)
+}
+
+impl Generator {
+    /// Adds `episode` at a random time, unless it would leave the fault model.
+    fn add_episode(&mut self, episode: Episode) {
+        use Operation::*;
+        let start = self.rng.random_range(0..self.end);
+        let max_length = *[50, 1000, 8000].choose(&mut self.rng).expect("the array is not empty");
+        let end = self.end.min(start + self.rng.random_range(0..=max_length));
+        let max_count = if self.rng.random_bool(0.7) { self.spare_voter_count.max(1) } else { self.honest.len() };
+        let count = self.rng.random_range(1..=max_count);
+        let mut nodes: Vec<_> = self.honest.sample(&mut self.rng, count).copied().collect();
+        // The thresholds allow for 1% of the members, rounded up, to lose their votes.
+        if matches!(episode, Episode::Wipe | Episode::Rollback) {
+            nodes = vec![self.honest[0]];
+        }
+        let node = nodes[0];
+        let trace = |operation| Action::Trace(operation, nodes.clone());
+        let actions = match episode {
+            Episode::Crash => vec![(start, trace(Kill)), (end, trace(Restart))],
+            Episode::Pause => vec![(start, trace(Pause)), (end, trace(Resume))],
+            Episode::Partition => {
+                let byzantine = (0..self.node_count).filter(|node| !self.honest.contains(node) && self.rng.random());
+                let side = byzantine.chain(nodes).collect();
+                vec![(start, Action::Trace(Partition, side)), (end, Action::Trace(Heal, Vec::new()))]
+            }
+            Episode::PowerLoss => vec![(start, Action::LosePower(nodes.clone())), (end, trace(Restart))],
+            Episode::TotalPowerLoss => {
+                vec![
+                    (start, Action::LosePower(self.honest.clone())),
+                    (end, Action::Trace(Restart, self.honest.clone())),
+                ]
+            }
+            Episode::RestartLoop => {
+                let stops = [trace(Kill), Action::LosePower(nodes.clone())].into_iter().cycle().take(6);
+                let stops = stops.map(|stop| (self.rng.random_range(start..=end), stop));
+                let actions: Vec<_> = stops.flat_map(|(at, stop)| [(at, stop), (at, trace(Restart))]).collect();
+                self.publications.extend(actions.iter().map(|(at, _)| (*at, node)));
+                actions
+            }
+            Episode::Wipe => vec![(start, trace(Wipe)), (end, trace(Restart))],
+            Episode::Rollback => {
+                let backup_at = self.rng.random_range(0..=start);
+                self.add_publications_before(backup_at, node);
+                vec![
+                    (backup_at, trace(Snapshot)),
+                    (backup_at, trace(Restart)),
+                    (start, trace(Rollback)),
+                    (end, trace(Restart)),
+                ]
+            }
+            Episode::FullDisk => {
+                let free_bytes = self.rng.random_range(0..5000);
+                vec![(start, Action::FillDisk { node, free_bytes }), (end, Action::FreeDisk { node })]
+            }
+            Episode::FlippedBit if !self.episodes.contains(&episode) => {
+                vec![(start, Action::FlipBit { node }), (end, trace(Kill)), (end, trace(Restart))]
+            }
+            Episode::ClockJump => {
+                // A jump forward prunes a log, so in a pruning network only one node's clock jumps.
+                let node = if self.options.max_age.is_some() || self.rng.random() { self.honest[0] } else { node };
+                let max_offset = *[2_000_000, DAY_MICROS / 24, 10 * DAY_MICROS]
+                    .choose(&mut self.rng)
+                    .expect("the array is not empty");
+                [start, end]
+                    .map(|at| {
+                        (at, Action::SetClock { node, offset_micros: self.rng.random_range(-max_offset..=max_offset) })
+                    })
+                    .into()
+            }
+            Episode::PacketLoss => {
+                vec![
+                    (start, Action::SetLoss([0.03, 0.05, 0.2, 0.5].choose(&mut self.rng).copied())),
+                    (end, Action::SetLoss(None)),
+                ]
+            }
+            Episode::OutageBeyondRetention if self.options.max_age.is_some() => {
+                let (start, end) =
+                    (self.rng.random_range(0..self.end / 4), self.end - self.rng.random_range(0..self.end / 4));
+                self.add_publications_before(start, node);
+                let (stop, resume) = *[(Kill, Restart), (Pause, Resume), (Partition, Heal)]
+                    .choose(&mut self.rng)
+                    .expect("the array is not empty");
+                vec![(start, Action::Trace(stop, vec![node])), (end, Action::Trace(resume, vec![node]))]
+            }
+            Episode::Join if self.options.joining_node_count == 0 => {
+                self.options.joining_node_count = 1;
+                self.add_publications_before(end, self.node_count);
+                vec![(start, Action::Join), (start, Action::ApplyRoster { node })]
+            }
+            Episode::Revocation if !self.episodes.contains(&episode) => {
+                // Revoking an honest member must leave 70% of the members voting and at most 20% Byzantine.
+                let byzantine: Vec<_> = (0..self.node_count).filter(|node| !self.honest.contains(node)).collect();
+                let can_revoke_honest = self.spare_voter_count > 0 && byzantine.len() * 5 < self.node_count;
+                let candidates = [byzantine.first(), self.honest.last().filter(|_| can_revoke_honest)];
+                let Some(&node) = *candidates.choose(&mut self.rng).expect("the array is not empty") else { return };
+                self.add_publications_before(start, node);
+                vec![(start, Action::Revoke { node })]
+            }
+            // The last honest node is the candidate for revocation.
+            Episode::KeyRotation if Some(&node) != self.honest.last() => {
+                let other = *self.honest.choose(&mut self.rng).expect("there are honest nodes");
+                vec![(start, Action::RotateKey { node }), (start, Action::ApplyRoster { node: other })]
+            }
+            Episode::FlippedBit
+            | Episode::OutageBeyondRetention
+            | Episode::Join
+            | Episode::Revocation
+            | Episode::KeyRotation => return,
+        };
+        self.actions.extend(actions);
+        self.episodes.push(episode);
+        self.add_publications_before(start, node);
+        self.add_publications_before(end, node);
+    }
+
+    /// Makes `node` publish so shortly before `at` that its messages are still in flight then.
+    fn add_publications_before(&mut self, at: u64, node: usize) {
+        if self.honest.contains(&node) || node == self.node_count {
+            for _ in 0..self.rng.random_range(0..4) {
+                self.publications.push((at.saturating_sub(self.rng.random_range(0..20u64).pow(2)), node));
+            }
+        }
+    }
+
+    fn add_workload(&mut self) {
+        let sender_count = self.rng.random_range(1..=self.honest.len());
+        let min_count = if self.options.max_age.is_some() { 60 } else { 1 };
+        for _ in 0..self.rng.random_range(min_count..120) {
+            self.publications
+                .push((self.rng.random_range(0..self.end), self.honest[self.rng.random_range(0..sender_count)]));
+        }
+    }
+
+    fn add_convergence(&mut self, features: &mut Vec<String>) {
+        let roster_episodes = [Episode::Join, Episode::Revocation, Episode::KeyRotation];
+        let has_roster_change = self.episodes.iter().any(|episode| roster_episodes.contains(episode));
+        let mut restarted = self.honest.clone();
+        match self.rng.random_range(0..10) {
+            0 => {
+                features.push("long-partition".into());
+                let count = self.rng.random_range(1..self.honest.len());
+                let side = self.honest.sample(&mut self.rng, count).copied().collect();
+                self.actions.push((self.end, Action::Trace(Operation::Partition, side)));
+                self.publications.extend(self.honest.iter().take(8).map(|node| (self.end, *node)));
+                self.end += self.rng.random_range(20_000..200_000);
+            }
+            1 | 2 if !has_roster_change => {
+                features.push("cold-start-with-70-percent".into());
+                self.actions.push((self.end, Action::LosePower(self.honest.clone())));
+                restarted.shuffle(&mut self.rng);
+                restarted.truncate(self.honest.len() - self.spare_voter_count);
+                self.publications.extend(restarted.iter().take(4).map(|node| (self.end, *node)));
+            }
+            _ => {}
+        }
+        let actions = [
+            Action::Trace(Operation::Heal, Vec::new()),
+            Action::Trace(Operation::Restart, restarted),
+            Action::SpreadRoster,
+        ];
+        self.actions.extend(actions.map(|action| (self.end, action)));
+    }
+
+    fn build_publications(&mut self) -> Vec<Publication> {
+        self.publications.sort_unstable();
+        let rng = &mut self.rng;
+        let build_publication = |(index, &(at, node)): (u32, &(u64, usize))| {
+            let link_count = if index > 0 && rng.random_bool(0.4) { rng.random_range(1..=3) } else { 0 };
+            let mut links: Vec<_> =
+                (0..link_count).map(|_| rng.random_range(index.saturating_sub(20)..index)).collect();
+            links.sort_unstable();
+            links.dedup();
+            let size = match rng.random_range(0..100) {
+                0 => 0,
+                1 => 65_536,
+                _ => rng.random_range(1..3000),
+            };
+            Publication { at: Duration::from_millis(at), node, size, links, cites_byzantine: rng.random_bool(0.2) }
+        };
+        (0..).zip(&self.publications).map(build_publication).collect()
+    }
+}
