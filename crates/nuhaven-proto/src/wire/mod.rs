@@ -62,6 +62,7 @@ pub enum Packet {
     EvidenceRequest {
         known: Vec<(MemberId, u16)>,
     },
+    Roster(RosterPacket),
 }
 
 impl Packet {
