@@ -1,19 +1,75 @@
 //! The protocol engine of one node.
-#![allow(unused_variables)]
+//!
+//! | Concern | Modules |
+//! |---|---|
+//! | Broadcast rules | `rules`, `delivery`, `evidence`, `table` |
+//! | Votes on the wire | `announce`, `binding`, `query`, `stall` |
+//! | Payloads | `ingest`, `inject`, `relay`, `pull`, `serve` |
+//! | Own messages | `publish`, `outbox` |
+//! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `liveness` |
+//! | Bounds | `budget`, `cache`, `peers`, `rate` |
+//! | Rosters | `membership` |
 
+mod announce;
 mod api;
+mod binding;
+mod budget;
+mod cache;
+mod catch_up;
+mod commit;
+mod compare;
+mod delivery;
+mod evidence;
+mod ingest;
+mod inject;
+mod liveness;
+mod membership;
+mod outbox;
+mod peers;
+mod publish;
+mod pull;
+mod query;
+mod rate;
+mod recovery;
+mod relay;
+mod rules;
+mod serve;
+mod stall;
+mod status;
+mod sync;
+mod table;
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use api::*;
 use bytes::Bytes;
+use foldhash::fast::FixedState;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 
-use crate::keys::NodeKey;
-use crate::message::{Content, Evidence};
-use crate::roster::{RosterError, RosterHistory, SignedRoster};
-use crate::storage::{Recovered, Storage};
-use crate::types::{Class, MemberId, MessageId, MessageRef, Now};
+use self::rate::Timer;
+use self::table::Handle;
+use crate::frontier::Frontier;
+use crate::keys::{NodeKey, PublicKeys};
+use crate::roster::{Roster, RosterHistory, RosterSync};
+use crate::sample::Sample;
+use crate::storage::{Record, Recovered, Storage};
+use crate::topology::Topology;
+use crate::types::{Class, MemberId, MessageRef, Now, Slot, Transmit};
 use crate::verify::Verifier;
+use crate::wire::Packet;
+
+/// Timeouts are checked at this interval while anything is in progress.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(2);
+/// A longer time between two calls means that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(1500);
+const PACKET_WORK: usize = 3;
+
+/// Seeded from [`Setup::seed`], so iteration order is reproducible and peers cannot predict collisions.
+type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
 
 /// Everything that an engine starts from.
 pub struct Setup {
@@ -28,65 +84,271 @@ pub struct Setup {
     pub seed: [u8; 32],
 }
 
-pub struct Engine {}
+pub struct Engine {
+    settings: Settings,
+    key: NodeKey,
+    public_keys: PublicKeys,
+    member_id: MemberId,
+    storage: Box<dyn Storage>,
+    verifier: Box<dyn Verifier>,
+    rng: ChaCha12Rng,
+    now: Duration,
+    unix_micros: u64,
+    output: Output,
+    counters: Counters,
+
+    rosters: RosterHistory,
+    roster_sync: RosterSync,
+    roster: Arc<Roster>,
+    sample: Sample,
+    /// The samples of older rosters that table entries use.
+    old_samples: BTreeMap<u16, Sample>,
+    /// The other active members of all samples in use.
+    voters: Vec<MemberId>,
+    peers: peers::Peers,
+
+    frontier: Frontier,
+    table: table::Table,
+    /// Entries by the slot that they wait for.
+    dependents: BTreeSet<(Slot, Handle)>,
+    /// Entries that wait for room in their sender's window.
+    throttled: BTreeSet<(Slot, Handle)>,
+    stall_checks: VecDeque<(Duration, Handle)>,
+    /// Delivered messages whose log record must be repaired.
+    damaged: BTreeSet<MessageRef>,
+    evidence: evidence::EvidenceSet,
+
+    admission: budget::Admission,
+    announcer: announce::Announcer,
+    binding: binding::Binding,
+    cache: cache::Cache,
+    catch_up: catch_up::CatchUp,
+    commits: commit::Commits,
+    ingest: ingest::Ingest,
+    injector: inject::Injector,
+    liveness: liveness::Liveness,
+    outbox: outbox::Outbox,
+    pulls: pull::Pulls,
+    queries: query::Queries,
+    recovery: Option<recovery::Recovery>,
+    relay: relay::Relay,
+    signer: publish::Signer,
+    sync: sync::Sync,
+
+    maintained_at: Duration,
+    cleanup_timer: Timer,
+    lagging_since: Option<Duration>,
+    /// When this node was last recovering or cut off.
+    degraded_at: Duration,
+}
 
 impl Engine {
     pub fn new(now: Now, setup: Setup) -> Result<Self, StartError> {
-        unimplemented!()
+        let Setup { settings, key, rosters, recovered, storage, verifier, seed } = setup;
+        let roster = rosters.current().roster().clone();
+        let public_keys = key.public_keys();
+        let member_index = roster.members.iter().position(|member| member.keys == public_keys);
+        let member_id = MemberId(member_index.ok_or(StartError::NotAMember(roster.version))? as u16);
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let hash_state = FixedState::with_seed(rng.random());
+        let mut engine = Self {
+            sample: Sample::new(&key, &roster),
+            relay: relay::Relay::new(Topology::new(&roster), member_id),
+            signer: publish::Signer::new(now, recovered.last_incarnation),
+            recovery: Some(recovery::Recovery::new(publish::Signer::get_earliest_signing_time(now))),
+            table: table::Table::new(HashMap::with_hasher(hash_state.clone())),
+            binding: binding::Binding::new(HashMap::with_hasher(hash_state.clone())),
+            ingest: ingest::Ingest::new(HashMap::with_hasher(hash_state.clone())),
+            pulls: pull::Pulls::new(HashMap::with_hasher(hash_state)),
+            admission: budget::Admission::new(),
+            frontier: recovered.frontier,
+            now: now.monotonic,
+            unix_micros: now.unix_micros,
+            maintained_at: now.monotonic,
+            degraded_at: now.monotonic,
+            lagging_since: Some(now.monotonic),
+            settings,
+            key,
+            public_keys,
+            member_id,
+            storage,
+            verifier,
+            rng,
+            rosters,
+            roster,
+            output: Default::default(),
+            counters: Default::default(),
+            roster_sync: Default::default(),
+            old_samples: Default::default(),
+            voters: Default::default(),
+            peers: Default::default(),
+            dependents: Default::default(),
+            throttled: Default::default(),
+            stall_checks: Default::default(),
+            damaged: Default::default(),
+            evidence: Default::default(),
+            announcer: Default::default(),
+            cache: Default::default(),
+            catch_up: Default::default(),
+            commits: Default::default(),
+            injector: Default::default(),
+            liveness: Default::default(),
+            outbox: Default::default(),
+            queries: Default::default(),
+            sync: Default::default(),
+            cleanup_timer: Default::default(),
+        };
+        engine.announcer.stream = engine.rng.random();
+        engine.grow_member_tables();
+        engine.update_voters();
+        // The log must hold the roster of every message in it, even if the configured roster file is replaced.
+        let encoded_roster = engine.rosters.current().encode();
+        if !recovered.rosters.contains(&encoded_roster) {
+            engine.storage.append(Record::Roster(&encoded_roster));
+        }
+        for evidence in recovered.evidence {
+            if let Some(key) = engine.get_signing_key(evidence.first.slot()) {
+                engine.evidence.insert(key, evidence);
+            }
+        }
+        engine.restore_entries(recovered.messages, recovered.votes);
+        engine.start_round();
+        engine.maintain_relay();
+        Ok(engine)
     }
+
     /// Reports that all batches up to `batch` are durable.
     pub fn handle_durable(&mut self, batch: u64) {
-        unimplemented!()
+        self.commits.last_durable = self.commits.last_durable.max(batch);
     }
-    pub fn durable_batch(&self) -> u64 {
-        unimplemented!()
+
+    fn set_time(&mut self, now: Now) {
+        let is_resumed = now.monotonic > self.now + PAUSE_THRESHOLD;
+        (self.now, self.unix_micros) = (now.monotonic.max(self.now), now.unix_micros);
+        if is_resumed {
+            self.peers.iter_mut().for_each(|peer| peer.unanswered_since = None);
+            self.handle_outage_end();
+        }
     }
-    /// Signs and broadcasts `content`, or returns the message that already has its `key_hash`.
-    pub fn publish(&mut self, now: Now, content: Content) -> Result<Published, PublishError> {
-        unimplemented!()
+
+    fn send_packet(&mut self, peer: MemberId, packet: &Packet) {
+        self.output.transmits.push(Transmit { peer, class: Class::Control, bytes: packet.encode() });
     }
-    /// Returns this node's own undelivered message with this id.
-    pub fn find_pending(&self, id: MessageId) -> Option<MessageRef> {
-        unimplemented!()
+
+    /// Sends a packet that `peer` caused, unless it has used up its share of the uplink.
+    fn send_reply(&mut self, peer: MemberId, packet: &Packet) {
+        let bytes = packet.encode();
+        if self.try_charge_bytes(peer, bytes.len()) {
+            self.output.transmits.push(Transmit { peer, class: Class::Control, bytes });
+        }
     }
-    /// Applies and spreads a roster. Returns the batch that makes it durable.
-    pub fn apply_roster(&mut self, now: Now, roster: SignedRoster) -> Result<u64, RosterError> {
-        unimplemented!()
+
+    fn handle_control(&mut self, peer: MemberId, bytes: &[u8]) {
+        if !self.try_charge_work(peer, PACKET_WORK + bytes.len() / 256) {
+            return;
+        }
+        let Some(packet) = Packet::decode(bytes) else {
+            self.counters.malformed_packets += 1;
+            return;
+        };
+        match packet {
+            Packet::Probe(probe) => self.handle_probe(peer, probe),
+            Packet::ProbeReply(reply) => self.handle_probe_reply(peer, reply),
+            Packet::FrameRequest { first_number, count } => self.handle_frame_request(peer, first_number, count),
+            Packet::EntryRequest { first_entry, count } => self.handle_entry_request(peer, first_entry, count),
+            Packet::EntryReply { stream, first_entry, entries } => {
+                self.handle_entry_reply(peer, stream, first_entry, &entries);
+            }
+            Packet::VoteQuery(query) => self.handle_vote_query(peer, query),
+            Packet::VoteReply(reply) => self.handle_vote_reply(peer, reply),
+            Packet::FrontierQuery(query) => self.handle_frontier_query(peer, query),
+            Packet::FrontierReply(reply) => self.handle_frontier_reply(peer, reply),
+            Packet::Pull { targets, is_header_only } => self.handle_pull(peer, targets, is_header_only),
+            Packet::Headers(headers) => headers.into_iter().for_each(|bytes| self.handle_header(peer, bytes)),
+            Packet::Unavailable(targets) => self.handle_unavailable(peer, &targets),
+            Packet::Attach => self.handle_attach(peer),
+            Packet::AttachReply { is_accepted } => self.handle_attach_reply(peer, is_accepted),
+            Packet::Detach => self.handle_detach(peer),
+            Packet::Evidence(first, second) => self.handle_evidence(peer, first, second),
+            Packet::EvidenceRequest { known } => self.handle_evidence_request(peer, &known),
+            Packet::Roster(packet) => self.handle_roster_packet(peer, packet),
+        }
     }
-    pub fn member_id(&self) -> MemberId {
-        unimplemented!()
+
+    fn get_maintenance_time(&self) -> Duration {
+        let is_idle = self.stall_checks.is_empty() && (self.lagging_since.is_none() || self.liveness.is_cut_off);
+        self.maintained_at + if is_idle { liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL }
     }
-    pub fn rosters(&self) -> &RosterHistory {
-        unimplemented!()
-    }
-    /// This node's sample under the current roster.
-    pub fn sample(&self) -> &[MemberId] {
-        unimplemented!()
-    }
-    pub fn state(&self) -> NodeState {
-        unimplemented!()
-    }
-    pub fn get_status(&self) -> Status {
-        unimplemented!()
-    }
-    pub fn list_peers(&self) -> Vec<PeerStatus> {
-        unimplemented!()
-    }
-    pub fn list_evidence(&self) -> Vec<Evidence> {
-        unimplemented!()
+
+    fn run_maintenance(&mut self) {
+        self.maintained_at = self.now;
+        self.maintain_liveness();
+        self.maintain_relay();
+        self.maintain_round();
+        self.maintain_catch_up();
+        self.maintain_recovery();
+        self.admission.update_fair_level(self.now, &self.roster);
+        self.retry_throttled();
+        self.retry_injections();
+        self.request_overdue_groups();
+        self.check_stalls();
+        self.check_outbox();
+        self.poll_damaged();
+        self.expire_closed_entries();
+        self.update_lag();
+        if self.cleanup_timer.try_fire(self.now, CLEANUP_INTERVAL) {
+            self.prune_blocked_keys();
+            self.recycle_retired_handles();
+            self.unload_unused_samples();
+        }
     }
 }
 
 impl Protocol for Engine {
     fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes) {
-        unimplemented!()
+        self.set_time(now);
+        if peer == self.member_id || self.roster.get_active(peer).is_none() || self.commits.is_backlogged() {
+            return;
+        }
+        self.record_packet(peer);
+        match class {
+            Class::Vote => self.handle_frame(peer, &bytes),
+            Class::Control => self.handle_control(peer, &bytes),
+            Class::Inject | Class::Push | Class::Pull => self.handle_message(peer, class, bytes),
+        }
     }
+
     fn poll_output(&mut self, now: Now, output: &mut Output) {
-        unimplemented!()
+        self.set_time(now);
+        self.release_durable_batches();
+        self.poll_ingest();
+        self.apply_rules();
+        if self.now >= self.get_maintenance_time() {
+            self.run_maintenance();
+            self.apply_rules();
+        }
+        self.evict_excess();
+        self.poll_catch_up();
+        self.poll_pulls();
+        self.poll_queries();
+        self.poll_roster_sync();
+        self.poll_commit();
+        output.transmits.append(&mut self.output.transmits);
+        output.events.append(&mut self.output.events);
     }
+
     fn next_deadline(&self) -> Duration {
-        unimplemented!()
+        let has_output = !self.output.transmits.is_empty() || !self.output.events.is_empty();
+        let deadlines = [
+            (has_output || !self.table.changed.is_empty()).then_some(self.now),
+            self.ingest.next_deadline(),
+            self.commits.next_deadline(),
+            self.pulls.next_deadline(),
+            self.catch_up.next_deadline(),
+        ];
+        deadlines.into_iter().flatten().fold(self.get_maintenance_time(), Duration::min)
     }
+
     fn engine(&mut self) -> &mut Engine {
         self
     }

@@ -1,0 +1,342 @@
+//! Receives vote frames, and binds each entry to a message id before any of its votes is counted.
+//!
+//! An entry is bound when its group's hash matches the ids that this node associates with the names, or when the
+//! voter states the id explicitly. Votes for an unbound entry wait in its cell.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::announce::MAX_RETAINED_FRAMES;
+use super::rate::{Bucket, Rate};
+use super::table::{Handle, Table, Voter};
+use super::{Engine, HashMap};
+use crate::types::{MemberId, MessageRef, Votes};
+use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
+
+const MAX_UNBOUND_GROUPS_PER_VOTER: usize = 256;
+/// Bounds the index from unknown names to groups, which may hold keys of groups that no longer exist.
+const MAX_BLOCKED_KEYS: usize = 262_144;
+/// Combinations of known versions to try on a mismatch.
+const MAX_ALTERNATIVE_COUNT: usize = 8;
+/// A group that is unbound for this long is resolved by asking its voter for the ids.
+const EXPLICIT_REQUEST_DELAY: Duration = Duration::from_millis(600);
+const EXPLICIT_REQUEST_RATE: Rate = Rate::new(600.0, 1200.0);
+const EXPLICIT_REQUEST_RATE_PER_VOTER: Rate = Rate::new(2.0, 16.0);
+/// A larger jump in frame numbers indicates an outage rather than packet loss.
+const MAX_REPAIRED_FRAME_GAP: u64 = MAX_RETAINED_FRAMES as u64 / 4;
+const RETIRED_HANDLE_BATCH: usize = 1024;
+
+/// A bound cell is a [`Handle`]. An unbound one is this flag plus the [`Votes`] received so far.
+const UNBOUND: u32 = Handle::INVALID.0;
+
+/// What this node knows of one voter's stream.
+#[derive(Default)]
+pub struct VoteStream {
+    id: Nonce,
+    next_frame: u64,
+    pub received_at: Duration,
+    first_entry: u64,
+    cells: VecDeque<u32>,
+    unbound_groups: Vec<UnboundGroup>,
+    request_bucket: Bucket,
+}
+
+#[derive(Clone, Copy)]
+struct Group {
+    first_entry: u64,
+    salt: Nonce,
+    hash: GroupHash,
+}
+
+struct UnboundGroup {
+    group: Group,
+    names: Vec<Name>,
+    request_at: Duration,
+}
+
+enum Resolution {
+    Bound([Handle; GROUP_SIZE]),
+    Unknown(Name),
+    Mismatch,
+}
+
+pub struct Binding {
+    /// The voter and first entry of the groups that wait for each unknown name.
+    blocked: HashMap<Name, Vec<(MemberId, u64)>>,
+    blocked_key_count: usize,
+    resolved: Vec<(MemberId, u64)>,
+    request_bucket: Bucket,
+    name_buffer: Vec<Name>,
+}
+
+impl Binding {
+    pub fn new(blocked: HashMap<Name, Vec<(MemberId, u64)>>) -> Self {
+        let (blocked_key_count, resolved, request_bucket, name_buffer) = Default::default();
+        Self { blocked, blocked_key_count, resolved, request_bucket, name_buffer }
+    }
+
+    pub fn mark_resolved(&mut self, name: Name) {
+        let keys = self.blocked.remove(&name).unwrap_or_default();
+        self.blocked_key_count -= keys.len();
+        self.resolved.extend(keys);
+    }
+}
+
+impl VoteStream {
+    /// Moves the window of cells forward to cover `first_entry..end_entry`.
+    fn advance_window(&mut self, first_entry: u64, end_entry: u64) {
+        if first_entry > self.first_entry {
+            self.cells.drain(..self.cells.len().min((first_entry - self.first_entry) as usize));
+            self.first_entry = first_entry;
+            self.unbound_groups.retain(|unbound| unbound.group.first_entry >= first_entry);
+        }
+        let cell_count = end_entry.saturating_sub(self.first_entry) as usize;
+        debug_assert!(cell_count <= MAX_RETAINED_ENTRIES);
+        if cell_count > self.cells.len() {
+            self.cells.resize(cell_count, UNBOUND);
+        }
+    }
+
+    #[inline]
+    fn get_cell(&mut self, entry: u64) -> Option<&mut u32> {
+        self.cells.get_mut(entry.wrapping_sub(self.first_entry) as usize)
+    }
+
+    fn take_unbound_group(&mut self, first_entry: u64) -> Option<UnboundGroup> {
+        let index = self.unbound_groups.iter().rposition(|unbound| unbound.group.first_entry == first_entry)?;
+        Some(self.unbound_groups.swap_remove(index))
+    }
+}
+
+fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
+    let mut handles = [Handle::INVALID; GROUP_SIZE];
+    for (handle, &name) in handles.iter_mut().zip(names) {
+        match table.find_by_name(name) {
+            Some(found) => *handle = found,
+            None => return Resolution::Unknown(name),
+        }
+    }
+    let is_match = |handles: &[Handle; GROUP_SIZE]| {
+        let mut ids = [[0; 32]; GROUP_SIZE];
+        for (id, &handle) in ids.iter_mut().zip(&handles[..names.len()]) {
+            *id = table.get_id(handle).0;
+        }
+        wire::hash_group(group.salt, &ids[..names.len()]) == group.hash
+    };
+    if is_match(&handles) {
+        return Resolution::Bound(handles);
+    }
+    let versions: Vec<_> = handles[..names.len()].iter().map(|&handle| table.get_versions(table[handle].slot())).collect();
+    let combination_count = versions.iter().fold(1usize, |count, versions| count.saturating_mul(versions.len()));
+    let alternatives = (0..combination_count.min(MAX_ALTERNATIVE_COUNT)).map(|mut combination| {
+        let mut alternative = handles;
+        for (handle, versions) in alternative.iter_mut().zip(&versions) {
+            *handle = versions[combination % versions.len()];
+            combination /= versions.len();
+        }
+        alternative
+    });
+    alternatives.filter(|alternative| *alternative != handles).find(is_match).map_or(Resolution::Mismatch, Resolution::Bound)
+}
+
+impl Engine {
+    pub(super) fn handle_frame(&mut self, peer: MemberId, bytes: &[u8]) {
+        // An honest voter needs about 4 bytes per message, and at most 100 frames per second.
+        let bytes_per_second = f64::from(self.roster.budget.messages_per_second) * 12.0 + 32_768.0;
+        let rate = Rate::new(bytes_per_second, bytes_per_second * 4.0);
+        let state = &mut self.peers[peer];
+        if !state.is_voter
+            || self.catch_up.is_far_behind
+            || !state.frame_bucket.try_take(self.now, rate, (bytes.len() + 128) as f64)
+        {
+            return;
+        }
+        let mut names = std::mem::take(&mut self.binding.name_buffer);
+        match VoteFrame::decode(bytes, &mut names) {
+            Some(frame) => self.apply_frame(peer, &frame, &names),
+            None => self.counters.malformed_packets += 1,
+        }
+        self.binding.name_buffer = names;
+    }
+
+    fn apply_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>, mut names: &[Name]) {
+        self.counters.vote_frames += 1;
+        self.track_frame_number(peer, frame);
+        let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
+        self.get_stream(peer).advance_window(oldest_entry, frame.first_entry + names.len() as u64);
+        let mut first_entry = frame.first_entry;
+        for (&size, &hash) in frame.group_sizes.iter().zip(frame.group_hashes.as_chunks().0) {
+            let group_names = names.split_off(..size.into()).expect("decode checked the group sizes");
+            self.bind_new_group(peer, Group { first_entry, salt: frame.salt, hash }, group_names);
+            first_entry += u64::from(size);
+        }
+
+        let voter = Voter::new(peer, &self.sample, &self.old_samples);
+        let stream = self.peers[peer].stream.get_or_insert_default();
+        for (kind, bitmap) in frame.bitmaps.iter().enumerate() {
+            for (word_index, bytes) in bitmap.bits.chunks(8).enumerate() {
+                let mut word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+                while word != 0 {
+                    let entry = bitmap.first_entry + word_index as u64 * 64 + u64::from(word.trailing_zeros());
+                    word &= word - 1;
+                    match stream.get_cell(entry) {
+                        Some(cell) if *cell >= UNBOUND => *cell |= 1 << kind,
+                        Some(cell) => self.table.count_vote(Handle(*cell), kind, &voter),
+                        None => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn get_stream(&mut self, peer: MemberId) -> &mut VoteStream {
+        self.peers[peer].stream.get_or_insert_default()
+    }
+
+    fn track_frame_number(&mut self, peer: MemberId, frame: &VoteFrame<'_>) {
+        let now = self.now;
+        let stream = self.get_stream(peer);
+        if stream.id != frame.stream {
+            let request_bucket = stream.request_bucket;
+            *stream = VoteStream { id: frame.stream, next_frame: frame.number, request_bucket, ..VoteStream::default() };
+        }
+        let (first_number, missing_count) = (stream.next_frame, frame.number.saturating_sub(stream.next_frame));
+        stream.next_frame = stream.next_frame.max(frame.number + 1);
+        stream.received_at = now;
+        match missing_count {
+            0 => {}
+            1..=MAX_REPAIRED_FRAME_GAP => {
+                self.send_packet(peer, &Packet::FrameRequest { first_number, count: missing_count as u8 })
+            }
+            _ => self.record_frame_outage(peer),
+        }
+    }
+
+    fn bind_new_group(&mut self, peer: MemberId, group: Group, names: &[Name]) {
+        let resolution = resolve_group(&self.table, group, names);
+        if let Resolution::Unknown(_) = resolution {
+            self.counters.blocked_groups += 1;
+            for &name in names {
+                if self.table.find_by_name(name).is_none() {
+                    self.record_name_claim(peer, name);
+                }
+            }
+        }
+        self.apply_resolution(peer, group, names, resolution, self.now + EXPLICIT_REQUEST_DELAY);
+    }
+
+    fn apply_resolution(&mut self, peer: MemberId, group: Group, names: &[Name], resolution: Resolution, mut request_at: Duration) {
+        match resolution {
+            Resolution::Bound(handles) => return self.bind_entries(peer, group.first_entry, &handles[..names.len()]),
+            _ if self.get_stream(peer).unbound_groups.len() >= MAX_UNBOUND_GROUPS_PER_VOTER => return,
+            Resolution::Unknown(name) => {
+                self.binding.blocked.entry(name).or_default().push((peer, group.first_entry));
+                self.binding.blocked_key_count += 1;
+            }
+            Resolution::Mismatch => {
+                self.counters.mismatched_groups += 1;
+                let is_requested = self.try_request_entries(peer, group.first_entry, names.len());
+                request_at = self.now + if is_requested { EXPLICIT_REQUEST_DELAY } else { Duration::ZERO };
+            }
+        }
+        self.get_stream(peer).unbound_groups.push(UnboundGroup { group, names: names.to_vec(), request_at });
+        if self.binding.blocked_key_count > MAX_BLOCKED_KEYS {
+            self.prune_blocked_keys();
+        }
+    }
+
+    fn bind_entries(&mut self, peer: MemberId, first_entry: u64, handles: &[Handle]) {
+        let voter = Voter::new(peer, &self.sample, &self.old_samples);
+        let stream = self.peers[peer].stream.get_or_insert_default();
+        for (entry, &handle) in (first_entry..).zip(handles) {
+            if let Some(cell) = stream.get_cell(entry).filter(|cell| **cell >= UNBOUND) {
+                let votes = Votes(std::mem::replace(cell, handle.0) as u8);
+                if !votes.is_empty() {
+                    self.table.count_votes(handle, votes, &voter);
+                }
+            }
+        }
+    }
+
+    pub(super) fn retry_resolved_groups(&mut self) {
+        while let Some((peer, first_entry)) = self.binding.resolved.pop() {
+            if let Some(UnboundGroup { group, names, request_at }) = self.get_stream(peer).take_unbound_group(first_entry) {
+                let resolution = resolve_group(&self.table, group, &names);
+                self.apply_resolution(peer, group, &names, resolution, request_at);
+            }
+        }
+    }
+
+    fn try_request_entries(&mut self, peer: MemberId, first_entry: u64, count: usize) -> bool {
+        let now = self.now;
+        let is_allowed = self.get_stream(peer).request_bucket.try_take(now, EXPLICIT_REQUEST_RATE_PER_VOTER, 1.0)
+            && self.binding.request_bucket.try_take(now, EXPLICIT_REQUEST_RATE, 1.0);
+        if is_allowed {
+            self.send_packet(peer, &Packet::EntryRequest { first_entry, count: count as u8 });
+        }
+        is_allowed
+    }
+
+    pub(super) fn handle_entry_reply(&mut self, peer: MemberId, stream_id: Nonce, first_entry: u64, entries: &[MessageRef]) {
+        let stream = self.peers[peer].stream.as_mut().filter(|stream| stream.id == stream_id);
+        let Some(unbound) = stream.and_then(|stream| stream.take_unbound_group(first_entry)) else { return };
+        for ((entry, &reference), name) in (first_entry..).zip(entries).zip(unbound.names) {
+            if Name::from_slot(reference.slot) == name
+                && let Some(handle) = self.record_id_claim(peer, reference)
+            {
+                self.bind_entries(peer, entry, &[handle]);
+                self.table.prefer_by_name(handle);
+            }
+        }
+    }
+
+    /// Asks for the explicit ids of overdue groups.
+    pub(super) fn request_overdue_groups(&mut self) {
+        for index in 0..self.voters.len() {
+            let (peer, now) = (self.voters[index], self.now);
+            let group_count = self.peers[peer].stream.as_ref().map_or(0, |stream| stream.unbound_groups.len());
+            for group_index in 0..group_count {
+                let unbound = &self.get_stream(peer).unbound_groups[group_index];
+                let (first_entry, count) = (unbound.group.first_entry, unbound.names.len());
+                if unbound.request_at > now {
+                    continue;
+                }
+                if !self.try_request_entries(peer, first_entry, count) {
+                    break;
+                }
+                // If this request is lost too, the stalled slots are queried instead.
+                self.get_stream(peer).unbound_groups[group_index].request_at = Duration::MAX;
+            }
+        }
+    }
+
+    pub(super) fn prune_blocked_keys(&mut self) {
+        let peers = &self.peers;
+        self.binding.blocked.retain(|_, keys| {
+            keys.sort_unstable();
+            keys.dedup();
+            keys.retain(|&(peer, first_entry)| {
+                let mut groups = peers[peer].stream.iter().flat_map(|stream| &stream.unbound_groups);
+                groups.any(|unbound| unbound.group.first_entry == first_entry)
+            });
+            !keys.is_empty()
+        });
+        self.binding.blocked_key_count = self.binding.blocked.values().map(Vec::len).sum();
+        if self.binding.blocked_key_count > MAX_BLOCKED_KEYS / 4 * 3 {
+            self.binding.blocked.clear();
+            self.binding.blocked_key_count = 0;
+        }
+    }
+
+    /// Unbinds cells with stale handles, so that table indexes whose generation wrapped can be used again.
+    pub(super) fn recycle_retired_handles(&mut self) {
+        if self.table.retired_count() < RETIRED_HANDLE_BATCH {
+            return;
+        }
+        let cells = self.peers.iter_mut().flat_map(|peer| &mut peer.stream).flat_map(|stream| &mut stream.cells);
+        for cell in cells.filter(|cell| **cell < UNBOUND && !self.table.contains(Handle(**cell))) {
+            *cell = UNBOUND;
+        }
+        self.table.release_retired();
+    }
+}

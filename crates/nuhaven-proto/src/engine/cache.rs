@@ -1,0 +1,173 @@
+//! The life cycle of table entries: creation, storage, eviction and expiry.
+//!
+//! An entry is evictable until this node votes for it, decides it or stores it. It is charged to its sender, or,
+//! while no signed header is known, to the member that claimed it.
+
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use super::Engine;
+use super::table::{Body, Entry, Handle};
+use crate::message::Message;
+use crate::storage::Record;
+use crate::types::{MemberId, MessageRef, Slot};
+use crate::wire::{Name, Target};
+
+const MAX_CACHE_BYTES: usize = 48 << 20;
+/// Approximate memory of an entry without its header and payload.
+const ENTRY_OVERHEAD: usize = 1024;
+/// Closed entries stay so that the names in late vote frames still resolve.
+const CLOSED_ENTRY_LIFETIME: Duration = Duration::from_secs(4);
+const MAX_CLOSED_ENTRIES: usize = 32_768;
+
+#[derive(Default)]
+pub struct Cache {
+    evictable: BTreeSet<(MemberId, Slot, Handle)>,
+    bytes_by_owner: Vec<usize>,
+    pub total_bytes: usize,
+    closed: VecDeque<(Duration, Handle)>,
+}
+
+impl Cache {
+    pub fn grow(&mut self, member_count: usize) {
+        self.bytes_by_owner.resize(member_count.max(self.bytes_by_owner.len()), 0);
+    }
+}
+
+impl Engine {
+    /// Returns the entry of `reference`, creating it at the expense of `owner`. Returns `None` if the slot's roster
+    /// is unknown or does not list the sender, or if the table is full.
+    pub(super) fn find_or_insert(&mut self, reference: MessageRef, owner: MemberId) -> Option<Handle> {
+        if let Some(handle) = self.table.find(reference) {
+            return Some(handle);
+        }
+        self.get_signing_key(reference.slot)?;
+        let sample_size = self.load_sample(reference.slot.seq.roster_version()).max(self.thresholds().sample_size);
+        let handle = self.table.insert(Entry { reference, created_at: self.now, ..Entry::default() }, sample_size)?;
+        if self.frontier.contains(reference.slot) {
+            self.close_entry(handle);
+            self.schedule_removal(handle);
+        } else {
+            self.charge_entry(handle, owner);
+            self.schedule_stall_check(handle);
+        }
+        self.binding.mark_resolved(Name::from_slot(reference.slot));
+        Some(handle)
+    }
+
+    /// Makes the entry evictable and charges its present size to `owner`.
+    pub(super) fn charge_entry(&mut self, handle: Handle, owner: MemberId) {
+        self.pin_entry(handle);
+        let entry = &mut self.table[handle];
+        let size = ENTRY_OVERHEAD
+            + match &entry.body {
+                Body::Cached(message) => message.bytes().len(),
+                _ => entry.header.as_ref().map_or(0, |header| header.bytes().len()),
+            };
+        entry.cache_charge = Some((owner, size as u32));
+        self.cache.evictable.insert((owner, entry.slot(), handle));
+        self.cache.bytes_by_owner[owner.index()] += size;
+        self.cache.total_bytes += size;
+    }
+
+    /// Exempts the entry from eviction.
+    fn pin_entry(&mut self, handle: Handle) {
+        let entry = &mut self.table[handle];
+        if let Some((owner, size)) = entry.cache_charge.take() {
+            self.cache.evictable.remove(&(owner, entry.slot(), handle));
+            self.cache.bytes_by_owner[owner.index()] -= size as usize;
+            self.cache.total_bytes -= size as usize;
+        }
+    }
+
+    /// Exempts the entry from eviction and moves its body, if it has one, from memory to the log.
+    pub(super) fn store_entry(&mut self, handle: Handle) {
+        self.pin_entry(handle);
+        let entry = &mut self.table[handle];
+        if let Body::Cached(message) = &entry.body {
+            self.storage.append(Record::Message(message));
+            entry.header = Some(message.header().to_detached());
+            entry.body = Body::Stored;
+            self.commits.has_records = true;
+        }
+    }
+
+    /// Returns the entry's message. A stored message that is unreadable becomes missing, so it is pulled again.
+    pub(super) fn load_message(&mut self, handle: Handle) -> Option<Message> {
+        let entry = &mut self.table[handle];
+        match &entry.body {
+            Body::Missing => None,
+            Body::Cached(message) => Some(message.clone()),
+            Body::Stored => self.storage.read_message(entry.reference).or_else(|| {
+                entry.body = Body::Missing;
+                None
+            }),
+        }
+    }
+
+    /// Releases everything that an entry holds while its slot is open.
+    pub(super) fn close_entry(&mut self, handle: Handle) {
+        self.pin_entry(handle);
+        self.set_dependency(handle, None);
+        self.table.stop_counting(handle);
+        let entry = &mut self.table[handle];
+        entry.is_closed = true;
+        if let Some(header) = &mut entry.header {
+            if std::mem::take(&mut entry.is_admitted) {
+                self.admission.release(header);
+            }
+            if matches!(entry.body, Body::Cached(_)) {
+                (*header, entry.body) = (header.to_detached(), Body::Missing);
+            }
+        }
+        let reference = entry.reference;
+        self.throttled.remove(&(reference.slot, handle));
+        self.remove_pull(Target::Exact(reference));
+    }
+
+    pub(super) fn schedule_removal(&mut self, handle: Handle) {
+        self.cache.closed.push_back((self.now + CLOSED_ENTRY_LIFETIME + self.vote_interval() * 4, handle));
+    }
+
+    pub(super) fn remove_entry(&mut self, handle: Handle) {
+        if !self.table[handle].is_closed {
+            self.close_entry(handle);
+        }
+        self.table.remove(handle);
+    }
+
+    pub(super) fn expire_closed_entries(&mut self) {
+        while let Some(&(expires_at, handle)) = self.cache.closed.front()
+            && (expires_at <= self.now || self.cache.closed.len() > MAX_CLOSED_ENTRIES)
+        {
+            self.cache.closed.pop_front();
+            if self.table.contains(handle) {
+                self.remove_entry(handle);
+            }
+        }
+    }
+
+    /// Evicts the highest slots of the owners that use the most cache relative to their quota.
+    pub(super) fn evict_excess(&mut self) {
+        if self.cache.total_bytes <= MAX_CACHE_BYTES {
+            return;
+        }
+        let roster = self.roster.clone();
+        let get_load = |cache: &Cache, owner: MemberId| {
+            let quota = roster.members[owner.index()].quota.bytes_per_second.max(1);
+            (((cache.bytes_by_owner[owner.index()] as u64) << 32) / quota, owner)
+        };
+        let owners = (0..roster.members.len()).map(|index| MemberId(index as u16));
+        let mut loads: BinaryHeap<_> = owners.map(|owner| get_load(&self.cache, owner)).collect();
+        while self.cache.total_bytes > MAX_CACHE_BYTES / 8 * 7
+            && let Some((_, owner)) = loads.pop()
+        {
+            let end = (MemberId(owner.0 + 1), Slot::default(), Handle::MIN);
+            if let Some(&(_, _, handle)) = self.cache.evictable.range((owner, end.1, end.2)..end).next_back() {
+                self.remove_entry(handle);
+                self.counters.evicted_messages += 1;
+                loads.push(get_load(&self.cache, owner));
+            }
+        }
+    }
+}

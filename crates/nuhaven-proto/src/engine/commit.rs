@@ -1,0 +1,119 @@
+//! Group commit: decides when to sync the log, and releases what waited for a batch to become durable.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::rate::Pacer;
+use super::table::{Handle, Voter};
+use super::{Engine, Event};
+use crate::message::Header;
+use crate::types::Votes;
+
+/// What must not leave the node before a batch is durable.
+#[derive(Default)]
+pub struct Batch {
+    pub votes: Vec<(Handle, Votes)>,
+    pub deliveries: Vec<(Handle, Header)>,
+    pub own_messages: Vec<Handle>,
+    /// A vote frame is sent when this batch is durable.
+    ends_frame: bool,
+}
+
+#[derive(Default)]
+pub struct Commits {
+    pub open: Batch,
+    /// The open batch has records other than votes.
+    pub has_records: bool,
+    /// A committed batch has votes that no frame is scheduled for.
+    has_unframed_votes: bool,
+    in_flight: VecDeque<(u64, Batch)>,
+    pub last_committed: u64,
+    pub last_durable: u64,
+    frame_pacer: Pacer,
+    record_pacer: Pacer,
+    publish_pacer: Pacer,
+}
+
+impl Commits {
+    /// The number of the batch that makes everything appended so far durable.
+    pub fn request_batch(&mut self) -> u64 {
+        self.has_records = true;
+        self.last_committed + 1
+    }
+
+    fn needs_frame(&self) -> bool {
+        self.has_unframed_votes || !self.open.votes.is_empty()
+    }
+
+    pub fn next_deadline(&self) -> Option<Duration> {
+        let is_releasable = self.in_flight.front().is_some_and(|(number, _)| *number <= self.last_durable);
+        [
+            is_releasable.then_some(Duration::ZERO),
+            self.needs_frame().then_some(self.frame_pacer.ready_at),
+            self.has_records.then_some(self.record_pacer.ready_at),
+            (!self.open.own_messages.is_empty()).then_some(self.publish_pacer.ready_at),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// True while the disk is failed or several seconds behind. The node then takes no new input, which bounds the
+    /// memory that waits for the disk.
+    pub fn is_backlogged(&self) -> bool {
+        const MAX_BATCHES_IN_FLIGHT: usize = 128;
+        self.in_flight.len() > MAX_BATCHES_IN_FLIGHT
+    }
+}
+
+impl Engine {
+    pub(super) fn poll_commit(&mut self) {
+        let (now, vote_interval, batch_interval) = (self.now, self.vote_interval(), self.settings.batch_interval);
+        let commits = &mut self.commits;
+        let ends_frame = commits.needs_frame() && commits.frame_pacer.try_start(now, vote_interval);
+        let is_publish_due =
+            !commits.open.own_messages.is_empty() && commits.publish_pacer.try_start(now, batch_interval);
+        let is_record_due = commits.has_records && now >= commits.record_pacer.ready_at;
+        if !(ends_frame || is_publish_due || is_record_due) {
+            return;
+        }
+        // A commit for any reason postpones the next one for records alone.
+        let record_interval = batch_interval * 13 / 4;
+        if commits.has_records && !commits.record_pacer.try_start(now, record_interval) {
+            commits.record_pacer.ready_at = now + record_interval;
+        }
+        let batch = Batch { ends_frame, ..std::mem::take(&mut commits.open) };
+        commits.has_unframed_votes = !ends_frame && (commits.has_unframed_votes || !batch.votes.is_empty());
+        commits.has_records = false;
+        commits.last_committed = self.storage.commit_batch();
+        commits.in_flight.push_back((commits.last_committed, batch));
+    }
+
+    pub(super) fn release_durable_batches(&mut self) {
+        let last_durable = self.commits.last_durable;
+        while let Some((_, batch)) = self.commits.in_flight.pop_front_if(|(number, _)| *number <= last_durable) {
+            for handle in batch.own_messages {
+                if let Some(entry) = self.table.get_mut(handle) {
+                    entry.is_unsynced = false;
+                    self.table.changed.push_back(handle);
+                }
+            }
+            let voter = Voter::new(self.member_id, &self.sample, &self.old_samples);
+            for (handle, votes) in batch.votes {
+                if let Some(entry) = self.table.get_mut(handle) {
+                    entry.durable_votes |= votes;
+                    self.table.count_votes(handle, votes, &voter);
+                    self.announcer.unsent.push((handle, votes));
+                }
+            }
+            if batch.ends_frame {
+                self.send_frames();
+            }
+            for (handle, header) in batch.deliveries {
+                self.table[handle].is_delivery_durable = true;
+                self.schedule_removal(handle);
+                self.output.events.push(Event::Delivered(header));
+            }
+        }
+    }
+}

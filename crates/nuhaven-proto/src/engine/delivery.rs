@@ -1,0 +1,83 @@
+//! Delivers decided messages in causal order.
+
+use super::Engine;
+use super::table::{Handle, Versions};
+use crate::message::Header;
+use crate::storage::{DeliveryNotes, Gap, Record};
+use crate::types::Votes;
+
+impl Engine {
+    pub(super) fn advance_decided(&mut self, handle: Handle) {
+        // The header, and with it `prev`, may have arrived after the decision.
+        self.decide_with_ancestors(handle);
+        if !self.table[handle].is_backlog {
+            self.relay_entry(handle);
+            self.cast_votes(handle, Votes::READY | Votes::COMMIT);
+        }
+        self.store_entry(handle);
+        let entry = &self.table[handle];
+        let Some(header) = entry.header.clone().filter(|_| entry.has_body()) else {
+            return self.pull_entry(handle);
+        };
+        self.table.stop_counting(handle);
+        let undelivered_prev = header.prev().map(|prev| prev.slot).filter(|&slot| !self.frontier.contains(slot));
+        let dependency = undelivered_prev.or_else(|| self.find_undelivered_link(&header));
+        self.set_dependency(handle, dependency);
+        if dependency.is_none() {
+            self.deliver_message(handle, header);
+        }
+    }
+
+    fn deliver_message(&mut self, handle: Handle, header: Header) {
+        let slot = header.slot();
+        let unverified_links = self.check_links(handle, &header).unverified_links;
+        self.frontier.advance(slot, Some(header.id()), header.prev().map(|prev| prev.slot));
+        // An honest sender repeats an idempotency key only across a fork.
+        let is_forked = self.frontier.chains_of(slot.sender).filter(|chain| chain.is_tip).nth(1).is_some();
+        let original = is_forked.then(|| self.storage.find_by_key(slot.sender, header.key_hash())).flatten();
+        let notes = DeliveryNotes {
+            delivered_at_micros: self.unix_micros,
+            is_late: self.is_superseded(slot),
+            duplicate_of: original.map(|reference| reference.id),
+            unverified_links,
+        };
+        self.storage.append(Record::Delivery(&header, &notes));
+        if !self.table[handle].is_backlog && !self.is_recovering() {
+            self.admission.charge_delivery(self.now, &self.roster, &header);
+        }
+        self.table[handle].is_delivered = true;
+        for version in Versions::from_slice(self.table.get_versions(slot)) {
+            self.close_entry(version);
+            if version != handle {
+                self.schedule_removal(version);
+            }
+        }
+        self.counters.delivered_messages += 1;
+        self.counters.delivered_payload_bytes += header.payload_size() as u64;
+        self.commits.open.deliveries.push((handle, header));
+        self.commits.has_records = true;
+        self.handle_frontier_advance(slot, slot);
+    }
+
+    /// Skips history that no peer serves.
+    pub(super) fn skip_history(&mut self, gap: Gap) {
+        let first = gap.last.with_index(gap.first_index);
+        tracing::warn!(?first, last = ?gap.last, "skipping history that no peer retains");
+        self.storage.append(Record::Gap(gap));
+        self.frontier.advance(gap.last, gap.last_id, None);
+        for handle in self.table.range(first..=gap.last).collect::<Vec<_>>() {
+            self.remove_entry(handle);
+        }
+        self.counters.skipped_messages += u64::from(gap.last.index() - gap.first_index + 1);
+        self.commits.has_records = true;
+        self.handle_frontier_advance(first, gap.last);
+    }
+
+    fn handle_frontier_advance(&mut self, first: crate::types::Slot, last: crate::types::Slot) {
+        self.wake_dependents(first, last);
+        self.catch_up.record_progress(self.now, last);
+        if last.sender == self.member_id {
+            self.outbox.remove_range(first.seq, last.seq);
+        }
+    }
+}

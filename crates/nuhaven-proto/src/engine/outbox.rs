@@ -1,0 +1,134 @@
+//! This node's own undelivered messages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Engine, Event, Published};
+use crate::message::Header;
+use crate::types::{KeyHash, MessageId, MessageRef, Seq};
+
+/// A message of an old roster that stalls this long on a connected node has too few voters left.
+const OLD_ROSTER_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Pending {
+    pub header: Header,
+    /// The batch that makes it durable.
+    pub batch: u64,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    messages: BTreeMap<Seq, Pending>,
+    by_key: BTreeMap<KeyHash, Seq>,
+    by_id: BTreeMap<MessageId, Seq>,
+    pub byte_count: usize,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.messages.len()
+    }
+
+    pub fn insert(&mut self, header: Header, batch: u64) {
+        let seq = header.slot().seq;
+        self.remove_range(seq, seq);
+        let latest = self.by_key.entry(header.key_hash()).or_default();
+        *latest = seq.max(*latest);
+        self.by_id.insert(header.id(), seq);
+        self.byte_count += header.message_size();
+        self.messages.insert(seq, Pending { header, batch });
+    }
+
+    pub fn remove_range(&mut self, first: Seq, last: Seq) {
+        for (seq, Pending { header, .. }) in self.messages.extract_if(first..=last, |_, _| true) {
+            if self.by_key.get(&header.key_hash()) == Some(&seq) {
+                self.by_key.remove(&header.key_hash());
+            }
+            self.by_id.remove(&header.id());
+            self.byte_count -= header.message_size();
+        }
+    }
+
+    pub fn find_by_key(&self, key_hash: KeyHash) -> Option<&Pending> {
+        self.messages.get(self.by_key.get(&key_hash)?)
+    }
+
+    pub fn find_by_id(&self, id: MessageId) -> Option<&Header> {
+        self.messages.get(self.by_id.get(&id)?).map(|pending| &pending.header)
+    }
+
+    pub fn last(&self) -> Option<&Header> {
+        self.headers().next_back()
+    }
+
+    fn headers(&self) -> impl DoubleEndedIterator<Item = &Header> {
+        self.messages.values().map(|pending| &pending.header)
+    }
+}
+
+impl Engine {
+    pub(super) fn reinject_outbox(&mut self) {
+        let handles: Vec<_> = self.outbox.headers().filter_map(|header| self.table.find(header.reference())).collect();
+        for handle in handles {
+            if self.table[handle].is_relayed && !self.table[handle].is_decided && !self.is_popular(handle) {
+                self.inject_message(handle, 0);
+            }
+        }
+    }
+
+    /// Runs [`Self::repair_outbox`] if the first pending message is stuck.
+    pub(super) fn check_outbox(&mut self) {
+        let first = self.outbox.headers().next().cloned();
+        if !self.is_recovering() && first.is_some_and(|first| !self.is_echoable(&first)) {
+            self.repair_outbox();
+        }
+    }
+
+    /// Signs pending messages that can no longer be echoed again, so that the outbox is one echoable chain.
+    pub(super) fn repair_outbox(&mut self) {
+        if self.check_signing_key().is_err() {
+            return;
+        }
+        let get_prev = |header: &&Header| self.outbox.find_by_id(header.prev()?.id);
+        let chain: Vec<_> = std::iter::successors(self.outbox.last(), get_prev).cloned().collect();
+        let is_chain_echoable = chain.iter().all(|header| self.is_echoable(header));
+        let is_kept = |header: &Header| {
+            is_chain_echoable && chain.binary_search_by(|kept| header.slot().cmp(&kept.slot())).is_ok()
+        };
+        let orphans: Vec<_> = self.outbox.headers().filter(|header| !is_kept(header)).cloned().collect();
+        for orphan in &orphans {
+            self.outbox.remove_range(orphan.slot().seq, orphan.slot().seq);
+            self.signer.close_incarnation();
+        }
+        for orphan in orphans {
+            if let Some(new) = self.replace_orphan(orphan.reference(), orphan.key_hash()) {
+                tracing::info!(old = ?orphan.slot(), new = ?new.reference.slot, "replaced a pending message");
+                self.output.events.push(Event::Replaced { old: orphan.id(), new });
+            }
+        }
+    }
+
+    fn replace_orphan(&mut self, reference: MessageRef, key_hash: KeyHash) -> Option<Published> {
+        if let Some(published) = self.find_published(key_hash) {
+            return Some(published);
+        }
+        let handle = self.table.find(reference).filter(|&handle| !self.table[handle].is_decided)?;
+        let content = self.load_message(handle)?.to_content();
+        self.sign_message(content).inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again")).ok()
+    }
+
+    fn is_echoable(&mut self, header: &Header) -> bool {
+        let Some(entry) = self.table.find(header.reference()).map(|handle| &self.table[handle]) else { return false };
+        if entry.is_decided {
+            return true;
+        }
+        let slot = header.slot();
+        let waited_since = entry.created_at.max(self.degraded_at);
+        if !self.is_echo_allowed(slot) || (self.now >= waited_since + OLD_ROSTER_TIMEOUT && self.is_roster_depleted(slot)) {
+            return false;
+        }
+        header.prev().is_none_or(|prev| {
+            self.outbox.find_by_id(prev.id).is_some() || self.get_delivered_id(prev.slot) == Some(prev.id)
+        })
+    }
+}

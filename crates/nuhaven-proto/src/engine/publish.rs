@@ -1,0 +1,190 @@
+//! Signs this node's messages, and never reuses a sequence number.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::budget::get_quota_rates;
+use super::rate::Bucket;
+use super::table::Body;
+use super::{Engine, PublishError, Published};
+use crate::message::{Content, Draft, Header};
+use crate::storage::Record;
+use crate::types::{KeyHash, MemberId, MessageRef, Now, Seq, Slot};
+
+/// Incarnation numbers count ticks of the wall clock since 2026-01-01, which lasts until 2060.
+const CLOCK_EPOCH_MICROS: u64 = 1_767_225_600_000_000;
+const CLOCK_TICK_MICROS: u64 = 250_000;
+/// A clock that is far ahead must leave room for later incarnations.
+const MAX_CLOCK_INCARNATION: u32 = u32::MAX - (1 << 24);
+const MAX_OUTBOX_MESSAGES: usize = 16_384;
+const MAX_OUTBOX_BYTES: usize = 128 << 20;
+
+pub struct Signer {
+    /// The highest incarnation that the disk, the clock at start-up or a peer has shown.
+    highest_incarnation: u32,
+    /// The last message of the incarnation that this process has open.
+    tail: Option<MessageRef>,
+    quota_buckets: [Bucket; 2],
+}
+
+fn get_clock_incarnation(unix_micros: u64) -> u32 {
+    (unix_micros.saturating_sub(CLOCK_EPOCH_MICROS) / CLOCK_TICK_MICROS).min(MAX_CLOCK_INCARNATION.into()) as u32
+}
+
+impl Signer {
+    pub fn new(now: Now, last_incarnation: Option<Seq>) -> Self {
+        let highest_incarnation = last_incarnation.map_or(0, Seq::incarnation).max(get_clock_incarnation(now.unix_micros));
+        Self { highest_incarnation, tail: None, quota_buckets: Default::default() }
+    }
+
+    /// The next clock tick. Signing earlier could give a process that follows a disk loss the same incarnation.
+    pub fn get_earliest_signing_time(now: Now) -> Duration {
+        now.monotonic + Duration::from_micros(CLOCK_TICK_MICROS - now.unix_micros % CLOCK_TICK_MICROS)
+    }
+
+    pub fn close_incarnation(&mut self) {
+        self.tail = None;
+    }
+}
+
+impl Engine {
+    /// Signs and broadcasts `content`, or returns the message that already has its `key_hash`.
+    pub fn publish(&mut self, now: Now, content: Content) -> Result<Published, PublishError> {
+        self.set_time(now);
+        content.check_limits()?;
+        self.check_outbox();
+        if let Some(published) = self.find_published(content.key_hash) {
+            let original = self.storage.read_message(published.reference).ok_or(PublishError::Recovering)?;
+            let is_same = original.to_content() == content;
+            return if is_same { Ok(published) } else { Err(PublishError::KeyReused(published.reference.id)) };
+        }
+        self.check_signing_key()?;
+        if self.is_recovering() {
+            return Err(PublishError::Recovering);
+        }
+        for link in &content.links {
+            if !self.frontier.contains(link.slot) || self.get_delivered_id(link.slot).is_some_and(|id| id != link.id) {
+                return Err(PublishError::UnknownLink(link.id));
+            }
+        }
+        if self.outbox.len() >= MAX_OUTBOX_MESSAGES || self.outbox.byte_count >= MAX_OUTBOX_BYTES {
+            return Err(self.create_outbox_error());
+        }
+        self.charge_quota(content.payload.len())?;
+        self.sign_message(content)
+    }
+
+    fn create_outbox_error(&self) -> PublishError {
+        PublishError::OutboxFull {
+            message_count: self.outbox.len(),
+            byte_count: self.outbox.byte_count,
+            max_messages: MAX_OUTBOX_MESSAGES,
+            max_bytes: MAX_OUTBOX_BYTES,
+        }
+    }
+
+    pub(super) fn find_published(&mut self, key_hash: KeyHash) -> Option<Published> {
+        if let Some(reference) = self.storage.find_by_key(self.member_id, key_hash) {
+            return Some(Published { reference, batch: self.commits.request_batch(), is_delivered: true });
+        }
+        let pending = self.outbox.find_by_key(key_hash)?;
+        Some(Published { reference: pending.header.reference(), batch: pending.batch, is_delivered: false })
+    }
+
+    pub(super) fn check_signing_key(&self) -> Result<(), PublishError> {
+        if self.roster.get_active(self.member_id).is_none_or(|member| member.keys != self.public_keys) {
+            Err(PublishError::Revoked(self.roster.version))
+        } else if self.evidence.contains_key(&self.public_keys.signing) {
+            Err(PublishError::Equivocated)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn charge_quota(&mut self, payload_size: usize) -> Result<(), PublishError> {
+        let quota = self.roster.members[self.member_id.index()].quota;
+        let (rates, costs) = (get_quota_rates(&quota), [1.0, payload_size as f64]);
+        let wait_seconds = (0..2).fold(0.0, |longest: f64, unit| {
+            let level = self.signer.quota_buckets[unit].drain(self.now, rates[unit].per_second);
+            longest.max((level + costs[unit] - rates[unit].burst) / rates[unit].per_second)
+        });
+        if wait_seconds > 0.0 {
+            return Err(PublishError::QuotaExceeded {
+                messages_per_second: quota.messages_per_second,
+                bytes_per_second: quota.bytes_per_second,
+                retry_after: Duration::try_from_secs_f64(wait_seconds).unwrap_or(Duration::MAX),
+            });
+        }
+        (0..2).for_each(|unit| self.signer.quota_buckets[unit].add(costs[unit], f64::INFINITY));
+        Ok(())
+    }
+
+    pub(super) fn sign_message(&mut self, content: Content) -> Result<Published, PublishError> {
+        let tail = self.signer.tail.filter(|tail| {
+            tail.slot.seq.roster_version() == self.roster.version
+                && tail.slot.index() < Seq::MAX_INDEX
+                && !self.is_superseded(tail.slot)
+        });
+        let (slot, prev) = match tail {
+            Some(tail) => (tail.slot.with_index(tail.slot.index() + 1), Some(tail)),
+            None => self.open_incarnation()?,
+        };
+        let draft = Draft { federation: self.roster.federation, slot, prev, timestamp_micros: self.unix_micros, content };
+        let message = draft.sign(&self.key)?;
+        let header = message.header().to_detached();
+        let reference = header.reference();
+        let handle = self.find_or_insert(reference, self.member_id).ok_or_else(|| self.create_outbox_error())?;
+        let entry = &mut self.table[handle];
+        (entry.body, entry.is_unsynced) = (Body::Cached(message), true);
+        self.store_entry(handle);
+        self.table.prefer_by_name(handle);
+        self.commits.open.own_messages.push(handle);
+        let batch = self.commits.request_batch();
+        self.outbox.insert(header, batch);
+        self.signer.tail = Some(reference);
+        self.counters.published_messages += 1;
+        Ok(Published { reference, batch, is_delivered: false })
+    }
+
+    /// Returns the first slot of a new incarnation and its `prev`.
+    fn open_incarnation(&mut self) -> Result<(Slot, Option<MessageRef>), PublishError> {
+        let sender = self.member_id;
+        let delivered = self.frontier.chains_of(sender).map(|chain| chain.last);
+        let entries = self.table.range(Slot::range_of(sender)).map(|handle| &self.table[handle]);
+        let signed = entries.filter(|entry| entry.header.is_some()).map(|entry| entry.slot());
+        // Only this roster version's slots can collide; a stolen, replaced key may have exhausted older ones.
+        let used = delivered.chain(signed).filter(|slot| slot.seq.roster_version() == self.roster.version);
+        let highest = used.map(|slot| slot.seq.incarnation()).fold(self.signer.highest_incarnation, u32::max);
+        let incarnation = highest.checked_add(1).ok_or(PublishError::Equivocated)?;
+        self.signer.highest_incarnation = incarnation.max(get_clock_incarnation(self.unix_micros));
+        let seq = Seq::new(self.roster.version, self.signer.highest_incarnation, 0);
+        self.storage.append(Record::Incarnation(seq));
+        let latest_delivered = self.frontier.chains_of(sender).next_back();
+        let latest_delivered = latest_delivered.and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
+        Ok((Slot { sender, seq }, self.outbox.last().map(Header::reference).max(latest_delivered)))
+    }
+
+    /// Returns the highest header signed by `sender` that this node holds.
+    pub(super) fn find_latest_header(&mut self, sender: MemberId) -> Option<Bytes> {
+        let tracked = self.table.range(Slot::range_of(sender)).rev().find_map(|handle| self.table[handle].header.clone());
+        match self.get_latest_delivered(sender) {
+            Some(slot) if tracked.as_ref().is_none_or(|header| header.slot() < slot.chain()) => {
+                let reference = MessageRef { slot, id: self.get_delivered_id(slot)? };
+                Some(self.storage.read_message(reference)?.header().bytes().clone())
+            }
+            _ => tracked.map(|header| header.bytes().clone()),
+        }
+    }
+
+    pub(super) fn handle_own_header(&mut self, peer: MemberId, bytes: Bytes) {
+        if let Ok(header) = Header::decode(bytes)
+            && header.slot().sender == self.member_id
+            && header.slot().seq.incarnation() > self.signer.highest_incarnation
+            && self.get_signing_key(header.slot()) == Some(self.public_keys.signing)
+            && self.verify_header(peer, &header)
+        {
+            self.signer.highest_incarnation = header.slot().seq.incarnation();
+        }
+    }
+}

@@ -1,0 +1,339 @@
+//! Pulls overdue messages and headers from members that hold them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use smallvec::SmallVec;
+
+use super::rate::Pacer;
+use super::table::Handle;
+use super::{Engine, HashMap};
+use crate::types::{MemberId, MessageRef, Slot, Votes};
+use crate::wire::{MAX_PULL_TARGETS, Name, Packet, Target};
+
+/// Time from the first claim of an unknown name until its header is pulled.
+const HEADER_DELAY: Duration = Duration::from_millis(200);
+/// Time from a header until its payload is pulled, if few members have echoed it.
+const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(150);
+/// Time that a push gets after `feedback_threshold` members have echoed the message.
+const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(30);
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
+const MAX_CLAIMED_PULLS_PER_PEER: u16 = 512;
+const MAX_HOLDER_COUNT: usize = 8;
+/// Attempts for a message that may not exist. Required messages are pulled until they arrive.
+const MAX_OPTIONAL_ATTEMPTS: u32 = 4;
+const MAX_HEDGE_WIDTH: usize = 4;
+
+#[derive(Default)]
+pub struct Pull {
+    due_at: Duration,
+    /// The member whose unverified claim is the only reason for this pull.
+    claimant: Option<MemberId>,
+    claim_count: u16,
+    /// The cheapest member that claimed the message, then a random selection of the others.
+    holders: SmallVec<[MemberId; MAX_HOLDER_COUNT]>,
+    pub attempt_count: u32,
+    /// The members that have not answered the last attempt, and the time of that attempt.
+    awaited: SmallVec<[MemberId; MAX_HEDGE_WIDTH]>,
+    sent_at: Duration,
+    /// Counted in the catch-up window.
+    pub is_backlog: bool,
+}
+
+pub struct Pulls {
+    pub by_target: HashMap<Target, Pull>,
+    schedule: BTreeSet<(Duration, Target)>,
+    pacer: Pacer,
+    pub backlog_count: usize,
+    /// Smoothed response time beyond the round trip, mostly queueing on this node's downlink.
+    queue_delay: Duration,
+}
+
+impl Pulls {
+    pub fn new(by_target: HashMap<Target, Pull>) -> Self {
+        let (schedule, pacer, backlog_count, queue_delay) = Default::default();
+        Self { by_target, schedule, pacer, backlog_count, queue_delay }
+    }
+
+    pub fn next_deadline(&self) -> Option<Duration> {
+        self.schedule.first().map(|&(due_at, _)| due_at.max(self.pacer.ready_at))
+    }
+
+    /// Returns the pull of `target`. If it has made no attempt yet, it is due by `due_at`.
+    fn ensure_due(&mut self, target: Target, due_at: Duration) -> &mut Pull {
+        let pull = self.by_target.entry(target).or_insert_with(|| Pull { due_at: Duration::MAX, ..Pull::default() });
+        if pull.attempt_count == 0 && due_at < pull.due_at {
+            reschedule(&mut self.schedule, target, pull, due_at);
+        }
+        pull
+    }
+}
+
+fn reschedule(schedule: &mut BTreeSet<(Duration, Target)>, target: Target, pull: &mut Pull, due_at: Duration) {
+    schedule.remove(&(pull.due_at, target));
+    schedule.insert((due_at, target));
+    pull.due_at = due_at;
+}
+
+fn list_targets(reference: MessageRef) -> [Target; 3] {
+    [Target::Name(Name::from_slot(reference.slot)), Target::Slot(reference.slot), Target::Exact(reference)]
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    Header,
+    Optional,
+    Required,
+}
+
+impl Engine {
+    /// Records that `peer` voted for a name that this node cannot resolve.
+    pub(super) fn record_name_claim(&mut self, peer: MemberId, name: Name) {
+        let target = Target::Name(name);
+        let delay = if self.expects_push(name) { HEADER_DELAY } else { Duration::ZERO };
+        if self.record_claim(peer, target, delay) == self.thresholds().feedback_threshold {
+            self.pulls.ensure_due(target, self.now + POPULAR_PAYLOAD_DELAY);
+        }
+    }
+
+    /// Returns the entry of a version that `peer` stated explicitly, and pulls its header if that is unknown.
+    pub(super) fn record_id_claim(&mut self, peer: MemberId, reference: MessageRef) -> Option<Handle> {
+        let handle = self.find_or_insert(reference, peer)?;
+        let entry = &self.table[handle];
+        if entry.header.is_none()
+            && !self.has_evidence(reference.slot)
+            && !(entry.is_closed && self.get_delivered_id(reference.slot).is_none_or(|id| id == reference.id))
+        {
+            self.record_claim(peer, Target::Exact(reference), Duration::ZERO);
+        }
+        Some(handle)
+    }
+
+    /// Records that `peer` claims to hold `target`, and returns the number of claims.
+    pub(super) fn record_claim(&mut self, peer: MemberId, target: Target, delay: Duration) -> u16 {
+        let pull = match self.pulls.by_target.get_mut(&target) {
+            Some(pull) => pull,
+            None if self.peers[peer].claimed_pull_count >= MAX_CLAIMED_PULLS_PER_PEER => return 0,
+            None => {
+                self.peers[peer].claimed_pull_count += 1;
+                let pull = self.pulls.ensure_due(target, self.now + delay);
+                pull.claimant = Some(peer);
+                pull
+            }
+        };
+        pull.claim_count = pull.claim_count.saturating_add(1);
+        if !pull.holders.contains(&peer) {
+            if pull.holders.len() == MAX_HOLDER_COUNT {
+                pull.holders.swap_remove(1 + usize::from(pull.claim_count) % (MAX_HOLDER_COUNT - 1));
+            }
+            let last_index = pull.holders.len();
+            pull.holders.push(peer);
+            if self.peers[peer].get_pull_cost(self.now) < self.peers[pull.holders[0]].get_pull_cost(self.now) {
+                pull.holders.swap(0, last_index);
+            }
+        }
+        pull.claim_count
+    }
+
+    /// Pulls what the entry lacks.
+    pub(super) fn pull_entry(&mut self, handle: Handle) {
+        let entry = &self.table[handle];
+        if !entry.is_decided && self.pulls.by_target.contains_key(&Target::Slot(entry.slot())) {
+            return;
+        }
+        let delay = if entry.is_decided || !self.expects_push(Name::from_slot(entry.slot())) {
+            Duration::ZERO
+        } else if self.is_popular(handle) {
+            POPULAR_PAYLOAD_DELAY
+        } else {
+            RARE_PAYLOAD_DELAY
+        };
+        // The catch-up window already covers a backlog message; pull its exact id only if that takes long.
+        let is_in_window = self.pulls.by_target.get(&Target::Slot(entry.slot())).is_some_and(|pull| pull.is_backlog);
+        let delay = if is_in_window { Duration::from_secs(1) } else { delay };
+        self.pulls.ensure_due(Target::Exact(entry.reference), self.now + delay);
+    }
+
+    pub(super) fn pull_backlog_slot(&mut self, slot: Slot, holder: Option<MemberId>) {
+        let pull = self.pulls.ensure_due(Target::Slot(slot), self.now);
+        if !std::mem::replace(&mut pull.is_backlog, true) {
+            pull.holders.extend(holder.filter(|_| pull.holders.is_empty()));
+            self.pulls.backlog_count += 1;
+        }
+    }
+
+    pub(super) fn pull_damaged(&mut self, reference: MessageRef) {
+        self.pulls.ensure_due(Target::Exact(reference), self.now);
+    }
+
+    pub(super) fn remove_pull(&mut self, target: Target) -> Option<Pull> {
+        let pull = self.pulls.by_target.remove(&target)?;
+        self.pulls.schedule.remove(&(pull.due_at, target));
+        self.pulls.backlog_count -= usize::from(pull.is_backlog);
+        if let Some(claimant) = pull.claimant {
+            self.peers[claimant].claimed_pull_count -= 1;
+        }
+        Some(pull)
+    }
+
+    /// Records a response before it is verified. Returns whether this node pulls the message.
+    pub(super) fn record_pull_response(&mut self, peer: MemberId, reference: MessageRef, has_payload: bool) -> bool {
+        let mut is_solicited = false;
+        for target in list_targets(reference) {
+            let Some(pull) = self.pulls.by_target.get_mut(&target) else { continue };
+            is_solicited = true;
+            if !pull.awaited.contains(&peer) {
+                continue;
+            }
+            pull.awaited.clear();
+            // If the response turns out to be useless, the next attempt follows its verification.
+            reschedule(&mut self.pulls.schedule, target, pull, self.now + self.settings.batch_interval * 2);
+            let (elapsed, is_backlog) = (self.now - pull.sent_at, pull.is_backlog);
+            self.peers[peer].record_round_trip(elapsed);
+            if has_payload {
+                self.peers[peer].record_pull_success();
+            }
+            let queue_delay = elapsed - self.peers[peer].round_trip_time();
+            self.pulls.queue_delay = (self.pulls.queue_delay * 15 + queue_delay) / 16;
+            if is_backlog {
+                self.catch_up.adjust_window(queue_delay);
+            }
+        }
+        is_solicited
+    }
+
+    /// Ends the pulls that the entry's new header or body satisfies. Returns whether the message is popular.
+    pub(super) fn complete_pulls(&mut self, handle: Handle) -> bool {
+        let entry = &self.table[handle];
+        let is_complete = entry.has_body() || entry.is_closed;
+        let [by_name, by_slot, exact] = list_targets(entry.reference);
+        let by_slot = is_complete.then(|| self.remove_pull(by_slot)).flatten();
+        if by_slot.is_some_and(|pull| !pull.is_backlog) {
+            self.queue_query(handle, true);
+        }
+        let finished = [by_name, exact].map(|target| self.remove_pull(target));
+        let claim_count = finished.iter().flatten().map(|pull| pull.claim_count).max().unwrap_or_default();
+        let is_popular = claim_count >= self.thresholds().feedback_threshold || self.is_popular(handle);
+        if !is_complete && let Some(previous) = finished.into_iter().flatten().next() {
+            // Votes in unbound groups are not counted yet, so the holders carry over to the payload's pull.
+            let delay = if is_popular { Duration::ZERO } else { RARE_PAYLOAD_DELAY };
+            self.pulls.ensure_due(exact, self.now + delay).holders = previous.holders;
+        }
+        is_popular
+    }
+
+    pub(super) fn handle_unavailable(&mut self, peer: MemberId, targets: &[Target]) {
+        for &target in targets {
+            let Some(pull) = self.pulls.by_target.get_mut(&target).filter(|pull| pull.awaited.contains(&peer)) else {
+                continue;
+            };
+            self.peers[peer].has_served = false;
+            pull.awaited.retain(|member| *member != peer);
+            if pull.holders.len() > 1 {
+                pull.holders.retain(|member| *member != peer);
+            }
+            if pull.awaited.is_empty() {
+                let backoff = Duration::from_millis(10 << pull.attempt_count.min(7));
+                reschedule(&mut self.pulls.schedule, target, pull, (pull.sent_at + backoff).max(self.now));
+            }
+        }
+    }
+
+    pub(super) fn poll_pulls(&mut self) {
+        let is_due = |pulls: &Pulls, now| pulls.schedule.first().is_some_and(|&(due_at, _)| due_at <= now);
+        if !is_due(&self.pulls, self.now) || !self.pulls.pacer.try_start(self.now, self.settings.batch_interval) {
+            return;
+        }
+        let mut requests: BTreeMap<(MemberId, bool), Vec<Target>> = BTreeMap::new();
+        while is_due(&self.pulls, self.now) {
+            let (_, target) = self.pulls.schedule.pop_first().expect("a pull is due");
+            match self.start_attempt(target) {
+                Some((peers, need)) => {
+                    peers.into_iter().for_each(|peer| requests.entry((peer, need == Need::Header)).or_default().push(target))
+                }
+                None => drop(self.remove_pull(target)),
+            }
+        }
+        for ((peer, is_header_only), targets) in requests {
+            self.counters.pull_requests += targets.len() as u64;
+            for targets in targets.chunks(MAX_PULL_TARGETS) {
+                self.send_packet(peer, &Packet::Pull { targets: targets.to_vec(), is_header_only });
+            }
+        }
+    }
+
+    /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
+    fn start_attempt(&mut self, target: Target) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
+        let pull = self.pulls.by_target.get_mut(&target)?;
+        for peer in std::mem::take(&mut pull.awaited) {
+            self.counters.pull_timeouts += 1;
+            self.peers[peer].record_pull_timeout(self.now);
+        }
+        let (attempt_count, claim_count, holders) = (pull.attempt_count, pull.claim_count, pull.holders.to_vec());
+        let need = self.get_need(target, claim_count)?;
+        if need != Need::Required && attempt_count >= MAX_OPTIONAL_ATTEMPTS {
+            return None;
+        }
+        let peers = self.choose_holders(target, holders, need, attempt_count);
+        let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
+        let timeout = (round_trip_time * 3 / 2 + self.pulls.queue_delay * 2 + TIMEOUT_MARGIN) * (1 + attempt_count.min(12) / 3);
+        let pull = self.pulls.by_target.get_mut(&target)?;
+        (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
+        reschedule(&mut self.pulls.schedule, target, pull, self.now + timeout);
+        Some((peers, need))
+    }
+
+    fn get_need(&self, target: Target, claim_count: u16) -> Option<Need> {
+        match target {
+            Target::Name(name) => {
+                let is_overdue = claim_count >= self.thresholds().feedback_threshold || !self.expects_push(name);
+                Some(if is_overdue { Need::Optional } else { Need::Header })
+            }
+            Target::Slot(slot) if self.frontier.contains(slot) => None,
+            Target::Slot(slot) => Some(if self.catch_up.is_target(slot) { Need::Required } else { Need::Optional }),
+            Target::Exact(reference) if self.damaged.contains(&reference) => Some(Need::Required),
+            Target::Exact(reference) => match &self.table[self.table.find(reference)?] {
+                entry if entry.has_body() => None,
+                entry if entry.is_decided => Some(Need::Required),
+                entry if entry.header.is_none() => Some(Need::Header),
+                entry => entry.is_admitted.then_some(Need::Optional),
+            },
+        }
+    }
+
+    /// Chooses 1, 2, then 4 members: the cheapest candidate, and random others in case the cheap ones collude.
+    fn choose_holders(
+        &mut self,
+        target: Target,
+        mut candidates: Vec<MemberId>,
+        need: Need,
+        attempt_count: u32,
+    ) -> SmallVec<[MemberId; MAX_HEDGE_WIDTH]> {
+        if let Target::Exact(reference) = target
+            && let Some(handle) = self.table.find(reference)
+        {
+            let start = self.rng.random::<u16>().into();
+            let members = self.get_slot_sample(reference.slot).members();
+            let positions = (start..start + members.len()).map(|position: usize| position % members.len());
+            let echoers = positions.filter(|&position| self.table.get_votes_at(handle, position as u16).contains(Votes::ECHO));
+            candidates.extend(echoers.take(2 * MAX_HOLDER_COUNT).map(|position| members[position]));
+        }
+        let has_usable_candidate = candidates.iter().any(|&member| !self.peers[member].is_avoided(self.now));
+        if need == Need::Required && (attempt_count > 0 || !has_usable_candidate) {
+            candidates.extend(self.sample.members().sample(&mut self.rng, MAX_HOLDER_COUNT));
+        }
+        candidates.retain(|&member| member != self.member_id && self.roster.get_active(member).is_some());
+        candidates.sort_by_cached_key(|&member| (self.peers[member].get_pull_cost(self.now), member));
+        candidates.dedup();
+        let width = MAX_HEDGE_WIDTH.min(1 << attempt_count.min(2));
+        // After several failures the only holder may be a member that is avoided.
+        if attempt_count < MAX_OPTIONAL_ATTEMPTS {
+            let usable_count = candidates.partition_point(|&member| !self.peers[member].is_avoided(self.now));
+            candidates.truncate(usable_count.max(width));
+        }
+        let Some((&cheapest, others)) = candidates.split_first() else { return SmallVec::new() };
+        [cheapest].into_iter().chain(others.sample(&mut self.rng, width - 1).copied()).collect()
+    }
+}

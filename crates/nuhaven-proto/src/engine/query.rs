@@ -1,0 +1,233 @@
+//! Vote snapshots: asks the sample for its votes and delivery reports in given slots, and answers such queries.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::Engine;
+use super::ingest::LOOKUP_WORK;
+use super::rate::Timer;
+use super::table::{Handle, Voter};
+use crate::types::{MemberId, MessageRef, Slot, Votes};
+use crate::wire::{self, GROUP_SIZE, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, Packet, Target, VoteQuery, VoteReply};
+
+/// A query goes to the whole sample, so these intervals bound its packet rate.
+const URGENT_INTERVAL: Duration = Duration::from_millis(250);
+const ROUTINE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_OUTSTANDING_QUERIES: usize = 64;
+const MAX_QUERIES_PER_INTERVAL: usize = 8;
+/// A slot that a peer queries and this node lacks is pulled from that peer after this delay.
+const HINT_DELAY: Duration = Duration::from_millis(50);
+
+struct OutstandingQuery {
+    salt: Nonce,
+    slots: Vec<Slot>,
+    /// Sorted.
+    responders: Vec<MemberId>,
+    /// Members that were asked again for explicit ids.
+    explicit_responders: Vec<MemberId>,
+}
+
+#[derive(Default)]
+pub struct Queries {
+    urgent: VecDeque<Handle>,
+    routine: VecDeque<Handle>,
+    pub urgent_timer: Timer,
+    routine_timer: Timer,
+    outstanding: VecDeque<OutstandingQuery>,
+}
+
+impl Engine {
+    pub(super) fn queue_query(&mut self, handle: Handle, is_urgent: bool) {
+        let stall = &mut self.table[handle].stall;
+        if is_urgent && !stall.is_urgent {
+            self.queries.urgent.push_back(handle);
+        } else if !stall.is_queued {
+            self.queries.routine.push_back(handle);
+        }
+        stall.is_queued = true;
+        stall.is_urgent |= is_urgent;
+    }
+
+    pub(super) fn poll_queries(&mut self) {
+        let is_routine_due = self.now >= self.queries.routine_timer.due_at && !self.queries.routine.is_empty();
+        if self.now < self.queries.urgent_timer.due_at || (self.queries.urgent.is_empty() && !is_routine_due) {
+            return;
+        }
+        let mut transmission_time = Duration::ZERO;
+        for query_index in 0..MAX_QUERIES_PER_INTERVAL {
+            let slots = self.take_query_slots(is_routine_due && query_index == 0);
+            if slots.is_empty() {
+                break;
+            }
+            let byte_count = self.send_query(slots);
+            transmission_time += Duration::from_secs_f64(2.0 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64);
+            let interval = URGENT_INTERVAL.min(self.vote_interval() * 2);
+            self.queries.urgent_timer.due_at = self.now + interval.max(transmission_time);
+            if transmission_time >= interval {
+                break;
+            }
+        }
+        if is_routine_due {
+            self.queries.routine_timer.due_at = self.now + ROUTINE_INTERVAL.max(transmission_time * 10);
+        }
+    }
+
+    fn take_query_slots(&mut self, includes_routine: bool) -> Vec<Slot> {
+        let mut slots = Vec::new();
+        while slots.len() < MAX_QUERY_SLOTS {
+            let includes_routine = includes_routine && slots.len() < MAX_QUERY_SLOTS / 8;
+            let Queries { urgent, routine, .. } = &mut self.queries;
+            let Some(handle) = urgent.pop_front().or_else(|| routine.pop_front_if(|_| includes_routine)) else { break };
+            let Some(entry) = self.table.get_mut(handle).filter(|entry| entry.stall.is_queued) else { continue };
+            (entry.stall.is_queued, entry.stall.is_urgent, entry.stall.queried_at) = (false, false, self.now);
+            entry.stall.query_count += 1;
+            let slot = entry.slot();
+            if entry.is_decided || entry.is_closed || entry.is_unsynced {
+                continue;
+            }
+            // The decision of a backlog message decides its ancestors, so only the end of a run is queried at first.
+            let successor = slot.with_index(slot.index() + 1);
+            let is_covered = entry.stall.query_count == 1
+                && successor != slot
+                && self.catch_up.is_target(successor)
+                && self.table.find_by_slot(successor).is_some_and(|handle| self.table[handle].has_body());
+            if !is_covered {
+                slots.push(slot);
+            }
+        }
+        slots.sort_unstable();
+        slots.dedup();
+        slots
+    }
+
+    /// Returns the number of bytes sent.
+    fn send_query(&mut self, slots: Vec<Slot>) -> usize {
+        let salt = self.rng.random();
+        let bytes = Packet::VoteQuery(VoteQuery { salt, slots: slots.clone(), is_explicit: false }).encode();
+        let peers: Vec<_> = self.voters.iter().copied().filter(|&peer| self.peers[peer].is_responsive(self.now)).collect();
+        let byte_count = peers.len() * bytes.len();
+        self.send_requests(peers, &bytes);
+        if self.queries.outstanding.len() == MAX_OUTSTANDING_QUERIES {
+            self.queries.outstanding.pop_front();
+        }
+        let responders = self.sample.contains(self.member_id).then_some(self.member_id).into_iter().collect();
+        self.queries.outstanding.push_back(OutstandingQuery { salt, slots, responders, explicit_responders: Vec::new() });
+        self.counters.vote_queries += 1;
+        byte_count
+    }
+
+    pub(super) fn handle_vote_query(&mut self, peer: MemberId, query: VoteQuery) {
+        if !self.try_charge_work(peer, query.slots.len() * LOOKUP_WORK) {
+            return;
+        }
+        if !self.peers[peer].has_unsubscribed {
+            self.set_subscription(peer, true);
+        }
+        let mut reply = VoteReply { salt: query.salt, votes: Vec::new(), hashes: Vec::new(), explicit: Vec::new() };
+        for slots in query.slots.chunks(GROUP_SIZE) {
+            let mut ids = Vec::new();
+            for &slot in slots {
+                let versions = self.list_durable_votes(slot);
+                match versions[..] {
+                    [(reference, votes)] if !query.is_explicit => {
+                        ids.push(reference.id.0);
+                        reply.votes.push(votes);
+                    }
+                    _ => {
+                        reply.votes.extend((!query.is_explicit).then_some(Votes::NONE));
+                        reply.explicit.extend(versions);
+                    }
+                }
+                if !self.frontier.contains(slot) && self.is_echo_allowed(slot) {
+                    self.record_slot_hint(peer, slot, HINT_DELAY);
+                }
+            }
+            reply.hashes.extend((!query.is_explicit).then(|| wire::hash_group(query.salt, &ids)));
+        }
+        reply.explicit.truncate(MAX_EXPLICIT_VOTES);
+        self.send_reply(peer, &Packet::VoteReply(reply));
+    }
+
+    /// Pulls `slot` from `peer` unless this node holds a version of it. Returns whether the slot is unknown here.
+    pub(super) fn record_slot_hint(&mut self, peer: MemberId, slot: Slot, delay: Duration) -> bool {
+        let entry = self.table.find_by_slot(slot).map(|handle| &self.table[handle]);
+        let is_unknown = entry.is_none();
+        if !entry.is_some_and(|entry| entry.has_body()) && !self.catch_up.is_far_behind && !self.catch_up.is_target(slot) {
+            self.record_claim(peer, Target::Slot(slot), delay);
+        }
+        is_unknown
+    }
+
+    fn list_durable_votes(&mut self, slot: Slot) -> Vec<(MessageRef, Votes)> {
+        let entries = self.table.get_versions(slot).iter().map(|&handle| &self.table[handle]);
+        if self.frontier.contains(slot) && !entries.clone().any(|entry| entry.is_delivered && !entry.is_delivery_durable) {
+            return self.get_delivered_id(slot).map(|id| (MessageRef { slot, id }, Votes::DELIVERED)).into_iter().collect();
+        }
+        entries.filter(|entry| !entry.durable_votes.is_empty()).map(|entry| (entry.reference, entry.durable_votes)).collect()
+    }
+
+    pub(super) fn handle_vote_reply(&mut self, peer: MemberId, reply: VoteReply) {
+        let Some(index) = self.queries.outstanding.iter().position(|query| query.salt == reply.salt) else { return };
+        let query = &mut self.queries.outstanding[index];
+        let is_first_reply = match query.responders.binary_search(&peer) {
+            Err(position) if self.peers[peer].is_voter && reply.votes.len() == query.slots.len() => {
+                query.responders.insert(position, peer);
+                true
+            }
+            _ if reply.votes.is_empty() && query.explicit_responders.contains(&peer) => {
+                query.explicit_responders.retain(|&member| member != peer);
+                false
+            }
+            _ => return,
+        };
+        let (slots, responder_count) = (std::mem::take(&mut query.slots), query.responders.len());
+        for &(reference, votes) in &reply.explicit {
+            if slots.binary_search(&reference.slot).is_ok()
+                && let Some(handle) = self.record_id_claim(peer, reference)
+            {
+                self.table.count_votes(handle, votes, &Voter::new(peer, &self.sample, &self.old_samples));
+            }
+        }
+        let mut unbound_slots = Vec::new();
+        for ((slots, votes), hash) in slots.chunks(GROUP_SIZE).zip(reply.votes.chunks(GROUP_SIZE)).zip(reply.hashes) {
+            let voted = || slots.iter().copied().zip(votes).filter(|(_, votes)| !votes.is_empty());
+            let ids: Option<Vec<_>> = voted().map(|(slot, _)| self.get_likely_id(slot)).collect();
+            let Some(ids) = ids.filter(|ids| wire::hash_group(reply.salt, ids) == hash) else {
+                unbound_slots.extend(voted().map(|(slot, _)| slot).filter(|&slot| !self.frontier.contains(slot)));
+                continue;
+            };
+            let voter = Voter::new(peer, &self.sample, &self.old_samples);
+            for ((slot, &votes), id) in voted().zip(ids) {
+                if let Some(handle) = self.table.find(MessageRef { slot, id: crate::types::MessageId(id) }) {
+                    self.table.count_votes(handle, votes, &voter);
+                }
+            }
+        }
+        if !unbound_slots.is_empty() {
+            self.queries.outstanding[index].explicit_responders.push(peer);
+            self.send_packet(peer, &Packet::VoteQuery(VoteQuery { salt: reply.salt, slots: unbound_slots, is_explicit: true }));
+        }
+        if is_first_reply && responder_count == usize::from(self.thresholds().commit_threshold) {
+            slots.iter().for_each(|&slot| self.record_failed_query(slot));
+        }
+        self.queries.outstanding[index].slots = slots;
+    }
+
+    fn get_likely_id(&mut self, slot: Slot) -> Option<[u8; 32]> {
+        let id = self.table.find_by_slot(slot).map(|handle| *self.table.get_id(handle));
+        id.or_else(|| self.get_delivered_id(slot)).map(|id| id.0)
+    }
+
+    /// A backlog message that the sample repeatedly fails to confirm needs this node's votes after all.
+    fn record_failed_query(&mut self, slot: Slot) {
+        for handle in self.table.get_versions(slot).to_vec() {
+            let entry = &mut self.table[handle];
+            entry.stall.failed_query_count += 1;
+            if entry.is_unconfirmed() && std::mem::take(&mut entry.is_backlog) {
+                self.table.changed.push_back(handle);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Answers pull requests, and repairs damaged log records with the answers of others.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Engine;
+use super::ingest::LOOKUP_WORK;
+use super::table::Handle;
+use crate::message::Message;
+use crate::storage::Record;
+use crate::types::{Class, MAX_PACKET_SIZE, MemberId, MessageRef, Transmit};
+use crate::wire::{Packet, Target};
+
+const READ_WORK: usize = 5;
+/// One message may take this share of the uplink per [`COPY_PERIOD`], but at least [`MIN_COPY_COUNT`] copies.
+const COPY_UPLINK_DIVISOR: u64 = 20;
+const COPY_PERIOD: Duration = Duration::from_millis(100);
+const MIN_COPY_COUNT: u64 = 4;
+const MAX_DAMAGED_COUNT: usize = 4096;
+
+impl Engine {
+    pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>, is_header_only: bool) {
+        if !self.try_charge_work(peer, targets.len() * (LOOKUP_WORK + READ_WORK)) {
+            return self.send_reply(peer, &Packet::Unavailable(targets));
+        }
+        let (mut headers, mut header_bytes, mut unavailable) = (Vec::new(), 0, Vec::new());
+        let mut has_capacity = self.try_charge_bytes(peer, 0);
+        for target in targets {
+            match has_capacity.then(|| self.load_target(target, is_header_only)).flatten() {
+                Some(bytes) if is_header_only => {
+                    header_bytes += bytes.len();
+                    has_capacity = header_bytes < MAX_PACKET_SIZE / 2;
+                    headers.push(bytes);
+                }
+                Some(bytes) => {
+                    self.try_charge_bytes(peer, bytes.len());
+                    self.output.transmits.push(Transmit { peer, class: Class::Pull, bytes });
+                    has_capacity = self.try_charge_bytes(peer, 0);
+                }
+                None => unavailable.push(target),
+            }
+        }
+        if !headers.is_empty() {
+            self.send_reply(peer, &Packet::Headers(headers));
+        }
+        if !unavailable.is_empty() {
+            // No larger than the request, and it spares an honest requester a timeout.
+            self.send_packet(peer, &Packet::Unavailable(unavailable));
+        }
+    }
+
+    fn load_target(&mut self, target: Target, is_header_only: bool) -> Option<Bytes> {
+        let reference = match target {
+            Target::Exact(reference) => reference,
+            Target::Name(name) => self.table[self.table.find_by_name(name)?].reference,
+            Target::Slot(slot) if self.frontier.contains(slot) => MessageRef { slot, id: self.get_delivered_id(slot)? },
+            Target::Slot(slot) => self.table[self.table.find_by_slot(slot)?].reference,
+        };
+        let message = match self.table.find(reference).map(|handle| (handle, &self.table[handle])) {
+            Some((_, entry)) if entry.is_unsynced => return None,
+            Some((_, entry)) if is_header_only && entry.header.is_some() => {
+                return entry.header.as_ref().map(|header| header.bytes().clone());
+            }
+            Some((handle, entry)) if !entry.is_closed => self.try_count_copy(handle).then(|| self.load_message(handle))??,
+            _ => self.storage.read_message(reference)?,
+        };
+        Some(if is_header_only { message.header().bytes() } else { message.bytes() }.clone())
+    }
+
+    /// Limits the copies of a new message, so that requesters move on to the members that have already pulled it.
+    fn try_count_copy(&mut self, handle: Handle) -> bool {
+        let entry = &mut self.table[handle];
+        let Some(header) = &entry.header else { return false };
+        let limit = self.settings.uplink_bytes_per_second / COPY_UPLINK_DIVISOR / header.message_size() as u64;
+        if self.now >= entry.served.0 + COPY_PERIOD {
+            entry.served = (self.now, 0);
+        }
+        entry.served.1 = entry.served.1.saturating_add(1);
+        u64::from(entry.served.1) <= limit.max(MIN_COPY_COUNT)
+    }
+
+    /// Starts pulls for damaged records, and ends those for records that were pruned meanwhile.
+    pub(super) fn poll_damaged(&mut self) {
+        if self.damaged.len() < MAX_DAMAGED_COUNT {
+            for reference in self.storage.take_damaged() {
+                tracing::warn!(slot = ?reference.slot, "repairing a damaged log record from peers");
+                self.damaged.insert(reference);
+                self.pull_damaged(reference);
+            }
+        }
+        self.damaged.retain(|reference| reference.slot.index() >= self.storage.get_retention_floor(reference.slot));
+    }
+
+    pub(super) fn repair_record(&mut self, peer: MemberId, message: &Message) {
+        let reference = message.header().reference();
+        if self.verify_header(peer, message.header()) && self.verifier.verify_payload(message) {
+            self.storage.append(Record::Repair(message));
+            self.commits.has_records = true;
+            self.counters.repaired_messages += 1;
+            self.damaged.remove(&reference);
+            self.remove_pull(Target::Exact(reference));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Periodically examines every open entry, and queries, pulls or drops those that make no progress.
+
+use std::time::Duration;
+
+use super::Engine;
+use super::table::{Body, Handle, READY};
+use crate::storage::Record;
+use crate::types::Votes;
+
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(300);
+/// An entry of this age is queried even if votes still trickle in.
+const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
+/// Queries of an entry are this far apart, or an eighth of its age if that is more.
+const MIN_QUERY_BACKOFF: Duration = Duration::from_millis(600);
+const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);
+const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
+/// An entry that can never be echoed again, and has no ready vote of this node, is dropped at this age.
+const ABANDONED_LIFETIME: Duration = Duration::from_secs(30);
+
+impl Engine {
+    pub(super) fn schedule_stall_check(&mut self, handle: Handle) {
+        self.stall_checks.push_back((self.now + MIN_CHECK_INTERVAL.max(self.vote_interval() * 4), handle));
+    }
+
+    pub(super) fn check_stalls(&mut self) {
+        let now = self.now;
+        while let Some((_, handle)) = self.stall_checks.pop_front_if(|(due_at, _)| *due_at <= now) {
+            if self.table.get(handle).is_some_and(|entry| !entry.is_closed) && !self.try_drop_entry(handle) {
+                self.check_stall(handle);
+                self.schedule_stall_check(handle);
+            }
+        }
+    }
+
+    fn try_drop_entry(&mut self, handle: Handle) -> bool {
+        let entry = &self.table[handle];
+        let (age, reference) = (self.now - entry.created_at, entry.reference);
+        if age < EVICTABLE_LIFETIME || entry.is_decided || self.catch_up.is_target(reference.slot) {
+            return false;
+        }
+        let is_abandoned = age >= ABANDONED_LIFETIME
+            && entry.votes.without(Votes::ECHO).is_empty()
+            && !self.is_echo_allowed(reference.slot)
+            && self.find_pending(reference.id).is_none();
+        if entry.cache_charge.is_none() && !is_abandoned {
+            return false;
+        }
+        if matches!(entry.body, Body::Stored) && self.is_superseded(reference.slot) {
+            self.storage.append(Record::Discard(reference));
+        }
+        self.counters.evicted_messages += 1;
+        self.remove_entry(handle);
+        true
+    }
+
+    fn check_stall(&mut self, handle: Handle) {
+        let entry = &self.table[handle];
+        let slot = entry.slot();
+        if entry.is_decided {
+            // Honest members have delivered the links of a decided message, and will deliver its ancestors.
+            let dependency = entry.dependency.unwrap_or(slot);
+            return self.raise_target(dependency);
+        }
+        if !entry.has_body() && entry.header.is_some() {
+            self.table.changed.push_back(handle);
+        }
+        let (vote_total, is_popular) = (self.table.get_vote_total(handle), self.is_popular(handle));
+        let is_ready = self.table.get_counts(handle)[READY] >= self.get_slot_thresholds(slot).feedback_threshold;
+        let is_target = self.catch_up.is_target(slot);
+        let entry = &mut self.table[handle];
+        let age = self.now - entry.created_at;
+        let has_progress = std::mem::replace(&mut entry.stall.vote_total, vote_total) != vote_total;
+        // The backoff starts over when a sample member returns, since its votes may be the missing ones.
+        let quiet_time = self.now - entry.created_at.max(self.liveness.revived_at);
+        let backoff = if is_target { Duration::ZERO } else { quiet_time / 8 }.clamp(MIN_QUERY_BACKOFF, MAX_QUERY_BACKOFF);
+        let is_due = match entry.stall.query_count {
+            0 => !has_progress || age >= MAX_UNQUERIED_AGE,
+            _ => self.now >= entry.stall.queried_at + backoff,
+        };
+        if is_due && (entry.is_admitted || !entry.votes.is_empty() || is_popular || is_target) {
+            self.queue_query(handle, is_ready || is_target || !self.liveness.is_network_busy);
+        }
+    }
+}
