@@ -46,7 +46,8 @@ impl Engine {
     pub(super) fn vote_interval(&self) -> Duration {
         self.settings.vote_interval.unwrap_or_else(|| {
             let sample_size = u32::from(self.thresholds().sample_size).min(FULL_SAMPLE_SIZE);
-            let interval = MIN_VOTE_INTERVAL + (FULL_VOTE_INTERVAL - MIN_VOTE_INTERVAL) * sample_size / FULL_SAMPLE_SIZE;
+            let interval =
+                MIN_VOTE_INTERVAL + (FULL_VOTE_INTERVAL - MIN_VOTE_INTERVAL) * sample_size / FULL_SAMPLE_SIZE;
             self.announcer.transmission_time.clamp(interval, MAX_VOTE_INTERVAL)
         })
     }

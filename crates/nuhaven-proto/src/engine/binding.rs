@@ -126,7 +126,8 @@ fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
     if is_match(&handles) {
         return Resolution::Bound(handles);
     }
-    let versions: Vec<_> = handles[..names.len()].iter().map(|&handle| table.get_versions(table[handle].slot())).collect();
+    let versions: Vec<_> =
+        handles[..names.len()].iter().map(|&handle| table.get_versions(table[handle].slot())).collect();
     let combination_count = versions.iter().fold(1usize, |count, versions| count.saturating_mul(versions.len()));
     let alternatives = (0..combination_count.min(MAX_ALTERNATIVE_COUNT)).map(|mut combination| {
         let mut alternative = handles;
@@ -136,7 +137,10 @@ fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
         }
         alternative
     });
-    alternatives.filter(|alternative| *alternative != handles).find(is_match).map_or(Resolution::Mismatch, Resolution::Bound)
+    alternatives
+        .filter(|alternative| *alternative != handles)
+        .find(is_match)
+        .map_or(Resolution::Mismatch, Resolution::Bound)
 }
 
 impl Engine {
@@ -198,7 +202,8 @@ impl Engine {
         let stream = self.get_stream(peer);
         if stream.id != frame.stream {
             let request_bucket = stream.request_bucket;
-            *stream = VoteStream { id: frame.stream, next_frame: frame.number, request_bucket, ..VoteStream::default() };
+            *stream =
+                VoteStream { id: frame.stream, next_frame: frame.number, request_bucket, ..VoteStream::default() };
         }
         let (first_number, missing_count) = (stream.next_frame, frame.number.saturating_sub(stream.next_frame));
         stream.next_frame = stream.next_frame.max(frame.number + 1);
@@ -225,7 +230,14 @@ impl Engine {
         self.apply_resolution(peer, group, names, resolution, self.now + EXPLICIT_REQUEST_DELAY);
     }
 
-    fn apply_resolution(&mut self, peer: MemberId, group: Group, names: &[Name], resolution: Resolution, mut request_at: Duration) {
+    fn apply_resolution(
+        &mut self,
+        peer: MemberId,
+        group: Group,
+        names: &[Name],
+        resolution: Resolution,
+        mut request_at: Duration,
+    ) {
         match resolution {
             Resolution::Bound(handles) => return self.bind_entries(peer, group.first_entry, &handles[..names.len()]),
             _ if self.get_stream(peer).unbound_groups.len() >= MAX_UNBOUND_GROUPS_PER_VOTER => return,
@@ -260,7 +272,9 @@ impl Engine {
 
     pub(super) fn retry_resolved_groups(&mut self) {
         while let Some((peer, first_entry)) = self.binding.resolved.pop() {
-            if let Some(UnboundGroup { group, names, request_at }) = self.get_stream(peer).take_unbound_group(first_entry) {
+            if let Some(UnboundGroup { group, names, request_at }) =
+                self.get_stream(peer).take_unbound_group(first_entry)
+            {
                 let resolution = resolve_group(&self.table, group, &names);
                 self.apply_resolution(peer, group, &names, resolution, request_at);
             }
@@ -277,7 +291,13 @@ impl Engine {
         is_allowed
     }
 
-    pub(super) fn handle_entry_reply(&mut self, peer: MemberId, stream_id: Nonce, first_entry: u64, entries: &[MessageRef]) {
+    pub(super) fn handle_entry_reply(
+        &mut self,
+        peer: MemberId,
+        stream_id: Nonce,
+        first_entry: u64,
+        entries: &[MessageRef],
+    ) {
         let stream = self.peers[peer].stream.as_mut().filter(|stream| stream.id == stream_id);
         let Some(unbound) = stream.and_then(|stream| stream.take_unbound_group(first_entry)) else { return };
         for ((entry, &reference), name) in (first_entry..).zip(entries).zip(unbound.names) {

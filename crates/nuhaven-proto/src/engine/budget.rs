@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::rate::{Bucket, Rate};
 use crate::message::Header;
 use crate::roster::{Quota, Roster};
+use crate::types::Seq;
 
 /// A sender's window under contention, in seconds of its fair rate.
 const WINDOW_SECONDS: f64 = 1.5;
@@ -67,7 +68,7 @@ fn is_restart(header: &Header) -> bool {
     let seq = header.slot().seq;
     seq.index() == 0
         && header.prev().is_none_or(|prev| {
-            prev.slot.seq.roster_version() == seq.roster_version() && prev.slot.index() < crate::types::Seq::MAX_INDEX
+            prev.slot.seq.roster_version() == seq.roster_version() && prev.slot.index() < Seq::MAX_INDEX
         })
 }
 
@@ -105,7 +106,14 @@ impl Admission {
 
     /// Adds the message to its sender's window if there is room. `is_fork` means that `prev` is not the sender's
     /// latest message.
-    pub fn try_admit(&mut self, now: Duration, roster: &Roster, header: &Header, standing: Standing, is_fork: bool) -> bool {
+    pub fn try_admit(
+        &mut self,
+        now: Duration,
+        roster: &Roster,
+        header: &Header,
+        standing: Standing,
+        is_fork: bool,
+    ) -> bool {
         if !self.has_room(now, roster, header, standing) {
             return false;
         }
@@ -119,9 +127,9 @@ impl Admission {
         if (is_fork || is_restart(header)) && !account.incarnations.try_take(now, INCARNATION_RATE, 1.0) {
             return false;
         }
-        for unit in 0..2 {
-            account.demand[unit] += cost[unit];
-            self.admitted_since_update[unit] += cost[unit];
+        for (unit, cost) in cost.iter().enumerate() {
+            account.demand[unit] += cost;
+            self.admitted_since_update[unit] += cost;
         }
         self.reserve(header);
         if (0..2).any(|unit| self.admitted_since_update[unit] > budget[unit] / 8.0) {
@@ -137,6 +145,11 @@ impl Admission {
 
     pub fn release(&mut self, header: &Header) {
         self.add_pending(header, -1.0);
+    }
+
+    fn add_pending(&mut self, header: &Header, sign: f64) {
+        let pending = &mut self.accounts[header.slot().sender.index()].pending;
+        pending.iter_mut().zip(get_cost(header)).for_each(|(pending, cost)| *pending += sign * cost);
     }
 
     pub fn charge_delivery(&mut self, now: Duration, roster: &Roster, header: &Header) {

@@ -162,7 +162,9 @@ impl Engine {
         let total_progress = catch_up.targets.values().map(|target| u64::from(target.recent_progress)).sum::<u64>();
         let mut candidates = Vec::new();
         catch_up.has_unfetched = false;
-        for (chain, target) in catch_up.targets.iter().filter(|(_, target)| target.next_fetch_index <= target.last_index) {
+        for (chain, target) in
+            catch_up.targets.iter().filter(|(_, target)| target.next_fetch_index <= target.last_index)
+        {
             catch_up.has_unfetched = true;
             let lookahead = 2
                 + LOOKAHEAD_MESSAGES * target.backlog() / total_backlog
@@ -181,14 +183,17 @@ impl Engine {
         let mut slots: Vec<_> = candidates.into_iter().map(|(_, slot)| slot).collect();
         slots.sort_unstable();
         for slot in &slots {
-            catch_up.targets.get_mut(&slot.chain()).expect("the slot came from a target").next_fetch_index = slot.index() + 1;
+            catch_up.targets.get_mut(&slot.chain()).expect("the slot came from a target").next_fetch_index =
+                slot.index() + 1;
         }
         slots
     }
 
     fn choose_backlog_holder(&mut self) -> Option<MemberId> {
         let candidates = self.voters.sample(&mut self.rng, 3).copied();
-        candidates.min_by_key(|&member| (self.peers[member].unanswered_since.is_some(), self.peers[member].get_pull_cost(self.now)))
+        candidates.min_by_key(|&member| {
+            (self.peers[member].unanswered_since.is_some(), self.peers[member].get_pull_cost(self.now))
+        })
     }
 
     pub(super) fn maintain_catch_up(&mut self) {
@@ -198,11 +203,8 @@ impl Engine {
         if is_round_due && !self.is_round_open() && self.start_round() {
             (self.catch_up.needs_round, self.catch_up.progressed_at) = (false, self.now);
         }
-        let is_far_behind = if self.catch_up.is_far_behind {
-            backlog >= CAUGHT_UP_MESSAGES
-        } else {
-            backlog > FAR_BEHIND_MESSAGES
-        };
+        let is_far_behind =
+            if self.catch_up.is_far_behind { backlog >= CAUGHT_UP_MESSAGES } else { backlog > FAR_BEHIND_MESSAGES };
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, backlog, "switching between live traffic and bulk catch-up");
             self.catch_up.needs_round |= is_far_behind;
@@ -230,15 +232,20 @@ impl Engine {
                 false
             }
         };
-        let Some((floor_index, floor_id)) = target.floor.filter(|&(index, _)| is_unobtainable && index >= head.index()) else {
+        let Some((floor_index, floor_id)) = target.floor.filter(|&(index, _)| is_unobtainable && index >= head.index())
+        else {
             return;
         };
         if self.liveness.is_cut_off {
             return;
         }
         let floor = chain.with_index(floor_index);
-        let mut entries = self.table.range(head..=floor).map(|handle| &self.table[handle]);
-        let (last, last_id) = match entries.find(|entry| entry.is_decided && entry.has_body()) {
+        let first_obtained = self
+            .table
+            .range(head..=floor)
+            .map(|handle| &self.table[handle])
+            .find(|entry| entry.is_decided && entry.has_body());
+        let (last, last_id) = match first_obtained {
             Some(entry) => match entry.header.as_ref().and_then(|header| header.prev()) {
                 Some(prev) if prev.slot >= head => (prev.slot, Some(prev.id)),
                 _ => return,

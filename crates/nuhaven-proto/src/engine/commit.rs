@@ -41,6 +41,11 @@ impl Commits {
         self.last_committed + 1
     }
 
+    pub fn unsynced_deliveries(&self) -> impl Iterator<Item = &Header> {
+        let batches = self.in_flight.iter().map(|(_, batch)| batch).chain([&self.open]);
+        batches.flat_map(|batch| &batch.deliveries).map(|(_, header)| header)
+    }
+
     fn needs_frame(&self) -> bool {
         self.has_unframed_votes || !self.open.votes.is_empty()
     }

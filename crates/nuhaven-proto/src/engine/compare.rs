@@ -36,7 +36,8 @@ impl Engine {
         if query.latest.len() > 2 * member_count + 1024 || !self.try_charge_work(peer, 10 + member_count / 8) {
             return;
         }
-        let mut reply = FrontierReply { salt: query.salt, leads: vec![0; query.latest.len()], ..FrontierReply::default() };
+        let mut reply =
+            FrontierReply { salt: query.salt, leads: vec![0; query.latest.len()], ..FrontierReply::default() };
         // Incarnations in which the requester is behind, with its next index, and those in which it may be.
         let (mut ahead, mut uncertain) = (Vec::new(), Vec::<Chain>::new());
         let chains: Vec<_> = self.frontier.chains().copied().collect();
@@ -49,7 +50,9 @@ impl Engine {
                 if compute_digest(query.salt, older.iter()) as u32 != older_digest {
                     uncertain.extend(older);
                 }
-                if let Some((same, rest)) = newer.split_first().filter(|(chain, _)| chain.last.chain() == latest.chain()) {
+                if let Some((same, rest)) =
+                    newer.split_first().filter(|(chain, _)| chain.last.chain() == latest.chain())
+                {
                     newer = rest;
                     reply.leads[position] = same.last.index().saturating_sub(latest.index());
                     ahead.extend((same.last > latest).then_some((*same, latest.index() + 1)));

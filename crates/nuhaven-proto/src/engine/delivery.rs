@@ -4,7 +4,7 @@ use super::Engine;
 use super::table::{Handle, Versions};
 use crate::message::Header;
 use crate::storage::{DeliveryNotes, Gap, Record};
-use crate::types::Votes;
+use crate::types::{Slot, Votes};
 
 impl Engine {
     pub(super) fn advance_decided(&mut self, handle: Handle) {
@@ -73,7 +73,7 @@ impl Engine {
         self.handle_frontier_advance(first, gap.last);
     }
 
-    fn handle_frontier_advance(&mut self, first: crate::types::Slot, last: crate::types::Slot) {
+    fn handle_frontier_advance(&mut self, first: Slot, last: Slot) {
         self.wake_dependents(first, last);
         self.catch_up.record_progress(self.now, last);
         if last.sender == self.member_id {

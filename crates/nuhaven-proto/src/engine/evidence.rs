@@ -7,9 +7,9 @@ use rand::seq::IndexedRandom;
 
 use super::Engine;
 use crate::message::{Evidence, Header};
+use crate::storage::Record;
 use crate::topology::mix;
 use crate::types::{Class, MemberId, MessageRef, Seq, Slot};
-use crate::storage::Record;
 use crate::wire::Packet;
 
 const GOSSIP_FANOUT: usize = 10;
@@ -51,7 +51,8 @@ impl Engine {
 
     /// Returns whether the key that signs `slot` has equivocated in any slot.
     pub(super) fn has_evidence(&self, slot: Slot) -> bool {
-        !self.evidence.by_key.is_empty() && self.get_signing_key(slot).is_some_and(|key| self.evidence.contains_key(&key))
+        !self.evidence.by_key.is_empty()
+            && self.get_signing_key(slot).is_some_and(|key| self.evidence.contains_key(&key))
     }
 
     /// Compares a verified header with the other versions of its slot.
@@ -110,7 +111,8 @@ impl Engine {
         let known_slots = known.iter().map(|&(sender, version)| Slot { sender, seq: Seq::new(version, 0, 0) });
         let known_keys: BTreeSet<_> = known_slots.filter_map(|slot| self.get_signing_key(slot)).collect();
         let missing = self.evidence.by_key.iter().filter(|(key, _)| !known_keys.contains(*key));
-        let packets: Vec<_> = missing.take(MAX_EVIDENCE_PER_REQUEST).map(|(_, evidence)| create_packet(evidence)).collect();
+        let packets: Vec<_> =
+            missing.take(MAX_EVIDENCE_PER_REQUEST).map(|(_, evidence)| create_packet(evidence)).collect();
         packets.iter().for_each(|packet| self.send_reply(peer, packet));
     }
 }

@@ -108,7 +108,8 @@ impl Engine {
     fn is_worth_verifying(&mut self, arrival: &Arrival) -> bool {
         let slot = arrival.header.slot();
         let is_open = !self.frontier.contains(slot);
-        if is_open && (self.catch_up.is_target(slot) || (self.is_echo_allowed(slot) && self.has_room(&arrival.header))) {
+        if is_open && (self.catch_up.is_target(slot) || (self.is_echo_allowed(slot) && self.has_room(&arrival.header)))
+        {
             return true;
         }
         let hash_work = arrival.message.as_ref().map_or(0, |message| message.bytes().len() / 2048);

@@ -74,10 +74,12 @@ impl Engine {
 
     pub(super) fn retry_injections(&mut self) {
         let now = self.now;
-        let overdue: Vec<_> = self.injector.unconfirmed.extract_if(.., |_, injection| injection.retry_at <= now).collect();
+        let overdue: Vec<_> =
+            self.injector.unconfirmed.extract_if(.., |_, injection| injection.retry_at <= now).collect();
         for (_, Injection { handle, attempt_count, rotation, .. }) in overdue {
             let Some(entry) = self.table.get(handle) else { continue };
-            if entry.is_decided || entry.is_closed || self.is_popular(handle) || attempt_count + 1 >= MAX_ATTEMPT_COUNT {
+            if entry.is_decided || entry.is_closed || self.is_popular(handle) || attempt_count + 1 >= MAX_ATTEMPT_COUNT
+            {
                 continue;
             }
             let stripe = self.relay.topology.get_message_stripe(Name::from_slot(entry.slot()));

@@ -159,7 +159,9 @@ impl Engine {
                 peer.silent_probe_count = 0;
                 return false;
             }
-            let is_due = peer.probed_at.is_none_or(|probed_at| self.now >= probed_at + timeout * (1 << (peer.silent_probe_count / 3)));
+            let is_due = peer
+                .probed_at
+                .is_none_or(|probed_at| self.now >= probed_at + timeout * (1 << (peer.silent_probe_count / 3)));
             peer.silent_probe_count = (peer.silent_probe_count + u8::from(is_due)).min(12);
             is_due
         });

@@ -64,7 +64,8 @@ impl Engine {
         if self.old_samples.is_empty() {
             return;
         }
-        let used: BTreeSet<_> = self.table.range(..).map(|handle| self.table[handle].slot().seq.roster_version()).collect();
+        let used: BTreeSet<_> =
+            self.table.range(..).map(|handle| self.table[handle].slot().seq.roster_version()).collect();
         if self.old_samples.extract_if(.., |version, _| !used.contains(version)).count() > 0 {
             self.update_voters();
         }
@@ -76,7 +77,9 @@ impl Engine {
         let mut unique = BTreeSet::new();
         let members = samples.flat_map(Sample::members).copied();
         let voters: Vec<_> = members
-            .filter(|&member| member != self.member_id && self.roster.get_active(member).is_some() && unique.insert(member))
+            .filter(|&member| {
+                member != self.member_id && self.roster.get_active(member).is_some() && unique.insert(member)
+            })
             .collect();
         let previous = std::mem::replace(&mut self.voters, voters);
         let is_start_up = previous.is_empty();

@@ -114,7 +114,9 @@ impl Engine {
         }
         let handle = self.table.find(reference).filter(|&handle| !self.table[handle].is_decided)?;
         let content = self.load_message(handle)?.to_content();
-        self.sign_message(content).inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again")).ok()
+        self.sign_message(content)
+            .inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again"))
+            .ok()
     }
 
     fn is_echoable(&mut self, header: &Header) -> bool {
@@ -124,7 +126,9 @@ impl Engine {
         }
         let slot = header.slot();
         let waited_since = entry.created_at.max(self.degraded_at);
-        if !self.is_echo_allowed(slot) || (self.now >= waited_since + OLD_ROSTER_TIMEOUT && self.is_roster_depleted(slot)) {
+        if !self.is_echo_allowed(slot)
+            || (self.now >= waited_since + OLD_ROSTER_TIMEOUT && self.is_roster_depleted(slot))
+        {
             return false;
         }
         header.prev().is_none_or(|prev| {

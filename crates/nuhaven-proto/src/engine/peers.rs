@@ -130,8 +130,10 @@ impl Engine {
     /// Charges `peer` for about `micros` of CPU. Returns false if the work must be refused.
     pub(super) fn try_charge_work(&mut self, peer: MemberId, micros: usize) -> bool {
         let member_count = self.peers.len() as f64;
-        let share =
-            Rate::new(RESERVED_WORK.per_second / member_count, (RESERVED_WORK.burst / member_count).max(MIN_WORK_BURST));
+        let share = Rate::new(
+            RESERVED_WORK.per_second / member_count,
+            (RESERVED_WORK.burst / member_count).max(MIN_WORK_BURST),
+        );
         let is_allowed = self.peers.work_pool.try_take(self.now, POOLED_WORK, micros as f64)
             || self.peers[peer].work_bucket.try_take(self.now, share, micros as f64);
         self.counters.refused_requests += u64::from(!is_allowed);

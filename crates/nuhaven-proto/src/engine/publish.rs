@@ -34,7 +34,8 @@ fn get_clock_incarnation(unix_micros: u64) -> u32 {
 
 impl Signer {
     pub fn new(now: Now, last_incarnation: Option<Seq>) -> Self {
-        let highest_incarnation = last_incarnation.map_or(0, Seq::incarnation).max(get_clock_incarnation(now.unix_micros));
+        let highest_incarnation =
+            last_incarnation.map_or(0, Seq::incarnation).max(get_clock_incarnation(now.unix_micros));
         Self { highest_incarnation, tail: None, quota_buckets: Default::default() }
     }
 
@@ -56,7 +57,9 @@ impl Engine {
         self.check_outbox();
         if let Some(published) = self.find_published(content.key_hash) {
             let original = self.storage.read_message(published.reference).ok_or(PublishError::Recovering)?;
-            let is_same = original.to_content() == content;
+            let is_same = original.payload() == content.payload
+                && original.header().content_type() == content.content_type
+                && original.header().links().map(|link| link.id).eq(content.links.iter().map(|link| link.id));
             return if is_same { Ok(published) } else { Err(PublishError::KeyReused(published.reference.id)) };
         }
         self.check_signing_key()?;
@@ -130,7 +133,8 @@ impl Engine {
             Some(tail) => (tail.slot.with_index(tail.slot.index() + 1), Some(tail)),
             None => self.open_incarnation()?,
         };
-        let draft = Draft { federation: self.roster.federation, slot, prev, timestamp_micros: self.unix_micros, content };
+        let draft =
+            Draft { federation: self.roster.federation, slot, prev, timestamp_micros: self.unix_micros, content };
         let message = draft.sign(&self.key)?;
         let header = message.header().to_detached();
         let reference = header.reference();
@@ -161,13 +165,15 @@ impl Engine {
         let seq = Seq::new(self.roster.version, self.signer.highest_incarnation, 0);
         self.storage.append(Record::Incarnation(seq));
         let latest_delivered = self.frontier.chains_of(sender).next_back();
-        let latest_delivered = latest_delivered.and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
+        let latest_delivered =
+            latest_delivered.and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
         Ok((Slot { sender, seq }, self.outbox.last().map(Header::reference).max(latest_delivered)))
     }
 
     /// Returns the highest header signed by `sender` that this node holds.
     pub(super) fn find_latest_header(&mut self, sender: MemberId) -> Option<Bytes> {
-        let tracked = self.table.range(Slot::range_of(sender)).rev().find_map(|handle| self.table[handle].header.clone());
+        let tracked =
+            self.table.range(Slot::range_of(sender)).rev().find_map(|handle| self.table[handle].header.clone());
         match self.get_latest_delivered(sender) {
             Some(slot) if tracked.as_ref().is_none_or(|header| header.slot() < slot.chain()) => {
                 let reference = MessageRef { slot, id: self.get_delivered_id(slot)? };

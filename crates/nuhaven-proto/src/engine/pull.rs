@@ -250,9 +250,9 @@ impl Engine {
         while is_due(&self.pulls, self.now) {
             let (_, target) = self.pulls.schedule.pop_first().expect("a pull is due");
             match self.start_attempt(target) {
-                Some((peers, need)) => {
-                    peers.into_iter().for_each(|peer| requests.entry((peer, need == Need::Header)).or_default().push(target))
-                }
+                Some((peers, need)) => peers
+                    .into_iter()
+                    .for_each(|peer| requests.entry((peer, need == Need::Header)).or_default().push(target)),
                 None => drop(self.remove_pull(target)),
             }
         }
@@ -278,7 +278,8 @@ impl Engine {
         }
         let peers = self.choose_holders(target, holders, need, attempt_count);
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
-        let timeout = (round_trip_time * 3 / 2 + self.pulls.queue_delay * 2 + TIMEOUT_MARGIN) * (1 + attempt_count.min(12) / 3);
+        let timeout =
+            (round_trip_time * 3 / 2 + self.pulls.queue_delay * 2 + TIMEOUT_MARGIN) * (1 + attempt_count.min(12) / 3);
         let pull = self.pulls.by_target.get_mut(&target)?;
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
         reschedule(&mut self.pulls.schedule, target, pull, self.now + timeout);
@@ -317,7 +318,8 @@ impl Engine {
             let start = self.rng.random::<u16>().into();
             let members = self.get_slot_sample(reference.slot).members();
             let positions = (start..start + members.len()).map(|position: usize| position % members.len());
-            let echoers = positions.filter(|&position| self.table.get_votes_at(handle, position as u16).contains(Votes::ECHO));
+            let echoers =
+                positions.filter(|&position| self.table.get_votes_at(handle, position as u16).contains(Votes::ECHO));
             candidates.extend(echoers.take(2 * MAX_HOLDER_COUNT).map(|position| members[position]));
         }
         let has_usable_candidate = candidates.iter().any(|&member| !self.peers[member].is_avoided(self.now));

@@ -9,7 +9,7 @@ use super::Engine;
 use super::ingest::LOOKUP_WORK;
 use super::rate::Timer;
 use super::table::{Handle, Voter};
-use crate::types::{MemberId, MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::{self, GROUP_SIZE, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, Packet, Target, VoteQuery, VoteReply};
 
 /// A query goes to the whole sample, so these intervals bound its packet rate.
@@ -62,7 +62,8 @@ impl Engine {
                 break;
             }
             let byte_count = self.send_query(slots);
-            transmission_time += Duration::from_secs_f64(2.0 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64);
+            transmission_time +=
+                Duration::from_secs_f64(2.0 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64);
             let interval = URGENT_INTERVAL.min(self.vote_interval() * 2);
             self.queries.urgent_timer.due_at = self.now + interval.max(transmission_time);
             if transmission_time >= interval {
@@ -106,14 +107,20 @@ impl Engine {
     fn send_query(&mut self, slots: Vec<Slot>) -> usize {
         let salt = self.rng.random();
         let bytes = Packet::VoteQuery(VoteQuery { salt, slots: slots.clone(), is_explicit: false }).encode();
-        let peers: Vec<_> = self.voters.iter().copied().filter(|&peer| self.peers[peer].is_responsive(self.now)).collect();
+        let peers: Vec<_> =
+            self.voters.iter().copied().filter(|&peer| self.peers[peer].is_responsive(self.now)).collect();
         let byte_count = peers.len() * bytes.len();
         self.send_requests(peers, &bytes);
         if self.queries.outstanding.len() == MAX_OUTSTANDING_QUERIES {
             self.queries.outstanding.pop_front();
         }
         let responders = self.sample.contains(self.member_id).then_some(self.member_id).into_iter().collect();
-        self.queries.outstanding.push_back(OutstandingQuery { salt, slots, responders, explicit_responders: Vec::new() });
+        self.queries.outstanding.push_back(OutstandingQuery {
+            salt,
+            slots,
+            responders,
+            explicit_responders: Vec::new(),
+        });
         self.counters.vote_queries += 1;
         byte_count
     }
@@ -154,7 +161,10 @@ impl Engine {
     pub(super) fn record_slot_hint(&mut self, peer: MemberId, slot: Slot, delay: Duration) -> bool {
         let entry = self.table.find_by_slot(slot).map(|handle| &self.table[handle]);
         let is_unknown = entry.is_none();
-        if !entry.is_some_and(|entry| entry.has_body()) && !self.catch_up.is_far_behind && !self.catch_up.is_target(slot) {
+        if !entry.is_some_and(|entry| entry.has_body())
+            && !self.catch_up.is_far_behind
+            && !self.catch_up.is_target(slot)
+        {
             self.record_claim(peer, Target::Slot(slot), delay);
         }
         is_unknown
@@ -162,10 +172,19 @@ impl Engine {
 
     fn list_durable_votes(&mut self, slot: Slot) -> Vec<(MessageRef, Votes)> {
         let entries = self.table.get_versions(slot).iter().map(|&handle| &self.table[handle]);
-        if self.frontier.contains(slot) && !entries.clone().any(|entry| entry.is_delivered && !entry.is_delivery_durable) {
-            return self.get_delivered_id(slot).map(|id| (MessageRef { slot, id }, Votes::DELIVERED)).into_iter().collect();
+        if self.frontier.contains(slot)
+            && !entries.clone().any(|entry| entry.is_delivered && !entry.is_delivery_durable)
+        {
+            return self
+                .get_delivered_id(slot)
+                .map(|id| (MessageRef { slot, id }, Votes::DELIVERED))
+                .into_iter()
+                .collect();
         }
-        entries.filter(|entry| !entry.durable_votes.is_empty()).map(|entry| (entry.reference, entry.durable_votes)).collect()
+        entries
+            .filter(|entry| !entry.durable_votes.is_empty())
+            .map(|entry| (entry.reference, entry.durable_votes))
+            .collect()
     }
 
     pub(super) fn handle_vote_reply(&mut self, peer: MemberId, reply: VoteReply) {
@@ -200,14 +219,17 @@ impl Engine {
             };
             let voter = Voter::new(peer, &self.sample, &self.old_samples);
             for ((slot, &votes), id) in voted().zip(ids) {
-                if let Some(handle) = self.table.find(MessageRef { slot, id: crate::types::MessageId(id) }) {
+                if let Some(handle) = self.table.find(MessageRef { slot, id: MessageId(id) }) {
                     self.table.count_votes(handle, votes, &voter);
                 }
             }
         }
         if !unbound_slots.is_empty() {
             self.queries.outstanding[index].explicit_responders.push(peer);
-            self.send_packet(peer, &Packet::VoteQuery(VoteQuery { salt: reply.salt, slots: unbound_slots, is_explicit: true }));
+            self.send_packet(
+                peer,
+                &Packet::VoteQuery(VoteQuery { salt: reply.salt, slots: unbound_slots, is_explicit: true }),
+            );
         }
         if is_first_reply && responder_count == usize::from(self.thresholds().commit_threshold) {
             slots.iter().for_each(|&slot| self.record_failed_query(slot));

@@ -79,7 +79,11 @@ impl Relay {
             let (role, candidates) = (topology.get_role(member, stripe), topology.list_candidates(member, stripe));
             Attachment { role, candidates, next_candidate, attach_at, parents, changed_at, suspected_misses }
         };
-        Self { attachments: (0..topology.stripe_count()).map(create_attachment).collect(), children: Vec::new(), topology }
+        Self {
+            attachments: (0..topology.stripe_count()).map(create_attachment).collect(),
+            children: Vec::new(),
+            topology,
+        }
     }
 
     pub fn list_parents(&self) -> Vec<MemberId> {

@@ -62,7 +62,9 @@ impl Engine {
             Some((_, entry)) if is_header_only && entry.header.is_some() => {
                 return entry.header.as_ref().map(|header| header.bytes().clone());
             }
-            Some((handle, entry)) if !entry.is_closed => self.try_count_copy(handle).then(|| self.load_message(handle))??,
+            Some((handle, entry)) if !entry.is_closed => {
+                self.try_count_copy(handle).then(|| self.load_message(handle))??
+            }
             _ => self.storage.read_message(reference)?,
         };
         Some(if is_header_only { message.header().bytes() } else { message.bytes() }.clone())

@@ -72,7 +72,8 @@ impl Engine {
         let has_progress = std::mem::replace(&mut entry.stall.vote_total, vote_total) != vote_total;
         // The backoff starts over when a sample member returns, since its votes may be the missing ones.
         let quiet_time = self.now - entry.created_at.max(self.liveness.revived_at);
-        let backoff = if is_target { Duration::ZERO } else { quiet_time / 8 }.clamp(MIN_QUERY_BACKOFF, MAX_QUERY_BACKOFF);
+        let backoff =
+            if is_target { Duration::ZERO } else { quiet_time / 8 }.clamp(MIN_QUERY_BACKOFF, MAX_QUERY_BACKOFF);
         let is_due = match entry.stall.query_count {
             0 => !has_progress || age >= MAX_UNQUERIED_AGE,
             _ => self.now >= entry.stall.queried_at + backoff,

@@ -24,9 +24,11 @@ impl Engine {
         self.commits.last_durable
     }
 
-    /// Returns this node's own undelivered message with this id.
+    /// Returns this node's own message with this id, unless its delivery is durable.
     pub fn find_pending(&self, id: MessageId) -> Option<MessageRef> {
-        self.outbox.find_by_id(id).map(|header| header.reference())
+        let find_unsynced = || self.commits.unsynced_deliveries().find(|header| header.id() == id);
+        let reference = self.outbox.find_by_id(id).or_else(find_unsynced)?.reference();
+        (reference.slot.sender == self.member_id).then_some(reference)
     }
 
     pub fn state(&self) -> NodeState {

@@ -173,7 +173,8 @@ impl Engine {
         } else if is_periodic
             && !self.is_round_open()
             && digest != self.compute_frontier_digest(salt)
-            && (!self.liveness.is_network_busy || self.sync.comparison_timer.try_fire(self.now, BUSY_COMPARISON_INTERVAL))
+            && (!self.liveness.is_network_busy
+                || self.sync.comparison_timer.try_fire(self.now, BUSY_COMPARISON_INTERVAL))
         {
             self.start_comparison(peer);
         }
@@ -250,7 +251,9 @@ impl Engine {
     }
 
     pub(super) fn record_frame_outage(&mut self, peer: MemberId) {
-        if record_signal(&mut self.sync.interrupted_voters, peer, self.now) >= self.thresholds().feedback_threshold.into() {
+        if record_signal(&mut self.sync.interrupted_voters, peer, self.now)
+            >= self.thresholds().feedback_threshold.into()
+        {
             self.sync.interrupted_voters.clear();
             self.handle_outage_end();
         }
