@@ -7,7 +7,7 @@ use nuhaven_proto::storage::{DeliveryNotes, Gap};
 use nuhaven_proto::types::MessageRef;
 use serde::Serialize;
 
-use crate::Cursor;
+use crate::{Cursor, FileId};
 
 /// Lower bound of [`Config::segment_size`].
 pub const MIN_SEGMENT_SIZE: u64 = 4096;
@@ -48,6 +48,12 @@ impl Config {
             None => Ok(()),
         }
     }
+
+    /// Derives a value that reveals neither the nonce nor the value of another `context`.
+    pub(crate) fn derive_value(&self, context: &str) -> u64 {
+        let hash = blake3::derive_key(context, &self.nonce.to_le_bytes());
+        u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,14 +65,20 @@ pub enum StoreError {
     #[error("{file} has log format version {actual}, but this build supports version {supported}; upgrade nuhaven")]
     Version { file: String, actual: u32, supported: u32 },
     #[error(
-        "{file} has unrecoverable damage at offset {offset}; restore a backup or empty the data directory, and the \
-         node will catch up from its peers"
+        "{file} is missing or has unrecoverable damage at offset {offset}; restore a backup or empty the data \
+         directory, and the node will catch up from its peers"
     )]
     Corrupt { file: String, offset: u64 },
     #[error("an earlier write failed ({0}); fix the cause and restart the node")]
     Failed(String),
     #[error("storage I/O failed: {0}")]
     Io(#[from] io::Error),
+}
+
+impl StoreError {
+    pub(crate) fn from_damage(file: FileId, offset: u64) -> Self {
+        Self::Corrupt { file: file.to_string(), offset }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,0 +1,289 @@
+//! The unit of one write and fsync. Segments and the archive are sequences of blocks.
+//!
+//! ```text
+//! | frame | metadata | data | metadata | frame |
+//! ```
+//!
+//! The data holds messages, which peers can replace. The frame and the metadata exist only here, so each is stored
+//! twice. A frame, with integers in little-endian order:
+//!
+//! | Offset | Size | Field |
+//! |---|---|---|
+//! | 0 | 4 + 1 | `NUHL`, format version |
+//! | 5 | 8 | the log's secret salt, which keeps a payload from passing as a frame |
+//! | 13 | 8 | file offset of the block |
+//! | 21 | 4 + 4 | metadata size, data size |
+//! | 29 | 4 | CRC-32 of the metadata |
+//! | 33 | 4 | number of 512-byte file sectors in which the block has only zeros |
+//! | 37 | 4 + 1 | CRC-32 of the preceding fields, `0xff` |
+//!
+//! A sector that a power loss left unwritten reads as zeros. The zero sector count therefore distinguishes a torn
+//! last block from a complete one that was damaged later. A frame starts and ends with a nonzero byte, so its fields
+//! do not affect that count.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::de::DeserializeOwned;
+
+use crate::{FileId, FileSystem, StoreError};
+
+pub const SECTOR_SIZE: u64 = 512;
+pub const FRAME_SIZE: u64 = 42;
+const MAGIC: &[u8; 4] = b"NUHL";
+const FORMAT_VERSION: u8 = 1;
+/// Lets one system call read many small blocks.
+const READ_AHEAD_SIZE: u64 = 16 << 10;
+const SEARCH_WINDOW_SIZE: u64 = 1 << 20;
+
+/// Writes and syncs a block at file offset `offset`, and returns its size.
+pub fn write_block(
+    file_system: &dyn FileSystem,
+    file: FileId,
+    offset: u64,
+    salt: u64,
+    metadata: Bytes,
+    data: Vec<Bytes>,
+) -> Result<u64, StoreError> {
+    let mut frame = Frame {
+        salt,
+        offset,
+        metadata_size: metadata.len() as u32,
+        data_size: data.iter().map(|chunk| chunk.len() as u32).sum(),
+        metadata_checksum: crc32fast::hash(&metadata),
+        zero_sector_count: 0,
+    };
+    let mut chunks = vec![frame.encode(), metadata.clone()];
+    chunks.extend(data.into_iter().chain([metadata, frame.encode()]));
+    frame.zero_sector_count = count_zero_sectors(offset, &chunks);
+    for index in [0, chunks.len() - 1] {
+        chunks[index] = frame.encode();
+    }
+    file_system.write_chunks(file, offset, &chunks)?;
+    file_system.sync_file(file)?;
+    Ok(frame.end_offset() - offset)
+}
+
+pub struct Block {
+    file: FileId,
+    frame: Frame,
+    metadata: Bytes,
+}
+
+impl Block {
+    pub fn salt(&self) -> u64 {
+        self.frame.salt
+    }
+
+    /// File offsets.
+    pub fn range(&self) -> Range<u64> {
+        self.frame.offset..self.frame.end_offset()
+    }
+
+    pub fn size_without_data(&self) -> u64 {
+        2 * (FRAME_SIZE + self.metadata.len() as u64)
+    }
+
+    /// Decodes a prefix of the metadata.
+    pub fn decode_metadata<T: DeserializeOwned>(&self) -> Result<T, StoreError> {
+        postcard::from_bytes(&self.metadata).map_err(|_| self.to_error())
+    }
+
+    pub fn to_error(&self) -> StoreError {
+        StoreError::from_damage(self.file, self.frame.offset)
+    }
+}
+
+/// The correct contents of a file range.
+pub struct Patch {
+    pub file: FileId,
+    pub offset: u64,
+    pub chunks: Vec<Bytes>,
+}
+
+impl Patch {
+    /// A torn patch is harmless, because it changes no intact byte.
+    pub fn write_to(&self, file_system: &dyn FileSystem) -> Result<(), StoreError> {
+        file_system.write_chunks(self.file, self.offset, &self.chunks)?;
+        Ok(file_system.sync_file(self.file)?)
+    }
+}
+
+/// Reads the blocks of one file in order.
+pub struct BlockReader<'a> {
+    file_system: &'a dyn FileSystem,
+    file: FileId,
+    /// File offsets of the unread blocks.
+    remaining: Range<u64>,
+    /// `None` until a block has been read.
+    salt: Option<u64>,
+    window_offset: u64,
+    window: Bytes,
+}
+
+impl<'a> BlockReader<'a> {
+    pub fn new(file_system: &'a dyn FileSystem, file: FileId, range: Range<u64>, salt: Option<u64>) -> Self {
+        Self { file_system, file, remaining: range, salt, window_offset: 0, window: Bytes::new() }
+    }
+
+    /// Reads the next block of a range that is known to be synced. `None` at its end.
+    pub fn read_block(&mut self) -> Result<Option<Block>, StoreError> {
+        if self.remaining.is_empty() {
+            return Ok(None);
+        }
+        let frame = self.find_frame()?.filter(|frame| frame.end_offset() <= self.remaining.end);
+        self.finish_block(frame.ok_or_else(|| self.to_error())?).map(Some)
+    }
+
+    /// Reads the next block of a range whose last block may be torn. `None` at that block or at the end.
+    pub fn read_block_unless_torn(&mut self) -> Result<Option<Block>, StoreError> {
+        let Some(frame) = self.find_frame()? else {
+            return self.check_file_type().map(|()| None);
+        };
+        // A write starts after the previous one is synced, so a block that is followed by any byte is complete.
+        let is_torn = frame.end_offset() > self.remaining.end
+            || frame.end_offset() == self.remaining.end
+                && count_zero_sectors(frame.offset, &[self.read_range(self.remaining.clone())?])
+                    > frame.zero_sector_count;
+        if is_torn { Ok(None) } else { self.finish_block(frame).map(Some) }
+    }
+
+    /// Compares both copies of the frame and the metadata of `block` with their correct contents.
+    pub fn find_patches(&mut self, block: &Block) -> Result<Vec<Patch>, StoreError> {
+        let (frame, metadata) = (block.frame.encode(), &block.metadata);
+        let Range { start, end } = block.range();
+        let copies = [
+            (start, &frame),
+            (start + FRAME_SIZE, metadata),
+            (end - FRAME_SIZE - metadata.len() as u64, metadata),
+            (end - FRAME_SIZE, &frame),
+        ];
+        let mut patches = Vec::new();
+        for (offset, expected) in copies {
+            if self.read_range(offset..offset + expected.len() as u64)? != expected {
+                tracing::warn!(file = %self.file, offset, "one copy of a block's metadata is damaged");
+                patches.push(Patch { file: self.file, offset, chunks: vec![expected.clone()] });
+            }
+        }
+        Ok(patches)
+    }
+
+    fn finish_block(&mut self, frame: Frame) -> Result<Block, StoreError> {
+        let size = u64::from(frame.metadata_size);
+        for offset in [frame.offset + FRAME_SIZE, frame.end_offset() - FRAME_SIZE - size] {
+            let metadata = self.read_range(offset..offset + size)?;
+            if crc32fast::hash(&metadata) == frame.metadata_checksum {
+                self.remaining.start = frame.end_offset();
+                self.salt = Some(frame.salt);
+                return Ok(Block { file: self.file, frame, metadata });
+            }
+        }
+        Err(self.to_error())
+    }
+
+    /// Returns either copy of the next block's frame, or `None` if no frame is left. Fails if the first intact frame
+    /// belongs to another block.
+    fn find_frame(&mut self) -> Result<Option<Frame>, StoreError> {
+        let (mut offset, mut window_size) = (self.remaining.start, FRAME_SIZE);
+        while offset + FRAME_SIZE <= self.remaining.end {
+            let window = self.read_range(offset..self.remaining.end.min(offset + window_size))?;
+            let mut frames = window.windows(FRAME_SIZE as usize).filter_map(Frame::decode);
+            if let Some(frame) = frames.find(|frame| self.salt.is_none_or(|salt| salt == frame.salt)) {
+                return if frame.offset == self.remaining.start { Ok(Some(frame)) } else { Err(self.to_error()) };
+            }
+            offset += window_size - FRAME_SIZE + 1;
+            window_size = SEARCH_WINDOW_SIZE;
+        }
+        Ok(None)
+    }
+
+    /// Fails if a file without any intact frame starts with bytes that a torn write cannot leave.
+    fn check_file_type(&mut self) -> Result<(), StoreError> {
+        if self.remaining.start > 0 || self.remaining.end < FRAME_SIZE {
+            return Ok(());
+        }
+        let prefix = self.read_range(0..FRAME_SIZE)?;
+        match prefix.strip_prefix(MAGIC) {
+            Some(&[version, ..]) if version != FORMAT_VERSION => Err(StoreError::Version {
+                file: self.file.to_string(),
+                actual: version.into(),
+                supported: FORMAT_VERSION.into(),
+            }),
+            _ if prefix.iter().all(|byte| *byte == 0) => Ok(()),
+            _ => Err(self.to_error()),
+        }
+    }
+
+    fn read_range(&mut self, range: Range<u64>) -> Result<Bytes, StoreError> {
+        if range.start < self.window_offset || range.end > self.window_offset + self.window.len() as u64 {
+            let end = self.remaining.end.min(range.end + READ_AHEAD_SIZE);
+            self.window = self.file_system.read_range(self.file, range.start..end)?;
+            self.window_offset = range.start;
+        }
+        Ok(self.window.slice((range.start - self.window_offset) as usize..(range.end - self.window_offset) as usize))
+    }
+
+    fn to_error(&self) -> StoreError {
+        StoreError::from_damage(self.file, self.remaining.start)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Frame {
+    salt: u64,
+    offset: u64,
+    metadata_size: u32,
+    data_size: u32,
+    metadata_checksum: u32,
+    zero_sector_count: u32,
+}
+
+impl Frame {
+    fn end_offset(&self) -> u64 {
+        self.offset + 2 * (FRAME_SIZE + u64::from(self.metadata_size)) + u64::from(self.data_size)
+    }
+
+    fn encode(&self) -> Bytes {
+        let mut buffer = Vec::with_capacity(FRAME_SIZE as usize);
+        buffer.put_slice(MAGIC);
+        buffer.put_u8(FORMAT_VERSION);
+        buffer.put_u64_le(self.salt);
+        buffer.put_u64_le(self.offset);
+        for field in [self.metadata_size, self.data_size, self.metadata_checksum, self.zero_sector_count] {
+            buffer.put_u32_le(field);
+        }
+        buffer.put_u32_le(crc32fast::hash(&buffer));
+        buffer.put_u8(0xff);
+        buffer.into()
+    }
+
+    /// `bytes` must have [`FRAME_SIZE`] bytes.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut fields = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
+        let frame = Self {
+            salt: fields.get_u64_le(),
+            offset: fields.get_u64_le(),
+            metadata_size: fields.get_u32_le(),
+            data_size: fields.get_u32_le(),
+            metadata_checksum: fields.get_u32_le(),
+            zero_sector_count: fields.get_u32_le(),
+        };
+        (frame.encode() == bytes).then_some(frame)
+    }
+}
+
+/// Counts the sectors in which `chunks`, written at file offset `start`, have only zeros.
+fn count_zero_sectors(start: u64, chunks: &[Bytes]) -> u32 {
+    let (mut chunk_offset, mut search_offset, mut nonzero_count) = (start, start, 0);
+    for chunk in chunks {
+        while let Some(rest) = chunk.get((search_offset - chunk_offset) as usize..)
+            && let Some(index) = rest.iter().position(|byte| *byte != 0)
+        {
+            nonzero_count += 1;
+            search_offset = (search_offset + index as u64 + 1).next_multiple_of(SECTOR_SIZE);
+        }
+        chunk_offset += chunk.len() as u64;
+        search_offset = search_offset.max(chunk_offset);
+    }
+    (chunk_offset.div_ceil(SECTOR_SIZE) - start / SECTOR_SIZE - nonzero_count) as u32
+}

@@ -1,0 +1,158 @@
+//! A directory of the operating system.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, IoSlice};
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
+
+use crate::{FileId, FileSystem, StoreError};
+
+const MAX_OPEN_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(96).unwrap();
+/// Copying this many unused bytes costs about as much as another system call.
+const MAX_READ_GAP: u64 = 4096;
+
+/// A locked directory. The lock ends when this value is dropped or the process exits.
+pub struct DiskFileSystem {
+    path: PathBuf,
+    directory: File,
+    is_writable: bool,
+    open_files: Mutex<LruCache<FileId, Arc<File>>>,
+}
+
+impl DiskFileSystem {
+    /// Creates `directory` if it is missing and locks it.
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let path = std::path::absolute(directory)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(|error| add_path(error, &path))?;
+        for parent in path.ancestors().skip(1).take(missing_count) {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { is_writable: true, ..Self::open_read_only(&path)? })
+    }
+
+    /// Locks an existing `directory` for [`crate::verify`].
+    pub fn open_read_only(directory: &Path) -> Result<Self, StoreError> {
+        let path = directory.to_owned();
+        let directory = File::open(&path).map_err(|error| add_path(error, &path))?;
+        match directory.try_lock() {
+            Ok(()) => {
+                Ok(Self { path, directory, is_writable: false, open_files: LruCache::new(MAX_OPEN_FILE_COUNT).into() })
+            }
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path)),
+            Err(TryLockError::Error(error)) => Err(add_path(error, &path).into()),
+        }
+    }
+
+    fn get_path(&self, file: FileId) -> PathBuf {
+        self.path.join(file.to_string())
+    }
+
+    fn use_file<T>(&self, file: FileId, create: bool, operation: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        let open_file = || {
+            let mut options = File::options();
+            options
+                .read(true)
+                .write(self.is_writable)
+                .create(create)
+                .mode(0o600)
+                .open(self.get_path(file))
+                .map(Arc::new)
+        };
+        let handle = self.open_files.lock().try_get_or_insert(file, open_file).cloned();
+        handle.and_then(|handle| operation(&handle)).map_err(|error| add_path(error, &self.get_path(file)))
+    }
+}
+
+impl FileSystem for DiskFileSystem {
+    fn list_files(&self) -> io::Result<BTreeMap<FileId, u64>> {
+        let mut sizes = BTreeMap::new();
+        for entry in fs::read_dir(&self.path).map_err(|error| add_path(error, &self.path))? {
+            let entry = entry?;
+            if let Some(file) = entry.file_name().to_str().and_then(FileId::parse) {
+                sizes.insert(file, fs::metadata(entry.path())?.len());
+            }
+        }
+        Ok(sizes)
+    }
+
+    fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        self.use_file(file, false, |handle| handle.read_exact_at(&mut buffer, range.start))?;
+        Ok(buffer.into())
+    }
+
+    fn read_ranges(&self, file: FileId, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
+        let mut results = Vec::with_capacity(ranges.len());
+        while let remaining @ [first, ..] = &ranges[results.len()..] {
+            let (mut span, mut count) = (first.clone(), 1);
+            while let Some(next) = remaining.get(count).filter(|next| next.start <= span.end + MAX_READ_GAP) {
+                span.end = span.end.max(next.end);
+                count += 1;
+            }
+            let bytes = self.read_range(file, span)?;
+            let get_index = |offset: u64| (offset - first.start) as usize;
+            results.extend(
+                remaining[..count].iter().map(|range| bytes.slice(get_index(range.start)..get_index(range.end))),
+            );
+        }
+        Ok(results)
+    }
+
+    fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {
+        let mut slices: Vec<_> =
+            chunks.iter().filter(|chunk| !chunk.is_empty()).map(|chunk| IoSlice::new(chunk)).collect();
+        let mut remaining = &mut slices[..];
+        self.use_file(file, true, |handle| {
+            while !remaining.is_empty() {
+                let size = rustix::io::retry_on_intr(|| rustix::io::pwritev(handle, remaining, offset))?;
+                if size == 0 {
+                    return Err(io::ErrorKind::WriteZero.into());
+                }
+                IoSlice::advance_slices(&mut remaining, size);
+                offset += size as u64;
+            }
+            Ok(())
+        })
+    }
+
+    fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()> {
+        self.use_file(file, false, |handle| handle.set_len(size))
+    }
+
+    fn sync_file(&self, file: FileId) -> io::Result<()> {
+        self.use_file(file, false, File::sync_data)
+    }
+
+    fn rename_file(&self, source: FileId, target: FileId) -> io::Result<()> {
+        fs::rename(self.get_path(source), self.get_path(target))?;
+        let mut open_files = self.open_files.lock();
+        open_files.pop(&source);
+        open_files.pop(&target);
+        Ok(())
+    }
+
+    fn remove_file(&self, file: FileId) -> io::Result<()> {
+        let result = fs::remove_file(self.get_path(file));
+        // Closing the last descriptor frees the file's blocks, which must not happen under the lock.
+        let handle = self.open_files.lock().pop(&file);
+        drop(handle);
+        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+fn add_path(error: io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{path:?}: {error}"))
+}

@@ -1,0 +1,158 @@
+//! Writes, merges and rebuilds index files.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::Flusher;
+use crate::index::run::{MERGE_FILE, Merge, Run, RunWriter};
+use crate::index::{MemoryIndex, table};
+use crate::record::StoredEntry;
+use crate::state::Segment;
+use crate::{FileId, StoreError};
+
+const MERGE_INPUT_COUNT: usize = 4;
+/// A step takes a few milliseconds.
+const MERGE_STEP_ITEM_COUNT: u64 = 128 * 1024;
+/// A step for this many new entries keeps up with three items per entry that are each merged six times.
+const ENTRIES_PER_MERGE_STEP: u64 = MERGE_STEP_ITEM_COUNT / 18;
+
+impl Flusher {
+    pub(super) fn write_table(&self, segment: &Segment, entries: &[StoredEntry]) -> Result<(), StoreError> {
+        let size = table::write_table(&*self.shared.file_system, self.shared.get_table(segment), entries)?;
+        self.count_written_bytes(size);
+        Ok(())
+    }
+
+    pub(super) fn write_run(&self, segment: &Segment, index: &MemoryIndex) -> Result<Run, StoreError> {
+        let mut writer = RunWriter::new(self.shared.salt, segment.positions(), FileId::Temporary(0));
+        index.list_items(segment.first_position).for_each(|item| writer.push(item));
+        writer.finish_run(&*self.shared.file_system).inspect(|run| self.count_written_bytes(run.size))
+    }
+
+    pub(super) fn build_missing_indexes(&mut self) -> Result<(), StoreError> {
+        let files = self.shared.file_system.list_files()?;
+        let tables = self
+            .shared
+            .state
+            .read()
+            .indexed_segments()
+            .map(|segment| FileId::Table(segment.offset))
+            .filter(|table| !files.contains_key(table))
+            .collect();
+        self.rebuild_indexes(&tables)
+    }
+
+    pub(super) fn rebuild_damaged_indexes(&mut self) -> Result<(), StoreError> {
+        let files = self.shared.damage.lock().index_files.clone();
+        if files.is_empty() {
+            return Ok(());
+        }
+        if self.merge.take().is_some() {
+            self.shared.file_system.remove_file(MERGE_FILE)?;
+        }
+        self.rebuild_indexes(&files)?;
+        self.shared.damage.lock().index_files.retain(|file| !files.contains(file));
+        files.iter().for_each(|_| self.count_repair());
+        Ok(())
+    }
+
+    pub(super) fn advance_overdue_merge(&mut self) -> Result<(), StoreError> {
+        let is_overdue = self.shared.state.read().positions().end >= self.merge_step_position + ENTRIES_PER_MERGE_STEP;
+        if is_overdue { self.advance_merge() } else { Ok(()) }
+    }
+
+    pub(super) fn advance_merge(&mut self) -> Result<(), StoreError> {
+        self.merge_step_position = self.shared.state.read().positions().end;
+        let Some(mut merge) = self.merge.take().or_else(|| self.select_merge()) else {
+            return Ok(());
+        };
+        let file_system = &*self.shared.file_system;
+        match merge.merge_items(file_system, MERGE_STEP_ITEM_COUNT) {
+            Ok(false) => {
+                merge.flush_output(file_system)?;
+                self.merge = Some(merge);
+            }
+            Ok(true) => {
+                let output = merge.finish_run(file_system)?;
+                self.count_written_bytes(output.size);
+                let positions = output.positions.clone();
+                self.replace_runs(
+                    |run| run.positions.start < positions.end && positions.start < run.positions.end,
+                    vec![output],
+                )?;
+            }
+            Err(input) => {
+                // Retention may have deleted the input.
+                if self.shared.state.read().runs.iter().any(|run| run.file() == input) {
+                    self.shared.report_damaged_index(input);
+                }
+                file_system.remove_file(MERGE_FILE)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds `new_runs`, and deletes the runs that satisfy `is_replaced` or have only pruned entries.
+    pub(super) fn replace_runs(
+        &self,
+        is_replaced: impl Fn(&Run) -> bool,
+        new_runs: Vec<Run>,
+    ) -> Result<(), StoreError> {
+        let mut state = self.shared.state.write();
+        let oldest_position = state.positions().start;
+        let runs = Arc::make_mut(&mut state.runs);
+        let mut unused_files: BTreeSet<_> = runs.iter().chain(&new_runs).map(Run::file).collect();
+        runs.retain(|run| !is_replaced(run));
+        runs.extend(new_runs);
+        runs.retain(|run| run.positions.end > oldest_position);
+        runs.sort_by_key(|run| run.positions.start);
+        for run in runs {
+            unused_files.remove(&run.file());
+        }
+        drop(state);
+        if !unused_files.is_empty() {
+            // Otherwise a power loss could keep the deletions and lose the new runs, which would slow the next start.
+            self.shared.file_system.sync_directory()?;
+        }
+        Ok(unused_files.into_iter().try_for_each(|file| self.shared.file_system.remove_file(file))?)
+    }
+
+    /// Selects the newest adjacent runs of which none is over half of their total size. Each merge at least doubles
+    /// the size of an item's run, so the number of runs and of rewrites is logarithmic.
+    fn select_merge(&self) -> Option<Box<Merge>> {
+        let state = self.shared.state.read();
+        state.runs.windows(MERGE_INPUT_COUNT).rev().find_map(|runs| {
+            let size: u64 = runs.iter().map(|run| run.size).sum();
+            let is_selected = runs.iter().all(|run| run.size <= size / 2) && size <= self.get_max_run_size();
+            let positions = runs[0].positions.start.max(state.positions().start)..runs[runs.len() - 1].positions.end;
+            is_selected.then(|| Box::new(Merge::new(state.salt, runs, positions)))
+        })
+    }
+
+    pub(super) fn get_max_run_size(&self) -> u64 {
+        self.config.max_bytes / 64
+    }
+
+    /// Rewrites the tables in `damaged_files`, and indexes each segment that no run outside `damaged_files` covers.
+    fn rebuild_indexes(&mut self, damaged_files: &BTreeSet<FileId>) -> Result<(), StoreError> {
+        let segments: Vec<Segment> = self.shared.state.read().indexed_segments().copied().collect();
+        let runs = self.shared.state.read().runs.clone();
+        let is_damaged = |run: &Run| damaged_files.contains(&run.file());
+        let (mut index, mut new_runs) = (MemoryIndex::default(), Vec::new());
+        for segment in &segments {
+            if damaged_files.contains(&FileId::Table(segment.offset)) {
+                self.write_table(segment, &self.shared.scan_entries(segment)?)?;
+            }
+            if !runs.iter().any(|run| run.positions.contains(&segment.first_position) && !is_damaged(run)) {
+                index.reset(self.shared.salt);
+                self.shared
+                    .read_stored_entries(segment.positions())?
+                    .into_iter()
+                    .flatten()
+                    .for_each(|entry| index.push(entry));
+                new_runs.push(self.write_run(segment, &index)?);
+            }
+        }
+        self.replace_runs(is_damaged, new_runs)
+    }
+}

@@ -1,0 +1,111 @@
+//! Retention by age and by bytes.
+//!
+//! A segment goes in two steps. A durable record prunes its entries. Once no retained entry needs a message in its
+//! file, the open messages are copied to the end of the log and the file is deleted.
+
+use std::collections::VecDeque;
+
+use super::{Flusher, append::RECORD_SIZE};
+use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
+use crate::record::{LogRecord, PermanentRecord, StoredEntry};
+use crate::state::Floors;
+use crate::writer::Operation;
+use crate::{FileId, StoreError};
+
+/// The active segment is closed when its first delivery has reached this fraction of `max_age`.
+const SEGMENTS_PER_MAX_AGE: u64 = 8;
+
+impl Flusher {
+    /// Frees the space for the next block of `operations`.
+    pub(super) fn enforce_max_bytes(&mut self, operations: &VecDeque<Operation>) -> Result<(), StoreError> {
+        self.close_full_segment()?;
+        // Segments that this call creates hold only exempt data.
+        let end_offset = self.shared.state.read().active_segment().offset;
+        while self.shared.state.read().log.segments[0].offset < end_offset && self.is_over_limit(operations) {
+            if !self.delete_oldest_segment()? {
+                self.prune_oldest_entries()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn enforce_max_age(&mut self, now_micros: u64) -> Result<(), StoreError> {
+        let max_age = u64::try_from(self.config.max_age.as_micros()).unwrap_or(u64::MAX);
+        let get_age = |micros: u64| now_micros.saturating_sub(micros);
+        let state = self.shared.state.read();
+        let first_delivery = state.active_index.entries().iter().find_map(StoredEntry::as_delivery);
+        let is_due = first_delivery
+            .is_some_and(|delivery| get_age(delivery.notes.delivered_at_micros) > max_age / SEGMENTS_PER_MAX_AGE);
+        drop(state);
+        if is_due {
+            self.close_segment()?;
+        }
+
+        let state = self.shared.state.read();
+        let retained = state.retained_segments();
+        let ages = retained[..retained.len() - 1].iter().map(|segment| segment.last_delivery_micros.map(get_age));
+        // A segment without deliveries has no age and expires with the next one that has.
+        let known_ages = (1..).zip(ages).filter_map(|(count, age)| Some((count, age?)));
+        let expired_count = known_ages.take_while(|(_, age)| *age > max_age).last().map_or(0, |(count, _)| count);
+        let end_offset = state.active_segment().offset;
+        drop(state);
+        for _ in 0..expired_count {
+            self.prune_oldest_entries()?;
+        }
+        while self.shared.state.read().log.segments[0].offset < end_offset && self.delete_oldest_segment()? {}
+        Ok(())
+    }
+
+    fn is_over_limit(&self, operations: &VecDeque<Operation>) -> bool {
+        let block_size = self.plan_block(operations).size;
+        let state = self.shared.state.read();
+        let unarchived_size = 2 * state.unarchived.iter().map(PermanentRecord::size).sum::<u64>();
+        let version_bytes = state.log.open_versions.len() as u64 * RECORD_SIZE;
+        let index_size = state.active_segment().entry_count * INDEX_BYTES_PER_ENTRY + 3 * PAGE_SIZE;
+        let closing_size = state.checkpoint_size + version_bytes + unarchived_size + index_size;
+        // Before a file is deleted, its open messages are copied, which can close a segment too.
+        let relocation_size = state.open_bytes.min(2 * self.config.segment_size.max(state.log.segments[0].size));
+        let reserved_size = 2 * (block_size + closing_size) + relocation_size + self.get_max_run_size();
+        // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
+        let exempt_size = 2 * (state.open_bytes + version_bytes) + state.log.archive_size;
+        let min_limit = exempt_size + 2 * (self.config.segment_size + state.checkpoint_size);
+        state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
+    }
+
+    fn prune_oldest_entries(&mut self) -> Result<(), StoreError> {
+        if self.shared.state.read().retained_segments().len() == 1 {
+            self.close_segment()?;
+        }
+        let segment = self.shared.state.read().retained_segments()[0];
+        let mut floors = Floors::default();
+        floors
+            .extend(self.shared.read_stored_entries(segment.positions())?.iter().flatten().map(StoredEntry::last_slot));
+        self.append_block(&mut [Operation::Record(LogRecord::Prune(floors.last_slots().collect()))].into())?;
+        let mut damage = self.shared.damage.lock();
+        damage.messages.retain(|_, position| *position >= segment.positions().end);
+        damage.unreported.retain(|reference| !floors.contains(reference.slot));
+        drop(damage);
+        self.shared.file_system.remove_file(FileId::Table(segment.offset))?;
+        self.replace_runs(|_| false, Vec::new())
+    }
+
+    /// Returns false if a retained entry needs the oldest segment.
+    fn delete_oldest_segment(&mut self) -> Result<bool, StoreError> {
+        let state = self.shared.state.read();
+        let segment = state.log.segments[0];
+        if segment.end_offset() > state.get_min_needed_offset() {
+            return Ok(false);
+        }
+        let messages = state.open_messages().filter(|(_, location)| location.offset < segment.end_offset());
+        let mut relocations: VecDeque<_> =
+            messages.map(|(reference, location)| Operation::Relocation(reference, location)).collect();
+        drop(state);
+        while !relocations.is_empty() {
+            self.append_block(&mut relocations)?;
+        }
+        self.shared.state.write().log.segments.remove(0);
+        self.shared.file_system.remove_file(segment.file())?;
+        self.shared.file_system.sync_directory()?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,86 @@
+//! Finds damage in the background, and overwrites it with intact copies.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nuhaven_proto::message::Message;
+
+use super::Flusher;
+use crate::StoreError;
+use crate::index::Key;
+use crate::record::compute_checksums;
+use crate::verify::{Finding, Scan};
+
+/// Keeps an idle node from reading a small log continuously.
+const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(30);
+/// Bounds the work of one call after a long pause of the process.
+const MAX_ELAPSED: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Scrub {
+    scan: Option<Scan>,
+    /// The time by which the completed steps are ahead of the configured rate.
+    delay: Duration,
+}
+
+impl Flusher {
+    pub(super) fn advance_scrub(&mut self, elapsed: Duration) -> Result<(), StoreError> {
+        let Scrub { scan, delay } = &mut self.scrub;
+        let rate = self.config.scrub_bytes_per_second;
+        let mut findings = Vec::new();
+        *delay = delay.saturating_sub(elapsed);
+        while rate > 0 && *delay < elapsed.min(MAX_ELAPSED) {
+            let current_scan = scan.get_or_insert_with(|| Scan::new(&self.shared.state.read()));
+            if let Some(size) = current_scan.run_step(&self.shared, &mut findings) {
+                *delay += Duration::from_secs_f64(size as f64 / rate as f64);
+            } else {
+                (*scan, *delay) = (None, PAUSE_BETWEEN_PASSES);
+            }
+        }
+        for finding in findings {
+            match finding {
+                Finding::Metadata(patch) => {
+                    patch.write_to(&*self.shared.file_system)?;
+                    self.count_repair();
+                }
+                Finding::Message(position, reference, _) => _ = self.shared.report_damaged_message(reference, position),
+                Finding::Index(file, _) => self.shared.report_damaged_index(file),
+                Finding::Unreadable(file, offset, error) => {
+                    tracing::error!(%file, offset, %error, "the scrub cannot read a block");
+                    // Memory still has the effects of the lost records. A new checkpoint and table preserve them.
+                    if file == self.shared.state.read().active_segment().file() {
+                        self.close_segment()?;
+                    }
+                }
+            }
+        }
+        self.rebuild_damaged_indexes()
+    }
+
+    /// Overwrites the stored copies of retained deliveries.
+    pub(super) fn repair_messages(&self, messages: &[Message]) -> Result<(), StoreError> {
+        let mut changed_files = BTreeSet::new();
+        for message in messages {
+            let reference = message.header().reference();
+            // An intact copy is left alone: with another signature, a torn overwrite would damage it.
+            if let Some((_, delivery)) = self.shared.find_delivery(Key::Id(reference.id))?
+                && self.shared.load_messages(&[(reference, delivery.location)], true)[0].is_none()
+                && let Some(segment) = self.shared.state.read().find_segment(delivery.location.offset)
+            {
+                let chunks = [Bytes::copy_from_slice(&compute_checksums(message)), message.bytes().clone()];
+                self.shared.file_system.write_chunks(
+                    segment.file(),
+                    delivery.location.offset - segment.offset,
+                    &chunks,
+                )?;
+                changed_files.insert(segment.file());
+                self.count_repair();
+            }
+            let mut damage = self.shared.damage.lock();
+            damage.messages.remove(&reference);
+            damage.unreported.remove(&reference);
+        }
+        Ok(changed_files.into_iter().try_for_each(|file| self.shared.file_system.sync_file(file))?)
+    }
+}

@@ -1,0 +1,111 @@
+//! Indexes of the delivery log. All of them can be rebuilt from the segments.
+//!
+//! The active segment has a [`MemoryIndex`]. A closed segment has a [`table`] from positions to entries, and is
+//! covered by a [`run`] from key hashes to positions.
+
+pub mod page;
+pub mod run;
+pub mod table;
+
+use std::hash::Hasher;
+
+use hashbrown::HashTable;
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, Slot};
+use siphasher::sip::SipHasher13;
+
+use crate::record::{StoredDelivery, StoredEntry};
+
+/// Bounds a [`MemoryIndex`] at about 6 MB. An entry's index must fit in [`INDEX_MASK`].
+pub const MAX_SEGMENT_ENTRY_COUNT: u64 = 32_768;
+/// A run stores positions in 48 bits.
+pub const MAX_POSITION: u64 = 1 << 48;
+/// Upper bound of the table and run bytes of one entry, apart from partly filled pages.
+pub const INDEX_BYTES_PER_ENTRY: u64 = 200;
+/// The bits that are zero in a key's hash.
+const INDEX_MASK: u64 = 0xffff;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Key {
+    Slot(Slot),
+    Id(MessageId),
+    Idempotency(MemberId, KeyHash),
+}
+
+impl Key {
+    pub fn matches(self, entry: &StoredEntry) -> bool {
+        entry.as_delivery().is_some_and(|delivery| Self::list_keys(delivery).contains(&self))
+    }
+
+    /// Returns a hash in the upper 48 bits. The secret `salt` keeps senders from choosing keys that collide.
+    pub fn compute_hash(self, salt: u64) -> u64 {
+        let mut hasher = SipHasher13::new_with_keys(salt, 0);
+        match self {
+            Self::Slot(slot) => {
+                hasher.write(&slot.seq.0.to_le_bytes());
+                hasher.write(&slot.sender.0.to_le_bytes());
+            }
+            Self::Id(id) => hasher.write(&id.0),
+            Self::Idempotency(sender, key_hash) => {
+                hasher.write(&key_hash.0);
+                hasher.write(&sender.0.to_le_bytes());
+            }
+        }
+        hasher.finish() & !INDEX_MASK
+    }
+
+    fn list_keys(StoredDelivery { reference, key_hash, .. }: &StoredDelivery) -> [Self; 3] {
+        [Self::Slot(reference.slot), Self::Id(reference.id), Self::Idempotency(reference.slot.sender, *key_hash)]
+    }
+}
+
+/// The entries of one segment, and the first entry with each key.
+#[derive(Default)]
+pub struct MemoryIndex {
+    salt: u64,
+    entries: Vec<StoredEntry>,
+    /// Each item is a key's hash plus the index of its entry.
+    items: HashTable<u64>,
+}
+
+impl MemoryIndex {
+    /// Removes all entries and keeps the allocations.
+    pub fn reset(&mut self, salt: u64) {
+        self.salt = salt;
+        self.entries.clear();
+        self.items.clear();
+    }
+
+    pub fn entries(&self) -> &[StoredEntry] {
+        &self.entries
+    }
+
+    pub fn push(&mut self, entry: StoredEntry) {
+        for key in entry.as_delivery().into_iter().flat_map(Key::list_keys) {
+            let hash = key.compute_hash(self.salt);
+            if self.find_index(key, hash).is_none() {
+                self.items.insert_unique(get_bucket_hash(&hash), hash | self.entries.len() as u64, get_bucket_hash);
+            }
+        }
+        self.entries.push(entry);
+    }
+
+    pub fn find_index(&self, key: Key, hash: u64) -> Option<usize> {
+        let is_match =
+            |item: &u64| item & !INDEX_MASK == hash && key.matches(&self.entries[(item & INDEX_MASK) as usize]);
+        self.items.find(get_bucket_hash(&hash), is_match).map(|item| (item & INDEX_MASK) as usize)
+    }
+
+    /// Returns the items of a run in ascending order.
+    pub fn list_items(&self, first_position: u64) -> impl Iterator<Item = run::Item> {
+        let mut items: Vec<u64> = self.items.iter().copied().collect();
+        items.sort_unstable();
+        items
+            .into_iter()
+            .map(move |item| run::Item { hash: item & !INDEX_MASK, position: first_position + (item & INDEX_MASK) })
+    }
+}
+
+/// `HashTable` needs entropy in both the highest and the lowest bits.
+fn get_bucket_hash(item: &u64) -> u64 {
+    item & !INDEX_MASK | (item >> 32) & INDEX_MASK
+}

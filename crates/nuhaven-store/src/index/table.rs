@@ -1,0 +1,44 @@
+//! The entries of one closed segment by position, a fixed number in each page.
+
+use std::ops::Range;
+
+use super::page::{BODY_SIZE, PAGE_SIZE, PageFile, PageWriter};
+use crate::record::StoredEntry;
+use crate::state::Segment;
+use crate::{FileId, FileSystem, StoreError};
+
+/// An encoded entry has at most 132 bytes.
+const ENTRIES_PER_PAGE: u64 = 7;
+
+pub fn get_size(segment: &Segment) -> u64 {
+    segment.entry_count.div_ceil(ENTRIES_PER_PAGE) * PAGE_SIZE
+}
+
+/// Returns the size of the file.
+pub fn write_table(file_system: &dyn FileSystem, table: PageFile, entries: &[StoredEntry]) -> Result<u64, StoreError> {
+    let mut writer = PageWriter::new(table, FileId::Temporary(0));
+    for page_entries in entries.chunks(ENTRIES_PER_PAGE as usize) {
+        let mut body = [0; BODY_SIZE];
+        postcard::to_slice(page_entries, &mut body).expect("ENTRIES_PER_PAGE entries fit in a page");
+        writer.push_page(&body);
+    }
+    writer.finish_file(file_system)
+}
+
+/// Reads the entries with these indexes within the segment.
+pub fn read_entries(
+    file_system: &dyn FileSystem,
+    table: PageFile,
+    indexes: Range<u64>,
+) -> Result<Vec<StoredEntry>, StoreError> {
+    let page_numbers = indexes.start / ENTRIES_PER_PAGE..indexes.end.div_ceil(ENTRIES_PER_PAGE);
+    let count = (indexes.end - indexes.start) as usize;
+    let pages = table.read_pages(file_system, page_numbers.clone())?;
+    let decoded = pages.iter().map_while(|body| postcard::from_bytes::<Vec<StoredEntry>>(body).ok()).flatten();
+    let mut entries = Vec::with_capacity(count);
+    entries.extend(decoded.skip((indexes.start % ENTRIES_PER_PAGE) as usize).take(count));
+    if entries.len() < count {
+        return Err(StoreError::from_damage(table.file, page_numbers.start * PAGE_SIZE));
+    }
+    Ok(entries)
+}

@@ -1,0 +1,206 @@
+//! The durable delivery log, as clients see it.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::types::{MessageId, MessageRef, Slot};
+
+use crate::index::Key;
+use crate::record::{StoredDelivery, StoredEntry};
+use crate::shared::{Loaded, Shared};
+use crate::state::{Floors, Segment, State};
+use crate::{Cursor, Delivery, Entry, EntryBody, ReadError, ReadOptions, Statistics, StoreError};
+
+/// Entries are read from a table in steps of this many, until a bound of the read is reached.
+const TABLE_READ_COUNT: usize = 70;
+
+/// Its methods may block on a disk read, but never on a write or an fsync.
+#[derive(Clone)]
+pub struct Reader {
+    shared: Arc<Shared>,
+}
+
+impl Reader {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared }
+    }
+
+    /// Fails unless `text` is a cursor in this log's retained history.
+    pub fn parse_cursor(&self, text: &str) -> Result<Cursor, ReadError> {
+        let state = self.shared.state.read();
+        let cursor =
+            Cursor::parse(text).ok_or(ReadError::MalformedCursor { oldest_cursor: state.get_oldest_cursor() })?;
+        check_cursor(&state, cursor).map(|()| cursor)
+    }
+
+    /// The cursor before the oldest retained entry.
+    pub fn get_oldest_cursor(&self) -> Cursor {
+        self.shared.state.read().get_oldest_cursor()
+    }
+
+    /// The cursor after the last durable entry.
+    pub fn get_end_cursor(&self) -> Cursor {
+        self.get_cursor(u64::MAX)
+    }
+
+    /// The cursor at `position`, clamped to the range from the oldest cursor to the end cursor.
+    pub fn get_cursor(&self, position: u64) -> Cursor {
+        let state = self.shared.state.read();
+        let positions = state.positions();
+        state.get_cursor(position.clamp(positions.start, positions.end))
+    }
+
+    /// The oldest cursor, and the last slot of each incarnation before it.
+    pub fn get_pruned_frontier(&self) -> (Cursor, Vec<Slot>) {
+        let state = self.shared.state.read();
+        (state.get_oldest_cursor(), state.log.pruned_floors.last_slots().collect())
+    }
+
+    /// The end cursor, and the last slot of each incarnation before it.
+    pub fn get_end_frontier(&self) -> (Cursor, Vec<Slot>) {
+        let state = self.shared.state.read();
+        (state.get_cursor(state.positions().end), state.log.frontier.chains().map(|chain| chain.last).collect())
+    }
+
+    /// Empty at the end of the log. Stops before a damaged message, or fails if that is the first entry.
+    pub fn read_entries(&self, after: Cursor, options: ReadOptions) -> Result<Vec<Entry>, ReadError> {
+        let stored_entries = self.select_entries(after, options)?;
+        let deliveries = stored_entries.iter().filter_map(StoredEntry::as_delivery);
+        let requests: Vec<_> = deliveries.map(|delivery| (delivery.reference, delivery.location)).collect();
+        let mut messages = self.shared.load_messages(&requests, options.with_payload).into_iter();
+        let mut entries = Vec::with_capacity(stored_entries.len());
+        let mut first_error = None;
+        // The loop continues after an error, so that all damage in the range is repaired in one round trip.
+        for (position, stored_entry) in (after.position..).zip(stored_entries) {
+            let body = match stored_entry {
+                StoredEntry::Gap(gap) => Ok(EntryBody::Gap(gap)),
+                StoredEntry::Delivery(stored) => self
+                    .build_delivery(position, stored, messages.next().flatten(), options.with_payload)
+                    .map(EntryBody::Delivery),
+            };
+            match body {
+                _ if first_error.is_some() => {}
+                Ok(body) => entries.push(Entry { cursor: after, body }),
+                Err(error) => first_error = Some(error),
+            }
+        }
+        let state = self.shared.state.read();
+        for (position, entry) in (after.position + 1..).zip(&mut entries) {
+            entry.cursor = state.get_cursor(position);
+        }
+        first_error.filter(|_| entries.is_empty()).map_or(Ok(entries), Err)
+    }
+
+    /// Returns a retained delivery and the cursor after it.
+    pub fn read_by_id(&self, id: MessageId, with_payload: bool) -> Result<Option<(Cursor, Delivery)>, ReadError> {
+        let Some((position, stored)) = self.shared.find_delivery(Key::Id(id))? else {
+            return Ok(None);
+        };
+        let loaded = self.shared.load_messages(&[(stored.reference, stored.location)], with_payload).pop().flatten();
+        match self.build_delivery(position, stored, loaded, with_payload) {
+            Err(ReadError::Pruned { .. }) => Ok(None),
+            delivery => Ok(Some((self.shared.state.read().get_cursor(position + 1), delivery?))),
+        }
+    }
+
+    /// Succeeds for a damaged message too.
+    pub fn find_by_id(&self, id: MessageId) -> Result<Option<MessageRef>, ReadError> {
+        Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.reference))
+    }
+
+    /// The cursor before the first entry that a client lacks, given its last seen slot of each incarnation. Later
+    /// entries may include some that it has seen. Fails with [`ReadError::Pruned`] if it lacks a pruned entry.
+    pub fn find_resume_cursor(&self, last_seen: &[Slot]) -> Result<Cursor, ReadError> {
+        let mut seen = Floors::default();
+        seen.extend(last_seen.iter().copied());
+        let position = self.find_first_unseen_position(&seen);
+        // This check follows the search, because retention may prune entries during it.
+        let state = self.shared.state.read();
+        if !state.log.pruned_floors.last_slots().all(|slot| seen.contains(slot)) {
+            return Err(ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() });
+        }
+        Ok(state.get_cursor(position?.max(state.positions().start)))
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let state = self.shared.state.read();
+        Statistics {
+            disk_bytes: state.get_disk_bytes(),
+            segment_count: state.log.segments.len() as u64,
+            entry_count: state.positions().end - state.positions().start,
+            open_message_count: state.open_message_count,
+            damaged_message_count: self.shared.damage.lock().messages.len() as u64,
+            repair_count: self.shared.repair_count.load(Ordering::Relaxed),
+            commit_count: self.shared.commit_count.load(Ordering::Relaxed),
+            written_bytes: self.shared.written_bytes.load(Ordering::Relaxed),
+        }
+    }
+
+    fn select_entries(&self, after: Cursor, options: ReadOptions) -> Result<Vec<StoredEntry>, ReadError> {
+        let state = self.shared.state.read();
+        check_cursor(&state, after)?;
+        let max_count = (state.positions().end - after.position).min(options.max_count.max(1) as u64) as usize;
+        drop(state);
+        let (mut entries, mut size) = (Vec::new(), 0);
+        while entries.len() < max_count {
+            let position = after.position + entries.len() as u64;
+            let positions = position..position + TABLE_READ_COUNT.min(max_count - entries.len()) as u64;
+            for entry in self.shared.read_stored_entries(positions)?.ok_or_else(|| self.build_pruned_error())? {
+                size += entry.as_delivery().map_or(0, |delivery| delivery.location.get_size(options.with_payload));
+                if size > options.max_bytes as u64 && !entries.is_empty() {
+                    return Ok(entries);
+                }
+                entries.push(entry);
+            }
+        }
+        Ok(entries)
+    }
+
+    fn build_delivery(
+        &self,
+        position: u64,
+        stored: StoredDelivery,
+        loaded: Option<Loaded>,
+        with_payload: bool,
+    ) -> Result<Delivery, ReadError> {
+        let (header, payload) = match loaded {
+            Some(Loaded::Message(message)) => (message.header().clone(), with_payload.then(|| message.payload())),
+            Some(Loaded::Header(header)) => (header, None),
+            None if self.shared.report_damaged_message(stored.reference, position) => {
+                return Err(ReadError::Damaged(stored.reference));
+            }
+            None => return Err(self.build_pruned_error()),
+        };
+        Ok(Delivery { header, payload, notes: stored.notes })
+    }
+
+    fn build_pruned_error(&self) -> ReadError {
+        ReadError::Pruned { oldest_cursor: self.get_oldest_cursor() }
+    }
+
+    /// Finds the last segment whose checkpoint frontier is in `seen` by binary search, and scans from there.
+    fn find_first_unseen_position(&self, seen: &Floors) -> Result<u64, StoreError> {
+        let segments = self.shared.state.read().retained_segments().to_vec();
+        // An unreadable checkpoint only makes the scan start earlier.
+        let has_seen_all_before = |segment: &Segment| {
+            let block = self.shared.open_blocks(segment.file(), 0..segment.size).read_block().ok().flatten();
+            let frontier = block.and_then(|block| block.decode_metadata::<Frontier>().ok());
+            frontier.is_some_and(|frontier| frontier.chains().all(|chain| seen.contains(chain.last)))
+        };
+        let start = segments[segments[1..].partition_point(has_seen_all_before)].first_position;
+        let end = segments[segments.len() - 1].positions().end;
+        let unseen = self.shared.find_entry(start..end, |entry| !seen.contains(entry.last_slot()))?;
+        Ok(unseen.map_or(end, |(position, _)| position))
+    }
+}
+
+fn check_cursor(state: &State, cursor: Cursor) -> Result<(), ReadError> {
+    let positions = state.positions();
+    if cursor.position > positions.end || cursor != state.get_cursor(cursor.position) {
+        Err(ReadError::UnknownHistory { oldest_cursor: state.get_oldest_cursor() })
+    } else if cursor.position < positions.start {
+        Err(ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() })
+    } else {
+        Ok(())
+    }
+}

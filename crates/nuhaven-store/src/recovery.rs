@@ -1,0 +1,189 @@
+//! Start-up: loads the last checkpoint and replays the blocks after it. Closed segments are not read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, ops::Range};
+
+use nuhaven_proto::message::{Evidence, Header};
+use nuhaven_proto::storage::Recovered;
+
+use crate::block::{BlockReader, Patch, write_block};
+use crate::index::{run::Run, table};
+use crate::record::{LogRecord, PermanentRecord, encode_metadata};
+use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
+use crate::state::{Checkpoint, Epoch, Segment, State};
+use crate::{Config, FileId, FileSystem, StoreError};
+
+/// The result of reading a log without changing it.
+pub struct Replay {
+    pub state: State,
+    /// File range of the active segment's last complete block.
+    last_block: Range<u64>,
+    patches: Vec<Patch>,
+}
+
+/// Returns `None` if no segment was ever completely created.
+pub fn replay_log(file_system: &dyn FileSystem, files: &BTreeMap<FileId, u64>) -> Result<Option<Replay>, StoreError> {
+    let segments = files.range(FileId::Segment(0)..=FileId::Segment(u64::MAX)).rev();
+    let mut torn_file = None;
+    // Only the creation of the last segment can have been interrupted.
+    for (&file, &size) in segments.take(2) {
+        let Some(mut replay) = replay_segment(file_system, file, size)? else {
+            torn_file = torn_file.or(Some(file));
+            continue;
+        };
+        let active = replay.state.active_segment();
+        if active.file() != file || torn_file.is_some_and(|torn_file| torn_file != FileId::Segment(active.end_offset()))
+        {
+            return Err(StoreError::from_damage(file, active.size));
+        }
+        match_files(&mut replay.state, files)?;
+        return Ok(Some(replay));
+    }
+    if files.keys().any(|file| *file != FileId::Segment(0)) {
+        return Err(StoreError::from_damage(torn_file.unwrap_or(FileId::Segment(0)), 0));
+    }
+    Ok(None)
+}
+
+/// Replays or creates the log, removes what a crash left unfinished and syncs the rest. Also returns the archive.
+pub fn recover_log(file_system: &dyn FileSystem, config: &Config) -> Result<(State, Vec<PermanentRecord>), StoreError> {
+    let files = file_system.list_files()?;
+    let Some(Replay { state, last_block, mut patches }) = replay_log(file_system, &files)? else {
+        return Ok((create_log(file_system, config)?, Vec::new()));
+    };
+    let mut archive = Vec::new();
+    let mut reader = BlockReader::new(file_system, FileId::Archive, 0..state.log.archive_size, Some(state.salt));
+    while let Some(block) = reader.read_block()? {
+        archive.extend(block.decode_metadata::<Vec<PermanentRecord>>()?);
+        patches.extend(reader.find_patches(&block)?);
+    }
+
+    // After a failed fsync, Linux keeps the unwritten pages in its cache and marks them clean. Only another write
+    // brings them to the disk.
+    let active = state.active_segment();
+    let chunks = vec![file_system.read_range(active.file(), last_block.clone())?];
+    for patch in [Patch { file: active.file(), offset: last_block.start, chunks }].iter().chain(&patches) {
+        patch.write_to(file_system)?;
+    }
+
+    let expected_sizes = list_expected_files(&state);
+    for (&file, &size) in &files {
+        match (file, expected_sizes.get(&file)) {
+            (_, Some(&expected)) if size == expected => {}
+            (FileId::Segment(_) | FileId::Archive, Some(&expected)) => {
+                tracing::info!(%file, size, expected, "truncating an unfinished write");
+                file_system.truncate_file(file, expected)?;
+                file_system.sync_file(file)?;
+            }
+            _ => file_system.remove_file(file)?,
+        }
+    }
+    file_system.sync_directory()?;
+    Ok((state, archive))
+}
+
+/// Returns the size of each file that `state` uses.
+pub fn list_expected_files(state: &State) -> BTreeMap<FileId, u64> {
+    let segments = state.log.segments.iter().map(|segment| (segment.file(), segment.size));
+    let archive = Some((FileId::Archive, state.log.archive_size)).filter(|(_, size)| *size > 0);
+    let tables = state.indexed_segments().map(|segment| (FileId::Table(segment.offset), table::get_size(segment)));
+    segments.chain(archive).chain(tables).chain(state.runs.iter().map(|run| (run.file(), run.size))).collect()
+}
+
+/// Reads and checks the open messages, and discards the damaged ones.
+pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recovered {
+    let mut recovered = Recovered::default();
+    let mut open_messages: Vec<_> = shared.state.read().open_messages().collect();
+    open_messages.sort_unstable_by_key(|(_, location)| location.offset);
+    for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
+        for ((reference, _), loaded) in requests.iter().zip(shared.load_messages(requests, true)) {
+            if let Some(loaded) = loaded {
+                recovered.messages.push(loaded.header().to_detached());
+            } else {
+                tracing::warn!(id = %reference.id, "discarding a damaged undelivered message");
+                shared.state.write().discard_message(*reference);
+            }
+        }
+    }
+    recovered.messages.sort_by_cached_key(Header::reference);
+
+    let state = shared.state.read();
+    recovered.frontier = state.log.frontier.clone();
+    recovered.last_incarnation = state.log.last_incarnation;
+    let votes = state.log.open_versions.iter().map(|(reference, version)| (*reference, version.votes));
+    recovered.votes = votes.filter(|(_, votes)| !votes.is_empty()).collect();
+    for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
+        match record {
+            PermanentRecord::Roster(bytes) => recovered.rosters.push(bytes),
+            PermanentRecord::Evidence(first, second) => {
+                let headers = Header::decode(first).ok().zip(Header::decode(second).ok());
+                recovered.evidence.extend(headers.map(|(first, second)| Evidence { first, second }));
+            }
+        }
+    }
+    recovered
+}
+
+fn create_log(file_system: &dyn FileSystem, config: &Config) -> Result<State, StoreError> {
+    let (file, salt) = (FileId::Segment(0), config.derive_value("nuhaven 1 log salt"));
+    let epoch = Epoch { first_position: 0, tag: config.derive_value("nuhaven 1 first cursor tag") };
+    let log = Checkpoint { epochs: vec![epoch], ..Checkpoint::default() };
+    file_system.remove_file(file)?;
+    let size = write_block(file_system, file, 0, salt, encode_metadata(&log), Vec::new())?;
+    file_system.sync_directory()?;
+    Ok(State::new(salt, log, size))
+}
+
+/// Returns `None` if the segment's checkpoint is torn.
+fn replay_segment(file_system: &dyn FileSystem, file: FileId, size: u64) -> Result<Option<Replay>, StoreError> {
+    let mut reader = BlockReader::new(file_system, file, 0..size, None);
+    let Some(block) = reader.read_block_unless_torn()? else {
+        return Ok(None);
+    };
+    let log = Some(block.decode_metadata()?).filter(Checkpoint::is_valid).ok_or_else(|| block.to_error())?;
+    let mut state = State::new(block.salt(), log, block.range().end);
+    let (mut last_block, mut patches) = (block.range(), reader.find_patches(&block)?);
+    while let Some(block) = reader.read_block_unless_torn()? {
+        last_block = block.range();
+        if !state.apply_block(last_block.end - last_block.start, block.decode_metadata::<Vec<LogRecord>>()?) {
+            return Err(block.to_error());
+        }
+        patches.extend(reader.find_patches(&block)?);
+    }
+    Ok(Some(Replay { state, last_block, patches }))
+}
+
+/// Removes the segments that retention deleted from `state`, checks that the others are complete, and adopts the runs.
+fn match_files(state: &mut State, files: &BTreeMap<FileId, u64>) -> Result<(), StoreError> {
+    let min_needed_offset = state.get_min_needed_offset();
+    let segments = &mut state.log.segments;
+    let is_deleted =
+        |segment: &Segment| segment.end_offset() <= min_needed_offset && !files.contains_key(&segment.file());
+    if let Some(index) = segments.iter().rposition(is_deleted) {
+        segments.drain(..=index);
+    }
+    for (&file, &expected) in list_expected_files(state).range(..=FileId::Archive) {
+        let size = files.get(&file).copied().unwrap_or(0);
+        if size < expected {
+            return Err(StoreError::from_damage(file, size));
+        }
+    }
+
+    let boundaries: BTreeSet<u64> = state.indexed_segments().map(|segment| segment.positions().end).collect();
+    let oldest_position = state.positions().start;
+    let mut runs: Vec<Run> = Vec::new();
+    for (&file, &size) in files {
+        if let FileId::Run(start, end) = file
+            && start < end
+            && (start <= oldest_position || boundaries.contains(&start))
+            && boundaries.contains(&end)
+        {
+            runs.extend(Some(Run { positions: start..end, size }).filter(Run::has_valid_size));
+        }
+    }
+    // A crash can leave both the inputs and the output of a merge. The output sorts first and is kept.
+    runs.sort_by_key(|run| (run.positions.start.max(oldest_position), Reverse(run.positions.end)));
+    runs.dedup_by(|run, previous| run.positions.start < previous.positions.end);
+    state.runs = runs.into();
+    Ok(())
+}

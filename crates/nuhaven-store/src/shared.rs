@@ -1,0 +1,270 @@
+//! What the writer, the flusher and the readers share, and the reads of durable data that all of them use.
+//!
+//! Only the flusher takes the state's write lock, and it does no I/O while it holds it. No other thread does I/O under
+//! the read lock. A file can therefore vanish during a read, which then consults the state again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{OnceLock, atomic::AtomicU64};
+
+use bytes::Bytes;
+use nuhaven_proto::message::{Header, Message};
+use nuhaven_proto::types::MessageRef;
+use parking_lot::{Condvar, Mutex, RwLock};
+
+use crate::block::BlockReader;
+use crate::index::{Key, page::PageFile, table};
+use crate::record::{Location, LogRecord, StoredDelivery, StoredEntry};
+use crate::state::{Segment, State};
+use crate::writer::Queue;
+use crate::{FileId, FileSystem, StoreError};
+
+/// Further damaged messages are reported when they are read again after some repairs.
+const MAX_DAMAGED_MESSAGE_COUNT: usize = 4096;
+/// Bounds the buffers of a bulk read at 17 MB, or about 1 MB at the usual message size.
+pub const MAX_READ_MESSAGE_COUNT: usize = 256;
+
+pub struct Shared {
+    pub file_system: Box<dyn FileSystem>,
+    pub salt: u64,
+    pub state: RwLock<State>,
+    pub queue: Mutex<Queue>,
+    pub queue_changed: Condvar,
+    pub durable_batch: AtomicU64,
+    /// Once it is set, nothing more is written.
+    pub failure: OnceLock<String>,
+    pub damage: Mutex<Damage>,
+    pub repair_count: AtomicU64,
+    pub commit_count: AtomicU64,
+    pub written_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+pub struct Damage {
+    /// Positions of the deliveries that wait for a repair.
+    pub messages: BTreeMap<MessageRef, u64>,
+    /// Those that a read has found since the last `take_damaged`.
+    pub unreported: BTreeSet<MessageRef>,
+    pub index_files: BTreeSet<FileId>,
+}
+
+/// An intact stored message, or its header.
+pub enum Loaded {
+    Message(Message),
+    Header(Header),
+}
+
+impl Loaded {
+    pub fn header(&self) -> &Header {
+        match self {
+            Self::Message(message) => message.header(),
+            Self::Header(header) => header,
+        }
+    }
+
+    pub fn into_message(self) -> Option<Message> {
+        match self {
+            Self::Message(message) => Some(message),
+            Self::Header(_) => None,
+        }
+    }
+}
+
+impl Shared {
+    pub fn new(file_system: Box<dyn FileSystem>, state: State) -> Self {
+        Self {
+            file_system,
+            salt: state.salt,
+            state: state.into(),
+            queue: Mutex::default(),
+            queue_changed: Condvar::new(),
+            durable_batch: 0.into(),
+            failure: OnceLock::new(),
+            damage: Mutex::default(),
+            repair_count: 0.into(),
+            commit_count: 0.into(),
+            written_bytes: 0.into(),
+        }
+    }
+
+    /// Returns the first retained delivery with `key`, and its position.
+    pub fn find_delivery(&self, key: Key) -> Result<Option<(u64, StoredDelivery)>, StoreError> {
+        let hash = key.compute_hash(self.salt);
+        let is_unique = !matches!(key, Key::Idempotency(..));
+        let state = self.state.read();
+        if matches!(key, Key::Slot(slot) if !state.log.frontier.contains(slot)) {
+            return Ok(None);
+        }
+        let active_match = state.active_index.find_index(key, hash).and_then(|index| {
+            let delivery = state.active_index.entries()[index].as_delivery()?;
+            Some((state.active_segment().first_position + index as u64, delivery.clone()))
+        });
+        if is_unique && active_match.is_some()
+            || matches!(key, Key::Slot(slot) if state.log.pruned_floors.contains(slot))
+        {
+            return Ok(active_match);
+        }
+        let runs = state.runs.clone();
+        drop(state);
+        for index in 0..runs.len() {
+            // Most lookups of a unique key are for recent history.
+            let run = &runs[if is_unique { runs.len() - 1 - index } else { index }];
+            let candidates = match run.find_positions(&*self.file_system, self.salt, hash) {
+                Ok(positions) => positions.into_iter().map(|position| position..position + 1).collect(),
+                Err(_) if !self.state.read().runs.contains(run) => return self.find_delivery(key),
+                Err(_) => {
+                    self.report_damaged_index(run.file());
+                    vec![run.positions.clone()]
+                }
+            };
+            for positions in candidates {
+                if let Some((position, StoredEntry::Delivery(delivery))) =
+                    self.find_entry(positions, |entry| key.matches(entry))?
+                {
+                    return Ok(Some((position, delivery)));
+                }
+            }
+        }
+        Ok(active_match)
+    }
+
+    /// Returns the first retained entry in `positions` that satisfies `predicate`, and its position.
+    pub fn find_entry(
+        &self,
+        mut positions: Range<u64>,
+        predicate: impl Fn(&StoredEntry) -> bool,
+    ) -> Result<Option<(u64, StoredEntry)>, StoreError> {
+        while !positions.is_empty() {
+            let Some(mut entries) = self.read_stored_entries(positions.clone())? else {
+                positions.start = self.state.read().positions().start;
+                continue;
+            };
+            if let Some(index) = entries.iter().position(&predicate) {
+                return Ok(Some((positions.start + index as u64, entries.swap_remove(index))));
+            }
+            if entries.is_empty() {
+                break;
+            }
+            positions.start += entries.len() as u64;
+        }
+        Ok(None)
+    }
+
+    /// Reads the entries in `positions`, up to the end of the first one's segment. `None` if the first one is pruned.
+    pub fn read_stored_entries(&self, positions: Range<u64>) -> Result<Option<Vec<StoredEntry>>, StoreError> {
+        let state = self.state.read();
+        let retained = state.retained_segments();
+        let count = retained.partition_point(|segment| segment.first_position <= positions.start);
+        let Some(&segment) = retained[..count].last() else {
+            return Ok(None);
+        };
+        let [start, end] =
+            [positions.start, positions.end].map(|position| segment.entry_count.min(position - segment.first_position));
+        if count == retained.len() {
+            return Ok(Some(state.active_index.entries()[start as usize..end as usize].to_vec()));
+        }
+        drop(state);
+        let table = self.get_table(&segment);
+        let result = table::read_entries(&*self.file_system, table, start..end);
+        let is_pruned = || positions.start < self.state.read().positions().start;
+        match result {
+            Ok(entries) => Ok(Some(entries)),
+            Err(_) if is_pruned() => Ok(None),
+            Err(_) => {
+                self.report_damaged_index(table.file);
+                let entries = self.scan_entries(&segment);
+                if is_pruned() { Ok(None) } else { Ok(Some(entries?[start as usize..end as usize].to_vec())) }
+            }
+        }
+    }
+
+    /// Reads the entries of `segment` from its blocks.
+    pub fn scan_entries(&self, segment: &Segment) -> Result<Vec<StoredEntry>, StoreError> {
+        let mut reader = self.open_blocks(segment.file(), 0..segment.size);
+        let mut entries = Vec::new();
+        reader.read_block()?;
+        while let Some(block) = reader.read_block()? {
+            for record in block.decode_metadata::<Vec<LogRecord>>()? {
+                if let LogRecord::Entry(entry, _) = record {
+                    entries.push(entry);
+                }
+            }
+        }
+        if entries.len() as u64 != segment.entry_count {
+            return Err(StoreError::from_damage(segment.file(), 0));
+        }
+        Ok(entries)
+    }
+
+    /// Returns one result for each request: `None` if the message is damaged, unreadable or deleted. A result may
+    /// have a payload that was not requested.
+    pub fn load_messages(&self, requests: &[(MessageRef, Location)], with_payload: bool) -> Vec<Option<Loaded>> {
+        let state = self.state.read();
+        let mut results: Vec<_> = requests
+            .iter()
+            .map(|(_, location)| state.cache.get(location.offset).cloned().map(Loaded::Message))
+            .collect();
+        let mut misses: Vec<_> = (requests.iter().enumerate())
+            .filter(|(index, _)| results[*index].is_none())
+            .filter_map(|(index, (_, location))| Some((state.find_segment(location.offset)?.offset, location, index)))
+            .collect();
+        drop(state);
+        misses.sort_unstable_by_key(|(_, location, _)| location.offset);
+        for group in misses.chunk_by(|first, second| first.0 == second.0) {
+            let ranges: Vec<_> =
+                group.iter().flat_map(|(offset, location, _)| location.get_ranges(*offset, with_payload)).collect();
+            let Ok(parts) = self.file_system.read_ranges(FileId::Segment(group[0].0), &ranges) else {
+                // One unreadable sector must not make the other messages count as damaged.
+                for &(_, _, index) in group.iter().filter(|_| group.len() > 1) {
+                    results[index] = self.load_messages(&requests[index..=index], with_payload).pop().flatten();
+                }
+                continue;
+            };
+            for (&(_, location, index), [checksums, bytes]) in group.iter().zip(parts.as_chunks::<2>().0) {
+                if location.is_intact(checksums, bytes, with_payload) {
+                    results[index] = decode_message(bytes.clone(), with_payload)
+                        .filter(|loaded| loaded.header().reference() == requests[index].0);
+                }
+            }
+        }
+        results
+    }
+
+    /// Returns false if the delivery at `position` is pruned, which explains a failed read.
+    pub fn report_damaged_message(&self, reference: MessageRef, position: u64) -> bool {
+        let state = self.state.read();
+        let is_retained = position >= state.positions().start;
+        let mut damage = self.damage.lock();
+        if is_retained && damage.unreported.len() < MAX_DAMAGED_MESSAGE_COUNT {
+            damage.unreported.insert(reference);
+            if damage.messages.len() < MAX_DAMAGED_MESSAGE_COUNT
+                && damage.messages.insert(reference, position).is_none()
+            {
+                tracing::warn!(id = %reference.id, "a delivered message is damaged and will be fetched from peers");
+            }
+        }
+        is_retained
+    }
+
+    pub fn report_damaged_index(&self, file: FileId) {
+        if self.damage.lock().index_files.insert(file) {
+            tracing::warn!(%file, "an index file is damaged or missing and will be rebuilt");
+        }
+    }
+
+    pub fn get_table(&self, segment: &Segment) -> PageFile {
+        PageFile { file: FileId::Table(segment.offset), salt: self.salt }
+    }
+
+    pub fn open_blocks(&self, file: FileId, range: Range<u64>) -> BlockReader<'_> {
+        BlockReader::new(&*self.file_system, file, range, Some(self.salt))
+    }
+}
+
+fn decode_message(bytes: Bytes, with_payload: bool) -> Option<Loaded> {
+    if with_payload {
+        Message::decode(bytes).map(Loaded::Message).ok()
+    } else {
+        Header::decode(bytes).map(Loaded::Header).ok()
+    }
+}

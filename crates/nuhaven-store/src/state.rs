@@ -1,0 +1,328 @@
+//! The fold of all durable records. Replay and the flusher change it through the same functions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{ops::Range, sync::Arc};
+
+use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::message::Message;
+use nuhaven_proto::types::{MessageId, MessageRef, Seq, Slot, Votes};
+use serde::{Deserialize, Serialize};
+
+use crate::index::{MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
+use crate::record::{Location, LogRecord, PermanentRecord, StoredEntry};
+use crate::{Cursor, FileId};
+
+/// Covers the time between the write and the delivery of a message at peak load.
+const MAX_CACHE_BYTES: usize = 12 << 20;
+
+/// The metadata of a segment's first block: the state at the end of the previous segment.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// It is first, so that it can be decoded alone.
+    pub frontier: Frontier,
+    pub open_versions: BTreeMap<MessageRef, OpenVersion>,
+    /// Contiguous. In a [`State`], the last one is the active segment and the others are closed.
+    pub segments: Vec<Segment>,
+    pub pruned_floors: Floors,
+    pub gap_floors: Floors,
+    /// The first cursor of the log, and of each process that wrote an entry.
+    pub epochs: Vec<Epoch>,
+    pub last_incarnation: Option<Seq>,
+    pub archive_size: u64,
+}
+
+impl Checkpoint {
+    /// Checks the invariants that arithmetic on offsets and positions relies on.
+    pub fn is_valid(&self) -> bool {
+        let is_bounded = |segment: &Segment| {
+            segment.offset.max(segment.size) < 1 << 62
+                && segment.first_position < MAX_POSITION
+                && segment.entry_count <= MAX_SEGMENT_ENTRY_COUNT
+        };
+        self.segments.iter().all(is_bounded)
+            && self.segments.is_sorted_by(|first, second| {
+                first.end_offset() == second.offset
+                    && first.positions().end == second.first_position
+                    && first.is_pruned >= second.is_pruned
+            })
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct OpenVersion {
+    pub location: Option<Location>,
+    pub votes: Votes,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Epoch {
+    pub first_position: u64,
+    pub tag: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Segment {
+    /// Log offset: the total size of all earlier segments.
+    pub offset: u64,
+    pub size: u64,
+    pub first_position: u64,
+    pub entry_count: u64,
+    /// The lowest log offset that this segment's entries need.
+    pub min_needed_offset: u64,
+    pub last_delivery_micros: Option<u64>,
+    /// The file of a pruned segment stays until no retained entry needs a message in it.
+    pub is_pruned: bool,
+}
+
+impl Segment {
+    pub fn file(&self) -> FileId {
+        FileId::Segment(self.offset)
+    }
+
+    pub fn end_offset(&self) -> u64 {
+        self.offset + self.size
+    }
+
+    pub fn positions(&self) -> Range<u64> {
+        self.first_position..self.first_position + self.entry_count
+    }
+}
+
+/// One more than the highest recorded index of each incarnation.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Floors(BTreeMap<Slot, u32>);
+
+impl Floors {
+    pub fn get_floor(&self, slot: Slot) -> u32 {
+        self.0.get(&slot.chain()).copied().unwrap_or(0)
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        slot.index() < self.get_floor(slot)
+    }
+
+    pub fn last_slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.iter().map(|(chain, floor)| chain.with_index(floor.saturating_sub(1)))
+    }
+}
+
+impl Extend<Slot> for Floors {
+    fn extend<Slots: IntoIterator<Item = Slot>>(&mut self, slots: Slots) {
+        for slot in slots {
+            let floor = self.0.entry(slot.chain()).or_default();
+            *floor = (slot.index() + 1).max(*floor);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct State {
+    pub salt: u64,
+    pub log: Checkpoint,
+    /// Size of the active segment's first block.
+    pub checkpoint_size: u64,
+    /// The entries of the active segment.
+    pub active_index: MemoryIndex,
+    /// The permanent records of the active segment.
+    pub unarchived: Vec<PermanentRecord>,
+    /// Disjoint and ascending. They cover the retained entries of the closed segments.
+    pub runs: Arc<Vec<Run>>,
+    pub cache: MessageCache,
+    pub open_message_count: u64,
+    pub open_bytes: u64,
+}
+
+impl State {
+    /// The state after `log` was written as a first block of `checkpoint_size` bytes.
+    pub fn new(salt: u64, log: Checkpoint, checkpoint_size: u64) -> Self {
+        let mut state = Self { salt, log, ..Self::default() };
+        state.open_message_count = state.open_messages().count() as u64;
+        state.open_bytes = state.open_messages().map(|(_, location)| location.get_size(true)).sum();
+        state.start_segment(checkpoint_size);
+        state
+    }
+
+    pub fn start_segment(&mut self, checkpoint_size: u64) {
+        let previous = self.log.segments.last().copied().unwrap_or_default();
+        self.log.segments.push(Segment {
+            offset: previous.end_offset(),
+            size: checkpoint_size,
+            first_position: previous.positions().end,
+            min_needed_offset: previous.end_offset(),
+            ..Segment::default()
+        });
+        self.checkpoint_size = checkpoint_size;
+        self.active_index.reset(self.salt);
+        self.unarchived.clear();
+    }
+
+    /// Applies a durable block of the active segment. Returns false at a record that the flusher cannot have written.
+    #[must_use]
+    pub fn apply_block(&mut self, block_size: u64, records: impl IntoIterator<Item = LogRecord>) -> bool {
+        self.active_segment_mut().size += block_size;
+        records.into_iter().all(|record| self.apply_record(record))
+    }
+
+    pub fn discard_message(&mut self, reference: MessageRef) {
+        if let Some(version) = self.log.open_versions.remove(&reference) {
+            self.release_location(version.location);
+            if !version.votes.is_empty() {
+                self.log.open_versions.insert(reference, OpenVersion { location: None, ..version });
+            }
+        }
+    }
+
+    pub fn open_messages(&self) -> impl Iterator<Item = (MessageRef, Location)> {
+        self.log.open_versions.iter().filter_map(|(reference, version)| Some((*reference, version.location?)))
+    }
+
+    pub fn get_open_location(&self, reference: MessageRef) -> Option<Location> {
+        self.log.open_versions.get(&reference)?.location
+    }
+
+    pub fn active_segment(&self) -> Segment {
+        *self.log.segments.last().expect("a state has an active segment")
+    }
+
+    /// The segments that are not pruned, including the active one.
+    pub fn retained_segments(&self) -> &[Segment] {
+        &self.log.segments[self.log.segments.partition_point(|segment| segment.is_pruned)..]
+    }
+
+    /// The segments that have a table and are covered by a run.
+    pub fn indexed_segments(&self) -> impl Iterator<Item = &Segment> {
+        let retained = self.retained_segments();
+        retained[..retained.len() - 1].iter().filter(|segment| segment.entry_count > 0)
+    }
+
+    /// Returns the segment that contains the log offset `offset`.
+    pub fn find_segment(&self, offset: u64) -> Option<Segment> {
+        let index = self.log.segments.partition_point(|segment| segment.end_offset() <= offset);
+        self.log.segments.get(index).copied().filter(|segment| segment.offset <= offset)
+    }
+
+    /// The lowest log offset that a retained entry needs.
+    pub fn get_min_needed_offset(&self) -> u64 {
+        self.retained_segments().iter().map(|segment| segment.min_needed_offset.min(segment.offset)).min().unwrap_or(0)
+    }
+
+    /// Positions of the retained entries.
+    pub fn positions(&self) -> Range<u64> {
+        self.retained_segments()[0].first_position..self.active_segment().positions().end
+    }
+
+    pub fn get_cursor(&self, position: u64) -> Cursor {
+        let epochs = &self.log.epochs[..self.log.epochs.partition_point(|epoch| epoch.first_position <= position)];
+        Cursor { tag: epochs.last().map_or(0, |epoch| epoch.tag), position }
+    }
+
+    pub fn get_oldest_cursor(&self) -> Cursor {
+        self.get_cursor(self.positions().start)
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        let segment_bytes = self.active_segment().end_offset() - self.log.segments[0].offset;
+        let table_bytes: u64 = self.indexed_segments().map(table::get_size).sum();
+        segment_bytes + table_bytes + self.runs.iter().map(|run| run.size).sum::<u64>() + self.log.archive_size
+    }
+
+    fn apply_record(&mut self, record: LogRecord) -> bool {
+        match record {
+            LogRecord::Message(reference, _) | LogRecord::Votes(reference, _)
+                if self.log.frontier.contains(reference.slot) => {}
+            LogRecord::Message(reference, location) => {
+                let replaced = self.log.open_versions.entry(reference).or_default().location.replace(location);
+                self.open_message_count += 1;
+                self.open_bytes += location.get_size(true);
+                self.release_location(replaced);
+            }
+            LogRecord::Votes(reference, votes) => self.log.open_versions.entry(reference).or_default().votes |= votes,
+            LogRecord::Discard(reference) => self.discard_message(reference),
+            LogRecord::Entry(..) if self.active_segment().entry_count == MAX_SEGMENT_ENTRY_COUNT => return false,
+            LogRecord::Entry(entry, prev) => self.apply_entry(entry, prev),
+            LogRecord::Permanent(record) => self.unarchived.push(record),
+            LogRecord::Incarnation(seq) => self.log.last_incarnation = Some(seq),
+            LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
+            LogRecord::Prune(_) if self.retained_segments().len() == 1 => return false,
+            LogRecord::Prune(last_slots) => {
+                let index = self.log.segments.len() - self.retained_segments().len();
+                self.log.segments[index].is_pruned = true;
+                self.log.pruned_floors.extend(last_slots);
+            }
+        }
+        true
+    }
+
+    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>) {
+        let last = entry.last_slot();
+        let segment = self.active_segment_mut();
+        segment.entry_count += 1;
+        match &entry {
+            StoredEntry::Delivery(delivery) => {
+                segment.min_needed_offset = segment.min_needed_offset.min(delivery.location.offset);
+                segment.last_delivery_micros =
+                    segment.last_delivery_micros.max(Some(delivery.notes.delivered_at_micros));
+                self.log.frontier.advance(last, Some(delivery.reference.id), prev);
+            }
+            StoredEntry::Gap(gap) => {
+                self.log.gap_floors.extend([last]);
+                self.log.frontier.advance(last, gap.last_id, None);
+            }
+        }
+        let closed = MessageRef { slot: last.chain(), id: MessageId([0; 32]) }..=MessageRef {
+            slot: last,
+            id: MessageId([0xff; 32]),
+        };
+        for location in
+            self.log.open_versions.extract_if(closed, |_, _| true).filter_map(|(_, version)| version.location)
+        {
+            self.open_message_count -= 1;
+            self.open_bytes -= location.get_size(true);
+        }
+        self.active_index.push(entry);
+    }
+
+    fn release_location(&mut self, location: Option<Location>) {
+        if let Some(location) = location {
+            self.open_message_count -= 1;
+            self.open_bytes -= location.get_size(true);
+        }
+    }
+
+    fn active_segment_mut(&mut self) -> &mut Segment {
+        self.log.segments.last_mut().expect("a state has an active segment")
+    }
+}
+
+/// The most recently written messages, by ascending log offset. Reading one costs no system call, copy or hash.
+#[derive(Default)]
+pub struct MessageCache {
+    messages: VecDeque<(u64, Message)>,
+    size: usize,
+}
+
+impl MessageCache {
+    pub fn push(&mut self, offset: u64, message: Message) {
+        self.size += Self::get_cost(&message);
+        self.messages.push_back((offset, message));
+        self.evict_before(0);
+    }
+
+    pub fn get(&self, offset: u64) -> Option<&Message> {
+        let index = self.messages.binary_search_by_key(&offset, |(offset, _)| *offset).ok()?;
+        Some(&self.messages[index].1)
+    }
+
+    /// Evicts the messages below `min_offset`, and the oldest ones that exceed [`MAX_CACHE_BYTES`].
+    pub fn evict_before(&mut self, min_offset: u64) {
+        while let Some((_, message)) =
+            self.messages.pop_front_if(|(offset, _)| *offset < min_offset || self.size > MAX_CACHE_BYTES)
+        {
+            self.size -= Self::get_cost(&message);
+        }
+    }
+
+    fn get_cost(message: &Message) -> usize {
+        message.bytes().len() + 2 * size_of::<Message>()
+    }
+}

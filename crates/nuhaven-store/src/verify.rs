@@ -1,0 +1,180 @@
+//! The check of all stored data: at once for an operator, or step by step for the scrub.
+
+use std::ops::Range;
+
+use nuhaven_proto::types::MessageRef;
+
+use crate::block::Patch;
+use crate::index::page::{PAGE_SIZE, PageFile};
+use crate::record::Location;
+use crate::recovery::{list_expected_files, replay_log};
+use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
+use crate::state::State;
+use crate::{FileId, FileSystem, Problem, StoreError, VerifyReport};
+
+/// A step reads about this many bytes of a file, or this many entries with their messages.
+const STEP_SIZE: u64 = 128 << 10;
+const STEP_ENTRY_COUNT: u64 = 63;
+
+/// Checks every file without changing any.
+pub fn verify(file_system: impl FileSystem) -> Result<VerifyReport, StoreError> {
+    let mut report = VerifyReport::default();
+    match fill_report(Box::new(file_system), &mut report) {
+        Err(StoreError::Corrupt { file, offset }) => {
+            let description =
+                "the file is missing or truncated, or both copies of a block's metadata are damaged".into();
+            report.problems.push(Problem { file, offset, description, is_repairable: false });
+        }
+        result => result?,
+    }
+    Ok(report)
+}
+
+fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> Result<(), StoreError> {
+    let files = file_system.list_files()?;
+    report.disk_bytes = files.values().sum();
+    let Some(replay) = replay_log(&*file_system, &files)? else {
+        report.torn_tail_bytes = report.disk_bytes;
+        return Ok(());
+    };
+    let (state, active) = (&replay.state, replay.state.active_segment());
+    report.segment_count = state.log.segments.len() as u64;
+    report.open_message_count = state.open_message_count;
+    report.torn_tail_bytes =
+        files.range(active.file()..FileId::Archive).map(|(_, size)| size).sum::<u64>() - active.size;
+    let open_messages: Vec<_> = state.open_messages().collect();
+
+    let shared = Shared::new(file_system, replay.state);
+    let (mut scan, mut findings) = (Scan::new(&shared.state.read()), Vec::new());
+    while scan.run_step(&shared, &mut findings).is_some() {}
+    (report.delivery_count, report.gap_count) = (scan.delivery_count, scan.gap_count);
+    let describe_message = |kind: &str, reference: MessageRef, location: Location| {
+        let segment = shared.state.read().find_segment(location.offset).unwrap_or_default();
+        let description =
+            format!("{kind} message {} is damaged; the node fetches it from a peer that has it", reference.id);
+        (segment.file(), location.offset - segment.offset, description, true)
+    };
+    let mut problems = Vec::new();
+    for finding in findings {
+        problems.push(match finding {
+            Finding::Message(_, reference, location) => describe_message("delivered", reference, location),
+            Finding::Metadata(patch) => {
+                (patch.file, patch.offset, "one copy of a block's metadata is damaged".into(), true)
+            }
+            // A crash can precede the creation of an index file.
+            Finding::Index(file, _) if !files.contains_key(&file) => continue,
+            Finding::Index(file, offset) => (file, offset, "the index is damaged; the node rebuilds it".into(), true),
+            Finding::Unreadable(file, offset, error) => (file, offset, error.to_string(), false),
+        });
+    }
+    for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
+        let damaged = requests.iter().zip(shared.load_messages(requests, true)).filter(|(_, loaded)| loaded.is_none());
+        problems
+            .extend(damaged.map(|((reference, location), _)| describe_message("undelivered", *reference, *location)));
+    }
+    for (file, offset, description, is_repairable) in problems {
+        report.problems.push(Problem { file: file.to_string(), offset, description, is_repairable });
+    }
+    Ok(())
+}
+
+pub(crate) enum Finding {
+    Metadata(Patch),
+    /// The message of the delivery at this position.
+    Message(u64, MessageRef, Location),
+    Index(FileId, u64),
+    /// The blocks of a file from this offset.
+    Unreadable(FileId, u64, StoreError),
+}
+
+/// One pass over the files and the delivered messages that exist at its start. The log may change between steps.
+pub(crate) struct Scan {
+    /// The unchecked range of each file, last file first.
+    files: Vec<(FileId, Range<u64>)>,
+    /// The unchecked entries.
+    positions: Range<u64>,
+    delivery_count: u64,
+    gap_count: u64,
+}
+
+impl Scan {
+    pub fn new(state: &State) -> Self {
+        let files = list_expected_files(state).into_iter().rev().map(|(file, size)| (file, 0..size)).collect();
+        Self { files, positions: state.positions(), delivery_count: 0, gap_count: 0 }
+    }
+
+    /// Returns the number of bytes checked, or `None` at the end of the pass.
+    pub fn run_step(&mut self, shared: &Shared, findings: &mut Vec<Finding>) -> Option<u64> {
+        let Some((file, mut range)) = self.files.pop() else {
+            return self.check_entries(shared, findings);
+        };
+        let is_index = file > FileId::Archive;
+        let result = if is_index {
+            check_pages(shared, file, &mut range)
+        } else {
+            check_blocks(shared, file, &mut range, findings)
+        };
+        match result {
+            Ok(size) => {
+                self.files.extend((!range.is_empty()).then_some((file, range)));
+                return Some(size);
+            }
+            Err(_) if !list_expected_files(&shared.state.read()).contains_key(&file) => {}
+            Err(StoreError::Corrupt { offset, .. }) if is_index => findings.push(Finding::Index(file, offset)),
+            Err(_) if is_index => findings.push(Finding::Index(file, range.start)),
+            Err(error) => findings.push(Finding::Unreadable(file, range.start, error)),
+        }
+        Some(PAGE_SIZE)
+    }
+
+    fn check_entries(&mut self, shared: &Shared, findings: &mut Vec<Finding>) -> Option<u64> {
+        let start = self.positions.start.max(shared.state.read().positions().start);
+        let end = Some(self.positions.end.min(start + STEP_ENTRY_COUNT)).filter(|end| start < *end)?;
+        let Ok(Some(entries)) = shared.read_stored_entries(start..end) else {
+            // The check of the files has reported both the table and the segment.
+            self.positions.start = end;
+            return Some(STEP_SIZE);
+        };
+        self.positions.start = start + entries.len() as u64;
+        let (positions, requests): (Vec<_>, Vec<_>) = (start..)
+            .zip(&entries)
+            .filter_map(|(position, entry)| {
+                entry.as_delivery().map(|delivery| (position, (delivery.reference, delivery.location)))
+            })
+            .unzip();
+        self.delivery_count += requests.len() as u64;
+        self.gap_count += (entries.len() - requests.len()) as u64;
+        for (index, loaded) in shared.load_messages(&requests, true).iter().enumerate() {
+            if loaded.is_none() {
+                findings.push(Finding::Message(positions[index], requests[index].0, requests[index].1));
+            }
+        }
+        Some(PAGE_SIZE + requests.iter().map(|(_, location)| location.get_size(true)).sum::<u64>())
+    }
+}
+
+/// Checks a prefix of `range`, removes it from `range`, and returns its size.
+fn check_pages(shared: &Shared, file: FileId, range: &mut Range<u64>) -> Result<u64, StoreError> {
+    let end = range.end.min(range.start + STEP_SIZE);
+    PageFile { file, salt: shared.salt }.read_pages(&*shared.file_system, range.start / PAGE_SIZE..end / PAGE_SIZE)?;
+    Ok(end - std::mem::replace(&mut range.start, end))
+}
+
+/// Checks the frames and metadata in a prefix of `range`, removes it from `range`, and returns their size.
+fn check_blocks(
+    shared: &Shared,
+    file: FileId,
+    range: &mut Range<u64>,
+    findings: &mut Vec<Finding>,
+) -> Result<u64, StoreError> {
+    let mut reader = shared.open_blocks(file, range.clone());
+    let mut size = 0;
+    while size < STEP_SIZE
+        && let Some(block) = reader.read_block()?
+    {
+        findings.extend(reader.find_patches(&block)?.into_iter().map(Finding::Metadata));
+        size += block.size_without_data();
+        range.start = block.range().end;
+    }
+    Ok(size)
+}
