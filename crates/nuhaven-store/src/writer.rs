@@ -1,6 +1,6 @@
 //! The engine's handle: a queue of records, and an overlay that makes them readable until they are durable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
@@ -43,15 +43,15 @@ pub struct Writer {
     overlay: Overlay,
 }
 
-/// The effects of the batches after `durable_batch`. Each value starts with its batch number.
+/// The effects of the batches after `durable_batch`, each with its batch number.
 #[derive(Default)]
 struct Overlay {
     durable_batch: u64,
     /// `None` for a discarded message.
     messages: HashMap<MessageRef, (u64, Option<Message>)>,
     deliveries: HashMap<Slot, (u64, MessageId)>,
-    /// The first pending delivery with each key, and the batch of the last.
-    keys: HashMap<(MemberId, KeyHash), (u64, MessageRef)>,
+    /// The first delivery with each idempotency key in each batch.
+    keys: BTreeMap<(MemberId, KeyHash, u64), MessageRef>,
     gaps: Vec<(u64, Gap)>,
 }
 
@@ -69,7 +69,7 @@ impl Writer {
         if std::mem::replace(&mut self.overlay.durable_batch, durable_batch) != durable_batch {
             evict_values(&mut self.overlay.messages, durable_batch);
             evict_values(&mut self.overlay.deliveries, durable_batch);
-            evict_values(&mut self.overlay.keys, durable_batch);
+            self.overlay.keys.retain(|(_, _, batch), _| *batch > durable_batch);
             self.overlay.gaps.retain(|(batch, _)| *batch > durable_batch);
         }
     }
@@ -134,7 +134,7 @@ impl Storage for Writer {
             Record::Delivery(header, notes) => {
                 let (reference, key_hash) = (header.reference(), header.key_hash());
                 overlay.deliveries.insert(reference.slot, (batch, reference.id));
-                overlay.keys.entry((reference.slot.sender, key_hash)).or_insert((batch, reference)).0 = batch;
+                overlay.keys.entry((reference.slot.sender, key_hash, batch)).or_insert(reference);
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
                 let location = Location::new(0, header);
                 Operation::Delivery(StoredDelivery { reference, key_hash, location, notes: notes.clone() }, prev)
@@ -192,7 +192,8 @@ impl Storage for Writer {
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {
         self.evict_durable_batches();
         let durable = self.find_durable_delivery(Key::Idempotency(sender, key_hash));
-        durable.map(|(_, delivery)| delivery.reference).or_else(|| Some(self.overlay.keys.get(&(sender, key_hash))?.1))
+        let mut pending = self.overlay.keys.range((sender, key_hash, 0)..=(sender, key_hash, u64::MAX));
+        durable.map(|(_, delivery)| delivery.reference).or_else(|| Some(*pending.next()?.1))
     }
 
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {

@@ -67,8 +67,9 @@ impl Flusher {
         let relocation_size = state.open_bytes.min(2 * self.config.segment_size.max(state.log.segments[0].size));
         let reserved_size = 2 * (block_size + closing_size) + relocation_size + self.get_max_run_size();
         // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
-        let exempt_size = 2 * (state.open_bytes + version_bytes) + state.log.archive_size;
-        let min_limit = exempt_size + 2 * (self.config.segment_size + state.checkpoint_size);
+        let body_size = self.config.segment_size.max(state.checkpoint_size);
+        let exempt_segment_count = (state.open_bytes + version_bytes) / body_size + 1;
+        let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
         state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
     }
 

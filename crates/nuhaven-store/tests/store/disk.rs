@@ -1,0 +1,94 @@
+//! Real files and threads, and the pinned format.
+
+use std::path::Path;
+use std::time::Duration;
+
+use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
+use nuhaven_store::*;
+
+use crate::support::*;
+
+/// A failure means that the format has changed. That needs a new format version and a new fixture beside this one.
+#[test]
+fn format_version_1_matches_its_fixture() {
+    let directory = tempfile::tempdir().unwrap();
+    TestStore::try_open(DiskFileSystem::open(directory.path()).unwrap(), create_config(1)).unwrap().write_sample_log();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1");
+    let read_files = |path: &Path| -> Vec<_> {
+        let disk = DiskFileSystem::open_read_only(path).unwrap();
+        disk.list_files()
+            .unwrap()
+            .into_iter()
+            .map(|(file, size)| (file, disk.read_range(file, 0..size).unwrap()))
+            .collect()
+    };
+    assert!(read_files(directory.path()) == read_files(&fixture), "{:?} differs from {fixture:?}", directory.keep());
+    let report = verify(DiskFileSystem::open_read_only(&fixture).unwrap()).unwrap();
+    assert_eq!(
+        (report.delivery_count, report.gap_count, report.open_message_count, report.problems),
+        (7, 1, 1, vec![])
+    );
+}
+
+#[test]
+fn a_directory_in_use_is_refused() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("node/data");
+    let store = TestStore::try_open(DiskFileSystem::open(&directory).unwrap(), create_config(1)).unwrap();
+    assert!(matches!(DiskFileSystem::open(&directory), Err(StoreError::Locked(_))));
+    drop(store);
+    std::fs::write(directory.join("abc.log"), "an operator's file").unwrap();
+    TestStore::try_open(DiskFileSystem::open(&directory).unwrap(), create_config(2)).unwrap();
+    assert!(directory.join("abc.log").exists());
+}
+
+#[test]
+fn concurrent_retention_causes_no_wrong_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = Config { max_bytes: 1 << 20, segment_size: 32 << 10, ..Config::new(1) };
+    let (mut writer, mut flusher, reader, _) = open(DiskFileSystem::open(directory.path()).unwrap(), config).unwrap();
+    let (messages, open_message) = (&create_chain(0, 0..2000, 1000), &create_chain(1, 0..1, 1000)[0]);
+    std::thread::scope(|scope| {
+        let disk_thread = scope.spawn(move || {
+            let mut now = nuhaven_proto::types::Now::default();
+            while flusher.wait_for_batch(Duration::from_secs(1)) {
+                flusher.flush_batches().unwrap();
+                now.monotonic += Duration::from_secs(5);
+                flusher.run_maintenance(now).unwrap();
+            }
+        });
+        let engine_reader = reader.clone();
+        let engine_thread = scope.spawn(move || {
+            writer.append(Record::Message(open_message));
+            for (index, message) in messages.iter().enumerate() {
+                writer.append(Record::Message(message));
+                writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
+                writer.commit_batch();
+                let is_ahead =
+                    || index as u64 > engine_reader.get_end_cursor().position() + 50 && !disk_thread.is_finished();
+                for earlier in messages[..index].iter().cycle().step_by(37).take_while(|_| is_ahead()) {
+                    let reference = earlier.header().reference();
+                    assert!(
+                        writer.read_message(reference).is_some()
+                            || reference.slot.index() < writer.get_retention_floor(reference.slot)
+                    );
+                    assert!(writer.read_message(open_message.header().reference()).is_some());
+                }
+            }
+            assert_eq!(writer.take_damaged(), []);
+        });
+        let mut cursor = reader.get_oldest_cursor();
+        while !engine_thread.is_finished() {
+            match reader.read_entries(cursor, ReadOptions::default()) {
+                Ok(entries) => {
+                    let expected = messages[cursor.position() as usize..][..entries.len()].iter();
+                    assert!(expected.map(|message| message.header().id()).eq(list_ids(&entries)));
+                }
+                Err(ReadError::Pruned { oldest_cursor }) => cursor = oldest_cursor,
+                Err(error) => panic!("{error}"),
+            }
+        }
+    });
+    assert_eq!((reader.get_end_cursor().position(), reader.get_statistics().repair_count), (2000, 0));
+    assert!(reader.get_oldest_cursor().position() > 1000);
+}

@@ -1,0 +1,275 @@
+//! Random records, crashes and full disks, compared with a model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nuhaven_proto::message::{Evidence, Message};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Recovered, Storage};
+use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
+use nuhaven_store::*;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::*;
+
+const SENDER_COUNT: u16 = 3;
+const KEY_COUNT: u64 = 12;
+
+/// `NUHAVEN_STORE_SEED_COUNT` selects a longer run.
+#[test]
+fn crashes_keep_a_prefix_with_every_durable_batch() {
+    let seed_count = std::env::var("NUHAVEN_STORE_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
+    let mut coverage = Coverage::default();
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        run_schedule(seed, &mut coverage);
+    }
+    let Coverage { lost_suffix_count, failed_flush_count, pruned_log_count } = coverage;
+    assert!(lost_suffix_count > 0 && failed_flush_count > 0 && pruned_log_count > 0);
+}
+
+#[derive(Default)]
+struct Coverage {
+    lost_suffix_count: usize,
+    failed_flush_count: usize,
+    pruned_log_count: usize,
+}
+
+fn run_schedule(seed: u64, coverage: &mut Coverage) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let disk = MemoryFileSystem::default();
+    let config = Config {
+        max_bytes: *[MIN_MAX_BYTES, 200_000, 1 << 30].choose(rng).unwrap(),
+        segment_size: *[MIN_SEGMENT_SIZE, 20_000].choose(rng).unwrap(),
+        max_age: Duration::from_mins(*[10, 100_000].choose(rng).unwrap()),
+        scrub_bytes_per_second: 10_000,
+        nonce: 0,
+    };
+    let (mut durable, mut pending, mut now) = (Model::default(), Vec::<Event>::new(), Default::default());
+    let mut last_cursor: Option<Cursor> = None;
+    for _ in 0..25 {
+        disk.set_operation_limit(rng.random_bool(0.7).then(|| rng.random_range(0..80)));
+        disk.set_capacity(rng.random_bool(0.2).then(|| disk.get_used_bytes() + rng.random_range(0..20_000)));
+        match TestStore::try_open(disk.clone(), Config { nonce: rng.random(), ..config.clone() }) {
+            Err(error) => assert!(matches!(error, StoreError::Io(_)), "{error}"),
+            Ok(mut store) => {
+                // Of several prefixes with one state, any is as good as the others.
+                let mut unconfirmed = std::mem::take(&mut pending).into_iter();
+                while !durable.matches_recovered(&store) {
+                    durable.apply_event(&unconfirmed.next().expect("the recovered state is no prefix of the appends"));
+                }
+                coverage.lost_suffix_count += unconfirmed.len().min(1);
+                let parsed = last_cursor.map(|cursor| store.reader.parse_cursor(&cursor.to_string()));
+                assert!(matches!(parsed, None | Some(Ok(_) | Err(ReadError::Pruned { .. }))), "{parsed:?}");
+                durable.check_reader(&store, rng);
+                store.now = now;
+                if run_process(&mut store, &mut durable, &mut pending, rng).is_err() {
+                    coverage.failed_flush_count += 1;
+                    disk.set_operation_limit(None);
+                    disk.set_capacity(None);
+                    store.writer.commit_batch();
+                    assert!(matches!(store.flusher.flush_batches(), Err(StoreError::Failed(_))));
+                }
+                assert_eq!((store.writer.take_damaged(), store.reader.get_statistics().repair_count), (Vec::new(), 0));
+                coverage.pruned_log_count += usize::from(store.reader.get_oldest_cursor().position() > 0);
+                (now, last_cursor) = (store.now, Some(store.reader.get_end_cursor()));
+            }
+        }
+        if rng.random_bool(0.7) {
+            disk.lose_power(rng.random());
+        }
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
+}
+
+fn run_process(
+    store: &mut TestStore,
+    durable: &mut Model,
+    pending: &mut Vec<Event>,
+    rng: &mut ChaCha8Rng,
+) -> Result<(), ()> {
+    let check_error = |error| assert!(matches!(error, StoreError::Io(_)), "{error}");
+    let mut current = durable.clone();
+    for _ in 0..rng.random_range(0..20) {
+        for _ in 0..rng.random_range(0..20) {
+            let event = current.generate_event(rng, store.now.unix_micros);
+            store.writer.append(event.to_record());
+            current.apply_event(&event);
+            pending.push(event);
+        }
+        let batch = store.writer.commit_batch();
+        current.check_writer(store, rng);
+        assert_eq!(store.reader.get_end_cursor().position(), durable.entries.len() as u64);
+        if rng.random_bool(0.7) {
+            assert_eq!(store.flusher.flush_batches().map_err(check_error)?, batch);
+            pending.drain(..).for_each(|event| durable.apply_event(&event));
+        }
+        if rng.random_bool(0.3) {
+            store.advance_minutes(1).map_err(check_error)?;
+        }
+    }
+    durable.check_reader(store, rng);
+    Ok(())
+}
+
+enum Event {
+    Message(Message),
+    Discard(MessageRef),
+    Votes(MessageRef, Votes),
+    Delivery(Message, DeliveryNotes),
+    Gap(Gap),
+    Evidence(Evidence),
+    Roster(Bytes),
+    Incarnation(Seq),
+}
+
+impl Event {
+    fn to_record(&self) -> Record<'_> {
+        match self {
+            Self::Message(message) => Record::Message(message),
+            Self::Discard(reference) => Record::Discard(*reference),
+            Self::Votes(reference, votes) => Record::Votes(*reference, *votes),
+            Self::Delivery(message, notes) => Record::Delivery(message.header(), notes),
+            Self::Gap(gap) => Record::Gap(*gap),
+            Self::Evidence(evidence) => Record::Evidence(evidence),
+            Self::Roster(bytes) => Record::Roster(bytes),
+            Self::Incarnation(seq) => Record::Incarnation(*seq),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Model {
+    /// Its `messages` and `votes` are unused.
+    permanent: Recovered,
+    open_messages: BTreeMap<MessageRef, Message>,
+    votes: BTreeMap<MessageRef, Votes>,
+    /// All entries, pruned ones included, with their last slots.
+    entries: Vec<(Slot, EntryBody)>,
+    all_messages: Vec<Message>,
+}
+
+impl Model {
+    fn generate_event(&self, rng: &mut ChaCha8Rng, now_micros: u64) -> Event {
+        let frontier = &self.permanent.frontier;
+        let chain =
+            Slot { sender: MemberId(rng.random_range(0..SENDER_COUNT)), seq: Seq::new(1, rng.random_range(1..3), 0) };
+        let first_index = frontier.get_next_index(chain);
+        // A distant slot stays open while retention passes it.
+        let slot = chain.with_index(first_index + if rng.random_bool(0.02) { 1000 } else { rng.random_range(0..2) });
+        let payload = vec![rng.random_range(0..2); *[0, 1, 100, 100, 1500].choose(rng).unwrap()];
+        let message = create_message(slot, rng.random_range(0..KEY_COUNT), payload);
+        let reference = self.open_messages.keys().copied().choose(rng).unwrap_or(message.header().reference());
+        let deliverable =
+            self.open_messages.iter().filter(|(open, _)| open.slot.index() == frontier.get_next_index(open.slot));
+        match (rng.random_range(0..100), deliverable.choose(rng)) {
+            (0, _) => Event::Roster(vec![rng.random(); rng.random_range(0..300)].into()),
+            (1, _) => Event::Evidence(Evidence { first: message.header().clone(), second: message.header().clone() }),
+            (2, _) => Event::Incarnation(Seq(rng.random())),
+            (3, _) => {
+                Event::Gap(Gap { first_index, last: slot, last_id: rng.random::<bool>().then_some(reference.id) })
+            }
+            (4..8, _) => Event::Discard(reference),
+            (8..30, _) => Event::Votes(reference, Votes(1 << rng.random_range(0..3))),
+            (30..65, Some((_, message))) => {
+                let duplicate_of = rng.random::<bool>().then(|| MessageId(rng.random()));
+                let notes = DeliveryNotes {
+                    delivered_at_micros: now_micros,
+                    is_late: rng.random(),
+                    duplicate_of,
+                    unverified_links: rng.random(),
+                };
+                Event::Delivery(message.clone(), notes)
+            }
+            _ => Event::Message(message),
+        }
+    }
+
+    fn apply_event(&mut self, event: &Event) {
+        match event {
+            Event::Message(message) => {
+                self.open_messages.insert(message.header().reference(), message.clone());
+                self.all_messages.push(message.clone());
+            }
+            Event::Discard(reference) => _ = self.open_messages.remove(reference),
+            Event::Votes(reference, votes) => *self.votes.entry(*reference).or_default() |= *votes,
+            Event::Delivery(message, notes) => {
+                let header = message.header().clone();
+                self.permanent.frontier.advance(header.slot(), Some(header.id()), header.prev().map(|prev| prev.slot));
+                let delivery = Delivery { header, payload: Some(message.payload()), notes: notes.clone() };
+                self.entries.push((delivery.header.slot(), EntryBody::Delivery(delivery)));
+            }
+            Event::Gap(gap) => {
+                self.permanent.frontier.advance(gap.last, gap.last_id, None);
+                self.entries.push((gap.last, EntryBody::Gap(*gap)));
+            }
+            Event::Evidence(evidence) => self.permanent.evidence.push(evidence.clone()),
+            Event::Roster(bytes) => self.permanent.rosters.push(bytes.clone()),
+            Event::Incarnation(seq) => self.permanent.last_incarnation = Some(*seq),
+        }
+        self.open_messages.retain(|reference, _| !self.permanent.frontier.contains(reference.slot));
+        self.votes.retain(|reference, _| !self.permanent.frontier.contains(reference.slot));
+    }
+
+    fn matches_recovered(&self, store: &TestStore) -> bool {
+        let (actual, expected) = (&store.recovered, &self.permanent);
+        store.reader.get_end_cursor().position() == self.entries.len() as u64
+            && actual.messages.iter().eq(self.open_messages.values().map(Message::header))
+            && actual.votes.iter().copied().eq(self.votes.clone())
+            && (&actual.frontier, &actual.evidence) == (&expected.frontier, &expected.evidence)
+            && (&actual.rosters, actual.last_incarnation) == (&expected.rosters, expected.last_incarnation)
+    }
+
+    fn check_writer(&self, store: &mut TestStore, rng: &mut ChaCha8Rng) {
+        let pruned_count = store.reader.get_oldest_cursor().position() as usize;
+        let retained = self.entries[pruned_count..].iter().filter_map(|(_, body)| match body {
+            EntryBody::Delivery(delivery) => Some(&delivery.header),
+            EntryBody::Gap(_) => None,
+        });
+        for message in self.all_messages.iter().rev().take(8).chain(self.all_messages.sample(rng, 8)) {
+            let (reference, slot, key_hash) =
+                (message.header().reference(), message.header().slot(), message.header().key_hash());
+            let delivered_id = retained.clone().find(|header| header.slot() == slot).map(|header| header.id());
+            assert_eq!(store.writer.get_delivered_id(slot), delivered_id);
+
+            let is_readable = delivered_id == Some(reference.id) || self.open_messages.contains_key(&reference);
+            assert_eq!(store.writer.read_message(reference).as_ref(), is_readable.then_some(message));
+
+            let first =
+                retained.clone().find(|header| (header.slot().sender, header.key_hash()) == (slot.sender, key_hash));
+            assert_eq!(store.writer.find_by_key(slot.sender, key_hash), first.map(|header| header.reference()));
+
+            let removed = self.entries.iter().enumerate().filter(|(position, (last, body))| {
+                last.chain() == slot.chain() && (*position < pruned_count || matches!(body, EntryBody::Gap(_)))
+            });
+            let expected_floor = removed.map(|(_, (last, _))| last.index() + 1).max().unwrap_or(0);
+            assert_eq!(store.writer.get_retention_floor(slot), expected_floor);
+        }
+    }
+
+    fn check_reader(&self, store: &TestStore, rng: &mut ChaCha8Rng) {
+        let pruned_count = store.reader.get_oldest_cursor().position() as usize;
+        let entries = store.read_all_entries().unwrap();
+        assert!(entries.iter().map(|entry| &entry.body).eq(self.entries[pruned_count..].iter().map(|(_, body)| body)));
+        for Entry { cursor, body } in entries {
+            if let EntryBody::Delivery(delivery) = body {
+                assert_eq!(store.reader.read_by_id(delivery.header.id(), true).unwrap(), Some((cursor, delivery)));
+            }
+        }
+
+        // The client has seen a prefix, and everything in the incarnations other than that of the next entry.
+        let seen_count = rng.random_range(0..=self.entries.len());
+        let next_chain = self.entries.get(seen_count).map(|(slot, _)| slot.chain());
+        let seen = self
+            .entries
+            .iter()
+            .enumerate()
+            .filter(|(position, (slot, _))| *position < seen_count || Some(slot.chain()) != next_chain);
+        match store.reader.find_resume_cursor(&seen.map(|(_, (slot, _))| *slot).collect::<Vec<_>>()) {
+            Ok(cursor) => assert_eq!((cursor.position(), seen_count >= pruned_count), (seen_count as u64, true)),
+            Err(error) => assert!(matches!(error, ReadError::Pruned { .. }) && seen_count < pruned_count),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Limits of age, disk use and file count.
+
+use std::time::Duration;
+
+use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
+use nuhaven_proto::types::MemberId;
+use nuhaven_store::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::*;
+
+#[test]
+fn disk_use_never_exceeds_max_bytes() {
+    for (max_bytes, max_payload_size) in [(MIN_MAX_BYTES, 1000), (256 << 10, 0), (1 << 20, 65_536), (8 << 20, 30_000)] {
+        let (disk, rng) = (MemoryFileSystem::default(), &mut ChaCha8Rng::seed_from_u64(max_bytes));
+        disk.set_capacity(Some(max_bytes));
+        let mut store = TestStore::try_open(disk.clone(), Config { max_bytes, ..Config::new(1) }).unwrap();
+        let open_message = store.write_sample_log().pop().unwrap();
+        let expected = TestStore::open(&disk.take_snapshot(), 2).recovered;
+        for index in 0..2000 {
+            let message = create_message(create_slot(2, index), 0, vec![1; rng.random_range(0..=max_payload_size)]);
+            store.writer.append(Record::Message(&message));
+            if rng.random_bool(0.1) {
+                store.commit_records(&[]);
+                store.advance_minutes(1).unwrap();
+            }
+            store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
+        }
+        store.commit_records(&[]);
+        assert!(store.writer.get_retention_floor(create_slot(2, 0)) > 1000);
+        assert_eq!(store.reader.get_statistics().disk_bytes, disk.get_used_bytes());
+        assert!(disk.get_used_bytes() > max_bytes * 2 / 5, "{} of {max_bytes} bytes", disk.get_used_bytes());
+
+        let mut store = TestStore::open(&disk, 2);
+        assert_eq!(store.writer.read_message(open_message.header().reference()), Some(open_message));
+        assert_eq!(store.recovered.frontier.get_next_index(create_slot(0, 0)), 7);
+        store.recovered.frontier = expected.frontier.clone();
+        assert_eq!(format!("{:?}", store.recovered), format!("{expected:?}"));
+    }
+}
+
+#[test]
+fn open_messages_beyond_max_bytes_are_kept_with_bounded_copying() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
+    for message in create_chain(0, 0..100, 3000) {
+        store.commit_records(&[Record::Message(&message)]);
+    }
+    store.deliver_messages(&create_chain(1, 0..500, 3000));
+    let statistics = store.reader.get_statistics();
+    assert!(statistics.written_bytes < 10 * 600 * 3000 && statistics.disk_bytes < 5 * 100 * 3000, "{statistics:?}");
+    assert_eq!(TestStore::open(&disk, 2).recovered.messages.len(), 100);
+}
+
+#[test]
+fn max_age_counts_from_the_delivery() {
+    let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..2, 20_000));
+    let mut store =
+        TestStore::try_open(disk.clone(), Config { max_age: Duration::from_mins(60), ..Config::new(1) }).unwrap();
+    store.commit_records(&[Record::Message(&messages[1])]);
+    store.deliver_messages(&messages[..1]);
+    let first_cursor = store.reader.get_oldest_cursor();
+    store.advance_minutes(59).unwrap();
+    let notes = DeliveryNotes { delivered_at_micros: store.now.unix_micros, ..DeliveryNotes::default() };
+    store.commit_records(&[Record::Delivery(messages[1].header(), &notes)]);
+    assert_eq!(store.read_all_entries().unwrap().len(), 2);
+
+    store.advance_minutes(2).unwrap();
+    assert_eq!(list_ids(&store.read_all_entries().unwrap()), [messages[1].header().id()]);
+    let result = store.reader.read_entries(first_cursor, ReadOptions::default());
+    assert!(matches!(result, Err(ReadError::Pruned { oldest_cursor }) if oldest_cursor.position() == 1));
+
+    store.advance_minutes(60).unwrap();
+    assert_eq!(store.reader.get_pruned_frontier(), store.reader.get_end_frontier());
+    assert!(disk.get_used_bytes() < 2000);
+}
+
+#[test]
+fn merged_runs_stay_few_and_find_every_key() {
+    let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..3000, 0));
+    let mut store = TestStore::try_open(disk.clone(), Config { segment_size: 20_000, ..Config::new(1) }).unwrap();
+    for chunk in messages.chunks(20) {
+        store.deliver_messages(chunk);
+        store.advance_minutes(1).unwrap();
+    }
+    let run_count = disk.list_files().unwrap().keys().filter(|file| matches!(file, FileId::Run(..))).count();
+    assert!(store.reader.get_statistics().segment_count > 80 && run_count <= 10, "run_count {run_count}");
+    for header in messages.iter().map(|message| message.header()) {
+        assert_eq!(store.writer.get_delivered_id(header.slot()), Some(header.id()));
+        assert_eq!(store.writer.find_by_key(MemberId(0), header.key_hash()), Some(header.reference()));
+        assert_eq!(store.writer.find_by_key(MemberId(1), header.key_hash()), None);
+    }
+    store.advance_minutes(1).unwrap();
+    assert_eq!(store.reader.get_statistics().repair_count, 0);
+}
+
+#[test]
+fn limits_below_the_minimum_are_refused() {
+    let error =
+        TestStore::try_open(MemoryFileSystem::default(), Config { max_bytes: 10, ..Config::new(1) }).err().unwrap();
+    assert_eq!(error.to_string(), "max_bytes 10 is below the minimum 65536");
+}

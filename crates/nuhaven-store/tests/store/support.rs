@@ -1,0 +1,122 @@
+//! Message generation, and a store with its three handles.
+
+use std::time::Duration;
+
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::message::{Content, Draft, Evidence, Message};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Recovered, Storage};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Votes};
+use nuhaven_store::*;
+
+pub fn create_slot(sender: u16, index: u32) -> Slot {
+    Slot { sender: MemberId(sender), seq: Seq::new(1, 1, index) }
+}
+
+pub fn create_message(slot: Slot, key: u64, payload: Vec<u8>) -> Message {
+    let prev = match slot.index() {
+        0 => Slot { seq: Seq::new(1, slot.seq.incarnation() - 1, 3), ..slot },
+        index => slot.with_index(index - 1),
+    };
+    let content = Content { key_hash: create_key_hash(key), payload: payload.into(), ..Content::default() };
+    let draft =
+        Draft { slot, prev: Some(MessageRef { slot: prev, id: MessageId::default() }), content, ..Draft::default() };
+    static KEY: std::sync::LazyLock<NodeKey> = std::sync::LazyLock::new(|| NodeKey::from_seed([1; 32]));
+    draft.sign(&KEY).unwrap()
+}
+
+pub fn create_key_hash(key: u64) -> KeyHash {
+    KeyHash(u128::from(key).to_le_bytes())
+}
+
+/// Messages of one sender whose idempotency keys are their indexes.
+pub fn create_chain(sender: u16, indexes: std::ops::Range<u32>, payload_size: usize) -> Vec<Message> {
+    indexes
+        .map(|index| create_message(create_slot(sender, index), index.into(), vec![index as u8; payload_size]))
+        .collect()
+}
+
+pub fn create_config(nonce: u64) -> Config {
+    Config { segment_size: MIN_SEGMENT_SIZE, scrub_bytes_per_second: 1 << 40, ..Config::new(nonce) }
+}
+
+pub fn list_ids(entries: &[Entry]) -> Vec<MessageId> {
+    let get_id = |entry: &Entry| match &entry.body {
+        EntryBody::Delivery(delivery) => Some(delivery.header.id()),
+        EntryBody::Gap(_) => None,
+    };
+    entries.iter().filter_map(get_id).collect()
+}
+
+pub struct TestStore {
+    pub writer: Writer,
+    pub flusher: Flusher,
+    pub reader: Reader,
+    pub recovered: Recovered,
+    pub now: Now,
+}
+
+impl TestStore {
+    pub fn try_open(file_system: impl FileSystem, config: Config) -> Result<Self, StoreError> {
+        let (writer, flusher, reader, recovered) = open(file_system, config)?;
+        Ok(Self { writer, flusher, reader, recovered, now: Now::default() })
+    }
+
+    pub fn open(disk: &MemoryFileSystem, nonce: u64) -> Self {
+        Self::try_open(disk.clone(), create_config(nonce)).unwrap()
+    }
+
+    pub fn commit_records(&mut self, records: &[Record]) {
+        records.iter().for_each(|record| self.writer.append(*record));
+        let batch = self.writer.commit_batch();
+        assert_eq!(self.flusher.flush_batches().unwrap(), batch);
+    }
+
+    /// Commits each message with its delivery.
+    pub fn deliver_messages(&mut self, messages: &[Message]) {
+        let notes = DeliveryNotes { delivered_at_micros: self.now.unix_micros, ..DeliveryNotes::default() };
+        for message in messages {
+            self.commit_records(&[Record::Message(message), Record::Delivery(message.header(), &notes)]);
+        }
+    }
+
+    /// With [`create_config`], a minute is enough for one whole pass of the scrub.
+    pub fn advance_minutes(&mut self, minutes: u64) -> Result<(), StoreError> {
+        self.now.monotonic += Duration::from_mins(minutes);
+        self.now.unix_micros += minutes * 60_000_000;
+        self.flusher.run_maintenance(self.now)
+    }
+
+    pub fn read_all_entries(&self) -> Result<Vec<Entry>, ReadError> {
+        let mut entries: Vec<Entry> = Vec::new();
+        loop {
+            let cursor = entries.last().map_or(self.reader.get_oldest_cursor(), |entry| entry.cursor);
+            let batch = self.reader.read_entries(cursor, ReadOptions { max_count: 100, ..ReadOptions::default() })?;
+            if batch.is_empty() {
+                return Ok(entries);
+            }
+            entries.extend(batch);
+        }
+    }
+
+    /// Writes every kind of record and of file, and returns the messages. The last one is open, and its payload has
+    /// only zeros, like an unwritten sector.
+    pub fn write_sample_log(&mut self) -> Vec<Message> {
+        let mut messages = create_chain(0, 0..7, 30);
+        let open_message = create_message(create_slot(0, 7), 7, vec![0; 1100]);
+        let second = create_message(create_slot(0, 7), 8, Vec::new());
+        let evidence = Evidence { first: open_message.header().clone(), second: second.header().clone() };
+        let gap = Gap { first_index: 0, last: create_slot(1, 9), last_id: Some(MessageId([9; 32])) };
+        self.commit_records(&[Record::Roster(&"first roster".into()), Record::Evidence(&evidence), Record::Gap(gap)]);
+        self.commit_records(&[Record::Message(&second), Record::Votes(second.header().reference(), Votes::READY)]);
+        self.deliver_messages(&messages);
+        self.commit_records(&[
+            Record::Discard(second.header().reference()),
+            Record::Roster(&"second roster".into()),
+            Record::Incarnation(Seq::new(1, 1, 0)),
+            Record::Message(&open_message),
+            Record::Votes(open_message.header().reference(), Votes::ECHO),
+        ]);
+        messages.push(open_message);
+        messages
+    }
+}
