@@ -105,7 +105,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             key_file: "node.key".into(),
-            roster_file: "roster.json".into(),
+            roster_file: "roster.bin".into(),
             data_directory: "data".into(),
             network: NetworkConfig::default(),
             retention: RetentionConfig::default(),

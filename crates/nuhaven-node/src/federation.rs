@@ -72,12 +72,9 @@ impl FederationSpec {
 
     /// Writes the roster to `directory`, and each local member's files to a subdirectory with its name.
     pub fn create(&self, directory: &Path) -> Result<Federation> {
-        let members = self.nodes.iter().enumerate().map(|(index, node)| Member {
-            name: node.name.clone(),
-            keys: NodeKey::from_seed(self.derive_key_seed(index)).public_keys(),
-            addresses: node.addresses.clone(),
-            quota: node.quota,
-            is_revoked: false,
+        let members = self.nodes.iter().enumerate().map(|(index, node)| {
+            let keys = NodeKey::from_seed(self.derive_key_seed(index)).public_keys();
+            Member::new(&node.name, keys, node.addresses.clone(), node.quota)
         });
         let signed =
             SignedRoster::create_single_authority(self.derive_authority_seed(), members.collect(), self.budget)?;

@@ -43,7 +43,7 @@ pub(crate) fn write_node(directory: &Path, config: &Config, key_seed: [u8; 32]) 
     for path in list_created_files(&node) {
         ensure!(!path.exists(), "{path:?} already exists and is never overwritten; use another directory");
     }
-    create_file(&node.config.key_file, &(const_hex::encode(key_seed) + "\n"), 0o600)?;
+    create_file(&node.config.key_file, &node.key.to_file_text(), 0o600)?;
     for token in &node.config.api.tokens {
         create_file(&token.file, &(const_hex::encode(rand::random::<[u8; 32]>()) + "\n"), 0o600)?;
     }
@@ -51,11 +51,8 @@ pub(crate) fn write_node(directory: &Path, config: &Config, key_seed: [u8; 32]) 
     Ok(node)
 }
 
-/// Reads a key file, which holds the key's seed as 64 hex digits.
 pub fn read_key(path: &Path) -> Result<NodeKey> {
-    let seed = const_hex::decode_to_array(read_secret(path)?).ok();
-    seed.map(NodeKey::from_seed)
-        .with_context(|| format!("key file {path:?} does not hold 64 hex digits; use the file from `nuhaven init`"))
+    NodeKey::from_file_text(&read_secret(path)?).with_context(|| format!("key_file {path:?} is invalid"))
 }
 
 pub fn read_token(path: &Path) -> Result<String> {

@@ -3,11 +3,16 @@
 //! A node has three threads. The engine thread runs the socket, the transport and the protocol. The disk thread
 //! writes and syncs the log. The calling thread serves HTTP.
 
+mod api;
 pub mod config;
-pub mod console;
+mod console;
+mod driver;
 pub mod federation;
 pub mod files;
+mod metrics;
 mod node;
+mod server;
+mod stream;
 
 pub use config::Config;
-pub use node::{CheckReport, Hooks, check_config, run, run_with};
+pub use node::{CheckReport, Hooks, check_config, run, run_until, run_with};

@@ -1,11 +1,26 @@
 //! Start-up and shutdown.
 
-use anyhow::Result;
-use nuhaven_net::Socket;
-use nuhaven_proto::engine::{Engine, Protocol};
-use serde::Serialize;
+use std::io::{self, IsTerminal};
+use std::net::TcpListener;
 
-use crate::Config;
+use anyhow::{Context, Result};
+use nuhaven_net::{Endpoint, Socket, UdpSocket};
+use nuhaven_proto::engine::{Engine, Protocol, Setup};
+use nuhaven_proto::roster::RosterHistory;
+use nuhaven_proto::verify::BatchVerifier;
+use nuhaven_store::{DiskFileSystem, FileSystem};
+use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
+
+use crate::api::{self, Tokens};
+use crate::config::{Config, LogConfig, LogFormat, LogLevel};
+use crate::driver::{self, Clock};
+use crate::files::{read_key, read_roster};
+use crate::server::{self, Server};
+
+/// Threads that read old records for clients. They start on demand and exit when idle.
+const MAX_REPLAY_THREADS: usize = 4;
 
 /// What a test driver may substitute.
 pub struct Hooks {
@@ -34,8 +49,19 @@ pub struct CheckReport {
 }
 
 /// Reads and verifies every file that `config` names. Binds no socket and does not open the data directory.
-pub fn check_config(_config: &Config) -> Result<CheckReport> {
-    unimplemented!()
+pub fn check_config(config: &Config) -> Result<CheckReport> {
+    config.validate()?;
+    let keys = read_key(&config.key_file)?.public_keys();
+    Tokens::load(&config.api.tokens)?;
+    config.api.tls.as_ref().map(server::load_tls).transpose()?;
+    let rosters = RosterHistory::new(read_roster(&config.roster_file)?, &[])?;
+    let roster = rosters.current().roster();
+    let member = roster.members.iter().find(|member| member.keys == keys && !member.is_revoked);
+    Ok(CheckReport {
+        roster_version: roster.version,
+        member_count: roster.active_ids().count(),
+        name: member.map(|member| member.name.clone()),
+    })
 }
 
 /// Installs the configured logger and runs a node until SIGTERM or SIGINT. Must be called outside a tokio runtime.
@@ -44,6 +70,96 @@ pub fn run(config: &Config) -> Result<()> {
 }
 
 /// [`run`] with substitutions.
-pub fn run_with(_config: &Config, _hooks: Hooks) -> Result<()> {
-    unimplemented!()
+pub fn run_with(config: &Config, hooks: Hooks) -> Result<()> {
+    install_logger(&config.log);
+    let directory = &config.data_directory;
+    let file_system =
+        DiskFileSystem::open(directory).with_context(|| format!("cannot open data_directory {directory:?}"))?;
+    run_until(config, hooks, file_system, async {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    })
+}
+
+/// Runs a node on `file_system` until `stop` completes, and returns when its log is flushed.
+pub fn run_until(
+    config: &Config,
+    hooks: Hooks,
+    file_system: impl FileSystem,
+    stop: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    config.validate()?;
+    let key = read_key(&config.key_file)?;
+    let configured_roster = read_roster(&config.roster_file)?;
+    let tokens = Tokens::load(&config.api.tokens)?;
+    let describe_bind_error = |name, address| format!("cannot bind {name} {address}; free the port or choose another");
+    let socket = match (hooks.socket, config.network.listen) {
+        (Some(socket), _) => socket,
+        (None, address) => Box::new(UdpSocket::bind(address).context(describe_bind_error("network.listen", address))?),
+    };
+    let listener = match (hooks.api_listener, config.api.listen) {
+        (Some(listener), _) => listener,
+        (None, address) => TcpListener::bind(address).context(describe_bind_error("api.listen", address))?,
+    };
+    let (peer_address, api_address) = (socket.local_address(), listener.local_addr()?);
+    let server = Server::new(listener, &config.api)?;
+
+    let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config.to_store_config())
+        .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
+    let rosters = RosterHistory::new(configured_roster, &recovered.rosters)
+        .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
+    let roster = rosters.current().roster().clone();
+    let clock = Clock::new(hooks.clock_offset_ms);
+    let setup = Setup {
+        settings: config.to_settings(),
+        key: key.clone(),
+        rosters,
+        recovered,
+        storage: Box::new(writer),
+        verifier: Box::new(BatchVerifier::new(rand::random())),
+        seed: rand::random(),
+    };
+    let engine = Engine::new(clock.now(), setup)?;
+    let member_id = engine.member_id();
+    let endpoint = Endpoint::new(socket, &key, member_id, roster.clone(), config.to_transport_config())?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_name("replay")
+        .max_blocking_threads(MAX_REPLAY_THREADS)
+        .build()?;
+    let (handle, threads) = driver::start((hooks.wrap_engine)(engine), endpoint, flusher, reader.clone(), clock)?;
+    let name = &roster.members[member_id.index()].name;
+    tracing::info!(name, %peer_address, %api_address, roster_version = roster.version, "node started");
+
+    let router = api::create_router(handle.clone(), reader, tokens, &server);
+    let result = runtime.block_on(server.serve(router, async {
+        tokio::select! {
+            result = stop => result,
+            () = handle.wait_for_exit() => Ok(()),
+        }
+    }));
+    drop(runtime);
+    threads.stop()?;
+    tracing::info!("node stopped");
+    result
+}
+
+fn install_logger(config: &LogConfig) {
+    let level = match config.level {
+        LogLevel::Error => Level::ERROR,
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+        LogLevel::Trace => Level::TRACE,
+    };
+    // Reporting a failed write would panic when standard error is a file on a full disk.
+    let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr).log_internal_errors(false);
+    // An error means that the embedding program has installed its own logger.
+    let _ = match config.format {
+        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).try_init(),
+        LogFormat::Json => builder.json().flatten_event(true).try_init(),
+    };
 }

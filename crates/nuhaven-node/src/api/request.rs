@@ -1,0 +1,110 @@
+//! Strict parsing of query parameters, message ids and bodies.
+
+use std::{fmt::Display, str::FromStr, time::Duration};
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequestParts, Path};
+use axum::http::request::Parts;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use nuhaven_proto::types::MessageId;
+
+use super::{ApiError, ApiResult};
+
+/// Checkpoints and rosters that are read or parsed at one time.
+pub const MAX_LARGE_BODIES: usize = 16;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The query parameters that a handler has not yet taken.
+pub struct Query {
+    pairs: Vec<(String, String)>,
+    known_names: Vec<&'static str>,
+}
+
+impl Query {
+    pub fn take_all(&mut self, name: &'static str) -> Vec<String> {
+        self.known_names.push(name);
+        self.pairs.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
+    }
+
+    pub fn take_one<T: FromStr<Err: Display>>(&mut self, name: &'static str) -> ApiResult<Option<T>> {
+        match self.take_all(name).as_slice() {
+            [] => Ok(None),
+            [value] => value.parse().map(Some).map_err(|error| format!("{name} {value:?} is invalid: {error}")),
+            values => Err(format!("parameter {name} occurs {} times; the limit is 1", values.len())),
+        }
+        .map_err(create_parameter_error)
+    }
+
+    pub fn reject_unknown(self) -> ApiResult<()> {
+        let Some((name, _)) = self.pairs.first() else { return Ok(()) };
+        let known = if self.known_names.is_empty() { "none".to_owned() } else { self.known_names.join(", ") };
+        Err(create_parameter_error(format!("query parameter {name:?} is unknown; this route accepts {known}")))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Query {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+        Ok(Self { pairs: pairs.into_owned().collect(), known_names: Vec::new() })
+    }
+}
+
+/// Rejects every query parameter.
+pub struct NoQuery;
+
+impl<S: Sync> FromRequestParts<S> for NoQuery {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        Query::from_request_parts(parts, state).await?.reject_unknown().map(|()| Self)
+    }
+}
+
+/// The `{id}` segment of the path.
+pub struct PathId(pub MessageId);
+
+impl<S: Send + Sync> FromRequestParts<S> for PathId {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let Path(text) = Path::<String>::from_request_parts(parts, state).await.map_err(create_parameter_error)?;
+        parse_id("id", &text).map(Self)
+    }
+}
+
+pub fn parse_id(name: &str, text: &str) -> ApiResult<MessageId> {
+    text.parse().map_err(|_| {
+        create_parameter_error(format!("{name} {text:?} of {} bytes is not a message id of 64 hex digits", text.len()))
+    })
+}
+
+pub fn create_parameter_error(detail: impl ToString) -> ApiError {
+    ApiError::new(400, "invalid_parameter", detail)
+}
+
+/// Reads a body of at most `max_size` bytes. `name` is the body's name in errors.
+pub async fn read_body(mut body: Body, name: &str, max_size: usize) -> ApiResult<Bytes> {
+    let check_size = |size: u64, qualifier: &str| {
+        if size <= max_size as u64 {
+            return Ok(size as usize);
+        }
+        let detail = format!("{name}_size {size}{qualifier} exceeds max_{name}_size {max_size}");
+        Err(ApiError::new(413, "payload_too_large", detail))
+    };
+    let mut buffer = Vec::with_capacity(check_size(body.size_hint().lower(), "")?);
+    let read_frames = async {
+        while let Some(frame) = body.frame().await {
+            let data =
+                frame.map_err(|error| ApiError::new(400, "invalid_body", error))?.into_data().unwrap_or_default();
+            check_size((buffer.len() + data.len()) as u64, " or more")?;
+            buffer.extend_from_slice(&data);
+        }
+        Ok(buffer.into())
+    };
+    tokio::time::timeout(BODY_TIMEOUT, read_frames).await.map_err(|_| {
+        ApiError::new(408, "body_timeout", format!("the {name} did not arrive within {} s", BODY_TIMEOUT.as_secs()))
+    })?
+}

@@ -1,0 +1,91 @@
+//! Reading and applying the roster.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use bytes::Bytes;
+use nuhaven_client::types;
+use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, SignedRoster};
+
+use super::request::{NoQuery, read_body};
+use super::{Api, ApiError, ApiResult, run_blocking};
+
+const DURABILITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Get the current roster
+#[utoipa::path(get, path = "/v1/roster", responses((status = 200, body = types::Roster, description = "The roster")))]
+pub async fn get_roster(State(api): State<Arc<Api>>, _: NoQuery) -> Json<types::Roster> {
+    Json(describe_roster(&api.handle.get_roster()))
+}
+
+/// Get the current signed roster file
+#[utoipa::path(get, path = "/v1/roster/file",
+    responses((status = 200, content_type = "application/octet-stream", description = "The file")),
+)]
+pub async fn get_roster_file(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Bytes> {
+    Ok(api.handle.call(|event_loop| event_loop.engine().rosters().current().encode()).await?)
+}
+
+/// Apply a signed roster and spread it to all members
+#[utoipa::path(put, path = "/v1/roster",
+    request_body(description = "A signed roster file", content(("application/octet-stream"))),
+    responses(
+        (status = 200, body = types::Roster, description = "The roster is applied and on disk"),
+        (status = 409, description = "Stale, conflicting, or not the next version"),
+        (status = 413, description = "The file exceeds 8 MiB"),
+        (status = 422, description = "Under-signed, unsafe, or from another federation"),
+        (status = 503, description = "Storage has failed"),
+    ),
+)]
+pub async fn apply_roster(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> ApiResult<Json<types::Roster>> {
+    let check_storage = || api.handle.get_storage_error().map(ApiError::from_storage_error).map_or(Ok(()), Err);
+    let _permit = api.large_body_permits.acquire().await;
+    let bytes = read_body(body, "roster", MAX_ROSTER_SIZE).await?;
+    let signed = run_blocking(|| SignedRoster::decode(bytes)).await?;
+    let roster = signed.roster().clone();
+    check_storage()?;
+    let application = api.handle.call(|event_loop| {
+        let now = event_loop.now();
+        event_loop.engine().apply_roster(now, signed)
+    });
+    let batch = application.await??;
+    while api.handle.call(|event_loop| event_loop.engine().durable_batch()).await? < batch {
+        check_storage()?;
+        tokio::time::sleep(DURABILITY_POLL_INTERVAL).await;
+    }
+    Ok(Json(describe_roster(&roster)))
+}
+
+fn describe_roster(Roster { federation, version, thresholds, budget, members, .. }: &Roster) -> types::Roster {
+    let members = members.iter().enumerate().map(|(index, member)| types::Member {
+        member_id: index as u16,
+        name: member.name.clone(),
+        signing_key: const_hex::encode(member.keys.signing),
+        addresses: member.addresses.clone(),
+        quota: types::Quota {
+            messages_per_second: member.quota.messages_per_second,
+            bytes_per_second: member.quota.bytes_per_second,
+            burst_messages: member.quota.burst_messages,
+            burst_bytes: member.quota.burst_bytes,
+        },
+        revoked: member.is_revoked,
+    });
+    types::Roster {
+        federation: const_hex::encode(federation.0),
+        version: *version,
+        thresholds: types::Thresholds {
+            sample_size: thresholds.sample_size,
+            echo_threshold: thresholds.echo_threshold,
+            feedback_threshold: thresholds.feedback_threshold,
+            ready_threshold: thresholds.ready_threshold,
+            commit_threshold: thresholds.commit_threshold,
+        },
+        budget: types::Budget {
+            messages_per_second: budget.messages_per_second,
+            bytes_per_second: budget.bytes_per_second,
+        },
+        members: members.collect(),
+    }
+}

@@ -1,0 +1,142 @@
+//! Status, peers, evidence, health checks and metrics.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use nuhaven_client::types::{
+    Buffers, Evidence, EvidenceList, NodeState, Peer, PeerList, SampleStatus, SignedHeader, Status, StorageStatus,
+};
+use nuhaven_proto::message::Header;
+
+use super::request::NoQuery;
+use super::{Api, ApiError, ApiResult};
+use crate::driver::{EventLoop, Snapshot};
+use crate::metrics;
+use crate::stream::encode::{get_member_name, to_timestamp};
+
+/// Get the node's state, lag and buffers
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status, description = "The status")))]
+pub async fn get_status(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Json<Status>> {
+    Ok(Json(describe_status(&api, &api.handle.call(EventLoop::take_snapshot).await?)))
+}
+
+/// List the peers that this node exchanges votes or payloads with
+#[utoipa::path(get, path = "/v1/peers", responses((status = 200, body = PeerList, description = "The peers")))]
+pub async fn list_peers(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Json<PeerList>> {
+    let peers = api.handle.call(|event_loop| event_loop.engine().list_peers()).await?;
+    let roster = api.handle.get_roster();
+    let to_millis = |duration: Duration| duration.as_millis() as u64;
+    let peers = peers.into_iter().map(|peer| Peer {
+        name: get_member_name(&roster, peer.member).into_owned(),
+        member_id: peer.member.0,
+        in_sample: peer.is_in_sample,
+        subscriber: peer.is_subscriber,
+        parent: peer.is_parent,
+        child: peer.is_child,
+        responsive: peer.is_responsive,
+        idle_ms: peer.idle_time.map(to_millis),
+        round_trip_ms: peer.round_trip_time.map(to_millis),
+    });
+    Ok(Json(PeerList { peers: peers.collect() }))
+}
+
+/// List proofs of equivocation
+#[utoipa::path(get, path = "/v1/evidence", responses((status = 200, body = EvidenceList, description = "The proofs")))]
+pub async fn list_evidence(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Json<EvidenceList>> {
+    let proofs = api.handle.call(|event_loop| event_loop.engine().list_evidence()).await?;
+    let roster = api.handle.get_roster();
+    let evidence = proofs.iter().map(|proof| Evidence {
+        sender: get_member_name(&roster, proof.first.slot().sender).into_owned(),
+        sender_id: proof.first.slot().sender.0,
+        seq: proof.first.slot().seq.0,
+        first: describe_header(&proof.first),
+        second: describe_header(&proof.second),
+    });
+    Ok(Json(EvidenceList { evidence: evidence.collect() }))
+}
+
+/// Check that the engine thread responds
+#[utoipa::path(get, path = "/livez", responses((status = 200, body = String, description = "The node is running")))]
+pub async fn check_liveness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
+    Ok(api.handle.call(|_| "ok\n").await?)
+}
+
+/// Check that the node is in state `ready`
+#[utoipa::path(get, path = "/readyz",
+    responses(
+        (status = 200, body = String, description = "The node is ready"),
+        (status = 503, description = "`code` is `recovering`, `cut_off` or `storage_failed`"),
+    ),
+)]
+pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
+    let Json(Status { state, lag_ms, backlog_messages, sample, storage, .. }) = get_status(State(api), NoQuery).await?;
+    if let Some(error) = storage.error {
+        return Err(ApiError::from_storage_error(&error));
+    }
+    if state == NodeState::Ready {
+        return Ok("ready\n");
+    }
+    let (state, SampleStatus { size, responsive, required, .. }) = (state.as_str(), sample);
+    let detail = format!(
+        "the node is in state {state} with a lag of {lag_ms} ms: {responsive} of {size} sample members respond \
+         ({required} required), and the backlog is {backlog_messages} messages"
+    );
+    Err(ApiError::new(503, state, detail))
+}
+
+/// Get Prometheus metrics
+#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, description = "OpenMetrics text")))]
+pub async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult<impl IntoResponse> {
+    let snapshot = api.handle.call(EventLoop::take_snapshot).await?;
+    let text = metrics::encode_metrics(&api, &snapshot, &describe_status(&api, &snapshot));
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
+}
+
+fn describe_status(api: &Api, snapshot: &Snapshot) -> Status {
+    let (roster, engine) = (api.handle.get_roster(), &snapshot.engine);
+    let thresholds = roster.thresholds;
+    Status {
+        name: get_member_name(&roster, snapshot.member_id).into_owned(),
+        member_id: snapshot.member_id.0,
+        federation: const_hex::encode(roster.federation.0),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        state: snapshot.heartbeat.state,
+        lag_ms: snapshot.heartbeat.lag_ms,
+        backlog_messages: engine.backlog_messages,
+        uptime_seconds: snapshot.uptime.as_secs(),
+        roster_version: roster.version,
+        member_count: roster.active_ids().count(),
+        evidence_count: snapshot.evidence_count,
+        sample: SampleStatus {
+            size: engine.sample_size,
+            responsive: engine.responsive_sample_size,
+            required: thresholds.echo_threshold.max(thresholds.ready_threshold).max(thresholds.commit_threshold).into(),
+            subscribers: engine.subscriber_count,
+        },
+        buffers: Buffers {
+            outbox_messages: engine.outbox_messages,
+            outbox_bytes: engine.outbox_bytes,
+            tracked_messages: engine.tracked_messages,
+            cache_bytes: engine.cache_bytes,
+        },
+        storage: StorageStatus {
+            disk_bytes: api.reader.get_statistics().disk_bytes,
+            oldest_cursor: api.reader.get_oldest_cursor().to_string(),
+            end_cursor: api.reader.get_end_cursor().to_string(),
+            error: api.handle.get_storage_error().map(str::to_owned),
+        },
+    }
+}
+
+fn describe_header(header: &Header) -> SignedHeader {
+    let signature = header.signature();
+    SignedHeader {
+        id: header.id().to_string(),
+        timestamp: to_timestamp(header.timestamp_micros()).to_string(),
+        signature: const_hex::encode(signature),
+        header: const_hex::encode(&header.bytes()[signature.len()..]),
+    }
+}

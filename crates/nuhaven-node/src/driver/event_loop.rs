@@ -1,0 +1,201 @@
+//! The loop of the engine thread.
+
+use std::sync::{Arc, atomic::Ordering};
+use std::{thread, time::Duration};
+
+use nuhaven_client::types::{Heartbeat, NodeState};
+use nuhaven_net::Endpoint;
+use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol};
+use nuhaven_proto::message::Content;
+use nuhaven_proto::types::{MemberId, Now};
+use nuhaven_store::Reader;
+use tokio::sync::{mpsc, oneshot};
+
+use super::waiters::{PublishOutcome, Waiters};
+use super::wake_limiter::WakeLimiter;
+use super::{Clock, Job, Shared};
+
+/// Keeps a burst of client requests from delaying peer traffic.
+const MAX_JOBS_PER_ITERATION: usize = 256;
+const HEARTBEAT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_WAIT: Duration = Duration::from_secs(1);
+
+pub struct EventLoop {
+    protocol: Box<dyn Protocol>,
+    endpoint: Endpoint,
+    reader: Reader,
+    shared: Arc<Shared>,
+    clock: Clock,
+    now: Now,
+    output: Output,
+    waiters: Waiters,
+    next_heartbeat_refresh: Duration,
+}
+
+/// The input of the status document and of the metrics.
+pub struct Snapshot {
+    pub member_id: MemberId,
+    pub heartbeat: Heartbeat,
+    pub engine: engine::Status,
+    pub transport: nuhaven_net::Counters,
+    pub evidence_count: usize,
+    pub uptime: Duration,
+}
+
+impl EventLoop {
+    pub(super) fn new(
+        protocol: Box<dyn Protocol>,
+        endpoint: Endpoint,
+        reader: Reader,
+        shared: Arc<Shared>,
+        clock: Clock,
+    ) -> Self {
+        Self {
+            protocol,
+            endpoint,
+            reader,
+            shared,
+            clock,
+            now: clock.now(),
+            output: Output::default(),
+            waiters: Waiters::default(),
+            next_heartbeat_refresh: Duration::ZERO,
+        }
+    }
+
+    pub fn engine(&mut self) -> &mut Engine {
+        self.protocol.engine()
+    }
+
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    /// Replies when the message is saved, or when `timeout` has passed and the message is on disk.
+    pub fn publish(&mut self, content: Content, timeout: Duration, reply: oneshot::Sender<PublishOutcome>) {
+        if self.shared.storage_failure.get().is_some() {
+            return drop(reply.send(PublishOutcome::StorageFailed));
+        }
+        match self.protocol.engine().publish(self.now, content) {
+            Ok(published) => self.waiters.insert(published, self.now.monotonic + timeout, reply),
+            Err(error) => drop(reply.send(PublishOutcome::Refused(error))),
+        }
+    }
+
+    pub fn get_heartbeat(&mut self) -> Heartbeat {
+        let lag = match self.shared.storage_failure.get() {
+            Some(failure) => self.now.monotonic.saturating_sub(failure.time),
+            None => self.engine().get_status().lag,
+        };
+        Heartbeat { state: self.get_state(), lag_ms: lag.as_millis() as u64 }
+    }
+
+    pub fn get_state(&mut self) -> NodeState {
+        match self.engine().state() {
+            _ if self.shared.storage_failure.get().is_some() => NodeState::CutOff,
+            engine::NodeState::Recovering => NodeState::Recovering,
+            engine::NodeState::Ready => NodeState::Ready,
+            engine::NodeState::CutOff => NodeState::CutOff,
+        }
+    }
+
+    pub fn take_snapshot(&mut self) -> Snapshot {
+        Snapshot {
+            member_id: self.engine().member_id(),
+            heartbeat: self.get_heartbeat(),
+            engine: self.engine().get_status(),
+            transport: self.endpoint.counters(),
+            evidence_count: self.engine().list_evidence().len(),
+            uptime: self.now.monotonic,
+        }
+    }
+
+    pub(super) fn run(mut self, mut jobs: mpsc::Receiver<Job>) {
+        let mut limiter = WakeLimiter::default();
+        while !self.shared.is_stopping.load(Ordering::Acquire) {
+            self.now = self.clock.now();
+            // A node that cannot write leaves the network, as if it had crashed, and keeps answering clients.
+            let is_online = self.shared.storage_failure.get().is_none();
+            let durable_batch = self.shared.durable_batch.load(Ordering::Acquire);
+            let has_new_batch = durable_batch > self.engine().durable_batch();
+            if has_new_batch {
+                self.engine().handle_durable(durable_batch);
+            }
+            let has_more_packets = is_online && self.receive_packets();
+            for job in std::iter::from_fn(|| jobs.try_recv().ok()).take(MAX_JOBS_PER_ITERATION) {
+                job(&mut self);
+            }
+            if is_online {
+                self.handle_output();
+                self.waiters.handle_timeouts(self.now.monotonic, durable_batch);
+            } else {
+                self.waiters.handle_storage_failure(durable_batch);
+            }
+            if has_new_batch {
+                let end = self.reader.get_end_cursor();
+                self.shared.log_end.send_if_modified(|cursor| std::mem::replace(cursor, end) != end);
+            }
+            self.refresh_heartbeat();
+            if !has_more_packets && jobs.is_empty() {
+                // Nothing interrupts this sleep, so other threads make no system call to wake this one.
+                thread::sleep(limiter.take_token(self.clock.origin.elapsed()));
+                self.wait_for_input(is_online);
+            }
+        }
+    }
+
+    fn receive_packets(&mut self) -> bool {
+        let Self { protocol, endpoint, now, .. } = self;
+        endpoint.receive(now.monotonic, |peer, class, bytes| protocol.handle_packet(*now, peer, class, bytes))
+    }
+
+    fn handle_output(&mut self) {
+        self.protocol.poll_output(self.now, &mut self.output);
+        // The transport must know a new member before it is given packets for that member.
+        for event in &self.output.events {
+            if let Event::RosterChanged(roster) = event {
+                tracing::info!(version = roster.version, "roster changed");
+                self.endpoint.set_roster(roster.clone());
+                self.shared.roster.send_replace(roster.clone());
+            }
+        }
+        let send_time = self.clock.origin.elapsed();
+        for transmit in self.output.transmits.drain(..) {
+            self.endpoint.send(send_time, transmit);
+        }
+        self.endpoint.flush(send_time);
+        let member_id = self.engine().member_id();
+        for event in self.output.events.drain(..) {
+            match event {
+                Event::Delivered(header) if header.slot().sender == member_id => {
+                    self.waiters.handle_delivery(header.reference());
+                }
+                Event::Replaced { old, new } => self.waiters.handle_replacement(old, new),
+                Event::Delivered(_) | Event::RosterChanged(_) => {}
+            }
+        }
+    }
+
+    fn refresh_heartbeat(&mut self) {
+        let (state, previous) = (self.get_state(), self.shared.heartbeat.borrow().state);
+        match state {
+            _ if state == previous && self.now.monotonic < self.next_heartbeat_refresh => return,
+            _ if state == previous => {}
+            NodeState::Ready => tracing::info!(state = state.as_str(), "state changed"),
+            _ => tracing::warn!(state = state.as_str(), "state changed"),
+        }
+        self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
+        let heartbeat = self.get_heartbeat();
+        self.shared.heartbeat.send_replace(heartbeat);
+    }
+
+    fn wait_for_input(&self, is_online: bool) {
+        let now = self.clock.origin.elapsed();
+        let deadlines =
+            [Some(self.protocol.next_deadline()), self.endpoint.next_deadline(), self.waiters.next_deadline()];
+        let deadline = deadlines.into_iter().flatten().filter(|_| is_online).fold(now + MAX_WAIT, Duration::min);
+        if deadline > now {
+            self.endpoint.wait(&self.shared.waker, deadline - now, is_online);
+        }
+    }
+}

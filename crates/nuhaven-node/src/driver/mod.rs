@@ -1,0 +1,167 @@
+//! The engine thread, the disk thread, and the handle through which HTTP tasks reach them.
+
+mod event_loop;
+mod waiters;
+mod wake_limiter;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, anyhow};
+pub use event_loop::{EventLoop, Snapshot};
+use nuhaven_client::types::{Heartbeat, NodeState};
+use nuhaven_net::{Endpoint, Waker};
+use nuhaven_proto::engine::Protocol;
+use nuhaven_proto::roster::Roster;
+use nuhaven_proto::types::Now;
+use nuhaven_store::{Cursor, Flusher, Reader, StoreError};
+use tokio::sync::{mpsc, oneshot, watch};
+pub use waiters::PublishOutcome;
+
+const MAX_QUEUED_JOBS: usize = 1024;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+type Job = Box<dyn FnOnce(&mut EventLoop) + Send>;
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    origin: Instant,
+    offset_micros: i64,
+}
+
+impl Clock {
+    pub fn new(offset_ms: i64) -> Self {
+        Self { origin: Instant::now(), offset_micros: offset_ms.saturating_mul(1000) }
+    }
+
+    pub fn now(self) -> Now {
+        let unix_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        Now { monotonic: self.origin.elapsed(), unix_micros: unix_micros.saturating_add_signed(self.offset_micros) }
+    }
+}
+
+/// The engine thread has exited.
+pub struct Stopped;
+
+#[derive(Clone)]
+pub struct Handle {
+    jobs: mpsc::Sender<Job>,
+    shared: Arc<Shared>,
+}
+
+impl Handle {
+    /// Runs `function` on the engine thread.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut EventLoop) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        self.call_deferred(|event_loop, reply| drop(reply.send(function(event_loop)))).await
+    }
+
+    /// Runs `function` on the engine thread and waits for its reply, which it may send later.
+    pub async fn call_deferred<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut EventLoop, oneshot::Sender<T>) + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (reply, receiver) = oneshot::channel();
+        self.jobs.send(Box::new(|event_loop| function(event_loop, reply))).await.map_err(|_| Stopped)?;
+        self.shared.waker.wake();
+        receiver.await.map_err(|_| Stopped)
+    }
+
+    pub async fn wait_for_exit(&self) {
+        self.jobs.closed().await;
+    }
+
+    pub fn get_roster(&self) -> Arc<Roster> {
+        self.shared.roster.borrow().clone()
+    }
+
+    /// The state at the engine thread's last iteration.
+    pub fn get_heartbeat(&self) -> Heartbeat {
+        *self.shared.heartbeat.borrow()
+    }
+
+    pub fn get_storage_error(&self) -> Option<&str> {
+        self.shared.storage_failure.get().map(|failure| failure.message.as_str())
+    }
+
+    /// Changes once per durable batch that holds a delivery or a gap.
+    pub fn watch_log_end(&self) -> watch::Receiver<Cursor> {
+        self.shared.log_end.subscribe()
+    }
+}
+
+pub struct Threads {
+    shared: Arc<Shared>,
+    handles: [JoinHandle<()>; 2],
+}
+
+impl Threads {
+    /// Stops the engine and waits until its committed batches are on disk.
+    pub fn stop(self) -> Result<()> {
+        self.shared.is_stopping.store(true, Ordering::Release);
+        self.shared.waker.wake();
+        self.handles.into_iter().try_for_each(|handle| handle.join().map_err(|_| anyhow!("a node thread panicked")))
+    }
+}
+
+pub fn start(
+    mut protocol: Box<dyn Protocol>,
+    endpoint: Endpoint,
+    flusher: Flusher,
+    reader: Reader,
+    clock: Clock,
+) -> Result<(Handle, Threads)> {
+    let shared = Arc::new(Shared {
+        waker: Waker::new()?,
+        durable_batch: AtomicU64::new(0),
+        is_stopping: AtomicBool::new(false),
+        storage_failure: OnceLock::new(),
+        roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
+        heartbeat: watch::Sender::new(Heartbeat { state: NodeState::Recovering, lag_ms: 0 }),
+        log_end: watch::Sender::new(reader.get_end_cursor()),
+    });
+    let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
+    let disk_shared = shared.clone();
+    let disk = thread::Builder::new().name("disk".into()).spawn(move || {
+        if let Err(error) = flush_log(flusher, &disk_shared, clock) {
+            let message = error.to_string();
+            disk_shared.storage_failure.get_or_init(|| StorageFailure { message, time: clock.now().monotonic });
+            disk_shared.waker.wake();
+            tracing::error!(%error, "storage failed; the node serves only reads until it is restarted");
+        }
+    })?;
+    let event_loop = EventLoop::new(protocol, endpoint, reader, shared.clone(), clock);
+    let engine = thread::Builder::new().name("engine".into()).spawn(|| event_loop.run(job_receiver))?;
+    Ok((Handle { jobs, shared: shared.clone() }, Threads { shared, handles: [engine, disk] }))
+}
+
+struct Shared {
+    waker: Waker,
+    durable_batch: AtomicU64,
+    is_stopping: AtomicBool,
+    storage_failure: OnceLock<StorageFailure>,
+    roster: watch::Sender<Arc<Roster>>,
+    heartbeat: watch::Sender<Heartbeat>,
+    log_end: watch::Sender<Cursor>,
+}
+
+struct StorageFailure {
+    message: String,
+    time: Duration,
+}
+
+/// Runs until the engine thread drops the log writer.
+fn flush_log(mut flusher: Flusher, shared: &Shared, clock: Clock) -> Result<(), StoreError> {
+    while flusher.wait_for_batch(MAINTENANCE_INTERVAL) {
+        let batch = flusher.flush_batches()?;
+        if shared.durable_batch.fetch_max(batch, Ordering::AcqRel) < batch {
+            shared.waker.wake();
+        }
+        flusher.run_maintenance(clock.now())?;
+    }
+    Ok(())
+}

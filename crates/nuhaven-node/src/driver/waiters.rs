@@ -1,0 +1,148 @@
+//! Publish requests that wait for their message to be saved.
+
+use std::{collections::HashMap, time::Duration};
+
+use nuhaven_client::types::MessageState;
+use nuhaven_proto::engine::{PublishError, Published};
+use nuhaven_proto::types::{MessageId, MessageRef};
+use tokio::sync::oneshot;
+
+/// The longest time for which the waiter of a disconnected client is kept.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum PublishOutcome {
+    Accepted(MessageRef, MessageState),
+    Refused(PublishError),
+    /// Storage had failed before the request, and nothing is signed.
+    StorageFailed,
+    /// Storage failed while the message was being written. It may be found and sent after a restart.
+    Unknown,
+}
+
+#[derive(Default)]
+pub struct Waiters {
+    by_id: HashMap<MessageId, Vec<Waiter>>,
+    next_scan: Duration,
+    /// Whether a waiter is past its deadline and needs only its batch to become durable.
+    is_waiting_for_disk: bool,
+}
+
+struct Waiter {
+    published: Published,
+    deadline: Duration,
+    reply: oneshot::Sender<PublishOutcome>,
+}
+
+impl Waiters {
+    pub fn insert(&mut self, published: Published, deadline: Duration, reply: oneshot::Sender<PublishOutcome>) {
+        let deadline = if published.is_delivered { Duration::ZERO } else { deadline };
+        self.next_scan = self.next_scan.min(deadline);
+        self.by_id.entry(published.reference.id).or_default().push(Waiter { published, deadline, reply });
+    }
+
+    pub fn handle_delivery(&mut self, reference: MessageRef) {
+        for waiter in self.by_id.remove(&reference.id).unwrap_or_default() {
+            let _ = waiter.reply.send(PublishOutcome::Accepted(reference, MessageState::Saved));
+        }
+    }
+
+    pub fn handle_replacement(&mut self, old: MessageId, new: Published) {
+        for waiter in self.by_id.remove(&old).unwrap_or_default() {
+            self.insert(new, waiter.deadline, waiter.reply);
+        }
+    }
+
+    /// Answers the waiters that are past their deadline and whose message is on disk.
+    pub fn handle_timeouts(&mut self, now: Duration, durable_batch: u64) {
+        if now < self.next_scan && !self.is_waiting_for_disk {
+            return;
+        }
+        self.answer_if(durable_batch, |waiter| {
+            waiter.reply.is_closed() || waiter.deadline <= now && waiter.published.batch <= durable_batch
+        });
+        let mut deadlines = self.by_id.values().flatten().map(|waiter| waiter.deadline);
+        self.next_scan = deadlines.clone().filter(|deadline| *deadline > now).fold(now + SCAN_INTERVAL, Duration::min);
+        self.is_waiting_for_disk = deadlines.any(|deadline| deadline <= now);
+    }
+
+    pub fn handle_storage_failure(&mut self, durable_batch: u64) {
+        self.answer_if(durable_batch, |_| true);
+    }
+
+    pub fn next_deadline(&self) -> Option<Duration> {
+        (!self.by_id.is_empty()).then_some(self.next_scan)
+    }
+
+    fn answer_if(&mut self, durable_batch: u64, predicate: impl Fn(&mut Waiter) -> bool) {
+        self.by_id.retain(|_, waiters| {
+            for Waiter { published, reply, .. } in waiters.extract_if(.., &predicate) {
+                let state = if published.is_delivered { MessageState::Saved } else { MessageState::Pending };
+                let is_durable = published.batch <= durable_batch;
+                let accepted = PublishOutcome::Accepted(published.reference, state);
+                let _ = reply.send(if is_durable { accepted } else { PublishOutcome::Unknown });
+            }
+            !waiters.is_empty()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_secs(10);
+
+    fn create_published(batch: u64) -> Published {
+        let reference = MessageRef { id: MessageId([batch as u8; 32]), ..Default::default() };
+        Published { reference, batch, is_delivered: false }
+    }
+
+    fn insert_waiter(waiters: &mut Waiters, published: Published) -> oneshot::Receiver<PublishOutcome> {
+        let (reply, receiver) = oneshot::channel();
+        waiters.insert(published, DEADLINE, reply);
+        receiver
+    }
+
+    #[test]
+    fn confirms_nothing_before_its_batch_is_durable() {
+        for (is_delivered, state) in [(false, MessageState::Pending), (true, MessageState::Saved)] {
+            let (mut waiters, published) = (Waiters::default(), Published { is_delivered, ..create_published(5) });
+            let mut receiver = insert_waiter(&mut waiters, published);
+            waiters.handle_timeouts(DEADLINE, 4);
+            assert!(receiver.try_recv().is_err());
+            assert!(waiters.next_deadline() > Some(DEADLINE));
+            waiters.handle_timeouts(DEADLINE, 5);
+            assert_eq!(receiver.try_recv(), Ok(PublishOutcome::Accepted(published.reference, state)));
+        }
+    }
+
+    #[test]
+    fn replacement_moves_every_waiter() {
+        let (mut waiters, old, new) = (Waiters::default(), create_published(1), create_published(2));
+        let receivers = [insert_waiter(&mut waiters, old), insert_waiter(&mut waiters, old)];
+        waiters.handle_replacement(old.reference.id, new);
+        waiters.handle_delivery(new.reference);
+        for mut receiver in receivers {
+            assert_eq!(receiver.try_recv(), Ok(PublishOutcome::Accepted(new.reference, MessageState::Saved)));
+        }
+    }
+
+    #[test]
+    fn storage_failure_confirms_only_durable_messages() {
+        let (mut waiters, durable) = (Waiters::default(), create_published(1));
+        let mut first = insert_waiter(&mut waiters, durable);
+        let mut second = insert_waiter(&mut waiters, create_published(2));
+        waiters.handle_storage_failure(1);
+        assert_eq!(first.try_recv(), Ok(PublishOutcome::Accepted(durable.reference, MessageState::Pending)));
+        assert_eq!(second.try_recv(), Ok(PublishOutcome::Unknown));
+    }
+
+    #[test]
+    fn removes_waiters_of_disconnected_clients() {
+        let mut waiters = Waiters::default();
+        drop(insert_waiter(&mut waiters, create_published(1)));
+        waiters.handle_timeouts(SCAN_INTERVAL, 0);
+        assert_eq!(waiters.next_deadline(), None);
+    }
+}

@@ -1,0 +1,165 @@
+//! Accepts HTTP connections, with optional TLS, within connection and time limits.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{pin::pin, time::Duration};
+
+use anyhow::{Context, Result};
+use axum::Router;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio_rustls::{TlsAcceptor, rustls};
+
+use crate::config::{ApiConfig, TlsConfig};
+
+/// Bounds a request's head, and the response bytes that a connection queues before it writes.
+const MAX_BUFFER_SIZE: usize = 64 << 10;
+const LISTEN_BACKLOG: i32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The lifetime of a connection that presents no valid token.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also the idle timeout. It exceeds that of common client pools, so that a client does not reuse a closing connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A request extension that records whether the connection has presented a valid token.
+#[derive(Clone, Default)]
+pub struct Authenticated(pub Arc<AtomicBool>);
+
+#[derive(Clone)]
+pub struct Shutdown(watch::Receiver<bool>);
+
+impl Shutdown {
+    pub fn is_started(&self) -> bool {
+        *self.0.borrow()
+    }
+
+    pub async fn wait(&self) {
+        let _ = self.0.clone().wait_for(|is_started| *is_started).await;
+    }
+}
+
+pub struct Server {
+    listener: std::net::TcpListener,
+    tls: Option<TlsAcceptor>,
+    max_connections: usize,
+    shutdown: watch::Sender<bool>,
+}
+
+impl Server {
+    /// Raises the process's file descriptor limit, and reserves half of it so that clients cannot make the log fail.
+    pub fn new(listener: std::net::TcpListener, config: &ApiConfig) -> Result<Self> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise RLIMIT_NOFILE")?;
+        let max_connections = config.max_connections.min(maximum.map_or(usize::MAX, |limit| limit as usize / 2));
+        if max_connections < config.max_connections {
+            tracing::warn!(max_connections, "api.max_connections is lowered to half of RLIMIT_NOFILE");
+        }
+        listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+        let tls = config.tls.as_ref().map(load_tls).transpose()?;
+        Ok(Self { listener, tls, max_connections, shutdown: watch::Sender::new(false) })
+    }
+
+    pub fn max_connections(&self) -> usize {
+        self.max_connections
+    }
+
+    pub fn watch_shutdown(&self) -> Shutdown {
+        Shutdown(self.shutdown.subscribe())
+    }
+
+    /// Serves until `stop` completes, and then gives open requests [`CLOSE_TIMEOUT`] to finish.
+    pub async fn serve(self, router: Router, stop: impl Future<Output = Result<()>>) -> Result<()> {
+        let permits = Arc::new(Semaphore::new(self.max_connections));
+        let shutdown = self.watch_shutdown();
+        let listener = TcpListener::from_std(self.listener)?;
+        let result = tokio::select! {
+            biased;
+            result = stop => result,
+            result = accept_connections(listener, self.tls, router, permits.clone(), shutdown) => result,
+        };
+        self.shutdown.send_replace(true);
+        let _ = timeout(CLOSE_TIMEOUT, permits.acquire_many(self.max_connections as u32)).await;
+        result
+    }
+}
+
+pub fn load_tls(TlsConfig { certificate_file, key_file, .. }: &TlsConfig) -> Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate_file)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read PEM certificates from api.tls.certificate_file {certificate_file:?}"))?;
+    let key = PrivateKeyDer::from_pem_file(key_file)
+        .with_context(|| format!("cannot read a PEM private key from api.tls.key_file {key_file:?}"))?;
+    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .with_context(|| format!("{certificate_file:?} is not a certificate for the key in {key_file:?}"))?;
+    Ok(Arc::new(config).into())
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    permits: Arc<Semaphore>,
+    shutdown: Shutdown,
+) -> Result<()> {
+    loop {
+        let permit = permits.clone().acquire_owned().await?;
+        let stream = match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+            Ok(stream) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+                continue;
+            }
+        };
+        let (tls, router, shutdown) = (tls.clone(), router.clone(), shutdown.clone());
+        tokio::spawn(async move {
+            let _permit = permit;
+            let Some(tls) = tls else { return serve_connection(stream, router, shutdown).await };
+            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+                serve_connection(stream, router, shutdown).await;
+            }
+        });
+    }
+}
+
+async fn serve_connection(mut stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, shutdown: Shutdown) {
+    let authenticated = Authenticated::default();
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(authenticated.clone());
+        router.call(request)
+    });
+    let wait_for_close = async {
+        if timeout(AUTHENTICATION_TIMEOUT, shutdown.wait()).await.is_err() && authenticated.0.load(Ordering::Relaxed) {
+            shutdown.wait().await;
+        }
+    };
+    {
+        let mut builder = hyper::server::conn::http1::Builder::new();
+        builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_BUFFER_SIZE);
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));
+        tokio::select! {
+            biased;
+            _ = &mut connection => {}
+            () = wait_for_close => {
+                connection.as_mut().graceful_shutdown();
+                return drop(timeout(CLOSE_TIMEOUT, connection).await);
+            }
+        }
+    }
+    // Closing with unread input resets the connection, and a client that is still uploading would lose the response.
+    let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+}

@@ -1,0 +1,56 @@
+# Prometheus alert rules. They assume that the scrape job is named "nuhaven". See docs/monitoring.md.
+groups:
+  - name: nuhaven
+    rules:
+      - alert: NuhavenDown
+        expr: up{job="nuhaven"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} does not answer scrapes" }
+      - alert: NuhavenStorageFailed
+        expr: nuhaven_storage_failed == 1
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} cannot write its log and serves only reads" }
+      - alert: NuhavenCutOff
+        expr: nuhaven_state{state="cut_off"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} reaches too few members to deliver messages" }
+      - alert: NuhavenRecoveryStalled
+        expr: nuhaven_state{state="recovering"} == 1
+        for: 10m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has been recovering for 10 minutes" }
+      - alert: NuhavenOutboxStalled
+        expr: nuhaven_outbox_messages > 0 and rate(nuhaven_engine_delivered_messages_total[2m]) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has pending messages and delivers nothing" }
+      - alert: NuhavenBehind
+        expr: nuhaven_lag_seconds > 5 and nuhaven_backlog_messages > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is behind its sample" }
+      - alert: NuhavenSampleDegraded
+        expr: (nuhaven_sample_members - nuhaven_sample_responsive_members) > 0.7 * (nuhaven_sample_members - nuhaven_sample_required_members)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is close to being cut off" }
+      - alert: NuhavenEquivocation
+        expr: delta(nuhaven_evidence[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} holds new evidence of equivocation" }
+      - alert: NuhavenDiskDamage
+        expr: nuhaven_storage_damaged_messages > 0 or increase(nuhaven_storage_repairs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} found damaged data on its disk" }
+      - alert: NuhavenPublishSlow
+        expr: histogram_quantile(0.99, rate(nuhaven_publish_duration_seconds_bucket[5m])) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} takes over 2 s to save a message at p99" }
+      - alert: NuhavenMemoryHigh
+        expr: process_resident_memory_bytes{job="nuhaven"} > 512e6
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} uses more than 512 MB of memory" }
