@@ -1,60 +1,75 @@
 //! Byzantine members, for `run` and `simulate`.
 //!
 //! A Byzantine node is an ordinary [`Engine`] behind a wrapper that filters its packets and adds crafted ones.
-//! Colluders share no channel: they coordinate through [`Coalition::seed`] and the wall clock. The wrapper is
-//! deterministic given its inputs.
+//! Colluders share no channel: they coordinate through [`Coalition::seed`] and the wall clock. Above the transport,
+//! the wrapper is deterministic given its inputs.
+
+mod behavior;
+mod context;
+mod equivocate;
+mod flood;
+mod forge;
+mod lie;
+mod node;
+mod relay;
+mod transport;
+mod votes;
+mod withhold;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use nuhaven_proto::engine::{Engine, Output, Protocol};
+pub use behavior::Behavior;
+use nuhaven_proto::engine::{Engine, Protocol};
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::roster::Roster;
-use nuhaven_proto::types::{Class, MemberId, Now};
+use nuhaven_proto::types::MemberId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// What the members of a coalition do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Behavior {
-    /// Send nothing.
-    Silent,
-    /// Accept relay duties and drop the payloads.
-    Drop,
-    /// Relay and serve late.
-    Delay,
-    /// Sign several messages for one slot.
-    Equivocate,
-    /// Advertise messages and refuse to serve them.
-    Withhold,
-    /// Send forged, false, replayed and malformed data.
-    Lie,
-    /// Exhaust quotas and request limits.
-    Flood,
-    /// Spread all other behaviors over the coalition.
-    Mixed,
-}
-
-impl std::str::FromStr for Behavior {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        clap::ValueEnum::from_str(name, true)
-    }
-}
+use crate::emulation::EmulationControl;
+use crate::scenario::{Operation, Role, Scenario};
 
 /// The knowledge that colluders share. Every member of one coalition gets an equal value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coalition {
     pub behavior: Behavior,
+    /// In ascending order.
     pub members: Vec<MemberId>,
+    /// The scenario's seed. Colluders derive each other's keys from it, and no honest member's.
     pub seed: u64,
     /// Start of the workload.
     pub start_unix_micros: u64,
-    /// End of the workload. No member signs a new message afterwards.
-    pub end_unix_micros: u64,
+    /// Length of the workload. No member signs a new message afterwards.
+    pub duration: Duration,
+    /// The time since the start and the isolated members of each scheduled partition.
+    pub partitions: Vec<(Duration, Vec<usize>)>,
+}
+
+/// Groups the Byzantine nodes of `scenario` by behavior.
+pub fn list_coalitions(scenario: &Scenario, start_unix_micros: u64) -> anyhow::Result<Vec<Coalition>> {
+    let mut members = BTreeMap::<Behavior, Vec<MemberId>>::new();
+    for (member, role) in (0..).map(MemberId).zip(&scenario.roles) {
+        if let Some(name) = &role.behavior {
+            members.entry(name.parse()?).or_default().push(member);
+        }
+    }
+    let partitions = scenario.faults.iter().filter(|fault| fault.operation == Operation::Partition);
+    let coalitions = members.into_iter().map(|(behavior, members)| Coalition {
+        behavior,
+        members,
+        seed: scenario.arguments.seed,
+        start_unix_micros,
+        duration: scenario.duration,
+        partitions: partitions.clone().map(|fault| (fault.at, fault.nodes.clone())).collect(),
+    });
+    Ok(coalitions.collect())
+}
+
+/// Returns whether the network must let a node with this role reach both sides of every partition.
+pub fn is_on_all_sides(role: &Role) -> bool {
+    let behavior = role.behavior.as_ref().and_then(|name| name.parse().ok());
+    matches!(behavior, Some(Behavior::EquivocatePartition | Behavior::Equivocate | Behavior::Mixed))
 }
 
 /// Named counts of a node's attack actions. Clones share the counts.
@@ -63,42 +78,24 @@ pub struct AttackCounters(Arc<Mutex<BTreeMap<&'static str, u64>>>);
 
 impl AttackCounters {
     pub fn to_map(&self) -> BTreeMap<String, u64> {
-        self.0.lock().expect("no holder panics").iter().map(|(name, count)| (name.to_string(), *count)).collect()
+        self.0.lock().iter().map(|(name, count)| (name.to_string(), *count)).collect()
     }
 
     fn increment(&self, name: &'static str) {
-        *self.0.lock().expect("no holder panics").entry(name).or_default() += 1;
+        *self.0.lock().entry(name).or_default() += 1;
     }
 }
 
 /// Turns `engine`, which runs with `key`, into a member of `coalition` that adds its actions to `counters`.
+///
+/// `link` controls the socket of a real process. Without it, attacks on the transport are left out.
 pub fn wrap_engine(
     engine: Engine,
-    _key: NodeKey,
-    _roster: Arc<Roster>,
-    _coalition: &Coalition,
+    key: NodeKey,
+    coalition: &Coalition,
     counters: AttackCounters,
+    link: Option<EmulationControl>,
 ) -> Box<dyn Protocol> {
-    Box::new(ByzantineNode { engine, counters })
-}
-
-struct ByzantineNode {
-    engine: Engine,
-    counters: AttackCounters,
-}
-
-impl Protocol for ByzantineNode {
-    fn handle_packet(&mut self, _now: Now, _peer: MemberId, _class: Class, _bytes: Bytes) {
-        self.counters.increment("ignored_packets");
-    }
-
-    fn poll_output(&mut self, _now: Now, _output: &mut Output) {}
-
-    fn next_deadline(&self) -> Duration {
-        Duration::from_secs(u32::MAX.into())
-    }
-
-    fn engine(&mut self) -> &mut Engine {
-        &mut self.engine
-    }
+    let context = context::Context::new(&engine, key, coalition, counters, link);
+    Box::new(node::ByzantineNode::new(engine, context))
 }

@@ -1,19 +1,15 @@
 //! The state that all simulated nodes share.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::anyhow;
-use clap::ValueEnum;
 use nuhaven_proto::roster::{Member, RosterHistory, SignedRoster};
-use nuhaven_proto::types::MemberId;
 use parking_lot::RwLock;
 
 use super::Options;
 use super::network::Network;
-use super::time::{MILLISECOND, Nanos, to_nanos, to_unix_micros};
+use super::time::{MILLISECOND, Nanos, to_unix_micros};
 use super::verifier::SharedVerifier;
-use crate::adversary::{Behavior, Coalition};
+use crate::adversary::{Coalition, list_coalitions};
 use crate::history::Catalog;
 use crate::scenario::{Scenario, format_node_name};
 
@@ -26,7 +22,7 @@ pub struct Environment {
     /// The first roster, verified once for all nodes.
     pub first_rosters: RosterHistory,
     /// Keyed by behavior name.
-    pub coalitions: BTreeMap<String, Coalition>,
+    pub coalitions: Vec<Coalition>,
     pub verifier: SharedVerifier,
     /// The order of its entries depends on thread timing, so no behavior may depend on an index's value.
     pub catalog: RwLock<Catalog>,
@@ -41,18 +37,7 @@ impl Environment {
             draft.budget = scenario.budget;
             draft.sample_size = options.full_quorums.then_some(member_count as u16);
         })?;
-        let mut coalitions = BTreeMap::new();
-        for (node, role) in scenario.roles.iter().enumerate() {
-            let Some(name) = &role.behavior else { continue };
-            let coalition = Coalition {
-                behavior: Behavior::from_str(name, true).map_err(|_| anyhow!("unknown behavior {name:?}"))?,
-                members: Vec::new(),
-                seed: scenario.arguments.seed,
-                start_unix_micros: to_unix_micros(origin),
-                end_unix_micros: to_unix_micros(origin + to_nanos(scenario.duration)),
-            };
-            coalitions.entry(name.clone()).or_insert(coalition).members.push(MemberId(node as u16));
-        }
+        let coalitions = list_coalitions(&scenario, to_unix_micros(origin))?;
         Ok(Self {
             network: Network::new(&scenario, options.mtu.into()),
             scenario,

@@ -59,6 +59,7 @@ pub struct Host {
     pub side: usize,
     /// Packets sent to this host that it has not collected yet, in any order.
     pub inbox: Mutex<Vec<(ArrivalKey, Envelope)>>,
+    is_on_all_sides: bool,
     site: u8,
     access_delay: Nanos,
 }
@@ -76,6 +77,7 @@ pub struct Network {
 impl Network {
     pub fn new(scenario: &Scenario, mtu: usize) -> Self {
         let hosts = scenario.roles.iter().map(|role| Host {
+            is_on_all_sides: crate::adversary::is_on_all_sides(role),
             site: role.site,
             access_delay: if role.is_satellite { SATELLITE_DELAY } else { 0 },
             ..Host::default()
@@ -104,6 +106,7 @@ impl Network {
     }
 
     pub fn is_connected(&self, first: MemberId, second: MemberId) -> bool {
-        self.hosts[first.index()].side == self.hosts[second.index()].side
+        let (first, second) = (&self.hosts[first.index()], &self.hosts[second.index()]);
+        first.side == second.side || first.is_on_all_sides || second.is_on_all_sides
     }
 }

@@ -132,15 +132,9 @@ impl Node {
         };
         let unix_micros = to_unix_micros(time).saturating_add_signed(self.clock_offset_micros);
         let engine = Engine::new(Now { monotonic: Duration::ZERO, unix_micros }, setup)?;
-        let protocol = match &scenario.roles[self.member.index()].behavior {
+        let protocol = match environment.coalitions.iter().find(|coalition| coalition.members.contains(&self.member)) {
             None => Box::new(engine),
-            Some(name) => wrap_engine(
-                engine,
-                self.key.clone(),
-                roster.clone(),
-                &environment.coalitions[name],
-                self.attack_counters.clone(),
-            ),
+            Some(coalition) => wrap_engine(engine, self.key.clone(), coalition, self.attack_counters.clone(), None),
         };
         self.process = Some(Process {
             protocol,

@@ -1,0 +1,166 @@
+//! The names of the attacks, and their assignment to a coalition's members.
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+/// What the members of a coalition do: one attack, a family of attacks, or all families.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Behavior {
+    /// Send nothing
+    Silent,
+    /// All drop-* attacks
+    Drop,
+    /// All delay-* attacks
+    Delay,
+    /// All equivocate-* attacks
+    Equivocate,
+    /// All withhold-* attacks
+    Withhold,
+    /// All lie-* attacks
+    Lie,
+    /// All flood-* attacks
+    Flood,
+    /// All other behaviors
+    Mixed,
+    /// Accept children and relay nothing
+    DropAll,
+    /// Behave correctly for a third of the workload, then all drop at once
+    DropLate,
+    /// Relay all but the same tenth of the messages
+    DropSome,
+    /// Relay copies of an old message in place of new ones
+    DropRepeat,
+    /// Relay, serve and vote after a growing delay
+    DelayAll,
+    /// Request payloads and read at 1 KB/s
+    DelayRead,
+    /// Send each of two versions to half of the network
+    EquivocateEven,
+    /// Send one version to just enough nodes for the echo threshold
+    EquivocateThreshold,
+    /// Sign 32 versions of a slot
+    EquivocateMany,
+    /// Send a second version after the first is delivered
+    EquivocateLate,
+    /// Send a near-threshold version, and vote for it only toward one victim
+    EquivocateVictim,
+    /// Send one version to each side of a partition
+    EquivocatePartition,
+    /// Run one key on two hosts
+    EquivocateTwin,
+    /// Echo first and serve nothing
+    WithholdAll,
+    /// Echo first and serve half of each payload
+    WithholdHalf,
+    /// Echo first and serve one payload per second, late
+    WithholdSlow,
+    /// Echo first and answer payload pulls with late headers
+    WithholdHeader,
+    /// Echo slots before their senders use them
+    WithholdPredict,
+    /// Publish descendants of a message that nobody gets
+    WithholdParent,
+    /// Publish to part of the network, to block vote groups
+    WithholdPartial,
+    /// Publish each message to a single node
+    WithholdSingle,
+    /// Go offline once an honest node cites a message that some nodes lack
+    WithholdCited,
+    /// Forge honest senders' messages
+    LieSignature,
+    /// Publish signatures on which Ed25519 verifiers disagree
+    LieMalleable,
+    /// Sign false links, predecessors, sequence numbers and federations
+    LieHeader,
+    /// Vote for and report false ids
+    LieVotes,
+    /// Sign different slots that have the same short name in vote frames
+    LieCollision,
+    /// Report false frontiers, retention floors and roster versions
+    LieFrontier,
+    /// Send false evidence against honest members
+    LieEvidence,
+    /// Replay old messages and packets
+    LieReplay,
+    /// Replay and corrupt encrypted datagrams
+    LieDatagram,
+    /// Send mutated and random packets
+    LieMalformed,
+    /// Publish valid messages at the quota
+    FloodQuota,
+    /// Publish valid messages far over the quota
+    FloodExcess,
+    /// Open an incarnation for every message
+    FloodIncarnation,
+    /// Subscribe and attach to every member
+    FloodSubscribe,
+    /// Send valid and invalid handshakes
+    FloodHandshake,
+    /// Pull the largest recent payloads
+    FloodPull,
+    /// Request vote snapshots, frontiers and old frames
+    FloodSnapshot,
+    /// Send full vote frames for unknown messages
+    FloodVotes,
+}
+
+impl Behavior {
+    pub const FAMILIES: [Self; 7] =
+        [Self::Equivocate, Self::Withhold, Self::Lie, Self::Flood, Self::Drop, Self::Delay, Self::Silent];
+
+    /// Returns the single attacks that this behavior consists of.
+    pub fn list_attacks(self) -> Vec<Self> {
+        if self == Self::Mixed {
+            return Self::FAMILIES.into_iter().flat_map(Self::list_attacks).collect();
+        }
+        let prefix = format!("{self}-");
+        let variants = Self::value_variants().iter().copied();
+        let attacks: Vec<_> = variants.filter(|attack| attack.to_string().starts_with(&prefix)).collect();
+        if attacks.is_empty() { vec![self] } else { attacks }
+    }
+
+    /// Returns the attack of each of `member_count` members. `seed` selects the attacks of a small coalition.
+    pub(super) fn assign_attacks(self, member_count: usize, seed: u64) -> Vec<Self> {
+        let families: &[Self] = if self == Self::Mixed { &Self::FAMILIES } else { &[self] };
+        let families: Vec<_> = families.iter().map(|family| family.list_attacks()).collect();
+        let first_rank = usize::from(seed as u16) * member_count;
+        let select_attack = |rank: usize| {
+            let attacks = &families[rank % families.len()];
+            attacks[rank / families.len() % attacks.len()]
+        };
+        (first_rank..first_rank + member_count).map(select_attack).collect()
+    }
+}
+
+impl std::fmt::Display for Behavior {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no variant is skipped").get_name())
+    }
+}
+
+impl std::str::FromStr for Behavior {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> anyhow::Result<Self> {
+        ValueEnum::from_str(name, true).map_err(|_| {
+            let names: Vec<_> = Self::value_variants().iter().map(Self::to_string).collect();
+            anyhow::anyhow!("unknown behavior {name:?}; expected one of {}", names.join(", "))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn mixed_assigns_every_attack_in_a_large_coalition_and_over_the_seeds_of_a_small_one() {
+        let expected = BTreeSet::from_iter(Behavior::Mixed.list_attacks());
+        assert_eq!(expected.len(), Behavior::value_variants().len() - Behavior::FAMILIES.len());
+        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.assign_attacks(70, 5)), expected);
+        assert_eq!(BTreeSet::from_iter((0..32).flat_map(|seed| Behavior::Mixed.assign_attacks(2, seed))), expected);
+    }
+}

@@ -1,0 +1,342 @@
+//! What every attack knows and can do: the clock, the members, signing and sending.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nuhaven_proto::engine::Engine;
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::message::{Content, Draft, Message};
+use nuhaven_proto::roster::Roster;
+use nuhaven_proto::topology::Topology;
+use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit, Votes};
+use nuhaven_proto::wire::{Name, Packet, Target, VoteQuery};
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::votes::{VoteBatch, VoteStreams};
+use super::{AttackCounters, Coalition};
+use crate::emulation::EmulationControl;
+use crate::scenario::derive_seed;
+
+pub const ROUNDS_PER_SECOND: u64 = 10;
+pub const ROUND_INTERVAL: Duration = Duration::from_millis(1000 / ROUNDS_PER_SECOND);
+/// Flood intensity: the datagrams per second at which one Byzantine node sends unsolicited traffic.
+const FLOOD_DATAGRAMS_PER_SECOND: u64 = 2000;
+const DATAGRAM_SIZE: usize = 1400;
+const MAX_RECENT_MESSAGES: usize = 256;
+const MAX_SERVED_MESSAGES: usize = 512;
+const MAX_DELAYED_PACKETS: usize = 65_536;
+/// Time between a claim and its payload, so that jitter does not reorder them.
+const CLAIM_LEAD_TIME: Duration = Duration::from_millis(20);
+const INJECTION_COUNT: usize = 3;
+
+pub struct Context {
+    pub now: Now,
+    pub own_id: MemberId,
+    pub key: NodeKey,
+    pub roster: Arc<Roster>,
+    pub coalition: Coalition,
+    pub counters: AttackCounters,
+    pub link: Option<EmulationControl>,
+    pub rng: ChaCha8Rng,
+    /// The members outside the coalition, in a random order that all colluders share.
+    pub honest_members: Arc<[MemberId]>,
+    /// The latest received messages of honest senders, oldest first.
+    pub recent_messages: VecDeque<Message>,
+    pub votes: VoteStreams,
+    /// Packets that leave at the next poll.
+    pub transmits: Vec<Transmit>,
+    /// The last message of this node's own chain.
+    pub tip: Option<MessageRef>,
+    topology: Topology,
+    served_messages: BTreeMap<Name, Message>,
+    delayed_packets: BTreeMap<(Duration, u64), Transmit>,
+    delayed_total: u64,
+    datagram_budget: i64,
+}
+
+impl Context {
+    pub fn new(
+        engine: &Engine,
+        key: NodeKey,
+        coalition: &Coalition,
+        counters: AttackCounters,
+        link: Option<EmulationControl>,
+    ) -> Self {
+        let (own_id, roster) = (engine.member_id(), engine.rosters().current().roster().clone());
+        Self {
+            now: Now::default(),
+            own_id,
+            key,
+            coalition: coalition.clone(),
+            counters,
+            link,
+            rng: ChaCha8Rng::from_seed(derive_seed(coalition.seed, "adversary", own_id.0.into())),
+            honest_members: list_honest_members(&roster, coalition),
+            recent_messages: VecDeque::new(),
+            votes: VoteStreams::default(),
+            transmits: Vec::new(),
+            tip: None,
+            topology: Topology::new(&roster),
+            served_messages: BTreeMap::new(),
+            delayed_packets: BTreeMap::new(),
+            delayed_total: 0,
+            datagram_budget: 0,
+            roster,
+        }
+    }
+
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.honest_members = list_honest_members(&roster, &self.coalition);
+        self.topology = Topology::new(&roster);
+        self.roster = roster;
+    }
+
+    /// Returns the time since the workload's start, or zero before it.
+    pub fn get_elapsed(&self) -> Duration {
+        Duration::from_micros(self.now.unix_micros.saturating_sub(self.coalition.start_unix_micros))
+    }
+
+    pub fn get_round(&self) -> u64 {
+        to_round(self.get_elapsed())
+    }
+
+    pub fn is_workload_running(&self) -> bool {
+        self.now.unix_micros >= self.coalition.start_unix_micros && self.get_elapsed() < self.coalition.duration
+    }
+
+    pub fn is_colluder(&self, member: MemberId) -> bool {
+        self.coalition.members.binary_search(&member).is_ok()
+    }
+
+    pub fn choose_honest_member(&mut self) -> MemberId {
+        self.honest_members.choose(&mut self.rng).copied().unwrap_or(self.own_id)
+    }
+
+    /// Floods concentrate on as many victims as there are colluders, so each receives one node's flood intensity.
+    pub fn choose_victim(&mut self) -> MemberId {
+        let victim_count = self.coalition.members.len().min(self.honest_members.len());
+        self.honest_members[..victim_count].choose(&mut self.rng).copied().unwrap_or(self.own_id)
+    }
+
+    pub fn record_message(&mut self, message: Message) {
+        if self.recent_messages.len() == MAX_RECENT_MESSAGES {
+            self.recent_messages.pop_front();
+        }
+        self.recent_messages.push_back(message);
+    }
+
+    /// Returns whether `member` forwards messages of `slot` to children.
+    pub fn is_relay_of(&self, member: MemberId, slot: Slot) -> bool {
+        self.topology.get_relay_stripe(member) == self.topology.get_message_stripe(Name::from_slot(slot))
+    }
+
+    /// Returns the first slot of an incarnation of this node that is above all its earlier ones.
+    pub fn open_incarnation(&self) -> Slot {
+        let after_tip = self.tip.map_or(0, |tip| tip.slot.seq.incarnation() + 1);
+        let incarnation = after_tip.max((self.now.unix_micros / 1_000_000) as u32);
+        Slot { sender: self.own_id, seq: Seq::new(self.roster.version, incarnation, 0) }
+    }
+
+    /// Returns a valid successor of [`Self::tip`] with a random payload.
+    pub fn create_draft(&mut self, payload_size: usize) -> Draft {
+        let has_successor =
+            |slot: &Slot| slot.seq.roster_version() == self.roster.version && slot.index() < Seq::MAX_INDEX;
+        let last_slot = self.tip.map(|tip| tip.slot).filter(has_successor);
+        let slot = last_slot.map_or_else(|| self.open_incarnation(), |slot| slot.with_index(slot.index() + 1));
+        let payload = self.generate_bytes(payload_size).into();
+        let content = Content { key_hash: KeyHash(self.rng.random()), payload, ..Content::default() };
+        let timestamp_micros = self.now.unix_micros;
+        Draft { federation: self.roster.federation, slot, prev: self.tip, timestamp_micros, content }
+    }
+
+    pub fn generate_bytes(&mut self, size: usize) -> Vec<u8> {
+        let mut bytes = vec![0; size];
+        self.rng.fill_bytes(&mut bytes);
+        bytes
+    }
+
+    /// Signs `draft` with this node's key, whoever its sender is.
+    pub fn sign_draft(&self, draft: &Draft) -> Message {
+        draft.sign(&self.key).expect("attacks create well-formed drafts")
+    }
+
+    /// Signs `draft` and makes it the tip.
+    pub fn extend_chain(&mut self, draft: &Draft) -> Message {
+        let message = self.sign_draft(draft);
+        self.tip = Some(message.header().reference());
+        message
+    }
+
+    /// Signs a valid successor of the tip, and sends it to nobody.
+    pub fn sign_successor(&mut self, payload_size: usize) -> Message {
+        let draft = self.create_draft(payload_size);
+        self.extend_chain(&draft)
+    }
+
+    /// Injects `message` and serves pulls for it.
+    pub fn publish_message(&mut self, message: Message) {
+        self.inject_bytes(message.header().slot(), message.bytes());
+        self.retain_message(message);
+    }
+
+    /// Serves pulls for `message`.
+    pub fn retain_message(&mut self, message: Message) {
+        let slot = message.header().slot();
+        if self.served_messages.len() == MAX_SERVED_MESSAGES {
+            self.served_messages.pop_first();
+        }
+        self.served_messages.insert(Name::from_slot(slot), message);
+    }
+
+    /// Sends `bytes` to random honest roots of the stripe of `slot`.
+    pub fn inject_bytes(&mut self, slot: Slot, bytes: &Bytes) {
+        let roots = self.topology.get_roots(self.topology.get_message_stripe(Name::from_slot(slot)));
+        let roots: Vec<_> = roots.iter().copied().filter(|root| !self.is_colluder(*root)).collect();
+        for root in roots.sample(&mut self.rng, INJECTION_COUNT) {
+            self.send_bytes(*root, Class::Inject, bytes.clone());
+        }
+    }
+
+    /// Makes `peer` accept `bytes`, an encoding of `reference`, outside the relay trees. A node accepts a pull response
+    /// once a voter has echoed the message, or any member has queried its slot.
+    pub fn send_directly(&mut self, peer: MemberId, reference: MessageRef, bytes: Bytes) {
+        if self.votes.is_subscriber(peer) {
+            self.send_votes(peer, &VoteBatch::new(vec![reference], Votes::ECHO));
+        } else {
+            self.send_slot_hint(peer, reference.slot);
+        }
+        self.send_pull_response(peer, bytes);
+    }
+
+    pub fn send_slot_hint(&mut self, peer: MemberId, slot: Slot) {
+        let query = VoteQuery { salt: self.rng.random(), slots: vec![slot], is_explicit: false };
+        self.send_packet(peer, &Packet::VoteQuery(query));
+    }
+
+    /// Answers the pull that a claim has just caused, before `peer` sends it.
+    pub fn send_pull_response(&mut self, peer: MemberId, bytes: Bytes) {
+        self.spend_budget(1);
+        self.send_after(CLAIM_LEAD_TIME, Transmit { peer, class: Class::Pull, bytes });
+    }
+
+    pub fn send_bytes(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
+        self.spend_budget(bytes.len() / DATAGRAM_SIZE + 1);
+        self.transmits.push(Transmit { peer, class, bytes });
+    }
+
+    pub fn send_packet(&mut self, peer: MemberId, packet: &Packet) {
+        self.send_bytes(peer, Class::Control, packet.encode());
+    }
+
+    pub fn send_votes(&mut self, peer: MemberId, batch: &Arc<VoteBatch>) {
+        let frame = self.votes.encode_frame(self.now, peer, batch);
+        self.send_bytes(peer, Class::Vote, frame);
+    }
+
+    /// Sends `batch` to every honest subscriber.
+    pub fn broadcast_votes(&mut self, batch: &Arc<VoteBatch>) {
+        for peer in self.votes.list_subscribers() {
+            self.send_votes(peer, batch);
+        }
+    }
+
+    pub fn send_after(&mut self, delay: Duration, transmit: Transmit) {
+        if self.delayed_packets.len() < MAX_DELAYED_PACKETS {
+            self.delayed_total += 1;
+            self.delayed_packets.insert((self.now.monotonic + delay, self.delayed_total), transmit);
+        }
+    }
+
+    /// Drops the engine's votes, payloads and reports. Sends its requests, and the replies that make it look healthy.
+    pub fn send_unless_helpful(&mut self, transmit: Transmit) {
+        let counter = match transmit.class {
+            Class::Vote => "dropped_vote_frames",
+            Class::Inject | Class::Push | Class::Pull => "dropped_payloads",
+            Class::Control => match Packet::decode(&transmit.bytes) {
+                Some(
+                    Packet::VoteReply(_)
+                    | Packet::EntryReply { .. }
+                    | Packet::FrontierReply(_)
+                    | Packet::Headers(_)
+                    | Packet::Unavailable(_)
+                    | Packet::Evidence(..),
+                ) => "dropped_replies",
+                _ => return self.transmits.push(transmit),
+            },
+        };
+        self.counters.increment(counter);
+    }
+
+    /// Tracks subscribers and serves crafted votes and messages. Returns true if nothing else needs `request`.
+    pub fn handle_request(&mut self, peer: MemberId, request: &Packet) -> bool {
+        match request {
+            _ if self.is_colluder(peer) => {}
+            Packet::Probe(probe) if probe.is_subscribed => self.votes.add_subscriber(peer),
+            Packet::VoteQuery(_) => self.votes.add_subscriber(peer),
+            Packet::EntryRequest { first_entry, count } => {
+                let reply = self.votes.find_entries(peer, *first_entry, *count);
+                return reply.inspect(|reply| self.send_packet(peer, reply)).is_some();
+            }
+            Packet::Pull { targets, is_header_only } => {
+                let messages = targets.iter().filter_map(|target| self.served_messages.get(&get_target_name(target)));
+                self.serve_messages(peer, messages.cloned().collect(), *is_header_only);
+            }
+            _ => {}
+        }
+        false
+    }
+
+    pub fn serve_messages(&mut self, peer: MemberId, messages: Vec<Message>, is_header_only: bool) {
+        if !is_header_only {
+            messages.iter().for_each(|message| self.send_bytes(peer, Class::Pull, message.bytes().clone()));
+        } else if !messages.is_empty() {
+            let headers = messages.iter().map(|message| message.header().bytes().clone()).collect();
+            self.send_packet(peer, &Packet::Headers(headers));
+        }
+    }
+
+    /// Whether this round's share of the flood intensity is not yet spent. Overspending reduces later rounds.
+    pub fn has_budget(&self) -> bool {
+        self.datagram_budget > 0
+    }
+
+    pub fn spend_budget(&mut self, datagram_count: usize) {
+        self.datagram_budget -= datagram_count as i64;
+    }
+
+    pub fn refill_budget(&mut self) {
+        self.datagram_budget = self.datagram_budget.min(0) + (FLOOD_DATAGRAMS_PER_SECOND / ROUNDS_PER_SECOND) as i64;
+    }
+
+    pub fn drain_transmits(&mut self, output: &mut Vec<Transmit>) {
+        output.append(&mut self.transmits);
+        while self.get_next_send_time() <= self.now.monotonic {
+            output.extend(self.delayed_packets.pop_first().map(|(_, transmit)| transmit));
+        }
+    }
+
+    pub fn get_next_send_time(&self) -> Duration {
+        self.delayed_packets.first_key_value().map_or(Duration::MAX, |((send_time, _), _)| *send_time)
+    }
+}
+
+pub fn to_round(elapsed: Duration) -> u64 {
+    (elapsed.as_micros() / ROUND_INTERVAL.as_micros()) as u64
+}
+
+pub fn get_target_name(target: &Target) -> Name {
+    match *target {
+        Target::Exact(MessageRef { slot, .. }) | Target::Slot(slot) => Name::from_slot(slot),
+        Target::Name(name) => name,
+    }
+}
+
+fn list_honest_members(roster: &Roster, coalition: &Coalition) -> Arc<[MemberId]> {
+    let mut members: Vec<_> = roster.active_ids().filter(|id| coalition.members.binary_search(id).is_err()).collect();
+    members.sort_by_cached_key(|member| derive_seed(coalition.seed, "victim order", member.0.into()));
+    members.into()
+}

@@ -1,0 +1,133 @@
+//! Floods of well-formed messages and requests.
+
+use std::cmp::Reverse;
+
+use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
+use nuhaven_proto::types::{MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::wire::{
+    FrontierQuery, MAX_FRAME_ENTRIES, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Probe, Target, VoteQuery,
+};
+use rand::RngExt;
+
+use super::context::Context;
+use super::node::Attack;
+use super::votes::{ALL_VOTES, VoteBatch};
+
+/// Upper bound of the size of a header with a `prev` and no links.
+const HEADER_SIZE: u64 = 200;
+
+/// Repeats one step at the flood intensity. The step must send at least one packet.
+pub struct Flood(pub fn(&mut Context));
+
+impl Attack for Flood {
+    fn run_round(&mut self, context: &mut Context) {
+        while context.has_budget() {
+            self.0(context);
+        }
+    }
+}
+
+/// Publishes as many messages and bytes as the quota allows. All colluders spend their burst at the same time.
+#[derive(Default)]
+pub struct QuotaFlood {
+    message_count: u64,
+    byte_count: u64,
+}
+
+impl Attack for QuotaFlood {
+    fn run_round(&mut self, context: &mut Context) {
+        let quota = context.roster.members[context.own_id.index()].quota;
+        let elapsed = context.get_elapsed();
+        let compute_allowance = |rate: u64, burst: u64| {
+            let has_burst = elapsed >= context.coalition.duration / 2;
+            rate * elapsed.as_millis() as u64 / 1000 + if has_burst { burst } else { 0 }
+        };
+        let max_messages = compute_allowance(quota.messages_per_second.into(), quota.burst_messages.into());
+        let max_bytes = compute_allowance(quota.bytes_per_second, quota.burst_bytes);
+        while self.message_count < max_messages {
+            let size = max_bytes.saturating_sub(self.byte_count) / (max_messages - self.message_count);
+            let message = context.sign_successor(MAX_PAYLOAD_SIZE.min(size.saturating_sub(HEADER_SIZE) as usize));
+            self.message_count += 1;
+            self.byte_count += message.bytes().len() as u64;
+            context.counters.increment("quota_messages");
+            context.publish_message(message);
+        }
+    }
+}
+
+/// Members exceed the message limit or the byte limit, depending on their id.
+pub fn publish_excess(context: &mut Context) {
+    let message = context.sign_successor([0, 8192, MAX_PAYLOAD_SIZE][context.own_id.index() % 3]);
+    context.counters.increment("excess_messages");
+    context.publish_message(message);
+}
+
+/// Each incarnation is a fork, which honest nodes keep as a tip of their frontier.
+pub fn publish_incarnation(context: &mut Context) {
+    /// A newer incarnation stops echoes for older ones, so a lower rate gets more of them delivered.
+    const DATAGRAM_COSTS: [usize; 3] = [0, 200, 1000];
+    let mut draft = context.create_draft(0);
+    (draft.slot, draft.prev) = (context.open_incarnation(), None);
+    let message = context.extend_chain(&draft);
+    context.counters.increment("incarnations");
+    context.publish_message(message);
+    context.spend_budget(DATAGRAM_COSTS[context.own_id.index() % DATAGRAM_COSTS.len()]);
+}
+
+/// Asks a member for its votes, its frontier digest and its stripe, whether or not it is in this node's sample.
+pub fn send_subscription(context: &mut Context) {
+    let (peer, salt) = (context.choose_honest_member(), Some(context.rng.random()));
+    let probe = Probe { roster_version: context.roster.version, is_subscribed: true, is_recovering: true, salt };
+    context.counters.increment("subscriptions");
+    context.send_packet(peer, &Packet::Probe(probe));
+    context.send_packet(peer, &Packet::Attach);
+}
+
+pub fn send_pull(context: &mut Context) {
+    const RECIPIENT_COUNT: usize = 20;
+    let mut headers: Vec<_> = context.recent_messages.iter().map(|message| message.header()).collect();
+    headers.sort_by_key(|header| Reverse(header.payload_size()));
+    let targets = headers.iter().take(MAX_PULL_TARGETS).map(|header| Target::Slot(header.slot())).collect();
+    let request = Packet::Pull { targets, is_header_only: false };
+    for _ in 0..RECIPIENT_COUNT {
+        let victim = context.choose_victim();
+        context.counters.increment("flood_pulls");
+        context.send_packet(victim, &request);
+    }
+}
+
+/// Sends one of the requests whose reply costs the most to compute or to send.
+pub fn send_snapshot_request(context: &mut Context) {
+    let (victim, salt) = (context.choose_victim(), context.rng.random());
+    let request = match context.rng.random_range(0..8) {
+        0 => {
+            // Old slots must be looked up in the log.
+            let recent_slots = context.recent_messages.iter().map(|message| message.header().slot());
+            let to_older_slot = |slot: Slot| slot.with_index(context.rng.random_range(0..=slot.index()));
+            let slots = recent_slots.cycle().take(MAX_QUERY_SLOTS).map(to_older_slot).collect();
+            Packet::VoteQuery(VoteQuery { salt, slots, is_explicit: context.rng.random() })
+        }
+        1 => Packet::EvidenceRequest { known: Vec::new() },
+        2 | 3 => {
+            let first_number = context.rng.random_range(0..=context.get_round() * 4);
+            Packet::FrameRequest { first_number, count: u8::MAX }
+        }
+        _ => Packet::FrontierQuery(FrontierQuery { salt, latest: Vec::new() }),
+    };
+    context.counters.increment("snapshot_requests");
+    context.send_packet(victim, &request);
+}
+
+/// Votes for the maximum number of nonexistent messages, in the name of an active honest sender.
+pub fn send_unknown_votes(context: &mut Context) {
+    const RECIPIENT_COUNT: usize = 40;
+    let sender = context.recent_messages.back().map_or(context.own_id, |message| message.header().slot().sender);
+    let chain = Slot { sender, seq: Seq::new(context.roster.version, context.rng.random(), 0) };
+    let create_entry = |index| MessageRef { slot: chain.with_index(index), id: MessageId(context.rng.random()) };
+    let batch = VoteBatch::new((0..MAX_FRAME_ENTRIES as u32).map(create_entry).collect(), ALL_VOTES);
+    for _ in 0..RECIPIENT_COUNT {
+        let victim = context.choose_victim();
+        context.counters.increment("unknown_vote_frames");
+        context.send_votes(victim, &batch);
+    }
+}

@@ -1,0 +1,188 @@
+//! The wrapper that places an [`Attack`] between an engine and the network.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nuhaven_proto::engine::{Engine, Event, Output, Protocol};
+use nuhaven_proto::message::Message;
+use nuhaven_proto::types::{Class, MemberId, Now, Transmit};
+use nuhaven_proto::wire::Packet;
+
+use super::context::{Context, ROUND_INTERVAL};
+use super::equivocate::Equivocations;
+use super::{Behavior, equivocate, flood, forge, lie, relay, transport, withhold};
+
+/// One attack. By default a node follows the network and answers probes, but casts no vote and relays nothing.
+pub(super) trait Attack: Send {
+    /// An offline node neither receives nor sends.
+    fn is_offline(&self) -> bool {
+        false
+    }
+
+    /// Sees every packet. Returns false to discard it.
+    fn admit_packet(&mut self, _context: &mut Context, _peer: MemberId, _class: Class, _bytes: &Bytes) -> bool {
+        true
+    }
+
+    /// Sees every received message of an honest sender.
+    fn handle_message(&mut self, _context: &mut Context, _message: &Message) {}
+
+    /// Returns true if the attack has dealt with `request`, which the engine then does not get.
+    fn handle_request(&mut self, _context: &mut Context, _peer: MemberId, _request: &Packet) -> bool {
+        false
+    }
+
+    /// Sends, delays or drops a packet of the engine.
+    fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
+        context.send_unless_helpful(transmit);
+    }
+
+    /// Removes the packets that leave through another socket.
+    fn divert_transmits(&mut self, _context: &Context, _transmits: &mut Vec<Transmit>) {}
+
+    /// Runs once per [`ROUND_INTERVAL`] of the workload.
+    fn run_round(&mut self, _context: &mut Context) {}
+}
+
+fn create_attack(attack: Behavior) -> Box<dyn Attack> {
+    match attack {
+        Behavior::Silent => Box::new(relay::Silent),
+        Behavior::DropLate => Box::new(relay::DropLate),
+        Behavior::DropSome => Box::new(relay::DropSome),
+        Behavior::DropRepeat => Box::new(relay::DropAndRepeat::default()),
+        Behavior::DelayAll => Box::new(relay::DelayAll),
+        Behavior::DelayRead => Box::new(transport::SlowReader::default()),
+        Behavior::EquivocateTwin => Box::new(equivocate::SecondHost::default()),
+        Behavior::WithholdAll => Box::new(withhold::FirstEcho::new(withhold::Service::Nothing)),
+        Behavior::WithholdHalf => Box::new(withhold::FirstEcho::new(withhold::Service::Half)),
+        Behavior::WithholdSlow => Box::new(withhold::FirstEcho::new(withhold::Service::Slow)),
+        Behavior::WithholdHeader => Box::new(withhold::FirstEcho::new(withhold::Service::Header)),
+        Behavior::WithholdSingle => Box::new(withhold::SingleRecipient),
+        Behavior::WithholdPredict => Box::new(withhold::PredictedEcho::default()),
+        Behavior::WithholdParent => Box::new(withhold::WithheldParent::default()),
+        Behavior::WithholdPartial => Box::new(withhold::PartialSend),
+        Behavior::WithholdCited => Box::new(withhold::OfflineOnceCited::default()),
+        Behavior::LieSignature => Box::new(forge::ForgedSignatures),
+        Behavior::LieMalleable => Box::new(forge::MalleableSignatures),
+        Behavior::LieHeader => Box::new(forge::FalseHeaders),
+        Behavior::LieEvidence => Box::new(forge::FalseEvidence),
+        Behavior::LieCollision => Box::new(forge::NameCollision::default()),
+        Behavior::LieVotes => Box::new(lie::FalseVotes::default()),
+        Behavior::LieFrontier => Box::new(lie::FalseFrontiers),
+        Behavior::LieReplay => Box::new(lie::Replay::new(false)),
+        Behavior::LieMalformed => Box::new(lie::Replay::new(true)),
+        Behavior::LieDatagram => Box::new(transport::DatagramReplay::default()),
+        Behavior::FloodQuota => Box::new(flood::QuotaFlood::default()),
+        Behavior::FloodExcess => Box::new(flood::Flood(flood::publish_excess)),
+        Behavior::FloodIncarnation => Box::new(flood::Flood(flood::publish_incarnation)),
+        Behavior::FloodSubscribe => Box::new(flood::Flood(flood::send_subscription)),
+        Behavior::FloodPull => Box::new(flood::Flood(flood::send_pull)),
+        Behavior::FloodSnapshot => Box::new(flood::Flood(flood::send_snapshot_request)),
+        Behavior::FloodVotes => Box::new(flood::Flood(flood::send_unknown_votes)),
+        Behavior::FloodHandshake => Box::new(transport::HandshakeFlood),
+        // The remaining equivocators act through `Equivocations`.
+        _ => Box::new(relay::DropAll),
+    }
+}
+
+pub(super) struct ByzantineNode {
+    engine: Engine,
+    engine_output: Output,
+    context: Context,
+    attack: Box<dyn Attack>,
+    equivocations: Equivocations,
+    next_round: u64,
+    next_round_time: Duration,
+}
+
+impl ByzantineNode {
+    pub fn new(engine: Engine, context: Context) -> Self {
+        let coalition = &context.coalition;
+        let attacks = coalition.behavior.assign_attacks(coalition.members.len(), coalition.seed);
+        let rank = coalition.members.binary_search(&context.own_id).expect("the coalition lists this node");
+        Self {
+            engine,
+            engine_output: Output::default(),
+            attack: create_attack(attacks[rank]),
+            equivocations: Equivocations::new(coalition, &attacks, rank),
+            context,
+            next_round: 0,
+            next_round_time: Duration::ZERO,
+        }
+    }
+
+    fn run_due_round(&mut self) {
+        let context = &mut self.context;
+        let round_micros = ROUND_INTERVAL.as_micros() as i64;
+        let offset_micros = context.now.unix_micros.wrapping_sub(context.coalition.start_unix_micros) as i64;
+        let remaining_micros = round_micros - offset_micros.rem_euclid(round_micros);
+        self.next_round_time = context.now.monotonic + Duration::from_micros(remaining_micros as u64);
+        if context.is_workload_running() && context.get_round() >= self.next_round {
+            self.next_round = context.get_round() + 1;
+            context.refill_budget();
+            self.equivocations.run_round(context);
+            self.attack.run_round(context);
+        }
+    }
+}
+
+impl Protocol for ByzantineNode {
+    fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes) {
+        let Self { context, attack, .. } = self;
+        context.now = now;
+        if attack.is_offline() || !attack.admit_packet(context, peer, class, &bytes) {
+            return context.counters.increment("ignored_packets");
+        }
+        match class {
+            Class::Vote => {}
+            Class::Control => {
+                let Some(packet) = Packet::decode(&bytes) else { return };
+                if context.handle_request(peer, &packet)
+                    || self.equivocations.handle_request(context, peer, &packet)
+                    || attack.handle_request(context, peer, &packet)
+                {
+                    return;
+                }
+            }
+            Class::Inject | Class::Push | Class::Pull => {
+                let Ok(message) = Message::decode(bytes.clone()) else { return };
+                if !context.is_colluder(peer) && !context.is_colluder(message.header().slot().sender) {
+                    attack.handle_message(context, &message);
+                    context.record_message(message);
+                }
+            }
+        }
+        self.engine.handle_packet(now, peer, class, bytes);
+    }
+
+    fn poll_output(&mut self, now: Now, output: &mut Output) {
+        self.context.now = now;
+        if self.attack.is_offline() {
+            return;
+        }
+        self.engine.poll_output(now, &mut self.engine_output);
+        for event in self.engine_output.events.drain(..) {
+            if let Event::RosterChanged(roster) = &event {
+                self.context.set_roster(roster.clone());
+            }
+            output.events.push(event);
+        }
+        for transmit in self.engine_output.transmits.drain(..) {
+            self.attack.filter_transmit(&mut self.context, transmit);
+        }
+        self.run_due_round();
+        self.context.drain_transmits(&mut output.transmits);
+        self.attack.divert_transmits(&self.context, &mut output.transmits);
+    }
+
+    fn next_deadline(&self) -> Duration {
+        if self.attack.is_offline() {
+            return self.context.now.monotonic + Duration::from_secs(1);
+        }
+        self.engine.next_deadline().min(self.next_round_time).min(self.context.get_next_send_time())
+    }
+
+    fn engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+}

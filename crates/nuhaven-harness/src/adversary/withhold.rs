@@ -1,0 +1,210 @@
+//! Attacks that advertise messages and do not serve them.
+
+use std::time::Duration;
+
+use nuhaven_proto::message::Message;
+use nuhaven_proto::types::{Class, MemberId, MessageRef, Transmit, Votes};
+use nuhaven_proto::wire::{Name, Packet};
+
+use super::context::{Context, ROUNDS_PER_SECOND, get_target_name};
+use super::node::Attack;
+use super::votes::{ALL_VOTES, VoteBatch};
+
+/// Time between echo frames per sample member: shorter than an honest node's, at a similar CPU cost.
+const ECHO_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
+/// Short enough for a reply to count as a success at the requester.
+const SLOW_SERVICE_DELAY: Duration = Duration::from_millis(70);
+
+/// What [`FirstEcho`] answers to a pull.
+pub enum Service {
+    Nothing,
+    /// A truncated message, or one whose second half is zeroed.
+    Half,
+    /// One payload per second, and a late "busy" for the rest.
+    Slow,
+    /// One payload per second, and only a late header for the rest.
+    Header,
+}
+
+/// Echoes each message on arrival, with no signature check and no fsync, to attract pulls.
+pub struct FirstEcho {
+    service: Service,
+    pending_echoes: Vec<MessageRef>,
+    next_frame_time: Duration,
+    next_service_time: Duration,
+}
+
+impl FirstEcho {
+    pub fn new(service: Service) -> Self {
+        Self { service, pending_echoes: Vec::new(), next_frame_time: Duration::ZERO, next_service_time: Duration::ZERO }
+    }
+}
+
+impl Attack for FirstEcho {
+    fn handle_message(&mut self, context: &mut Context, message: &Message) {
+        self.pending_echoes.push(message.header().reference());
+        self.run_round(context);
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        if context.now.monotonic >= self.next_frame_time && !self.pending_echoes.is_empty() {
+            let interval = ECHO_INTERVAL_PER_MEMBER * context.roster.thresholds.sample_size.into();
+            self.next_frame_time = context.now.monotonic + interval;
+            context.counters.increment("early_echo_frames");
+            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.pending_echoes), Votes::ECHO));
+        }
+    }
+
+    fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
+        let Packet::Pull { targets, .. } = request else { return false };
+        context.counters.increment("withheld_pulls");
+        let names: Vec<_> = targets.iter().map(get_target_name).collect();
+        let is_requested = |message: &&Message| names.contains(&Name::from_slot(message.header().slot()));
+        let messages: Vec<_> = context.recent_messages.iter().filter(is_requested).cloned().collect();
+        match self.service {
+            Service::Nothing => {}
+            Service::Half => {
+                for message in messages {
+                    let size = message.bytes().len();
+                    let mut bytes = message.bytes()[..size - message.header().payload_size().div_ceil(2)].to_vec();
+                    if context.get_round().is_multiple_of(2) {
+                        bytes.resize(size, 0);
+                    }
+                    context.counters.increment("half_payloads");
+                    context.send_bytes(peer, Class::Pull, bytes.into());
+                }
+            }
+            Service::Slow | Service::Header => {
+                let (class, bytes) = match messages.first().filter(|_| context.now.monotonic >= self.next_service_time)
+                {
+                    Some(message) => {
+                        self.next_service_time = context.now.monotonic + Duration::from_secs(1);
+                        (Class::Pull, message.bytes().clone())
+                    }
+                    None if matches!(self.service, Service::Header) => {
+                        let headers = messages.iter().map(|message| message.header().bytes().clone());
+                        (Class::Control, Packet::Headers(headers.collect()).encode())
+                    }
+                    None => (Class::Control, Packet::Unavailable(targets.clone()).encode()),
+                };
+                context.counters.increment("slow_replies");
+                context.send_after(SLOW_SERVICE_DELAY, Transmit { peer, class, bytes });
+            }
+        }
+        true
+    }
+}
+
+/// Echoes the slots that active senders will use next, so that its echo precedes the message itself.
+#[derive(Default)]
+pub struct PredictedEcho {
+    predictions: Vec<MessageRef>,
+}
+
+impl Attack for PredictedEcho {
+    fn handle_message(&mut self, context: &mut Context, message: &Message) {
+        let MessageRef { slot, id } = message.header().reference();
+        if context.is_workload_running() {
+            self.predictions.extend([2, 200].map(|lead| MessageRef { slot: slot.with_index(slot.index() + lead), id }));
+        }
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        if !self.predictions.is_empty() {
+            context.counters.increment("predicted_echo_frames");
+            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.predictions), Votes::ECHO));
+        }
+    }
+}
+
+/// Publishes endless descendants of a message that it never sends: by `prev`, and in a new incarnation by link.
+#[derive(Default)]
+pub struct WithheldParent {
+    parent: Option<MessageRef>,
+}
+
+impl Attack for WithheldParent {
+    fn run_round(&mut self, context: &mut Context) {
+        let parent = *self.parent.get_or_insert_with(|| context.sign_successor(0).header().reference());
+        let mut descendants = Vec::new();
+        while context.has_budget() {
+            let mut draft = context.create_draft([1024, 1024, 8192, 65_536][descendants.len() % 4]);
+            draft.content.links.push(parent);
+            if descendants.is_empty() && (context.get_round() + 1).is_multiple_of(5 * ROUNDS_PER_SECOND) {
+                (draft.slot, draft.prev) = (context.open_incarnation(), None);
+            }
+            let (message, victim) = (context.extend_chain(&draft), context.choose_victim());
+            descendants.push(message.header().reference());
+            context.counters.increment("orphan_messages");
+            context.send_directly(victim, message.header().reference(), message.bytes().clone());
+            context.publish_message(message);
+        }
+        if !descendants.is_empty() {
+            context.broadcast_votes(&VoteBatch::new(descendants, ALL_VOTES));
+        }
+    }
+}
+
+/// Gives valid messages only to nodes that do not relay them. Their echoes then name a message that other nodes lack,
+/// which blocks the whole vote group there.
+pub struct PartialSend;
+
+impl Attack for PartialSend {
+    fn run_round(&mut self, context: &mut Context) {
+        if context.has_budget() {
+            let message = context.sign_successor(64);
+            send_to_leaves(context, &message, [30, 50, 70][message.header().slot().index() as usize % 3]);
+        }
+    }
+}
+
+/// Gives each valid message to one node, so that the whole network must query and pull it.
+pub struct SingleRecipient;
+
+impl Attack for SingleRecipient {
+    fn run_round(&mut self, context: &mut Context) {
+        let (message, peer) = (context.sign_successor(1024), context.choose_honest_member());
+        context.counters.increment("single_recipient_messages");
+        context.send_slot_hint(peer, message.header().slot());
+        context.send_pull_response(peer, message.bytes().clone());
+        context.retain_message(message);
+    }
+}
+
+/// Gets messages delivered without a tenth of the honest nodes, and goes offline when one is cited.
+#[derive(Default)]
+pub struct OfflineOnceCited {
+    is_cited: bool,
+}
+
+impl Attack for OfflineOnceCited {
+    fn is_offline(&self) -> bool {
+        self.is_cited
+    }
+
+    fn handle_message(&mut self, context: &mut Context, message: &Message) {
+        if message.header().links().any(|link| link.slot.sender == context.own_id) {
+            context.counters.increment("offline_after_citation");
+            self.is_cited = true;
+        }
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        if context.has_budget() {
+            let message = context.sign_successor(1024);
+            send_to_leaves(context, &message, 90);
+            context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], ALL_VOTES));
+        }
+    }
+}
+
+/// Sends `message` to those of the last `percent` of the honest members that do not relay it.
+fn send_to_leaves(context: &mut Context, message: &Message, percent: usize) {
+    let members = context.honest_members.clone();
+    context.counters.increment("partially_sent_messages");
+    for &member in members.iter().rev().take(members.len() * percent / 100) {
+        if !context.is_relay_of(member, message.header().slot()) {
+            context.send_directly(member, message.header().reference(), message.bytes().clone());
+        }
+    }
+}
