@@ -55,9 +55,9 @@ impl Client {
         self.get_json("/v1/evidence").await
     }
 
-    /// Returns the cursor and the checkpoint from which a stream contains only future deliveries.
-    pub async fn get_log_end(&self) -> Result<LogEnd> {
-        self.get_json("/v1/checkpoint").await
+    /// Returns the cursor and the checkpoint `record_count` records before the end of the log, or at its start.
+    pub async fn get_checkpoint(&self, record_count: u64) -> Result<LogEnd> {
+        self.get_json(&format!("/v1/checkpoint?last={record_count}")).await
     }
 
     pub async fn get_roster(&self) -> Result<Roster> {

@@ -55,10 +55,8 @@ impl Client {
                 .json(checkpoint),
         };
         let StreamOptions { follow, payload, silence_timeout, .. } = options;
-        let response =
-            timeout(silence_timeout, send_request(request.query(&[("follow", follow), ("payload", payload)])))
-                .await
-                .map_err(|_| Error::Silent(silence_timeout))??;
+        let request = request.query(&[("follow", follow), ("payload", payload)]);
+        let response = limit_duration(silence_timeout, send_request(request)).await?;
         Ok(DeliveryStream { response, lines: LineSplitter::default(), silence_timeout, deadline: None })
     }
 }
@@ -109,6 +107,10 @@ impl Delivery {
         let encoded = encoded.ok_or_else(|| Error::InvalidArgument("the record was read with payload=false".into()))?;
         base64_simd::STANDARD.decode_to_vec(encoded).map_err(|_| Error::InvalidResponse("payload is not base64".into()))
     }
+}
+
+pub(crate) async fn limit_duration<T>(duration: Duration, request: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(duration, request).await.map_err(|_| Error::Silent(duration))?
 }
 
 /// Splits chunks into lines, and copies only the lines that span chunks.

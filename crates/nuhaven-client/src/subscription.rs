@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::publish::compute_retry_delay;
-use crate::types::{Checkpoint, Delivery, Gap, Heartbeat, NodeState, Status, StreamLine};
+use crate::stream::limit_duration;
+use crate::types::{Checkpoint, Delivery, Gap, Heartbeat, NodeState, StreamLine};
 use crate::{Client, DeliveryStream, Error, Result, Start, StreamOptions};
 
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +23,7 @@ pub struct SubscriptionOptions {
     pub silence_timeout: Duration,
     /// A node that lags more, or is not ready, is replaced as soon as another one is healthy. Default: 5 seconds.
     pub max_lag: Duration,
-    /// See [`StreamOptions::accept_gap`]. An empty checkpoint implies it until the first delivery.
+    /// See [`StreamOptions::accept_gap`].
     pub accept_gap: bool,
 }
 
@@ -36,11 +37,6 @@ impl Default for SubscriptionOptions {
 impl SubscriptionOptions {
     pub fn is_healthy(&self, state: NodeState, lag_ms: u64) -> bool {
         state == NodeState::Ready && Duration::from_millis(lag_ms) <= self.max_lag
-    }
-
-    fn to_stream_options(self, is_starting: bool) -> StreamOptions {
-        let Self { payload, silence_timeout, accept_gap, .. } = self;
-        StreamOptions { follow: true, payload, silence_timeout, accept_gap: accept_gap || is_starting }
     }
 }
 
@@ -67,8 +63,6 @@ pub struct Subscription {
     clients: Vec<Client>,
     checkpoint: Checkpoint,
     options: SubscriptionOptions,
-    /// True from an empty checkpoint until the first delivery.
-    is_starting: bool,
     /// Index in `clients` of the node that `connection` belongs to.
     client_index: usize,
     connection: Connection,
@@ -81,26 +75,25 @@ pub struct Subscription {
 }
 
 enum Connection {
-    /// Resolves to the node's federation id and the stream.
-    Opening(BoxFuture<'static, Result<(String, DeliveryStream)>>),
+    /// Resolves to the checkpoint at which the stream starts, and the stream.
+    Opening(BoxFuture<'static, Result<(Checkpoint, DeliveryStream)>>),
     Open(Box<DeliveryStream>),
 }
 
 impl Subscription {
     /// Creates a subscription to the messages that `checkpoint` lacks. It tries `clients` in order.
     ///
+    /// `Checkpoint::default()` starts at the oldest message that the first reachable node retains.
+    ///
     /// # Panics
     ///
     /// If `clients` is empty.
     pub fn new(clients: Vec<Client>, checkpoint: Checkpoint, options: SubscriptionOptions) -> Self {
-        let is_starting = checkpoint.entries().next().is_none();
-        let stream_options = options.to_stream_options(is_starting);
-        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), stream_options, Duration::ZERO);
+        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), options, Duration::ZERO);
         Self {
             clients,
             checkpoint,
             options,
-            is_starting,
             client_index: 0,
             connection,
             probe: None,
@@ -140,8 +133,8 @@ impl Subscription {
             let stream = match &mut self.connection {
                 Connection::Open(stream) => stream,
                 Connection::Opening(opening) => {
-                    let (federation, stream) = opening.await?;
-                    self.checkpoint.federation = Some(federation);
+                    let (checkpoint, stream) = opening.await?;
+                    self.checkpoint = checkpoint;
                     self.connection = Connection::Open(Box::new(stream));
                     return Ok(Event::Connected { url: self.get_url() });
                 }
@@ -181,15 +174,13 @@ impl Subscription {
             return None;
         }
         self.checkpoint.advance(sender_id, seq);
-        self.is_starting &= matches!(event, Event::Gap(_));
         Some(event)
     }
 
     fn select_client(&mut self, index: usize, delay: Duration) {
         self.client_index = index;
         self.probe = None;
-        let options = self.options.to_stream_options(self.is_starting);
-        self.connection = Connection::new(self.clients[index].clone(), self.checkpoint.clone(), options, delay);
+        self.connection = Connection::new(self.clients[index].clone(), self.checkpoint.clone(), self.options, delay);
     }
 
     fn get_url(&self) -> String {
@@ -198,14 +189,18 @@ impl Subscription {
 }
 
 impl Connection {
-    fn new(client: Client, checkpoint: Checkpoint, options: StreamOptions, delay: Duration) -> Self {
+    fn new(client: Client, mut checkpoint: Checkpoint, options: SubscriptionOptions, delay: Duration) -> Self {
+        let SubscriptionOptions { payload, silence_timeout, mut accept_gap, .. } = options;
         Self::Opening(Box::pin(async move {
             sleep(delay).await;
-            let federation = match &checkpoint.federation {
-                Some(federation) => federation.clone(),
-                None => get_status_within(&client, options.silence_timeout).await?.federation,
-            };
-            Ok((federation, client.stream_deliveries(&Start::Checkpoint(checkpoint), options).await?))
+            if checkpoint == Checkpoint::default() {
+                checkpoint = limit_duration(silence_timeout, client.get_checkpoint(u64::MAX)).await?.checkpoint;
+                // The node may prune its oldest segment between the two requests.
+                accept_gap = true;
+            }
+            let options = StreamOptions { follow: true, payload, silence_timeout, accept_gap };
+            let stream = client.stream_deliveries(&Start::Checkpoint(checkpoint.clone()), options).await?;
+            Ok((checkpoint, stream))
         }))
     }
 }
@@ -219,7 +214,7 @@ async fn find_healthy_client(
     let mut responses = FuturesUnordered::new();
     for (index, client) in clients.into_iter().enumerate() {
         if index != excluded_index {
-            responses.push(async move { (index, get_status_within(&client, options.silence_timeout).await) });
+            responses.push(async move { (index, limit_duration(options.silence_timeout, client.get_status()).await) });
         }
     }
     while let Some((index, response)) = responses.next().await {
@@ -228,8 +223,4 @@ async fn find_healthy_client(
         }
     }
     None
-}
-
-async fn get_status_within(client: &Client, duration: Duration) -> Result<Status> {
-    timeout(duration, client.get_status()).await.map_err(|_| Error::Silent(duration))?
 }

@@ -23,9 +23,9 @@ pub struct Arguments {
     /// Resume from this file if it exists, and keep it up to date. It is valid at every node of the federation.
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
-    /// Skip the messages that are already delivered, unless the checkpoint file exists.
-    #[arg(long)]
-    from_end: bool,
+    /// Start N records before the end of the log, unless the checkpoint file exists. 0 prints only new messages.
+    #[arg(long, value_name = "N")]
+    last: Option<u64>,
     /// Exit after the messages that are already delivered.
     #[arg(long)]
     no_follow: bool,
@@ -45,12 +45,13 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let clients = arguments.node.connect_all()?;
     let file = arguments.checkpoint.map(CheckpointFile::open).transpose()?;
-    let checkpoint = match file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten() {
-        Some(checkpoint) => checkpoint,
-        None if arguments.from_end => get_end_checkpoint(&clients).await?,
-        None => Checkpoint::default(),
+    let saved_checkpoint = file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten();
+    let checkpoint = match (saved_checkpoint, arguments.last) {
+        (Some(checkpoint), _) => checkpoint,
+        (None, Some(record_count)) => get_checkpoint(&clients, record_count).await?,
+        (None, None) => Checkpoint::default(),
     };
-    let end_checkpoint = if arguments.no_follow { Some(get_end_checkpoint(&clients).await?) } else { None };
+    let end_checkpoint = if arguments.no_follow { Some(get_checkpoint(&clients, 0).await?) } else { None };
     let mut unseen_entries = end_checkpoint.as_ref().map(|end| end.entries().peekable());
     let options = SubscriptionOptions {
         payload: !arguments.no_payload,
@@ -96,11 +97,11 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     save_checkpoint(subscription.checkpoint())
 }
 
-/// Returns the checkpoint at the end of the log of the first node that answers.
-async fn get_end_checkpoint(clients: &[Client]) -> Result<Checkpoint> {
+/// Returns the checkpoint `record_count` records before the end of the log of the first node that answers.
+async fn get_checkpoint(clients: &[Client], record_count: u64) -> Result<Checkpoint> {
     let mut errors = Vec::new();
     for client in clients {
-        match client.get_log_end().await {
+        match client.get_checkpoint(record_count).await {
             Ok(end) => return Ok(end.checkpoint),
             Err(error) => errors.push(error.to_string()),
         }

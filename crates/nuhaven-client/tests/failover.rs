@@ -1,0 +1,170 @@
+//! Retries and failover against scripted servers, which produce failures at exact byte positions.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use nuhaven_client::types::{Checkpoint, Delivery, Problem};
+use nuhaven_client::{Client, Error, Event, Publication, Subscription, SubscriptionOptions};
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+enum Reply {
+    /// Sends a status and a body, and closes the connection.
+    Close(u16, String),
+    /// Sends status 200 and a body, and keeps the connection open.
+    Stall(String),
+    /// Closes the connection without a response.
+    Disconnect,
+}
+
+struct MockNode {
+    client: Client,
+    requests: Arc<Mutex<Vec<String>>>,
+}
+
+impl MockNode {
+    /// Answers one connection with each of `replies`.
+    async fn start(replies: Vec<Reply>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
+        let node = Self { client, requests: Arc::default() };
+        let requests = node.requests.clone();
+        tokio::spawn(async move {
+            let mut open_sockets = Vec::new();
+            for reply in replies {
+                let mut socket = listener.accept().await.unwrap().0;
+                let request = read_request(&mut socket).await;
+                requests.lock().unwrap().push(request);
+                let (status, body) = match &reply {
+                    Reply::Close(status, body) => (*status, body),
+                    Reply::Stall(body) => (200, body),
+                    Reply::Disconnect => continue,
+                };
+                let response = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
+                socket.write_all(response.as_bytes()).await.unwrap();
+                open_sockets.extend(matches!(reply, Reply::Stall(_)).then_some(socket));
+            }
+            std::future::pending::<()>().await;
+        });
+        node
+    }
+
+    fn get_requests(&self) -> Vec<String> {
+        self.requests.lock().unwrap().clone()
+    }
+}
+
+async fn read_request(socket: &mut TcpStream) -> String {
+    let (mut reader, mut request) = (BufReader::new(socket), String::new());
+    while !request.ends_with("\r\n\r\n") {
+        assert_ne!(reader.read_line(&mut request).await.unwrap(), 0);
+    }
+    let body_size = find_header(&request, "content-length: ").map_or(0, |size| size.parse().unwrap());
+    reader.take(body_size).read_to_string(&mut request).await.unwrap();
+    request
+}
+
+fn find_header<'a>(request: &'a str, prefix: &str) -> Option<&'a str> {
+    request.lines().find_map(|line| line.strip_prefix(prefix))
+}
+
+fn format_deliveries(seqs: &[u64]) -> String {
+    seqs.iter().map(|&seq| serde_json::to_string(&Delivery { seq, ..Delivery::default() }).unwrap() + "\n").collect()
+}
+
+fn create_refusal(status: u16) -> Reply {
+    Reply::Close(status, serde_json::to_string(&Problem { status, ..Problem::default() }).unwrap())
+}
+
+/// The subscription has seen `seq` 0 of sender 0.
+fn create_subscription(nodes: &[&MockNode], silence_timeout: Duration) -> Subscription {
+    let mut checkpoint = Checkpoint::default();
+    checkpoint.advance(0, 0);
+    let clients = nodes.iter().map(|node| node.client.clone()).collect();
+    Subscription::new(clients, checkpoint, SubscriptionOptions { silence_timeout, ..Default::default() })
+}
+
+/// Cancels `next_event` every millisecond, which must neither lose an event nor postpone a timeout.
+async fn collect_seqs(subscription: &mut Subscription, count: usize) -> Result<Vec<u64>, Error> {
+    let collection = async {
+        let mut seqs = Vec::new();
+        while seqs.len() < count {
+            let event = timeout(Duration::from_millis(1), subscription.next_event()).await.ok().transpose()?;
+            if let Some(Event::Delivery(delivery)) = event {
+                seqs.push(delivery.seq);
+            }
+        }
+        Ok(seqs)
+    };
+    timeout(TEST_TIMEOUT, collection).await.unwrap()
+}
+
+#[tokio::test]
+async fn resumes_after_truncated_record_and_skips_repeats() {
+    let body = format_deliveries(&[1, 2, 3]);
+    let first = MockNode::start(vec![Reply::Close(200, body[..body.len() - 9].into())]).await;
+    let second = MockNode::start(vec![Reply::Stall(format_deliveries(&[2, 3, 4]))]).await;
+    let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
+    assert_eq!(collect_seqs(&mut subscription, 4).await.unwrap(), [1, 2, 3, 4]);
+    assert!(second.get_requests()[0].ends_with(r#"{"last_seen":[{"sender_id":0,"seq":"2"}]}"#));
+}
+
+#[tokio::test]
+async fn fails_over_from_silent_node() {
+    let first = MockNode::start(vec![Reply::Stall(format_deliveries(&[1]))]).await;
+    let second = MockNode::start(vec![Reply::Stall(format_deliveries(&[1, 2]))]).await;
+    let mut subscription = create_subscription(&[&first, &second], Duration::from_secs(1));
+    assert_eq!(collect_seqs(&mut subscription, 2).await.unwrap(), [1, 2]);
+}
+
+#[tokio::test]
+async fn fails_over_from_node_that_is_not_healthy() {
+    let status = json!({
+        "name": "", "member_id": 1, "federation": "", "version": "", "state": "ready", "lag_ms": 0,
+        "backlog_messages": 0, "uptime_seconds": 0, "roster_version": 1, "member_count": 2, "evidence_count": 0,
+        "sample": {"size": 2, "responsive": 2, "required": 2, "subscribers": 1},
+        "buffers": {"outbox_messages": 0, "outbox_bytes": 0, "tracked_messages": 0, "cache_bytes": 0},
+        "storage": {"disk_bytes": 0, "oldest_cursor": "", "end_cursor": ""},
+    });
+    for (state, lag_ms) in [("cut_off", 0), ("recovering", 0), ("ready", 60_000)] {
+        let heartbeat = json!({"heartbeat": {"state": state, "lag_ms": lag_ms}});
+        let first = MockNode::start(vec![Reply::Stall(format!("{}{heartbeat}\n", format_deliveries(&[1])))]).await;
+        let silent = MockNode::start(vec![]).await;
+        let healthy =
+            MockNode::start(vec![Reply::Close(200, status.to_string()), Reply::Stall(format_deliveries(&[2]))]).await;
+        let mut subscription = create_subscription(&[&first, &silent, &healthy], 2 * TEST_TIMEOUT);
+        assert_eq!(collect_seqs(&mut subscription, 2).await.unwrap(), [1, 2], "state {state}");
+    }
+}
+
+#[tokio::test]
+async fn pruned_checkpoint_fails_only_if_every_node_refuses_it() {
+    let first = MockNode::start(vec![create_refusal(410), create_refusal(410)]).await;
+    let second = MockNode::start(vec![Reply::Close(200, format_deliveries(&[1])), create_refusal(410)]).await;
+    let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
+    assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [1]);
+    assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap_err().problem().unwrap().status, 410);
+    assert_eq!((first.get_requests().len(), second.get_requests().len()), (2, 2));
+}
+
+#[tokio::test]
+async fn publish_retries_transient_errors_with_one_idempotency_key() {
+    let receipt = json!({"id": "id", "sender": "sender", "seq": "7", "state": "saved"}).to_string();
+    let replies = vec![Reply::Disconnect, create_refusal(503), create_refusal(429), Reply::Close(201, receipt)];
+    let node = MockNode::start(replies).await;
+    assert_eq!(node.client.publish_with_retry(&Publication::new("payload")).await.unwrap().seq, 7);
+    let requests = node.get_requests();
+    let keys: Vec<_> = requests.iter().map(|request| find_header(request, "idempotency-key: ").unwrap()).collect();
+    assert_eq!(keys, [keys[0]; 4]);
+}
+
+#[tokio::test]
+async fn publish_does_not_retry_permanent_error() {
+    let node = MockNode::start(vec![create_refusal(422), create_refusal(400)]).await;
+    let error = node.client.publish_with_retry(&Publication::new("payload")).await.unwrap_err();
+    assert_eq!(error.problem().unwrap().status, 422);
+}

@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""Print every retained and future delivery once, and fail over among nodes with a checkpoint.
+
+Usage: subscribe.py API_URL TOKEN_FILE [API_URL TOKEN_FILE]...
+"""
+
+import base64
+import itertools
+import json
+import sys
+import time
+from collections.abc import Iterator
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any
+from urllib.request import Request, urlopen
+
+SEQ_INDEX_BITS = 18  # seq >> SEQ_INDEX_BITS identifies an incarnation of the sender.
+SILENCE_TIMEOUT_SECONDS = 6
+MAX_LAG_MS = 5000
+
+
+def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
+    """Yield delivery and gap records from `nodes`, a list of API URLs with their tokens."""
+    last_seen: dict[tuple[int, int], dict[str, Any]] = {}
+    for api_url, token in itertools.cycle(nodes):
+        checkpoint = json.dumps({"last_seen": list(last_seen.values())}).encode()
+        url = f"{api_url}/v1/deliveries?follow=true&accept_gap=true"
+        request = Request(url, checkpoint, {"Authorization": f"Bearer {token}"})
+        try:
+            with urlopen(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
+                for line in map(json.loads, response):
+                    if "error" in line:
+                        raise ConnectionError(line["error"]["detail"])
+                    if heartbeat := line.get("heartbeat"):
+                        if heartbeat["state"] != "ready" or heartbeat["lag_ms"] > MAX_LAG_MS:
+                            raise ConnectionError(f"the node is behind: {heartbeat}")
+                        continue
+                    record = line.get("gap", line)
+                    sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
+                    last_seen[sender_id, int(seq) >> SEQ_INDEX_BITS] = {"sender_id": sender_id, "seq": seq}
+                    yield record
+        except (OSError, HTTPException, ValueError) as error:
+            print(f"{api_url}: {error!r}", file=sys.stderr)
+        time.sleep(0.5)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 3 or len(sys.argv) % 2 == 0:
+        sys.exit(__doc__)
+    tokens = [Path(path).read_text("utf-8-sig").strip() for path in sys.argv[2::2]]
+    for record in follow_records(list(zip(sys.argv[1::2], tokens))):
+        # repr() escapes terminal control characters in text from other members.
+        if "payload" in record:
+            text = base64.b64decode(record["payload"]).decode(errors="replace")
+            print(f"{record['sender']!r}: {text!r}", flush=True)
+        else:
+            print(f"{record['sender']!r}: seq {record['first_seq']} to {record['last_seq']} is pruned", flush=True)
