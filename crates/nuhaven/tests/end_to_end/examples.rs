@@ -1,0 +1,34 @@
+//! The programs in `examples/`.
+
+use std::process::Command;
+
+use crate::support::{Process, Testnet, wait_until};
+
+#[test]
+fn curl_and_python_examples_publish_and_fail_over() {
+    let testnet = Testnet::start(10);
+    let create_command = |name: &str| {
+        let mut command = Command::new(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
+        command.env("NUHAVEN_TOKEN", &testnet.nodes[0].token);
+        command
+    };
+    let mut command = create_command("subscribe.py");
+    for node in &testnet.nodes[1..3] {
+        command.arg(&node.api).arg(node.config.with_file_name("read.token"));
+    }
+    let subscriber = Process::spawn(&mut command, b"");
+
+    let api = &testnet.nodes[0].api;
+    let output = Process::spawn(create_command("curl.sh").arg(api), b"").expect_success().read_stdout();
+    assert!(output.ends_with("}\nUse Route 12\n"), "{output}");
+    wait_until("subscribe.py has two messages", || subscriber.read_stdout().lines().count() >= 2);
+
+    testnet.kill_node(1);
+    let link = testnet.wait_for_deliveries(0, 1).read_fields("id").remove(0);
+    Process::spawn(create_command("publish.py").args([api, &link]), b"Reopened\x1b").expect_success();
+    assert_eq!(testnet.wait_for_deliveries(0, 3).read_json_lines()[2]["links"][0], link);
+    wait_until("subscribe.py has three messages", || subscriber.read_stdout().lines().count() >= 3);
+    let expected_lines =
+        ["Route 9 is closed", "Use Route 12", r"Reopened\x1b"].map(|text| format!("'node-0000': '{text}'\n"));
+    assert_eq!(subscriber.read_stdout(), expected_lines.concat());
+}

@@ -1,0 +1,9 @@
+//! Tests of the `nuhaven` binary with real processes, sockets and disks. They need `curl` and `python3`.
+//!
+//! `NUHAVEN_BINARY` selects an installed binary instead of the one that cargo built.
+
+mod commands;
+mod examples;
+mod failover;
+mod support;
+mod testnet;
