@@ -120,3 +120,43 @@ impl ReplayWindow {
         self.words[(nonce / 64 % REPLAY_WORD_COUNT) as usize] |= 1 << (nonce % 64);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::handshake::tests::create_ciphers;
+
+    #[test]
+    fn replay_window_matches_a_set() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let (mut window, mut accepted) = (ReplayWindow::default(), HashSet::new());
+        for round in 0..200_000 {
+            let nonce = window
+                .highest
+                .saturating_add_signed(random.random_range(-2500..if round % 1000 == 0 { 5000 } else { 50 }));
+            if window.is_new(nonce) {
+                assert!(accepted.insert(nonce));
+                window.insert(nonce);
+            } else {
+                assert!(accepted.contains(&nonce) || window.highest - nonce > 64 * (REPLAY_WORD_COUNT - 1));
+            }
+        }
+    }
+
+    #[test]
+    fn key_requests_a_rekey_before_it_stops_encrypting() {
+        let [mut sender, mut receiver] = create_ciphers();
+        for (usage, expected) in [(0, (false, true)), (MAX_KEY_USAGE / 2, (true, true)), (MAX_KEY_USAGE, (true, false))]
+        {
+            sender.key_usage = usage;
+            let mut datagram = Vec::new();
+            sender.write_datagram(&mut datagram, |output| output.push(0));
+            assert!(sender.decrypt_datagram(&datagram, &mut [0]).is_none(), "a reflected datagram was accepted");
+            assert_eq!((sender.needs_rekey(), receiver.decrypt_datagram(&datagram, &mut [0]).is_some()), expected);
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! The Noise handshake, and the MAC that filters handshake datagrams before any per-handshake key exchange.
 
-use std::time::SystemTime;
+use std::{sync::Arc, time::SystemTime};
 
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::Roster;
@@ -8,6 +8,7 @@ use nuhaven_proto::types::{FederationId, MemberId};
 
 use crate::cipher::Cipher;
 use crate::wire;
+use crate::x25519::{KeyPair, StaticKeys};
 
 const NOISE_PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
 /// An ephemeral key and the tag of an empty payload.
@@ -31,19 +32,19 @@ pub fn create_initiation(key: &NodeKey, own_id: MemberId, roster: &Roster, peer:
 pub struct Identity {
     pub id: MemberId,
     federation: FederationId,
-    secret: [u8; 32],
+    key_pair: Arc<KeyPair>,
 }
 
 impl Identity {
     pub fn new(key: &NodeKey, id: MemberId, federation: FederationId) -> Self {
-        Self { id, federation, secret: key.transport_secret() }
+        Self { id, federation, key_pair: KeyPair::new(key.transport_secret()) }
     }
 }
 
 /// A peer's static key, and the MAC key that only this pair of members can derive.
 pub struct PeerKey {
     id: MemberId,
-    public_key: [u8; 32],
+    static_keys: StaticKeys,
     mac_key: [u8; 32],
 }
 
@@ -57,10 +58,10 @@ pub struct HandshakeMessage<'a> {
 impl PeerKey {
     /// Costs one X25519 operation. Returns `None` if `public_key` has low order.
     pub fn new(identity: &Identity, id: MemberId, public_key: [u8; 32]) -> Option<Self> {
-        let shared_secret = curve25519_dalek::MontgomeryPoint(public_key).mul_clamped(identity.secret).0;
-        let mac_key =
-            blake3::derive_key("nuhaven 1 handshake mac", &[&shared_secret[..], &identity.federation.0].concat());
-        (shared_secret != [0; 32]).then_some(Self { id, public_key, mac_key })
+        let static_keys = StaticKeys::new(&identity.key_pair, public_key)?;
+        let key_material = [&static_keys.shared_secret[..], &identity.federation.0].concat();
+        let mac_key = blake3::derive_key("nuhaven 1 handshake mac", &key_material);
+        Some(Self { id, static_keys, mac_key })
     }
 
     pub fn verify_datagram<'a>(&self, datagram: &'a [u8]) -> Option<HandshakeMessage<'a>> {
@@ -89,10 +90,10 @@ impl PeerKey {
         let prologue =
             [&b"nuhaven"[..], &[wire::VERSION], &identity.federation.0, ids.as_flattened(), &timestamp.to_le_bytes()]
                 .concat();
-        let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?)
+        let builder = snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(self.static_keys.clone()))
             .prologue(&prologue)?
-            .local_private_key(&identity.secret)?
-            .remote_public_key(&self.public_key)?;
+            .local_private_key(self.static_keys.own_secret())?
+            .remote_public_key(&self.static_keys.peer_public_key)?;
         if is_initiator { builder.build_initiator() } else { builder.build_responder() }
     }
 
@@ -137,5 +138,50 @@ impl Initiator {
     pub fn complete_handshake(mut self, identity: &Identity, response: &HandshakeMessage<'_>) -> Option<Cipher> {
         self.state.read_message(response.noise_message, &mut []).ok()?;
         Some(Cipher::new(identity.id, &mut self.state))
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    /// Returns the identity of member `index` (0 or 1) and its key for the other one.
+    fn create_side(index: u8) -> (Identity, PeerKey) {
+        let identity = Identity::new(&NodeKey::from_seed([index; 32]), MemberId(index.into()), FederationId::default());
+        let public_key = NodeKey::from_seed([1 - index; 32]).public_keys().transport;
+        let peer_key = PeerKey::new(&identity, MemberId((1 - index).into()), public_key).unwrap();
+        (identity, peer_key)
+    }
+
+    pub fn create_ciphers() -> [Cipher; 2] {
+        let [(first, first_key), (second, second_key)] = [0, 1].map(create_side);
+        let initiator = Initiator::new(&first, &first_key).unwrap();
+        let initiation = second_key.verify_datagram(&initiator.datagram).unwrap();
+        let (response, cipher) = second_key.create_response(&second, &initiation).unwrap();
+        [initiator.complete_handshake(&first, &first_key.verify_datagram(&response).unwrap()).unwrap(), cipher]
+    }
+
+    #[test]
+    fn handshake_agrees_with_the_default_back_end_of_snow() {
+        let (identity, peer_key) = create_side(0);
+        let mut initiator = Initiator::new(&identity, &peer_key).unwrap();
+        let prologue = [&b"nuhaven\x01"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
+        let (secret, public_key) =
+            (NodeKey::from_seed([1; 32]).transport_secret(), NodeKey::from_seed([0; 32]).public_keys().transport);
+        let builder = snow::Builder::new(NOISE_PROTOCOL.parse().unwrap()).prologue(&prologue).unwrap();
+        let builder = builder.local_private_key(&secret).unwrap().remote_public_key(&public_key).unwrap();
+        let (mut responder, mut response) = (builder.build_responder().unwrap(), [0; NOISE_MESSAGE_SIZE]);
+        let initiation = &initiator.datagram[NOISE_OFFSET..][..NOISE_MESSAGE_SIZE];
+        responder.read_message(initiation, &mut []).unwrap();
+        responder.write_message(&[], &mut response).unwrap();
+        initiator.state.read_message(&response, &mut []).unwrap();
+        assert_eq!(initiator.state.dangerously_get_raw_split(), responder.dangerously_get_raw_split());
+        let other = Initiator::new(&identity, &peer_key).unwrap();
+        assert_ne!(initiation[..32], other.datagram[NOISE_OFFSET..][..32], "an ephemeral key was reused");
+    }
+
+    #[test]
+    fn low_order_roster_key_is_refused() {
+        assert!(PeerKey::new(&create_side(0).0, MemberId(1), [0; 32]).is_none());
     }
 }

@@ -3,9 +3,9 @@
 //! One thread owns an [`Endpoint`] and loops over [`Endpoint::receive`], [`Endpoint::send`], [`Endpoint::flush`]
 //! and [`Endpoint::wait`]. Every `now` is `Now::monotonic`.
 //!
-//! The endpoint owns a `scheduler` and one `peer` per member in use. A peer has send queues (`queue`), `reassembly`
-//! buffers, a `connector` that runs handshakes, and up to two sessions. A `session` is a `cipher` plus the `sender`
-//! and `receiver` halves of loss repair. Only `udp`, `waker` and `resolver` perform I/O.
+//! The endpoint owns a `scheduler` and one `peer` per member in use. A peer has send queues (`queue`), a `connector`
+//! that runs handshakes, and up to two sessions. A `session` is a `cipher`, the `sender` and `receiver` halves of loss
+//! repair, and `reassembly` buffers. Only `udp`, `waker` and `resolver` perform I/O.
 
 mod batch;
 mod cipher;
@@ -29,6 +29,7 @@ mod udp;
 mod waker;
 mod window;
 mod wire;
+mod x25519;
 
 pub use config::{Config, ConfigError};
 pub use counters::{Counters, PeerInfo, Traffic};

@@ -162,7 +162,7 @@ impl Session {
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.drop_expired(context, context.now);
-        if let Some((report, missing)) = self.receiver.poll_report(context.now) {
+        while let Some((report, missing)) = self.receiver.poll_report(context.now) {
             self.send_datagram(context, |output| report.write_to(output, missing.into_iter()));
         }
         if self.sender.poll_probe(context.now) {
@@ -230,5 +230,123 @@ impl Session {
 
     fn send_datagram(&mut self, context: &mut Context, write_plaintext: impl FnOnce(&mut Vec<u8>)) {
         context.batch.push_datagram(self.address, |output| self.cipher.write_datagram(output, write_plaintext));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuhaven_proto::keys::NodeKey;
+    use nuhaven_proto::types::{FederationId, MAX_PACKET_SIZE, MemberId};
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::batch::Batch;
+    use crate::context::MemoryUsage;
+    use crate::handshake::tests::create_ciphers;
+    use crate::resolver::Resolver;
+    use crate::scheduler::Scheduler;
+    use crate::wire::{CLASSES, OutgoingFrame, Report};
+
+    static PACKET: [u8; MAX_PACKET_SIZE + 100] = [9; MAX_PACKET_SIZE + 100];
+
+    /// A session whose peer is the test.
+    struct Fixture {
+        context: Context,
+        session: Box<Session>,
+        queues: SendQueues,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let (address, [cipher, _]) = (SocketAddr::from(([127, 0, 0, 1], 1)), create_ciphers());
+            let (key, resolver) = (NodeKey::from_seed([0; 32]), Resolver::new(address.ip()));
+            let context = Context::new(&key, MemberId(0), FederationId::default(), 1500, resolver);
+            Self { context, session: Session::new(cipher, address, Duration::ZERO), queues: SendQueues::default() }
+        }
+
+        /// Queues a packet, and runs the timers and one turn a millisecond later.
+        fn run_step(&mut self, class: Class, packet_size: usize) {
+            self.queues.push_packet(&mut self.context, class, Bytes::from_static(&PACKET[..packet_size]));
+            self.context.now += Duration::from_millis(1);
+            let mut scheduler = Scheduler::new(None);
+            scheduler.push_peer(class, MemberId(1));
+            let turn = scheduler.start_turn(&self.context).unwrap();
+            self.session.handle_timeout(&mut self.context);
+            assert!(self.session.next_deadline().is_none_or(|deadline| deadline > self.context.now));
+            self.session.send_retransmissions(&mut self.context, turn);
+            self.session.send_queued(&mut self.context, &mut self.queues, turn);
+        }
+    }
+
+    /// Returns a well-formed plaintext with random fields, most of them near `sequence`.
+    fn generate_plaintext(random: &mut ChaCha8Rng, sequence: u32) -> Vec<u8> {
+        let numbers: [u32; 5] = std::array::from_fn(|_| match random.random_range(0..2000) {
+            0 => u32::MAX >> random.random_range(0..3),
+            _ => sequence.saturating_add_signed(random.random_range(-60..10)),
+        });
+        let (mut output, kind) = (Vec::new(), random.random_range(wire::UNSEQUENCED..=wire::REPORT));
+        let report = Report { floor: numbers[0], next: numbers[1], request_nonce: numbers[2] };
+        let prefix = Prefix { sequence: numbers[0], round_trip_time: Duration::ZERO, group: random.random_range(0..4) };
+        match kind {
+            wire::UNSEQUENCED => output.push(kind),
+            wire::REPORT => report.write_to(&mut output, std::iter::once(numbers[3]..numbers[4])),
+            _ => prefix.write_to(&mut output, kind | random.random::<u8>() & wire::REPORT_REQUEST_FLAG),
+        }
+        for _ in 0..random.random_range(0..4) {
+            let size =
+                [0, 20, 300, MAX_PACKET_SIZE - random.random_range(0..50), PACKET.len()][random.random_range(0..5)];
+            let start = random.random_range(0..=size);
+            let range = start..size.min(start + random.random_range(0..200));
+            let (class, packet_id) = (CLASSES[random.random_range(0..5)], random.random_range(0..3));
+            OutgoingFrame { class, packet_id, packet: Bytes::from_static(&PACKET[..size]), range }
+                .write_to(&mut output);
+        }
+        output
+    }
+
+    #[test]
+    fn arbitrary_plaintexts_neither_panic_nor_exceed_the_memory_bounds() {
+        for seed in 0..40 {
+            let (mut random, mut fixture) = (ChaCha8Rng::seed_from_u64(seed), Fixture::new());
+            for nonce in 0..5000 {
+                let mut plaintext = generate_plaintext(&mut random, fixture.session.sender.next_prefix().sequence);
+                let index = random.random_range(0..plaintext.len());
+                match random.random_range(0..4 + seed * seed) {
+                    0 => plaintext[index % 24] = random.random(),
+                    1 => plaintext.truncate(index),
+                    2 => random.fill(&mut plaintext[index..]),
+                    _ => {}
+                }
+                let handler = &mut |_, packet: Bytes| assert!(packet.len() <= MAX_PACKET_SIZE);
+                fixture.session.handle_plaintext(&mut fixture.context, nonce, &plaintext, handler);
+                fixture.run_step(CLASSES[random.random_range(0..5)], random.random_range(0..3000));
+                fixture.context.batch = Batch::default();
+                assert!(fixture.context.memory.reassembly <= 4 << 20 && fixture.context.memory.retransmit <= 8 << 20);
+            }
+            let Fixture { context, session, queues } = &mut fixture;
+            assert!(
+                context.counters.retransmitted_datagrams > 0 && context.counters.dropped_packets > 0,
+                "seed {seed}"
+            );
+            session.drop_expired(context, Duration::MAX);
+            queues.drop_expired(context, Duration::MAX);
+            assert_eq!(context.memory, MemoryUsage::default(), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn false_loss_reports_add_at_most_half_of_the_traffic() {
+        let mut fixture = Fixture::new();
+        for nonce in 0..2000 {
+            fixture.run_step(Class::Push, 10_000);
+            let (next, mut plaintext) = (fixture.session.sender.next_prefix().sequence, Vec::new());
+            Report { floor: 0, next, request_nonce: 0 }
+                .write_to(&mut plaintext, std::iter::once(next.saturating_sub(500)..next));
+            fixture.session.handle_plaintext(&mut fixture.context, nonce, &plaintext, &mut |_, _| {});
+        }
+        let percent = fixture.context.counters.retransmitted_datagrams * 100
+            / u64::from(fixture.session.sender.next_prefix().sequence);
+        assert!((40..=55).contains(&percent), "{percent}% of the datagrams were retransmitted");
     }
 }
