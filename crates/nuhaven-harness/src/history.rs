@@ -11,7 +11,7 @@ use nuhaven_proto::storage::{DeliveryNotes, Gap};
 use nuhaven_proto::types::{MemberId, MessageId, Slot};
 
 use crate::checker::Violations;
-use crate::scenario::parse_content_type;
+use crate::scenario::{Scenario, parse_content_type};
 
 const TICK_MICROS: u64 = 10;
 
@@ -43,6 +43,12 @@ pub struct Version {
 }
 
 impl Version {
+    /// Returns the index of the publication that this message carries, if its sender is that publication's node.
+    pub fn find_publication(&self, scenario: &Scenario) -> Option<u32> {
+        let publication = scenario.publications.get(self.publication? as usize)?;
+        self.publication.filter(|_| publication.node == self.slot.sender.index())
+    }
+
     pub fn from_header(header: &Header) -> Self {
         let mut links: Vec<_> = header.links().map(|link| link.id).collect();
         links.sort_unstable();

@@ -7,5 +7,6 @@ pub mod emulation;
 pub mod generate;
 pub mod history;
 pub mod report;
+pub mod run;
 pub mod scenario;
 pub mod simulator;

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use nuhaven_harness::run;
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 
 /// Runs a Nuhaven network under load and faults, and checks every promise on the clients' history.
@@ -18,6 +19,12 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run one process per node, with real sockets and disks
+    Run(Box<run::RunArguments>),
+    /// Check and report a run on several hosts from their summary files
+    Merge(run::MergeArguments),
+    #[command(hide = true)]
+    Node(run::NodeArguments),
     /// Check a scenario and print its size, without running it
     Plan(Box<ScenarioArguments>),
     /// Print the generated workload as a trace
@@ -29,6 +36,9 @@ enum Command {
 fn main() -> ExitCode {
     let Arguments { command, json } = Arguments::parse();
     let result = match command {
+        Command::Run(arguments) => run::run_scenario(&arguments, json),
+        Command::Merge(arguments) => run::merge_directory(&arguments, json),
+        Command::Node(arguments) => run::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Plan(arguments) => print_plan(&arguments, json),
         Command::Generate(arguments) => nuhaven_harness::generate::print_trace(&arguments),
         Command::Simulate(arguments) => nuhaven_harness::simulator::run_command(&arguments, json),

@@ -3,6 +3,8 @@
 //! `Report::new(scenario, vec![check_history(scenario, history)])` is the whole check of a single-host run.
 
 mod order;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod versions;
 
@@ -76,16 +78,11 @@ pub fn check_history(scenario: &Scenario, history: &History) -> Summary {
     summary.nodes = history.nodes.iter().map(|node| node.node).collect();
     versions::check_versions(scenario, history, &mut summary.violations);
     order::check_order(scenario, history, &mut summary.violations);
-    timing::check_timing(scenario, history, &mut summary);
-    summary.digests = versions::compute_digests(&history.catalog);
+    let is_due = timing::check_timing(scenario, history, &mut summary);
+    summary.digests = versions::compute_digests(scenario, &history.catalog, &is_due);
     summary
 }
 
-/// Returns the index of the publication that each version carries, if its sender is that publication's node.
 fn map_publications(scenario: &Scenario, history: &History) -> Vec<Option<u32>> {
-    let versions = history.catalog.versions().iter();
-    let get_node = |index: &u32| scenario.publications.get(*index as usize).map(|publication| publication.node);
-    versions
-        .map(|version| version.publication.filter(|index| get_node(index) == Some(version.slot.sender.index())))
-        .collect()
+    history.catalog.versions().iter().map(|version| version.find_publication(scenario)).collect()
 }

@@ -31,7 +31,8 @@ struct TimingChecker<'a> {
     last_mass_outage_end: Duration,
 }
 
-pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut Summary) {
+/// Returns, for each version, whether it was due at every reachable node when the observation ended.
+pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut Summary) -> Vec<bool> {
     let checker = TimingChecker::new(scenario, history);
     for node in &history.nodes {
         checker.check_confirmations(node, &mut summary.violations);
@@ -58,6 +59,8 @@ pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut
         ];
         counts.into_iter().for_each(|(name, count)| summary.history_counters.add(name, count as u64));
     }
+    let is_due = |index| compute_deadline(checker.get_totality_start(index), &[]) < history.end;
+    (0..history.catalog.versions().len()).map(is_due).collect()
 }
 
 /// Returns when a node must hold a message that exists since `since`. Each outage comes with its catch-up limit.
@@ -151,11 +154,7 @@ impl<'a> TimingChecker<'a> {
 
         for (index, version) in versions.iter().enumerate() {
             let (first_time, time) = (self.first_times[index], times[index]);
-            let mut since = first_time.max(log.opened_at);
-            if self.is_accused[version.slot.sender.index()] {
-                since = since.max(self.last_mass_outage_end);
-            }
-            let deadline = compute_deadline(since, &limits);
+            let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits);
             if time.min(closed_at) > deadline {
                 let is_lost = time == NEVER && self.is_confirmed[index] && version.slot.sender.index() == node;
                 let outcome = std::fmt::from_fn(|formatter| match time {
@@ -170,6 +169,12 @@ impl<'a> TimingChecker<'a> {
                 summary.violations.add(if is_lost { Promise::Durability } else { Promise::Totality }, message);
             }
         }
+    }
+
+    /// Returns the time from which the totality limit of the version at `index` runs.
+    fn get_totality_start(&self, index: usize) -> Duration {
+        let is_accused = self.is_accused[self.history.catalog.versions()[index].slot.sender.index()];
+        self.first_times[index].max(if is_accused { self.last_mass_outage_end } else { Duration::ZERO })
     }
 
     /// Returns the payload bytes that a node with delivery `times` lacks at `returned_at`, and when it has them all.

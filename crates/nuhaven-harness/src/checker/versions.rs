@@ -7,10 +7,9 @@ use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
 use super::{Promise, Violations, map_publications};
 use crate::history::{Catalog, History, Version};
-use crate::report::Digest;
+use crate::report::{DIGEST_BUCKET_COUNT, Digest};
 use crate::scenario::{Scenario, create_rng};
 
-const DIGEST_BUCKET_COUNT: usize = 64;
 const SIGNATURE_BATCH_SIZE: usize = 1024;
 
 pub(super) fn check_versions(scenario: &Scenario, history: &History, violations: &mut Violations) {
@@ -40,12 +39,16 @@ pub(super) fn check_versions(scenario: &Scenario, history: &History, violations:
     check_signatures(scenario, history, violations);
 }
 
-/// Returns order-independent digests of the delivered messages, bucketed by sender.
-pub(super) fn compute_digests(catalog: &Catalog) -> Vec<Digest> {
+/// Returns order-independent digests of the delivered messages, bucketed by sender. Honest and Byzantine senders
+/// have separate buckets, because only the latter may still have messages in flight at the end of a run.
+pub(super) fn compute_digests(scenario: &Scenario, catalog: &Catalog, is_due: &[bool]) -> Vec<Digest> {
     let hasher = BuildHasherDefault::<DefaultHasher>::new();
-    let mut digests = vec![Digest::default(); DIGEST_BUCKET_COUNT];
-    for version in catalog.versions() {
-        let digest = &mut digests[version.slot.sender.index() % DIGEST_BUCKET_COUNT];
+    let mut digests = vec![Digest::default(); 2 * DIGEST_BUCKET_COUNT];
+    for (version, is_due) in catalog.versions().iter().zip(is_due) {
+        let sender = version.slot.sender.index();
+        let first_bucket = if scenario.is_honest(sender) { 0 } else { DIGEST_BUCKET_COUNT };
+        let digest = &mut digests[first_bucket + sender % DIGEST_BUCKET_COUNT];
+        digest.due_count += u64::from(*is_due);
         digest.message_count += 1;
         digest.slots = digest.slots.wrapping_add(hasher.hash_one(version.slot));
         digest.versions = digest.versions.wrapping_add(hasher.hash_one(version));

@@ -1,9 +1,9 @@
 //! Merges per-host summaries and checks consistency and totality between hosts.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
-use super::{Digest, Group, Summary};
-use crate::checker::{Promise, TOTALITY_LIMIT, Violations};
+use super::{DIGEST_BUCKET_COUNT, Digest, Group, Summary};
+use crate::checker::{Promise, TOTALITY_LIMIT};
 use crate::scenario::{Outage, Scenario};
 
 pub(super) fn merge_summaries(
@@ -35,30 +35,35 @@ pub(super) fn merge_summaries(
             total.violations.add(Promise::Totality, message);
         }
     }
-    compare_digests(&host_digests, &mut total.violations);
+    compare_digests(&host_digests, &mut total);
     total
 }
 
 /// Each host has checked that its nodes deliver the union of their messages, so equal unions extend that to all nodes.
-fn compare_digests(hosts: &[(usize, Vec<Digest>)], violations: &mut Violations) {
-    let bucket_count = hosts.iter().map(|(_, digests)| digests.len()).max().unwrap_or(0);
-    for bucket in 0..bucket_count {
-        let digests = hosts.iter().map(|(node, digests)| (node, digests.get(bucket).copied().unwrap_or_default()));
-        let Some((reference_node, expected)) = digests.clone().max_by_key(|(_, digest)| digest.message_count) else {
+fn compare_digests(hosts: &[(usize, Vec<Digest>)], total: &mut Summary) {
+    for bucket in 0..2 * DIGEST_BUCKET_COUNT {
+        let digests = hosts.iter().filter_map(|(node, digests)| Some((node, digests.get(bucket)?)));
+        let Some((reference_node, reference)) = digests.clone().max_by_key(|(_, digest)| digest.due_count) else {
             continue;
         };
-        for (node, actual) in digests.filter(|(_, digest)| *digest != expected) {
-            let (promise, difference) = if actual.slots == expected.slots {
-                (Promise::Consistency, "ids")
-            } else {
-                (Promise::Totality, "slots")
-            };
-            let message = format_args!(
-                "the hosts of nodes {node} and {reference_node} delivered different {difference} from senders with id \
-                 {bucket} modulo {bucket_count} ({} and {} messages)",
-                actual.message_count, expected.message_count
-            );
-            violations.add(promise, message);
+        let senders = format!("senders with id {} modulo {DIGEST_BUCKET_COUNT}", bucket % DIGEST_BUCKET_COUNT);
+        let mut by_slots = HashMap::new();
+        for (node, digest) in digests {
+            let (other_node, other) = *by_slots.entry(digest.slots).or_insert((node, digest));
+            if digest.versions != other.versions {
+                let message =
+                    format_args!("nodes {node} and {other_node} differ in the content of a slot of {senders}");
+                total.violations.add(Promise::Consistency, message);
+            }
+            // The host's set must contain the reference's due messages, so it is larger than that set or equal to it.
+            let (actual, due) = (digest.message_count, reference.due_count);
+            if actual < due || actual == due && due == reference.message_count && digest.slots != reference.slots {
+                let message =
+                    format_args!("node {node} lacks some of the {due} messages of {senders} at node {reference_node}");
+                total.violations.add(Promise::Totality, message);
+            }
         }
+        // Buckets with different slots on different hosts are compared by count only.
+        total.history_counters.add("unequal_digest_buckets", u64::from(by_slots.len() > 1));
     }
 }

@@ -8,6 +8,9 @@ use serde_json::Value;
 use crate::checker::Violations;
 use crate::scenario::Scenario;
 
+/// A summary has this many digests for honest senders, and then as many for Byzantine senders.
+pub const DIGEST_BUCKET_COUNT: usize = 64;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     /// The honest nodes that this summary covers.
@@ -39,6 +42,8 @@ pub enum Group {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub message_count: u64,
+    /// Messages that were due at every node when the observation ended.
+    pub due_count: u64,
     pub slots: u64,
     pub versions: u64,
 }
@@ -106,6 +111,15 @@ impl CounterMap {
         }
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, count)| self.add(name, *count));
+    }
+
+    /// Returns the increase of each counter since `earlier`.
+    pub fn subtract(&self, earlier: &Self) -> Self {
+        Self(self.0.iter().map(|(name, count)| (name.clone(), count.saturating_sub(earlier.get(name)))).collect())
+    }
+
     pub fn get(&self, name: &str) -> u64 {
         self.0.get(name).copied().unwrap_or_default()
     }
@@ -134,13 +148,13 @@ impl Summary {
             *worst = worst.max(*delay);
         }
         self.recoveries.extend(other.recoveries);
-        self.history_counters.add_fields(&other.history_counters);
+        self.history_counters.merge(&other.history_counters);
         let (total, other) = (&mut self.measurements, other.measurements);
         total.usage.extend(other.usage);
         total.startup_ms = total.startup_ms.into_iter().chain(other.startup_ms).reduce(f64::max);
-        total.engine_counters.add_fields(&other.engine_counters);
-        total.transport_counters.add_fields(&other.transport_counters);
-        total.attack_counters.add_fields(&other.attack_counters);
+        total.engine_counters.merge(&other.engine_counters);
+        total.transport_counters.merge(&other.transport_counters);
+        total.attack_counters.merge(&other.attack_counters);
         for sample in other.timeline {
             match total.timeline.binary_search_by_key(&sample.at_seconds, |sample| sample.at_seconds) {
                 Ok(index) => {

@@ -3,6 +3,8 @@
 mod arguments;
 mod faults;
 mod reachability;
+#[cfg(test)]
+mod tests;
 mod trace;
 mod workload;
 
@@ -11,6 +13,7 @@ use std::time::Duration;
 use anyhow::Context;
 pub use arguments::*;
 use bytes::Bytes;
+use nuhaven_node::federation::FederationSpec;
 use nuhaven_proto::engine::Settings;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterError, SignedRoster};
@@ -18,9 +21,10 @@ use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 pub use reachability::{Outage, compute_outages};
 
+use crate::emulation::SITE_COUNT;
+
 /// Event times must fit the 32-bit timestamps of a history, with room for the drain phase.
 const MAX_EVENT_TIME_MS: u64 = 36_000_000;
-const SITE_COUNT: usize = 8;
 const CONTENT_TYPE_PREFIX: &str = "application/x-load;i=";
 /// Typical size of a signed header, which quotas and the budget count.
 const HEADER_SIZE: u64 = 270;
@@ -89,6 +93,7 @@ impl Scenario {
     /// Generates the scenario, or reads it from `arguments.trace`.
     pub fn new(arguments: &ScenarioArguments) -> anyhow::Result<Self> {
         arguments.check_ranges()?;
+        arguments.behavior.parse::<crate::adversary::Behavior>()?;
         let Some(path) = &arguments.trace else {
             let roles = assign_roles(arguments, Vec::new());
             let publications = workload::generate_publications(arguments, &roles);
@@ -136,7 +141,16 @@ impl Scenario {
     }
 
     pub fn derive_authority_seed(&self) -> [u8; 32] {
-        derive_seed(self.arguments.seed, "authority key", 0)
+        self.to_federation_spec().derive_authority_seed()
+    }
+
+    /// Returns a specification with this scenario's keys and budget, and no nodes.
+    pub fn to_federation_spec(&self) -> FederationSpec {
+        FederationSpec {
+            seed: derive_purpose_key(self.arguments.seed, "node key"),
+            budget: self.budget,
+            nodes: Vec::new(),
+        }
     }
 
     /// Creates the signed roster. `get_address` returns a node's `host:port`.
@@ -237,8 +251,11 @@ pub fn parse_content_type(content_type: &str) -> Option<u32> {
 
 /// Derives an independent seed for each `purpose` and `index`.
 pub fn derive_seed(seed: u64, purpose: &str, index: u64) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&seed.to_le_bytes()).update(&index.to_le_bytes()).update(purpose.as_bytes()).finalize().into()
+    blake3::keyed_hash(&derive_purpose_key(seed, purpose), &index.to_le_bytes()).into()
+}
+
+fn derive_purpose_key(seed: u64, purpose: &str) -> [u8; 32] {
+    blake3::derive_key(purpose, &seed.to_le_bytes())
 }
 
 pub fn create_rng(seed: u64, purpose: &str) -> ChaCha8Rng {

@@ -92,6 +92,7 @@ impl Parser {
                 return self.add_publication(key, publication, &links.unwrap_or_default());
             }
             Event::Byzantine { nodes, behavior } => {
+                behavior.parse::<crate::adversary::Behavior>()?;
                 for node in nodes {
                     self.check_node(node)?;
                     ensure!(self.behaviors.iter().all(|(other, _)| *other != node), "node {node} is already Byzantine");

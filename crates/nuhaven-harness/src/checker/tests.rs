@@ -1,0 +1,243 @@
+//! Each test alters a correct history and expects exactly the matching violations.
+
+use std::time::Duration;
+
+use nuhaven_proto::storage::Gap;
+use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
+
+use super::Promise::{self, *};
+use super::check_history;
+use crate::history::{History, Marks, NodeHistory, Version};
+use crate::report::{INFINITE, Report};
+use crate::scenario::{Scenario, ScenarioArguments};
+
+const BYZANTINE_NODE: usize = 9;
+const WORKLOAD: &str = r#"{"at_ms": 0, "op": "byzantine", "nodes": [9], "behavior": "equivocate"}
+{"at_ms": 0, "op": "publish", "key": "first", "node": 0, "size": 10}
+{"at_ms": 0, "op": "publish", "key": "reply", "node": 1, "size": 10, "links": ["first"]}
+{"at_ms": 0, "op": "publish", "key": "second", "node": 0, "size": 10}
+"#;
+const KILL: &str = r#"{"at_ms": 50, "op": "kill", "nodes": [5]}"#;
+const RESTART: &str = r#"{"at_ms": 20000, "op": "restart", "nodes": [5]}"#;
+
+/// Nine honest nodes that deliver the workload at 100, 200 and 300 ms.
+struct Fixture {
+    scenario: Scenario,
+    workload: [Version; 3],
+    /// Receipt time in milliseconds, message and marks.
+    logs: Vec<Vec<(u64, Version, Marks)>>,
+    /// The history of each node before `logs`.
+    nodes: Vec<NodeHistory>,
+    nodes_per_host: usize,
+}
+
+fn sign_version(scenario: &Scenario, id: u8, sender: usize, seq: Seq, publication: Option<u32>) -> Version {
+    let (id, slot) = (MessageId([id; 32]), Slot { sender: MemberId(sender as u16), seq });
+    let signature = scenario.derive_key(sender).sign(&id.0);
+    Version { id, slot, prev: None, links: Vec::new(), size: 10, publication, signature }
+}
+
+impl Fixture {
+    fn new(faults: &[&str]) -> Self {
+        let trace = WORKLOAD.to_owned() + &faults.join("\n");
+        let scenario = Scenario::from_trace(&ScenarioArguments::default(), &trace).unwrap();
+        let first = sign_version(&scenario, 1, 0, Seq::new(1, 5, 0), Some(0));
+        let reply = Version { links: vec![first.id], ..sign_version(&scenario, 2, 1, Seq::new(1, 5, 0), Some(1)) };
+        let second = Version { prev: Some(first.id), ..sign_version(&scenario, 3, 0, Seq::new(1, 5, 1), Some(2)) };
+        let workload = [first, reply, second];
+        let log =
+            [100, 200, 300].into_iter().zip(&workload).map(|(at, version)| (at, version.clone(), Marks::default()));
+        let (logs, nodes) = (vec![log.collect(); 9], (0..9).map(NodeHistory::new).collect());
+        Self { scenario, workload, logs, nodes, nodes_per_host: 9 }
+    }
+
+    fn sign_byzantine(&self, id: u8) -> Version {
+        sign_version(&self.scenario, id, BYZANTINE_NODE, Seq::new(1, 1, 0), None)
+    }
+
+    fn deliver_at(&mut self, nodes: std::ops::Range<usize>, version: &Version, marks: Marks) {
+        self.logs[nodes].iter_mut().for_each(|log| log.push((400, version.clone(), marks.clone())));
+    }
+
+    #[track_caller]
+    fn assert_violations(&self, expected: &[Promise]) -> Report {
+        let summaries = self.nodes.chunks(self.nodes_per_host).map(|nodes| {
+            let mut history = History { nodes: nodes.to_vec(), end: Duration::from_secs(60), ..History::default() };
+            for node in &mut history.nodes {
+                for (at, version, marks) in self.logs[node.node].clone() {
+                    node.record_delivery(Duration::from_millis(at), history.catalog.intern(version), marks);
+                }
+            }
+            check_history(&self.scenario, &history)
+        });
+        let report = Report::new(&self.scenario, summaries);
+        let actual: Vec<_> = report.violations.counts.keys().copied().collect();
+        assert_eq!(actual, expected, "{:#?}", report.violations.examples);
+        report
+    }
+}
+
+#[test]
+fn accepts_correct_history_and_times_the_last_node() {
+    let mut fixture = Fixture::new(&[]);
+    (fixture.logs[7][1].0, fixture.logs[7][2].0) = (800, 900);
+    let latencies = fixture.assert_violations(&[]).latencies;
+    assert_eq!((latencies.published, latencies.delivered_everywhere), (3, 3));
+    // The reply's clock starts at 100 ms, when its sender has the link.
+    assert_eq!((latencies.latency_ms.p50, latencies.latency_ms.max), (700.0, 900.0));
+}
+
+#[test]
+fn rejects_message_that_honest_sender_did_not_publish() {
+    let mut fixture = Fixture::new(&[]);
+    let forged = sign_version(&fixture.scenario, 7, 2, Seq::new(1, 1, 0), None);
+    fixture.deliver_at(0..9, &forged, Marks::default());
+    fixture.assert_violations(&[Authenticity]);
+}
+
+#[test]
+fn rejects_altered_fields() {
+    let changes: [fn(&mut Version); 3] =
+        [|version| version.size += 1, |version| version.links.clear(), |version| version.signature[0] ^= 1];
+    for change in changes {
+        let mut fixture = Fixture::new(&[]);
+        fixture.logs.iter_mut().for_each(|log| change(&mut log[1].1));
+        fixture.assert_violations(&[Authenticity]);
+    }
+}
+
+#[test]
+fn rejects_forged_id_of_byzantine_sender() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.deliver_at(0..9, &fixture.sign_byzantine(7), Marks::default());
+    fixture.assert_violations(&[]);
+    fixture.logs.iter_mut().for_each(|log| log[3].1.id = MessageId([8; 32]));
+    fixture.assert_violations(&[Authenticity]);
+}
+
+#[test]
+fn rejects_evidence_against_honest_member_only() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.nodes[3].accused.push(MemberId(BYZANTINE_NODE as u16));
+    fixture.assert_violations(&[]);
+    fixture.nodes[3].accused.push(MemberId(0));
+    fixture.assert_violations(&[Authenticity]);
+}
+
+#[test]
+fn rejects_conflicting_deliveries_within_and_between_hosts() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.deliver_at(0..3, &fixture.sign_byzantine(7), Marks::default());
+    fixture.deliver_at(3..9, &fixture.sign_byzantine(8), Marks::default());
+    fixture.assert_violations(&[Consistency, Totality]);
+    fixture.nodes_per_host = 3;
+    fixture.assert_violations(&[Consistency]);
+}
+
+#[test]
+fn rejects_missing_delivery_and_counts_it_as_infinite() {
+    for nodes_per_host in [9, 1] {
+        let mut fixture = Fixture { nodes_per_host, ..Fixture::new(&[]) };
+        fixture.logs[5].pop();
+        let latencies = fixture.assert_violations(&[Totality, Liveness]).latencies;
+        assert_eq!((latencies.published, latencies.delivered_everywhere, latencies.latency_ms.p99), (3, 2, INFINITE));
+    }
+}
+
+#[test]
+fn rejects_byzantine_message_that_one_host_lacks() {
+    let mut fixture = Fixture { nodes_per_host: 3, ..Fixture::new(&[]) };
+    fixture.deliver_at(0..6, &fixture.sign_byzantine(7), Marks::default());
+    fixture.assert_violations(&[Totality]);
+}
+
+#[test]
+fn rejects_message_that_no_node_delivered() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.logs.iter_mut().for_each(|log| log.truncate(2));
+    fixture.assert_violations(&[Liveness]);
+    fixture.nodes[0].record_confirmation(Duration::from_millis(300), 2, fixture.workload[2].id);
+    fixture.assert_violations(&[Durability, Liveness]);
+}
+
+#[test]
+fn limits_totality_to_five_seconds() {
+    for nodes_per_host in [9, 1] {
+        let mut fixture = Fixture { nodes_per_host, ..Fixture::new(&[]) };
+        fixture.logs[5][2].0 = 5290;
+        fixture.assert_violations(&[]);
+        fixture.logs[5][2].0 = 5310;
+        fixture.assert_violations(&[Totality]);
+    }
+}
+
+#[test]
+fn measures_totality_and_recovery_from_the_restart() {
+    let mut fixture = Fixture::new(&[KILL, RESTART]);
+    fixture.logs[5].iter_mut().for_each(|delivery| delivery.0 = 24_000);
+    let report = fixture.assert_violations(&[]);
+    assert_eq!((report.max_recovery_ms, report.latencies.latency_ms.max), (4000.0, 300.0));
+    assert_eq!(report.latencies.returning_latency_ms.unwrap().max, 4000.0);
+    fixture.logs[5][2].0 = 25_100;
+    fixture.assert_violations(&[Totality]);
+    // At this speed the 30 bytes of backlog need about 7 s.
+    fixture.scenario.arguments.link_mbit = Some(5e-5);
+    assert!(fixture.assert_violations(&[]).slowest_recoveries[0].limit_ms > 5100.0);
+}
+
+#[test]
+fn expects_nothing_of_node_that_never_returns() {
+    let mut fixture = Fixture::new(&[KILL]);
+    fixture.logs[5].clear();
+    assert_eq!(fixture.assert_violations(&[]).latencies.delivered_everywhere, 3);
+}
+
+#[test]
+fn rejects_duplicated_delivery() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.deliver_at(5..6, &fixture.workload[0].clone(), Marks::default());
+    fixture.assert_violations(&[NoDuplicates]);
+}
+
+#[test]
+fn requires_whole_history_again_after_wipe() {
+    let mut fixture = Fixture::new(&[KILL, r#"{"at_ms": 60, "op": "wipe", "nodes": [5]}"#, RESTART]);
+    (0..3).for_each(|version| fixture.nodes[5].record_delivery(Duration::from_millis(40), version, Marks::default()));
+    fixture.nodes[5].record_wipe(Duration::from_millis(60));
+    fixture.logs[5].iter_mut().for_each(|delivery| delivery.0 = 21_000);
+    assert_eq!(fixture.assert_violations(&[]).max_recovery_ms, 1000.0);
+    fixture.logs[5].pop();
+    fixture.assert_violations(&[Totality]);
+}
+
+#[test]
+fn rejects_delivery_before_link_or_prev() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.logs[5].swap(0, 1);
+    fixture.assert_violations(&[CausalOrder]);
+    let mut fixture = Fixture::new(&[]);
+    fixture.logs[5].rotate_right(1);
+    fixture.assert_violations(&[CausalOrder, NoReordering]);
+}
+
+#[test]
+fn requires_late_and_duplicate_of_marks_on_lost_copy() {
+    let cases: [(_, _, &[_]); 3] = [(true, true, &[]), (false, true, &[NoReordering]), (true, false, &[NoDuplicates])];
+    for (is_late, is_duplicate, expected) in cases {
+        let mut fixture = Fixture::new(&[]);
+        let lost_copy = sign_version(&fixture.scenario, 7, 0, Seq::new(1, 4, 0), Some(0));
+        let duplicate_of = is_duplicate.then_some(fixture.workload[0].id);
+        fixture.deliver_at(0..9, &lost_copy, Marks { is_late, duplicate_of, ..Marks::default() });
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn accepts_gap_only_with_retention() {
+    let mut fixture = Fixture::new(&[KILL, RESTART]);
+    fixture.nodes[5].record_gap(Gap { first_index: 0, last: fixture.workload[0].slot, last_id: None });
+    fixture.logs[5].remove(0);
+    fixture.assert_violations(&[Totality]);
+    fixture.scenario.arguments.retention_bytes = Some(1 << 20);
+    fixture.assert_violations(&[]);
+}

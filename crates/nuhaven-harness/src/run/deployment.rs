@@ -1,0 +1,106 @@
+//! Assigns nodes to hosts and ports, and writes this host's node files.
+
+use std::collections::HashSet;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use nuhaven_node::federation::{Federation, FederationSpec, NodeSpec};
+
+use super::RunArguments;
+use crate::emulation::LinkProfile;
+use crate::scenario::{Network, Scenario, shuffle_nodes};
+
+const PORT_LIMIT: usize = 16_384;
+/// Nodes pace below the link speed, so that the link's queue stays short.
+const PACING_FRACTION: f64 = 0.95;
+
+pub(super) struct Deployment {
+    pub hosts: Vec<String>,
+    pub host_index: usize,
+    /// Host index and port of each node.
+    placements: Vec<(usize, u16)>,
+}
+
+impl Deployment {
+    pub fn new(arguments: &RunArguments, scenario: &Scenario) -> Result<Self> {
+        let hosts = list_hosts(arguments)?;
+        let (host_index, host_count) = (arguments.host_index.unwrap_or(0), hosts.len());
+        ensure!(host_index < host_count, "--host-index {host_index} must be below the host count {host_count}");
+        let (base_port, port_count) = (usize::from(arguments.base_port), scenario.node_count().div_ceil(host_count));
+        ensure!(
+            base_port > 0 && base_port + port_count <= PORT_LIMIT,
+            "--base-port {base_port} must leave {port_count} ports between 1 and {PORT_LIMIT}"
+        );
+        // Round-robin assignment in order of role spreads Byzantine and failing nodes evenly.
+        let failing: HashSet<_> = scenario.faults.iter().flat_map(|fault| &fault.nodes).collect();
+        let mut nodes = shuffle_nodes(&scenario.arguments, "hosts");
+        nodes.sort_by_key(|node| (scenario.is_honest(*node), failing.contains(node)));
+        let mut placements = vec![(0, 0); nodes.len()];
+        for (rank, node) in nodes.into_iter().enumerate() {
+            placements[node] = (rank % host_count, (base_port + rank / host_count) as u16);
+        }
+        Ok(Self { hosts, host_index, placements })
+    }
+
+    /// Writes the roster, and the keys and configurations of this host's nodes.
+    pub fn create_federation(&self, mtu: usize, scenario: &Scenario, directory: &Path) -> Result<Federation> {
+        let loopback = self.hosts[self.host_index].parse().ok().filter(Ipv4Addr::is_loopback);
+        let nodes = self.placements.iter().enumerate().map(|(node, &(host_index, port))| {
+            let peer_address = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port).into();
+            let mut spec = NodeSpec::new(node, peer_address, (loopback.unwrap_or(Ipv4Addr::LOCALHOST), port).into());
+            spec.addresses = vec![format!("{}:{port}", self.hosts[host_index])];
+            spec.quota = scenario.roles[node].quota;
+            spec.is_local = host_index == self.host_index;
+            let network = &mut spec.config.network;
+            let uplink = scenario.get_link_speeds(node).map_or(0, |(_, uplink)| uplink);
+            network.mtu = mtu;
+            network.uplink_mbit = uplink as f64 * 8e-6 * PACING_FRACTION;
+            network.relay = scenario.get_settings(node).is_relay;
+            network.vote_interval_ms = scenario.arguments.vote_interval_ms;
+            network.batch_interval_ms = scenario.arguments.batch_interval_ms;
+            if let Some(retention_bytes) = scenario.arguments.retention_bytes {
+                spec.config.retention.max_size_mib = retention_bytes >> 20;
+            }
+            spec
+        });
+        FederationSpec { nodes: nodes.collect(), ..scenario.to_federation_spec() }.create(directory)
+    }
+
+    /// Returns every node's address and emulated link.
+    pub fn list_links(&self, scenario: &Scenario) -> Result<Vec<(SocketAddr, LinkProfile)>> {
+        let resolve_host = |host: &String| {
+            let address = (host.as_str(), 0).to_socket_addrs().ok().and_then(|mut all| all.find(SocketAddr::is_ipv4));
+            address.with_context(|| format!("host {host:?} has no IPv4 address"))
+        };
+        let addresses = self.hosts.iter().map(resolve_host).collect::<Result<Vec<_>>>()?;
+        let links =
+            self.placements.iter().zip(&scenario.roles).enumerate().map(|(node, (&(host_index, port), role))| {
+                let mut profile = match scenario.arguments.network {
+                    _ if role.is_satellite => LinkProfile::new_satellite(0),
+                    Network::Wan => LinkProfile::new_wan(0),
+                    Network::Lan => LinkProfile::LAN,
+                };
+                if scenario.arguments.network == Network::Wan {
+                    profile.site = role.site;
+                }
+                (profile.downlink_bytes_per_second, profile.uplink_bytes_per_second) =
+                    scenario.get_link_speeds(node).unzip();
+                (SocketAddr::new(addresses[host_index].ip(), port), profile)
+            });
+        Ok(links.collect())
+    }
+}
+
+fn list_hosts(arguments: &RunArguments) -> Result<Vec<String>> {
+    if let Some(path) = &arguments.hosts_file {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read --hosts-file {path:?}"))?;
+        let hosts = text.split(|character: char| character.is_whitespace() || ",;\u{feff}".contains(character));
+        return Ok(hosts.filter(|host| !host.is_empty()).map(str::to_owned).collect());
+    }
+    if arguments.hosts.is_empty() {
+        // A loopback address derived from the process id keeps concurrent runs apart.
+        return Ok(vec![Ipv4Addr::from_bits(0x7f40_0000 | std::process::id()).to_string()]);
+    }
+    Ok(arguments.hosts.clone())
+}

@@ -1,0 +1,110 @@
+//! Publishes the workload at its scheduled times, in open loop.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use nuhaven_client::Publication as Request;
+use nuhaven_client::types::{MessageState, Receipt};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::state::{Host, Node};
+use crate::checker::Promise;
+use crate::scenario::format_content_type;
+
+/// Connections that wait for a 201, per host and per node. They bound the file descriptors in use.
+const MAX_WAITING_PER_HOST: f64 = 5000.0;
+const MAX_WAITING_PER_NODE: usize = 2000;
+const MAX_IMMEDIATE_PER_HOST: f64 = 1000.0;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A request that finds no `waiting` permit asks for an immediate 202, so that slow confirmations delay no publish.
+pub(super) struct ConnectionLimits {
+    waiting: Semaphore,
+    immediate: Semaphore,
+}
+
+impl ConnectionLimits {
+    /// `share` is the node's fraction of this host's publications.
+    pub fn new(share: f64) -> Self {
+        Self {
+            waiting: Semaphore::new(((share * MAX_WAITING_PER_HOST) as usize).clamp(1, MAX_WAITING_PER_NODE)),
+            immediate: Semaphore::new((share * MAX_IMMEDIATE_PER_HOST) as usize + 1),
+        }
+    }
+}
+
+pub(super) async fn publish_workload(host: Arc<Host>) {
+    // Dropping the set cancels the requests.
+    let mut requests = tokio::task::JoinSet::new();
+    for (index, publication) in (0..).zip(&host.scenario.publications) {
+        let node = publication.node;
+        if host.find_node(node).is_none() {
+            continue;
+        }
+        host.sleep_until(publication.at).await;
+        while requests.try_join_next().is_some() {}
+        let host = host.clone();
+        requests.spawn(async move {
+            if let Err(error) = publish_message(&host, host.find_node(node).expect("the node is local"), index).await {
+                host.add_violation(Promise::Liveness, format_args!("node {node} refused publication {index}: {error}"));
+            }
+        });
+    }
+    requests.join_all().await;
+}
+
+async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
+    let publication = &host.scenario.publications[index as usize];
+    let mut versions = Vec::new();
+    for link in &publication.links {
+        let delivery = node.observation.lock().watch_publication(*link);
+        versions.push(delivery.await?);
+    }
+    versions.extend(node.observation.lock().position.last_byzantine_version.filter(|_| publication.cites_byzantine));
+    let request = Request {
+        links: versions.into_iter().map(|version| host.get_id(version).to_string()).collect(),
+        content_type: Some(format_content_type(index)),
+        idempotency_key: Some(format_content_type(index)),
+        ..Request::new(host.scenario.generate_payload(index))
+    };
+    let count_disk_losses = || node.observation.lock().history.closed_logs.len();
+    loop {
+        let disk_loss_count = count_disk_losses();
+        match send_request(node, &request).await {
+            Ok(Receipt { state: MessageState::Saved, id, .. }) => {
+                node.observation.lock().history.record_confirmation(host.get_elapsed(), index, id.parse()?);
+                return Ok(());
+            }
+            // A pending message must be delivered without another request, unless the node loses its disk.
+            Ok(_) => {
+                host.client_counters.lock().add("publish_pending", 1);
+                let mut delivery = node.observation.lock().watch_publication(index);
+                while count_disk_losses() == disk_loss_count {
+                    if timeout(RETRY_DELAY, &mut delivery).await.is_ok() {
+                        return Ok(());
+                    }
+                }
+            }
+            Err(error) => {
+                // After a disk loss the node may not have delivered the links again yet.
+                let is_link_missing =
+                    error.problem().is_some_and(|problem| problem.status == 422) && count_disk_losses() > 0;
+                if !error.is_transient() && !is_link_missing {
+                    return Err(error.into());
+                }
+                host.count_error("publish", &error);
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn send_request(node: &Node, request: &Request) -> nuhaven_client::Result<Receipt> {
+    node.is_running.subscribe().wait_for(|is_running| *is_running).await.expect("the node owns the sender");
+    if let Ok(_permit) = node.limits.waiting.try_acquire() {
+        return node.client.publish(request).await;
+    }
+    let _permit = node.limits.immediate.acquire().await;
+    node.client.publish(&Request { timeout: Duration::ZERO, ..request.clone() }).await
+}

@@ -1,0 +1,156 @@
+//! Samples the resource use and counters of the node processes and of the host.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use procfs::{CurrentSI, KernelStats, process::Process};
+
+use super::state::{Host, Node};
+use crate::checker::Promise;
+use crate::report::{CounterMap, NodeUsage, ResourceSample};
+
+/// Concurrent status or metrics requests.
+pub(super) const MAX_CONCURRENT_REQUESTS: usize = 64;
+const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
+const EXIT_LOG_BYTES: usize = 600;
+
+/// One node's counters, summed over its processes.
+#[derive(Default)]
+pub(super) struct NodeSamples {
+    pid: u32,
+    last: CounterMap,
+    pub totals: CounterMap,
+    max_rss_bytes: u64,
+}
+
+/// The host's samples over time.
+#[derive(Default)]
+pub(super) struct Sampler {
+    last_totals: CounterMap,
+    pub timeline: Vec<ResourceSample>,
+    /// For each interval, the increase of each counter, summed over honest nodes, and the sum of each gauge.
+    pub intervals: Vec<CounterMap>,
+}
+
+impl NodeSamples {
+    pub fn to_usage(&self, seconds: f64) -> NodeUsage {
+        NodeUsage {
+            seconds,
+            delivered_messages: self.totals.get("client_messages"),
+            delivered_payload_bytes: self.totals.get("client_payload_bytes"),
+            received_bytes: self.totals.get("transport_received_bytes"),
+            sent_bytes: self.totals.get("transport_sent_bytes"),
+            received_packets: self.totals.get("transport_received_datagrams"),
+            cpu_micros: Some(self.totals.get("node_cpu_micros")),
+            max_rss_bytes: Some(self.max_rss_bytes),
+        }
+    }
+}
+
+impl Sampler {
+    /// Takes the baseline sample.
+    pub async fn start(host: &Host) -> Self {
+        Self::default().take_sample(host).await;
+        host.nodes.iter().for_each(|node| node.samples.lock().totals = CounterMap::default());
+        Self { last_totals: read_host_counters(), ..Self::default() }
+    }
+
+    pub async fn take_sample(&mut self, host: &Host) {
+        let at = host.get_elapsed();
+        report_exits(host);
+        let readings = stream::iter(host.running_nodes()).map(sample_node).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        let gauges: Vec<_> = readings.filter_map(std::future::ready).collect().await;
+        let find_max_mb = |name| gauges.iter().map(|gauges| gauges.get(name).div_ceil(1_000_000)).max().unwrap_or(0);
+        let (max_rss_mb, max_disk_mb) = (find_max_mb("rss_bytes"), find_max_mb("directory_bytes"));
+        self.timeline.push(ResourceSample { at_seconds: at.as_secs(), max_rss_mb, max_disk_mb });
+
+        let mut totals = read_host_counters();
+        host.honest_nodes().for_each(|node| totals.merge(&node.samples.lock().totals));
+        let mut interval = totals.subtract(&self.last_totals);
+        gauges.iter().for_each(|gauges| interval.merge(gauges));
+        interval.0.retain(|_, value| *value > 0);
+        interval.add("at_ms", at.as_millis() as u64);
+        self.intervals.push(interval);
+        self.last_totals = totals;
+    }
+}
+
+/// Adds a violation for each process that ended by itself.
+pub(super) fn report_exits(host: &Host) {
+    for node in &host.nodes {
+        if let Some(status) = node.process.take_exit_status() {
+            let log = node.process.read_log_tail(EXIT_LOG_BYTES);
+            host.add_violation(Promise::Liveness, format_args!("node {} ended with {status}: {log}", node.index));
+        }
+    }
+}
+
+/// Adds the increase of each counter to the node's totals, and returns its gauges.
+async fn sample_node(node: &Node) -> Option<CounterMap> {
+    let pid = node.process.get_pid()?;
+    let metrics = tokio::time::timeout(METRICS_TIMEOUT, node.client.get_metrics()).await.ok()?.ok()?;
+    let (mut counters, mut gauges) = parse_metrics(&metrics);
+    let process = Process::new(pid as i32).ok()?;
+    let status = process.status().ok()?;
+    counters.add("node_cpu_micros", read_cpu_micros(&process)?);
+    gauges.add("rss_bytes", status.vmrss? << 10);
+    gauges.add("directory_bytes", node.process.measure_disk_bytes());
+    gauges.add("sampled_nodes", 1);
+    let observation = node.observation.lock();
+    counters.add("client_messages", observation.delivered_messages);
+    counters.add("client_payload_bytes", observation.delivered_payload_bytes);
+    drop(observation);
+
+    let samples = &mut *node.samples.lock();
+    if samples.pid != pid {
+        samples.last.0.retain(|name, _| name.starts_with("client_"));
+    }
+    samples.totals.merge(&counters.subtract(&samples.last));
+    (samples.pid, samples.last) = (pid, counters);
+    samples.max_rss_bytes = samples.max_rss_bytes.max(status.vmhwm? << 10);
+    Some(gauges)
+}
+
+/// Returns the counters and the gauges of a Prometheus document. Label values become part of the name.
+fn parse_metrics(text: &str) -> (CounterMap, CounterMap) {
+    let (mut counters, mut gauges) = (CounterMap::default(), CounterMap::default());
+    for (series, value) in text.lines().filter_map(|line| line.strip_prefix("nuhaven_")?.rsplit_once(' ')) {
+        let (name, labels) = series.split_once('{').unwrap_or((series, ""));
+        let (map, name) = match name.strip_suffix("_total") {
+            Some(name) => (&mut counters, name),
+            None if name.ends_with("_bucket") => continue,
+            None => (&mut gauges, name),
+        };
+        let name = labels.split('"').skip(1).step_by(2).fold(name.to_owned(), |name, label| name + "_" + label);
+        map.add(&name, value.parse::<f64>().unwrap_or_default() as u64);
+    }
+    (counters, gauges)
+}
+
+fn read_host_counters() -> CounterMap {
+    let mut counters = CounterMap::default();
+    counters.add("harness_cpu_micros", Process::myself().ok().as_ref().and_then(read_cpu_micros).unwrap_or(0));
+    if let Ok(KernelStats { total: cpu, .. }) = KernelStats::current() {
+        let ticks = [
+            ("host_user_micros", cpu.user + cpu.nice),
+            ("host_system_micros", cpu.system + cpu.irq.unwrap_or(0) + cpu.softirq.unwrap_or(0)),
+            ("host_steal_micros", cpu.steal.unwrap_or(0)),
+            ("host_iowait_micros", cpu.iowait.unwrap_or(0)),
+            ("host_idle_micros", cpu.idle),
+        ];
+        ticks.into_iter().for_each(|(name, ticks)| counters.add(name, convert_ticks(ticks)));
+    }
+    if let Ok(snmp) = procfs::net::snmp() {
+        counters.add("host_udp_receive_drops", snmp.udp_in_errors);
+        counters.add("host_udp_send_drops", snmp.udp_sndbuf_errors);
+    }
+    counters
+}
+
+fn read_cpu_micros(process: &Process) -> Option<u64> {
+    process.stat().ok().map(|stat| convert_ticks(stat.utime + stat.stime))
+}
+
+fn convert_ticks(ticks: u64) -> u64 {
+    ticks * 1_000_000 / procfs::ticks_per_second()
+}

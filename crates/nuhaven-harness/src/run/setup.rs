@@ -1,0 +1,82 @@
+//! Creates this host's files, process descriptions and clients.
+
+use std::{ffi::OsString, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use nuhaven_client::Client;
+use parking_lot::Mutex;
+
+use super::RunArguments;
+use super::child::Environment;
+use super::deployment::Deployment;
+use super::process::NodeProcess;
+use super::publisher::ConnectionLimits;
+use super::state::{Host, Node, Observation};
+use crate::adversary::Coalition;
+use crate::emulation::LinkProfile;
+use crate::scenario::{Network, Operation, Scenario};
+
+pub(super) fn create_host(
+    arguments: &RunArguments,
+    scenario: Scenario,
+    deployment: &Deployment,
+    coalitions: Vec<Coalition>,
+    directory: &Path,
+) -> Result<Host> {
+    let has_partitions = scenario.faults.iter().any(|fault| fault.operation == Operation::Partition);
+    let mut links = deployment.list_links(&scenario)?;
+    if arguments.node_binary.is_some() {
+        ensure!(
+            scenario.arguments.network == Network::Lan && scenario.arguments.satellite == 0.0 && !has_partitions,
+            "--node-binary has no link emulation; remove it, or remove --network wan, --satellite and partitions"
+        );
+        links.iter_mut().for_each(|(_, link)| *link = LinkProfile::LAN);
+    }
+    let resolve_path =
+        |path| std::fs::canonicalize(path).with_context(|| format!("cannot find --node-binary {path:?}"));
+    let node_binary = arguments.node_binary.as_ref().map(resolve_path).transpose()?;
+
+    let max_clock_skew_ms = arguments.clock_skew_ms.unwrap_or(0);
+    let environment =
+        Environment { seed: scenario.arguments.seed, links, coalitions, max_clock_skew_ms, has_partitions };
+    let environment_file = directory.join("environment.json");
+    std::fs::write(&environment_file, serde_json::to_vec(&environment)?)?;
+
+    let federation = deployment.create_federation(arguments.mtu, &scenario, directory)?;
+    let mut publication_counts = vec![0.0; scenario.node_count()];
+    scenario.publications.iter().for_each(|publication| publication_counts[publication.node] += 1.0);
+    let local_count: f64 = federation.nodes.iter().map(|node| publication_counts[usize::from(node.member_id)]).sum();
+    let nodes = federation.nodes.into_iter().map(|files| {
+        let (index, config) = (usize::from(files.member_id), OsString::from(&files.config));
+        let is_honest = scenario.is_honest(index);
+        let command_line = match node_binary.as_ref().filter(|_| is_honest) {
+            Some(binary) => vec![binary.into(), "run".into(), "--config".into(), config],
+            // This path stays valid if the executable is rebuilt during the run.
+            None => vec![
+                "/proc/self/exe".into(),
+                "node".into(),
+                config,
+                (&environment_file).into(),
+                index.to_string().into(),
+            ],
+        };
+        Ok(Node {
+            index,
+            is_honest,
+            client: Client::new(&files.api, &files.token)?,
+            process: NodeProcess::new(files, command_line, has_partitions),
+            limits: ConnectionLimits::new(publication_counts[index] / local_count.max(1.0)),
+            is_running: tokio::sync::watch::Sender::new(true),
+            observation: Mutex::new(Observation::new(index)),
+            samples: Mutex::default(),
+        })
+    });
+    Ok(Host {
+        nodes: nodes.collect::<Result<_>>()?,
+        scenario,
+        records: Default::default(),
+        violations: Mutex::default(),
+        client_counters: Mutex::default(),
+        start: Default::default(),
+    })
+}

@@ -1,0 +1,168 @@
+//! The file in which a host saves its summary.
+//!
+//! It is one gzip stream: the line [`FORMAT_LINE`], one JSON line, and then one byte per group and publication, which
+//! encodes the delay on a logarithmic scale.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::{fs, sync::LazyLock, time::Duration};
+
+use anyhow::{Context, Result};
+use flate2::{Compression, read::GzDecoder, write::GzEncoder};
+use nuhaven_client::types::Status;
+use serde::{Deserialize, Serialize};
+
+use crate::report::{CounterMap, Group, Summary};
+use crate::scenario::ScenarioArguments;
+
+const FORMAT_LINE: &[u8; 26] = b"nuhaven-harness summary 1\n";
+/// The summaries of all hosts together stay below this size, at the cost of a coarser scale if necessary.
+const MAX_TOTAL_BYTES: usize = 48 << 20;
+
+/// The delay in milliseconds of each code: none, steps of 3% from 16 ms to 9 s, steps of 25% to 12 hours, and never.
+static DELAY_SCALE: LazyLock<[f32; 256]> = LazyLock::new(|| {
+    let mut scale = [0.0; 256];
+    scale[1] = 16.0;
+    for code in 2..255 {
+        scale[code] = scale[code - 1] * if code <= 216 { 1.03 } else { 1.25 };
+    }
+    scale[255] = f32::INFINITY;
+    scale
+});
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct HostSummary {
+    pub arguments: ScenarioArguments,
+    pub start_at: Option<Duration>,
+    pub mtu: usize,
+    pub node_binary: Option<PathBuf>,
+    pub host_count: usize,
+    pub host_index: usize,
+    pub summary: Summary,
+    pub diagnostics: Diagnostics,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Diagnostics {
+    /// Why the run ended early.
+    pub error: Option<String>,
+    pub cpu_model: String,
+    pub core_count: usize,
+    /// Honest nodes that were not ready when the schedule started.
+    pub unready_nodes: Vec<usize>,
+    /// How much earlier than the schedule the attacks started and ended, because start-up took longer than estimated.
+    pub attack_lead_ms: u64,
+    /// Node and host counters for each sampling interval.
+    pub intervals: Vec<CounterMap>,
+    /// The status of each running honest node after the drain phase.
+    pub node_states: Vec<Status>,
+    pub log_tails: BTreeMap<usize, String>,
+}
+
+impl Diagnostics {
+    pub fn sum_counter(&self, name: &str) -> u64 {
+        self.intervals.iter().map(|interval| interval.get(name)).sum()
+    }
+
+    /// Returns the busy share of all the host's cores.
+    pub fn compute_cpu_percent(&self) -> u64 {
+        let sum_times =
+            |kinds: &[&str]| kinds.iter().map(|kind| self.sum_counter(&format!("host_{kind}_micros"))).sum();
+        let (busy, idle): (u64, u64) = (sum_times(&["user", "system", "steal"]), sum_times(&["idle", "iowait"]));
+        (100 * busy).checked_div(busy + idle).unwrap_or(0)
+    }
+
+    pub fn count_udp_drops(&self) -> u64 {
+        self.sum_counter("host_udp_receive_drops") + self.sum_counter("host_udp_send_drops")
+    }
+}
+
+impl HostSummary {
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        let mut content = Vec::new();
+        for code_step in [1, 2, 4, 8] {
+            content = self.encode(code_step)?;
+            if content.len() <= MAX_TOTAL_BYTES / self.host_count {
+                break;
+            }
+        }
+        fs::write(path, content).with_context(|| format!("cannot write --summary {path:?}"))
+    }
+
+    /// Returns `None` if the file is not a summary.
+    pub fn read_file(path: &Path) -> Result<Option<Self>> {
+        let mut reader = BufReader::new(GzDecoder::new(fs::File::open(path)?));
+        let mut format_line = [0; FORMAT_LINE.len()];
+        if reader.read_exact(&mut format_line).is_err() || format_line != *FORMAT_LINE {
+            return Ok(None);
+        }
+        let (mut json, mut codes) = (String::new(), Vec::new());
+        reader.read_line(&mut json)?;
+        reader.read_to_end(&mut codes)?;
+        let mut result: Self = serde_json::from_str(&json)?;
+        let publication_count = codes.len() / result.summary.delays.len();
+        for (delays, codes) in result.summary.delays.iter_mut().zip(codes.chunks(publication_count.max(1))) {
+            *delays = codes.iter().map(|code| DELAY_SCALE[usize::from(*code)]).collect();
+        }
+        Ok(Some(result))
+    }
+
+    pub fn format_line(&self) -> String {
+        let diagnostics = &self.diagnostics;
+        let (cpu_percent, drop_count) = (diagnostics.compute_cpu_percent(), diagnostics.count_udp_drops());
+        let unready_count = diagnostics.unready_nodes.len();
+        format!("host {}: {unready_count} unready, {drop_count} UDP drops, {cpu_percent}% busy", self.host_index)
+    }
+
+    /// Uses every `code_step`-th code. Rounding never lowers a latency.
+    fn encode(&self, code_step: usize) -> Result<Vec<u8>> {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+        encoder.write_all(&[FORMAT_LINE, &serde_json::to_vec(self)?[..], b"\n"].concat())?;
+        for (group, delays) in self.summary.delays.iter().enumerate() {
+            let encode_delay = |delay: &f32| match DELAY_SCALE.partition_point(|bound| bound < delay) {
+                code @ (0 | 255) => code as u8,
+                code if group == Group::LinkWait as usize => (code - 1) as u8,
+                code => code.next_multiple_of(code_step).min(254) as u8,
+            };
+            encoder.write_all(&delays.iter().map(encode_delay).collect::<Vec<_>>())?;
+        }
+        Ok(encoder.finish()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::RngExt;
+
+    use super::*;
+
+    #[test]
+    fn full_size_summary_fits_and_rounds_latencies_up() {
+        let mut rng = crate::scenario::create_rng(1, "delays");
+        let mut summary = Summary { delays: std::array::from_fn(|_| vec![0.0; 180_000]), ..Summary::default() };
+        summary.delays[Group::Reachable as usize].fill_with(|| rng.random_range(300.0..3000.0));
+        summary.delays[Group::Reachable as usize][7] = f32::INFINITY;
+        summary.delays[Group::LinkWait as usize][7] = 500.0;
+        let original = HostSummary {
+            arguments: ScenarioArguments::default(),
+            start_at: None,
+            mtu: 1500,
+            node_binary: None,
+            host_count: 250,
+            host_index: 0,
+            summary,
+            diagnostics: Diagnostics::default(),
+        };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        original.write_file(file.path()).unwrap();
+        assert!(file.path().metadata().unwrap().len() < 170_000);
+
+        let decoded = HostSummary::read_file(file.path()).unwrap().unwrap().summary;
+        for (exact, rounded) in original.summary.delays[0].iter().zip(&decoded.delays[0]) {
+            assert!((*exact..=exact * 1.031).contains(rounded), "{exact} became {rounded}");
+        }
+        assert_eq!(decoded.delays[0].len(), 180_000);
+        assert!((485.0..=500.0).contains(&decoded.get_delay(Group::LinkWait, 7)));
+    }
+}

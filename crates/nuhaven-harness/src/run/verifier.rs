@@ -1,0 +1,163 @@
+//! Reads each log again, with payloads, after the timed phase.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nuhaven_client::{Error, Start, StreamOptions, types::StreamLine};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::records::{Record, RecordLine};
+use super::state::{Host, Node};
+use super::subscriber::SILENCE_TIMEOUT;
+use crate::checker::Promise;
+
+struct Verifier {
+    host: Arc<Host>,
+    /// For each version, the hash of its base64 payload.
+    payload_hashes: Vec<OnceLock<u128>>,
+    verified_count: AtomicU64,
+}
+
+/// Checks that each stored log equals the streamed one and holds the published payloads, for at most `timeout`.
+pub(super) async fn verify_logs(host: &Arc<Host>, timeout: Duration) {
+    let payload_hashes = vec![OnceLock::new(); host.records.catalog.lock().versions().len()];
+    let verifier = Arc::new(Verifier { host: host.clone(), payload_hashes, verified_count: AtomicU64::new(0) });
+    let mut tasks = tokio::task::JoinSet::new();
+    for index in host.running_nodes().map(|node| node.index) {
+        let verifier = verifier.clone();
+        tasks.spawn(tokio::time::timeout(timeout, async move { verifier.verify_node(index).await }));
+    }
+    let timeout_count = tasks.join_all().await.iter().filter(|result| result.is_err()).count();
+    let mut counters = host.client_counters.lock();
+    counters.add("verified_payloads", verifier.verified_count.load(Ordering::Relaxed));
+    counters.add("partly_verified_logs", timeout_count as u64);
+}
+
+impl Verifier {
+    async fn verify_node(&self, index: usize) {
+        let node = self.host.find_node(index).expect("the node is local");
+        while let Err(error) = self.verify_log(node).await {
+            // Status 410 means that pruning overtook the read.
+            if error.downcast_ref().and_then(Error::problem).is_none_or(|problem| problem.status != 410) {
+                let message = format_args!("cannot read the stored log of node {index}: {error:#}");
+                return self.host.add_violation(Promise::Durability, message);
+            }
+        }
+    }
+
+    async fn verify_log(&self, node: &Node) -> Result<()> {
+        let streamed = node.observation.lock().history.log.clone();
+        let options = StreamOptions { follow: false, silence_timeout: SILENCE_TIMEOUT, ..StreamOptions::default() };
+        let mut stream = node.client.stream_deliveries(&Start::Oldest, options).await?;
+        // A pruned log may start at any position.
+        let mut next_position = self.host.scenario.arguments.retention_bytes.is_none().then_some(0);
+        while next_position != Some(streamed.deliveries.len()) {
+            let Some(text) = stream.next_line().await? else {
+                anyhow::ensure!(streamed.deliveries.is_empty(), "it ends before the last streamed record");
+                break;
+            };
+            let Some(line) = RecordLine::split(text) else {
+                if let StreamLine::Error(problem) = StreamLine::parse(text)? {
+                    return Err(Error::Refused(Box::new(problem)).into());
+                }
+                continue;
+            };
+            let (record, marks) = self.host.records.decode_record(&self.host.scenario, &line)?;
+            let find_position = || streamed.deliveries.iter().position(|delivery| delivery.version == record.version);
+            // Everything that was streamed may be pruned by now.
+            let Some(position) = next_position.or_else(find_position) else { break };
+            anyhow::ensure!(
+                streamed.deliveries[position].version == record.version
+                    && streamed.marks.get(&position).cloned().unwrap_or_default() == marks,
+                "its record {position} differs from the streamed one"
+            );
+            self.verify_payload(node, record, &line)?;
+            next_position = Some(position + 1);
+        }
+        Ok(())
+    }
+
+    /// Decodes the first copy of each payload, and compares the other copies by hash.
+    fn verify_payload(&self, node: &Node, record: Record, line: &RecordLine) -> Result<()> {
+        let hash = xxh3_128(line.payload.context("a record has no payload")?);
+        let first_hash = &self.payload_hashes[record.version as usize];
+        self.verified_count.fetch_add(1, Ordering::Relaxed);
+        if first_hash.get() == Some(&hash) {
+            return Ok(());
+        }
+        let delivery = line.parse()?;
+        let payload = delivery.decode_payload()?;
+        let is_published = payload.len() == record.size as usize
+            && record.publication.is_none_or(|index| self.host.scenario.generate_payload(index) == payload);
+        let (promise, reference) = if !is_published {
+            (Promise::Authenticity, "the published one")
+        } else if *first_hash.get_or_init(|| hash) != hash {
+            (Promise::Consistency, "another node's")
+        } else {
+            return Ok(());
+        };
+        let message = format_args!("the payload of {} at node {} differs from {reference}", delivery.id, node.index);
+        self.host.add_violation(promise, message);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use clap::{Args, Command, FromArgMatches};
+    use nuhaven_client::{Client, types::Delivery};
+
+    use super::*;
+    use crate::run::{RunArguments, deployment::Deployment, setup::create_host, subscriber::record_line};
+    use crate::scenario::{Scenario, format_content_type, format_node_name};
+
+    /// Streams three records, lets `change` alter the stored log that a mock node serves, and verifies it.
+    async fn verify_changed_log(change: fn(&mut Vec<Delivery>)) -> Vec<Promise> {
+        let matches = RunArguments::augment_args(Command::new("run")).get_matches_from(["run", "--nodes", "1"]);
+        let arguments = RunArguments::from_arg_matches(&matches).unwrap();
+        let scenario = Scenario::new(&arguments.scenario).unwrap();
+        let (deployment, directory) = (Deployment::new(&arguments, &scenario).unwrap(), tempfile::tempdir().unwrap());
+        let mut host = create_host(&arguments, scenario, &deployment, Vec::new(), directory.path()).unwrap();
+
+        let mut records = Vec::new();
+        for index in 0..3 {
+            let payload = host.scenario.generate_payload(index);
+            let record = Delivery {
+                id: format!("{index:064x}"),
+                sender: format_node_name(0),
+                signature: "00".repeat(64),
+                content_type: format_content_type(index),
+                size: payload.len(),
+                ..Delivery::default()
+            };
+            record_line(&host, &host.nodes[0], &serde_json::to_vec(&record).unwrap()).unwrap();
+            records.push(Delivery { payload: Some(base64_simd::STANDARD.encode_to_string(payload)), ..record });
+        }
+        change(&mut records);
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        host.nodes[0].client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
+        std::thread::spawn(move || {
+            let (mut socket, _) = listener.accept().unwrap();
+            BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let body: String = records.iter().map(|record| serde_json::to_string(record).unwrap() + "\n").collect();
+            write!(socket, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+        });
+        let host = Arc::new(host);
+        verify_logs(&host, Duration::from_secs(60)).await;
+        host.violations.lock().counts.keys().copied().collect()
+    }
+
+    #[tokio::test]
+    async fn rejects_stored_log_that_differs_from_published_or_streamed_one() {
+        assert_eq!(verify_changed_log(|_| {}).await, []);
+        assert_eq!(verify_changed_log(|log| log[1].payload = log[0].payload.clone()).await, [Promise::Authenticity]);
+        assert_eq!(verify_changed_log(|log| log.swap(1, 2)).await, [Promise::Durability]);
+        assert_eq!(verify_changed_log(|log| log.truncate(2)).await, [Promise::Durability]);
+    }
+}
