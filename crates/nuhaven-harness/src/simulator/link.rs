@@ -7,10 +7,12 @@ use rustc_hash::FxHashMap;
 
 use super::time::{Nanos, SECOND};
 
-/// Bytes that one peer may have queued in one class. A packet beyond this is dropped.
-const MAX_FLOW_BYTES: u64 = 2 << 20;
+/// Bytes that one peer may have queued in each class. A packet beyond this is dropped.
+const MAX_FLOW_BYTES: [u64; 5] = [256 << 10, 2 << 20, 8 << 20, 8 << 20, 4 << 20];
 /// Bytes that all peers together may have queued in one class. Beyond this, only a peer with an empty queue may add one.
 const MAX_CLASS_BYTES: u64 = 32 << 20;
+/// A packet that has waited this long is dropped.
+const MAX_QUEUE_TIME: Nanos = 3 * SECOND;
 
 #[derive(Default)]
 struct ClassQueue {
@@ -23,6 +25,7 @@ struct ClassQueue {
 
 struct Entry<T> {
     remaining_time: Nanos,
+    expires_at: Nanos,
     size: u64,
     item: T,
 }
@@ -53,7 +56,7 @@ impl<T> Link<T> {
         let queue = &mut self.classes[class as usize];
         let tag = queue.finish_tags.entry(peer).or_default();
         let backlog = tag.saturating_sub(queue.virtual_time);
-        if backlog + size > MAX_FLOW_BYTES || (backlog > 0 && queue.byte_count + size > MAX_CLASS_BYTES) {
+        if backlog + size > MAX_FLOW_BYTES[class as usize] || (backlog > 0 && queue.byte_count + size > MAX_CLASS_BYTES) {
             return false;
         }
         *tag = queue.virtual_time + backlog + size;
@@ -63,7 +66,7 @@ impl<T> Link<T> {
         }
         self.served_until = now;
         let remaining_time = self.bytes_per_second.map_or(0, |rate| size * SECOND / rate);
-        self.entries.insert((class, *tag, peer), Entry { remaining_time, size, item });
+        self.entries.insert((class, *tag, peer), Entry { remaining_time, expires_at: now + MAX_QUEUE_TIME, size, item });
         true
     }
 
@@ -78,8 +81,16 @@ impl<T> Link<T> {
         if completion > now {
             return None;
         }
-        let ((class, tag, _), entry) = self.entries.pop_first()?;
         self.served_until = completion;
+        let item = self.remove_first();
+        while self.entries.first_key_value().is_some_and(|(_, entry)| entry.expires_at < completion) {
+            self.remove_first();
+        }
+        item
+    }
+
+    fn remove_first(&mut self) -> Option<T> {
+        let ((class, tag, _), entry) = self.entries.pop_first()?;
         let queue = &mut self.classes[class as usize];
         queue.virtual_time = tag;
         queue.byte_count -= entry.size;
@@ -112,9 +123,9 @@ mod tests {
 
     #[test]
     fn peers_share_a_class_and_have_separate_bounds() {
-        let mut link = Link::new(Some(MAX_FLOW_BYTES / 2));
+        let mut link = Link::new(Some(4 << 20));
         let accepted = [(0, 'a'), (0, 'b'), (0, 'c'), (1, 'd')]
-            .map(|(peer, item)| link.push(0, MemberId(peer), Class::Push, MAX_FLOW_BYTES / 2, item));
+            .map(|(peer, item)| link.push(0, MemberId(peer), Class::Push, 4 << 20, item));
         assert_eq!(accepted, [true, true, false, true]);
         assert_eq!(drain_link(&mut link), [('a', 1), ('d', 2), ('b', 3)]);
     }

@@ -169,8 +169,9 @@ impl Monitor {
         self.entry_names.extend((frame.first_entry..).zip(names));
         for (bitmap, vote) in frame.bitmaps.iter().zip(FRAME_VOTE_KINDS) {
             for offset in (0..bitmap.bits.len() * 8).filter(|offset| bitmap.bits[offset / 8] >> (offset % 8) & 1 == 1) {
-                let name = self.entry_names.get(&(bitmap.first_entry + offset as u64)).copied();
-                let mut slots = name.and_then(|name| self.slots_by_name.get(&name)).into_iter().flatten();
+                // A frame without subscribers is not sent, so no peer can bind a vote for one of its entries.
+                let Some(&name) = self.entry_names.get(&(bitmap.first_entry + offset as u64)) else { continue };
+                let mut slots = self.slots_by_name.get(&name).into_iter().flatten();
                 self.check_vote(slots.any(|slot| self.durable.has_slot_votes(*slot, vote)), vote, name);
             }
         }

@@ -19,9 +19,9 @@ use crate::report::CounterMap;
 const DATAGRAM_OVERHEAD: usize = 60;
 /// Framing of one packet inside a datagram.
 const PACKET_OVERHEAD: usize = 6;
-const MAX_REPAIR_COUNT: usize = 4;
+const MAX_REPAIR_COUNT: usize = 8;
 /// Bytes that wait for a busy or paused process.
-const SOCKET_BUFFER_SIZE: usize = 4 << 20;
+const SOCKET_BUFFER_SIZE: usize = 8 << 20;
 /// Jitter adds up to this fraction of the delay.
 const JITTER_DIVISOR: Nanos = 10;
 /// Bytes of each packet that enter the state hash: enough for a signature.
