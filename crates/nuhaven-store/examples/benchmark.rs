@@ -3,7 +3,7 @@
 //! `cargo run --release -p nuhaven-store --example benchmark -- --help` lists the options.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -54,9 +54,7 @@ fn main() -> Result<()> {
     drop(reader);
 
     measure_time("restart, warm page cache", 1, || Ok(open_store(2).map(drop)?))?;
-    for entry in std::fs::read_dir(&directory)? {
-        rustix::fs::fadvise(std::fs::File::open(entry?.path())?, 0, None, rustix::fs::Advice::DontNeed)?;
-    }
+    evict_page_cache(directory.path())?;
     let (mut writer, _flusher, reader, recovered) = measure_time("restart, cold page cache", 1, || Ok(open_store(3)?))?;
     ensure!(recovered.messages.len() == arguments.open_count);
 
@@ -79,7 +77,23 @@ fn main() -> Result<()> {
     measure_lookups("find_by_key, miss", &random, |writer, reference| {
         writer.find_by_key(reference.slot.sender, KeyHash(std::array::from_fn(|index| reference.id.0[index]))).is_none()
     })?;
-    measure_lookups("read_message, random", &random, |writer, reference| writer.read_message(reference).is_some())
+    for (name, sample) in [
+        ("read_message, random, warm", &random[..]),
+        ("read_message, random, cold", &random[..random.len().div_ceil(10)]),
+    ] {
+        measure_lookups(name, sample, |writer, reference| writer.read_message(reference).is_some())?;
+        evict_page_cache(directory.path())?;
+    }
+    Ok(())
+}
+
+/// Has no effect on systems other than Linux.
+fn evict_page_cache(directory: &Path) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    for entry in std::fs::read_dir(directory)? {
+        rustix::fs::fadvise(std::fs::File::open(entry?.path())?, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
 }
 
 /// Returns the delivered messages in order.

@@ -80,8 +80,9 @@ impl Block {
         self.frame.offset..self.frame.end_offset()
     }
 
-    pub fn size_without_data(&self) -> u64 {
-        2 * (FRAME_SIZE + self.metadata.len() as u64)
+    /// The number of bytes that a [`BlockReader`] reads for both copies of the metadata.
+    pub fn read_size(&self) -> u64 {
+        2 * (FRAME_SIZE + self.metadata.len() as u64) + READ_AHEAD_SIZE.min(self.frame.data_size.into())
     }
 
     /// Decodes a prefix of the metadata.

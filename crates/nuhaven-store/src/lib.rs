@@ -15,6 +15,7 @@ mod cursor;
 mod file_system;
 mod flusher;
 mod index;
+mod open_versions;
 mod reader;
 mod record;
 mod recovery;

@@ -128,7 +128,7 @@ impl Reader {
             disk_bytes: state.get_disk_bytes(),
             segment_count: state.log.segments.len() as u64,
             entry_count: state.positions().end - state.positions().start,
-            open_message_count: state.open_message_count,
+            open_message_count: state.log.open_versions.message_count(),
             damaged_message_count: self.shared.damage.lock().messages.len() as u64,
             repair_count: self.shared.repair_count.load(Ordering::Relaxed),
             commit_count: self.shared.commit_count.load(Ordering::Relaxed),

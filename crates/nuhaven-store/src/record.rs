@@ -16,9 +16,9 @@ pub const CHECKSUMS_SIZE: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogRecord {
-    Message(MessageRef, Location),
-    Discard(MessageRef),
-    Votes(MessageRef, Votes),
+    Message(#[serde(with = "packed_reference")] MessageRef, Location),
+    Discard(#[serde(with = "packed_reference")] MessageRef),
+    Votes(#[serde(with = "packed_reference")] MessageRef, Votes),
     /// With the slot of `prev` for the first delivery of an incarnation.
     Entry(StoredEntry, Option<Slot>),
     Permanent(PermanentRecord),
@@ -70,6 +70,7 @@ impl StoredEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredDelivery {
+    #[serde(with = "packed_reference")]
     pub reference: MessageRef,
     pub key_hash: KeyHash,
     pub location: Location,
@@ -128,4 +129,30 @@ pub fn encode_metadata(value: &impl Serialize) -> Bytes {
     let mut buffer = vec![0; get_encoded_size(value)];
     postcard::to_slice(value, &mut buffer).expect("the buffer has the encoded size");
     buffer.into()
+}
+
+/// Encodes a [`MessageRef`] as one byte string. The derived encoding handles each byte of the id separately.
+pub mod packed_reference {
+    use bytes::{Buf, BufMut};
+    use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    const SIZE: usize = 42;
+
+    pub fn serialize<S: Serializer>(reference: &MessageRef, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = [0; SIZE];
+        let mut fields = &mut bytes[..];
+        fields.put_slice(&reference.id.0);
+        fields.put_u16_le(reference.slot.sender.0);
+        fields.put_u64_le(reference.slot.seq.0);
+        serializer.serialize_bytes(&bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<MessageRef, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        let parts = bytes.split_first_chunk().filter(|_| bytes.len() == SIZE);
+        let (id, mut fields) = parts.ok_or_else(|| Error::invalid_length(bytes.len(), &"42 bytes"))?;
+        let slot = Slot { sender: MemberId(fields.get_u16_le()), seq: Seq(fields.get_u64_le()) };
+        Ok(MessageRef { slot, id: MessageId(*id) })
+    }
 }

@@ -93,7 +93,7 @@ pub fn list_expected_files(state: &State) -> BTreeMap<FileId, u64> {
 /// Reads and checks the open messages, and discards the damaged ones.
 pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recovered {
     let mut recovered = Recovered::default();
-    let mut open_messages: Vec<_> = shared.state.read().open_messages().collect();
+    let mut open_messages: Vec<_> = shared.state.read().log.open_versions.messages().collect();
     open_messages.sort_unstable_by_key(|(_, location)| location.offset);
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
         for ((reference, _), loaded) in requests.iter().zip(shared.load_messages(requests, true)) {
@@ -101,7 +101,7 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
                 recovered.messages.push(loaded.header().to_detached());
             } else {
                 tracing::warn!(id = %reference.id, "discarding a damaged undelivered message");
-                shared.state.write().discard_message(*reference);
+                shared.state.write().log.open_versions.discard_message(*reference);
             }
         }
     }
@@ -110,8 +110,8 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
     let state = shared.state.read();
     recovered.frontier = state.log.frontier.clone();
     recovered.last_incarnation = state.log.last_incarnation;
-    let votes = state.log.open_versions.iter().map(|(reference, version)| (*reference, version.votes));
-    recovered.votes = votes.filter(|(_, votes)| !votes.is_empty()).collect();
+    recovered.votes = state.log.open_versions.votes().collect();
+    recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
         match record {
             PermanentRecord::Roster(bytes) => recovered.rosters.push(bytes),

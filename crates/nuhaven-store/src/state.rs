@@ -5,11 +5,12 @@ use std::{ops::Range, sync::Arc};
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Message;
-use nuhaven_proto::types::{MessageId, MessageRef, Seq, Slot, Votes};
+use nuhaven_proto::types::{Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
-use crate::record::{Location, LogRecord, PermanentRecord, StoredEntry};
+use crate::open_versions::OpenVersions;
+use crate::record::{LogRecord, PermanentRecord, StoredEntry};
 use crate::{Cursor, FileId};
 
 /// Covers the time between the write and the delivery of a message at peak load.
@@ -20,7 +21,7 @@ const MAX_CACHE_BYTES: usize = 12 << 20;
 pub struct Checkpoint {
     /// It is first, so that it can be decoded alone.
     pub frontier: Frontier,
-    pub open_versions: BTreeMap<MessageRef, OpenVersion>,
+    pub open_versions: OpenVersions,
     /// Contiguous. In a [`State`], the last one is the active segment and the others are closed.
     pub segments: Vec<Segment>,
     pub pruned_floors: Floors,
@@ -46,12 +47,6 @@ impl Checkpoint {
                     && first.is_pruned >= second.is_pruned
             })
     }
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct OpenVersion {
-    pub location: Option<Location>,
-    pub votes: Votes,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -128,16 +123,12 @@ pub struct State {
     /// Disjoint and ascending. They cover the retained entries of the closed segments.
     pub runs: Arc<Vec<Run>>,
     pub cache: MessageCache,
-    pub open_message_count: u64,
-    pub open_bytes: u64,
 }
 
 impl State {
     /// The state after `log` was written as a first block of `checkpoint_size` bytes.
     pub fn new(salt: u64, log: Checkpoint, checkpoint_size: u64) -> Self {
         let mut state = Self { salt, log, ..Self::default() };
-        state.open_message_count = state.open_messages().count() as u64;
-        state.open_bytes = state.open_messages().map(|(_, location)| location.get_size(true)).sum();
         state.start_segment(checkpoint_size);
         state
     }
@@ -161,23 +152,6 @@ impl State {
     pub fn apply_block(&mut self, block_size: u64, records: impl IntoIterator<Item = LogRecord>) -> bool {
         self.active_segment_mut().size += block_size;
         records.into_iter().all(|record| self.apply_record(record))
-    }
-
-    pub fn discard_message(&mut self, reference: MessageRef) {
-        if let Some(version) = self.log.open_versions.remove(&reference) {
-            self.release_location(version.location);
-            if !version.votes.is_empty() {
-                self.log.open_versions.insert(reference, OpenVersion { location: None, ..version });
-            }
-        }
-    }
-
-    pub fn open_messages(&self) -> impl Iterator<Item = (MessageRef, Location)> {
-        self.log.open_versions.iter().filter_map(|(reference, version)| Some((*reference, version.location?)))
-    }
-
-    pub fn get_open_location(&self, reference: MessageRef) -> Option<Location> {
-        self.log.open_versions.get(&reference)?.location
     }
 
     pub fn active_segment(&self) -> Segment {
@@ -227,17 +201,13 @@ impl State {
     }
 
     fn apply_record(&mut self, record: LogRecord) -> bool {
+        let Checkpoint { frontier, open_versions, .. } = &mut self.log;
         match record {
-            LogRecord::Message(reference, _) | LogRecord::Votes(reference, _)
-                if self.log.frontier.contains(reference.slot) => {}
             LogRecord::Message(reference, location) => {
-                let replaced = self.log.open_versions.entry(reference).or_default().location.replace(location);
-                self.open_message_count += 1;
-                self.open_bytes += location.get_size(true);
-                self.release_location(replaced);
+                open_versions.update_version(frontier, reference, Some(location), Votes::NONE)
             }
-            LogRecord::Votes(reference, votes) => self.log.open_versions.entry(reference).or_default().votes |= votes,
-            LogRecord::Discard(reference) => self.discard_message(reference),
+            LogRecord::Votes(reference, votes) => open_versions.update_version(frontier, reference, None, votes),
+            LogRecord::Discard(reference) => open_versions.discard_message(reference),
             LogRecord::Entry(..) if self.active_segment().entry_count == MAX_SEGMENT_ENTRY_COUNT => return false,
             LogRecord::Entry(entry, prev) => self.apply_entry(entry, prev),
             LogRecord::Permanent(record) => self.unarchived.push(record),
@@ -262,31 +232,16 @@ impl State {
                 segment.min_needed_offset = segment.min_needed_offset.min(delivery.location.offset);
                 segment.last_delivery_micros =
                     segment.last_delivery_micros.max(Some(delivery.notes.delivered_at_micros));
+                self.log.open_versions.close_slots(last.index(), last);
                 self.log.frontier.advance(last, Some(delivery.reference.id), prev);
             }
             StoredEntry::Gap(gap) => {
                 self.log.gap_floors.extend([last]);
+                self.log.open_versions.close_slots(self.log.frontier.get_next_index(last), last);
                 self.log.frontier.advance(last, gap.last_id, None);
             }
         }
-        let closed = MessageRef { slot: last.chain(), id: MessageId([0; 32]) }..=MessageRef {
-            slot: last,
-            id: MessageId([0xff; 32]),
-        };
-        for location in
-            self.log.open_versions.extract_if(closed, |_, _| true).filter_map(|(_, version)| version.location)
-        {
-            self.open_message_count -= 1;
-            self.open_bytes -= location.get_size(true);
-        }
         self.active_index.push(entry);
-    }
-
-    fn release_location(&mut self, location: Option<Location>) {
-        if let Some(location) = location {
-            self.open_message_count -= 1;
-            self.open_bytes -= location.get_size(true);
-        }
     }
 
     fn active_segment_mut(&mut self) -> &mut Segment {

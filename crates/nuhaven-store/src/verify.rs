@@ -39,10 +39,10 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
     };
     let (state, active) = (&replay.state, replay.state.active_segment());
     report.segment_count = state.log.segments.len() as u64;
-    report.open_message_count = state.open_message_count;
+    report.open_message_count = state.log.open_versions.message_count();
     report.torn_tail_bytes =
         files.range(active.file()..FileId::Archive).map(|(_, size)| size).sum::<u64>() - active.size;
-    let open_messages: Vec<_> = state.open_messages().collect();
+    let open_messages: Vec<_> = state.log.open_versions.messages().collect();
 
     let shared = Shared::new(file_system, replay.state);
     let (mut scan, mut findings) = (Scan::new(&shared.state.read()), Vec::new());
@@ -160,7 +160,7 @@ fn check_pages(shared: &Shared, file: FileId, range: &mut Range<u64>) -> Result<
     Ok(end - std::mem::replace(&mut range.start, end))
 }
 
-/// Checks the frames and metadata in a prefix of `range`, removes it from `range`, and returns their size.
+/// Checks the frames and metadata in a prefix of `range`, removes it from `range`, and returns the bytes read.
 fn check_blocks(
     shared: &Shared,
     file: FileId,
@@ -173,7 +173,7 @@ fn check_blocks(
         && let Some(block) = reader.read_block()?
     {
         findings.extend(reader.find_patches(&block)?.into_iter().map(Finding::Metadata));
-        size += block.size_without_data();
+        size += block.read_size();
         range.start = block.range().end;
     }
     Ok(size)

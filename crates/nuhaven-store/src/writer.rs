@@ -1,12 +1,13 @@
 //! The engine's handle: a queue of records, and an overlay that makes them readable until they are durable.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::storage::{Gap, Record, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
+use smallvec::SmallVec;
 
 use crate::index::Key;
 use crate::record::{Location, LogRecord, PermanentRecord, StoredDelivery, StoredEntry};
@@ -50,8 +51,8 @@ struct Overlay {
     /// `None` for a discarded message.
     messages: HashMap<MessageRef, (u64, Option<Message>)>,
     deliveries: HashMap<Slot, (u64, MessageId)>,
-    /// The first delivery with each idempotency key in each batch.
-    keys: BTreeMap<(MemberId, KeyHash, u64), MessageRef>,
+    /// The deliveries with each idempotency key, in order.
+    keys: HashMap<(MemberId, KeyHash), SmallVec<[Slot; 1]>>,
     gaps: Vec<(u64, Gap)>,
 }
 
@@ -69,7 +70,11 @@ impl Writer {
         if std::mem::replace(&mut self.overlay.durable_batch, durable_batch) != durable_batch {
             evict_values(&mut self.overlay.messages, durable_batch);
             evict_values(&mut self.overlay.deliveries, durable_batch);
-            self.overlay.keys.retain(|(_, _, batch), _| *batch > durable_batch);
+            self.overlay.keys.retain(|_, slots| {
+                slots.retain(|slot| self.overlay.deliveries.contains_key(slot));
+                !slots.is_empty()
+            });
+            self.overlay.keys.shrink_to(self.overlay.deliveries.capacity());
             self.overlay.gaps.retain(|(batch, _)| *batch > durable_batch);
         }
     }
@@ -91,7 +96,7 @@ impl Writer {
         let mut failed_location = None;
         // Retention may move the message during the read.
         loop {
-            let location = self.shared.state.read().get_open_location(reference);
+            let location = self.shared.state.read().log.open_versions.get_location(reference);
             let message = self.load_message(reference, location.filter(|_| location != failed_location)?);
             if message.is_some() {
                 return message;
@@ -134,7 +139,7 @@ impl Storage for Writer {
             Record::Delivery(header, notes) => {
                 let (reference, key_hash) = (header.reference(), header.key_hash());
                 overlay.deliveries.insert(reference.slot, (batch, reference.id));
-                overlay.keys.entry((reference.slot.sender, key_hash, batch)).or_insert(reference);
+                overlay.keys.entry((reference.slot.sender, key_hash)).or_default().push(reference.slot);
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
                 let location = Location::new(0, header);
                 Operation::Delivery(StoredDelivery { reference, key_hash, location, notes: notes.clone() }, prev)
@@ -192,8 +197,10 @@ impl Storage for Writer {
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {
         self.evict_durable_batches();
         let durable = self.find_durable_delivery(Key::Idempotency(sender, key_hash));
-        let mut pending = self.overlay.keys.range((sender, key_hash, 0)..=(sender, key_hash, u64::MAX));
-        durable.map(|(_, delivery)| delivery.reference).or_else(|| Some(*pending.next()?.1))
+        durable.map(|(_, delivery)| delivery.reference).or_else(|| {
+            let slot = *self.overlay.keys.get(&(sender, key_hash))?.first()?;
+            Some(MessageRef { slot, id: self.overlay.deliveries.get(&slot)?.1 })
+        })
     }
 
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {

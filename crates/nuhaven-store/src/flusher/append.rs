@@ -69,8 +69,11 @@ impl Flusher {
                 Operation::Message(message) => message.bytes().len() as u64,
                 Operation::Relocation(_, location) => location.get_size(true),
                 Operation::Delivery(delivery, _) if min_offset > 0 => {
-                    let copied =
-                        state.get_open_location(delivery.reference).filter(|location| location.offset < min_offset);
+                    let copied = state
+                        .log
+                        .open_versions
+                        .get_location(delivery.reference)
+                        .filter(|location| location.offset < min_offset);
                     copied.map_or(0, |location| location.get_size(true))
                 }
                 Operation::Record(LogRecord::Permanent(record)) => 2 * record.size(),
@@ -192,7 +195,7 @@ impl Flusher {
                     delivery.location.offset = *offset;
                 } else {
                     let state = self.shared.state.read();
-                    let location = state.get_open_location(delivery.reference);
+                    let location = state.log.open_versions.get_location(delivery.reference);
                     let min_offset = self.get_min_delivery_offset(state.active_segment().offset);
                     drop(state);
                     delivery.location.offset = location.map_or(u64::MAX, |location| location.offset);

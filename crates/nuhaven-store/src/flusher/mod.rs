@@ -111,7 +111,7 @@ impl Flusher {
                 return Ok(());
             }
             flusher.last_maintenance = Some(now.monotonic);
-            flusher.evict_cached_messages(now.monotonic);
+            flusher.release_memory(now.monotonic);
             flusher.enforce_max_age(now.unix_micros)?;
             flusher.enforce_max_bytes(&VecDeque::new())?;
             flusher.advance_merge()?;
@@ -119,11 +119,12 @@ impl Flusher {
         })
     }
 
-    fn evict_cached_messages(&mut self, now: Duration) {
+    fn release_memory(&mut self, now: Duration) {
         let (last_time, end_offset) = self.last_eviction;
         if now >= last_time + CACHE_EVICTION_INTERVAL {
             let mut state = self.shared.state.write();
             state.cache.evict_before(end_offset);
+            state.log.open_versions.shrink_capacity();
             self.last_eviction = (now, state.active_segment().end_offset());
         }
     }

@@ -60,15 +60,16 @@ impl Flusher {
         let block_size = self.plan_block(operations).size;
         let state = self.shared.state.read();
         let unarchived_size = 2 * state.unarchived.iter().map(PermanentRecord::size).sum::<u64>();
-        let version_bytes = state.log.open_versions.len() as u64 * RECORD_SIZE;
+        let version_bytes = state.log.open_versions.slot_count() * RECORD_SIZE;
         let index_size = state.active_segment().entry_count * INDEX_BYTES_PER_ENTRY + 3 * PAGE_SIZE;
         let closing_size = state.checkpoint_size + version_bytes + unarchived_size + index_size;
         // Before a file is deleted, its open messages are copied, which can close a segment too.
-        let relocation_size = state.open_bytes.min(2 * self.config.segment_size.max(state.log.segments[0].size));
+        let relocation_size =
+            state.log.open_versions.message_bytes().min(2 * self.config.segment_size.max(state.log.segments[0].size));
         let reserved_size = 2 * (block_size + closing_size) + relocation_size + self.get_max_run_size();
         // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
         let body_size = self.config.segment_size.max(state.checkpoint_size);
-        let exempt_segment_count = (state.open_bytes + version_bytes) / body_size + 1;
+        let exempt_segment_count = (state.log.open_versions.message_bytes() + version_bytes) / body_size + 1;
         let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
         state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
     }
@@ -97,7 +98,8 @@ impl Flusher {
         if segment.end_offset() > state.get_min_needed_offset() {
             return Ok(false);
         }
-        let messages = state.open_messages().filter(|(_, location)| location.offset < segment.end_offset());
+        let messages =
+            state.log.open_versions.messages().filter(|(_, location)| location.offset < segment.end_offset());
         let mut relocations: VecDeque<_> =
             messages.map(|(reference, location)| Operation::Relocation(reference, location)).collect();
         drop(state);
