@@ -40,6 +40,9 @@ struct Arguments {
     /// Messages that are stored but not delivered at any time.
     #[arg(long, default_value_t = 1500)]
     open_count: usize,
+    /// Bypass the page cache for appends.
+    #[arg(long)]
+    direct_writes: bool,
 }
 
 fn main() -> Result<()> {
@@ -47,7 +50,9 @@ fn main() -> Result<()> {
     ensure!(arguments.message_count > arguments.open_count, "message_count must exceed open_count");
     ensure!(arguments.batch_size > 0, "batch_size must be at least 1");
     let directory = tempfile::tempdir_in(&arguments.directory)?;
-    let open_store = |nonce| open(DiskFileSystem::open(directory.path())?, Config::new(nonce));
+    let open_store = |nonce| {
+        open(DiskFileSystem::open(directory.path())?.with_direct_writes(arguments.direct_writes), Config::new(nonce))
+    };
     let (writer, flusher, reader, _) = open_store(1)?;
     let references = measure_appends(&arguments, writer, flusher)?;
     println!("{:?}", reader.get_statistics());

@@ -4,8 +4,8 @@
 //! | frame | metadata | data | metadata | frame |
 //! ```
 //!
-//! The data holds messages, which peers can replace. The frame and the metadata exist only here, so each is stored
-//! twice. A frame, with integers in little-endian order:
+//! The data holds messages, which peers can replace, and any padding. The frame and the metadata exist only here, so
+//! each is stored twice. A frame, with integers in little-endian order:
 //!
 //! | Offset | Size | Field |
 //! |---|---|---|
@@ -43,7 +43,7 @@ pub fn write_block(
     offset: u64,
     salt: u64,
     metadata: Bytes,
-    data: Vec<Bytes>,
+    mut data: Vec<Bytes>,
 ) -> Result<u64, StoreError> {
     let mut frame = Frame {
         salt,
@@ -53,6 +53,9 @@ pub fn write_block(
         metadata_checksum: crc32fast::hash(&metadata),
         zero_sector_count: 0,
     };
+    let padding_size = file_system.get_padding_size(offset..frame.end_offset());
+    data.push(vec![0xff; padding_size as usize].into());
+    frame.data_size += padding_size as u32;
     let mut chunks = vec![frame.encode(), metadata.clone()];
     chunks.extend(data.into_iter().chain([metadata, frame.encode()]));
     frame.zero_sector_count = count_zero_sectors(offset, &chunks);

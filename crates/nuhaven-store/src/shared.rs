@@ -24,6 +24,8 @@ const MAX_DAMAGED_MESSAGE_COUNT: usize = 4096;
 /// Bounds the buffers of a bulk read at 17 MB, or about 1 MB at the usual message size.
 pub const MAX_READ_MESSAGE_COUNT: usize = 256;
 
+const SEARCH_STEP_ENTRY_COUNT: u64 = 4096;
+
 pub struct Shared {
     pub file_system: Box<dyn FileSystem>,
     pub salt: u64,
@@ -135,7 +137,9 @@ impl Shared {
         predicate: impl Fn(&StoredEntry) -> bool,
     ) -> Result<Option<(u64, StoredEntry)>, StoreError> {
         while !positions.is_empty() {
-            let Some(mut entries) = self.read_stored_entries(positions.clone())? else {
+            let Some(mut entries) = self
+                .read_stored_entries(positions.start..positions.end.min(positions.start + SEARCH_STEP_ENTRY_COUNT))?
+            else {
                 positions.start = self.state.read().positions().start;
                 continue;
             };

@@ -13,17 +13,23 @@ use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 
+use super::direct::{ALIGNMENT, DirectFile};
 use crate::{FileId, FileSystem, StoreError};
 
 const MAX_OPEN_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(96).unwrap();
 /// Copying this many unused bytes costs about as much as another system call.
 const MAX_READ_GAP: u64 = 4096;
+/// A smaller append is not padded, which would waste more than a fifth of its space on average.
+const MIN_PADDED_SIZE: u64 = 8192;
 
 /// A locked directory. The lock ends when this value is dropped or the process exits.
 pub struct DiskFileSystem {
     path: PathBuf,
     directory: File,
     is_writable: bool,
+    has_direct_writes: bool,
+    /// The file of the last direct write.
+    direct_file: Mutex<Option<(FileId, DirectFile)>>,
     open_files: Mutex<LruCache<FileId, Arc<File>>>,
 }
 
@@ -44,12 +50,34 @@ impl DiskFileSystem {
         let path = directory.to_owned();
         let directory = File::open(&path).map_err(|error| add_path(error, &path))?;
         match directory.try_lock() {
-            Ok(()) => {
-                Ok(Self { path, directory, is_writable: false, open_files: LruCache::new(MAX_OPEN_FILE_COUNT).into() })
-            }
+            Ok(()) => Ok(Self {
+                path,
+                directory,
+                is_writable: false,
+                has_direct_writes: false,
+                direct_file: Mutex::default(),
+                open_files: LruCache::new(MAX_OPEN_FILE_COUNT).into(),
+            }),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path)),
             Err(TryLockError::Error(error)) => Err(add_path(error, &path).into()),
         }
+    }
+
+    /// Makes appends bypass the page cache on Linux, which saves 4 to 12 µs of CPU per message at peak load.
+    ///
+    /// It is off by default, because every message that a returning peer requests then costs a disk read on the engine
+    /// thread. Turn it on with a local NVMe disk and scarce CPU. See `journal/storage-write-path.md`.
+    pub fn with_direct_writes(self, has_direct_writes: bool) -> Self {
+        Self { has_direct_writes, ..self }
+    }
+
+    fn write_direct(&self, file: FileId, offset: u64, size: usize, chunks: &[Bytes]) -> io::Result<()> {
+        let mut cached = self.direct_file.lock();
+        let (_, direct_file) = match &mut *cached {
+            Some(entry) if entry.0 == file => entry,
+            other => other.insert((file, DirectFile::open(&self.get_path(file))?)),
+        };
+        direct_file.write_chunks(offset, size, chunks)
     }
 
     fn get_path(&self, file: FileId) -> PathBuf {
@@ -108,6 +136,13 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {
+        let size: usize = chunks.iter().map(Bytes::len).sum();
+        let is_aligned = offset.is_multiple_of(ALIGNMENT as u64) && size.is_multiple_of(ALIGNMENT);
+        if self.has_direct_writes && is_aligned && matches!(file, FileId::Segment(_)) {
+            return self
+                .write_direct(file, offset, size, chunks)
+                .map_err(|error| add_path(error, &self.get_path(file)));
+        }
         let mut slices: Vec<_> =
             chunks.iter().filter(|chunk| !chunk.is_empty()).map(|chunk| IoSlice::new(chunk)).collect();
         let mut remaining = &mut slices[..];
@@ -122,6 +157,11 @@ impl FileSystem for DiskFileSystem {
             }
             Ok(())
         })
+    }
+
+    fn get_padding_size(&self, range: Range<u64>) -> u64 {
+        let is_padded = self.has_direct_writes && range.end - range.start >= MIN_PADDED_SIZE;
+        if is_padded { range.end.next_multiple_of(ALIGNMENT as u64) - range.end } else { 0 }
     }
 
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()> {
@@ -145,6 +185,7 @@ impl FileSystem for DiskFileSystem {
         // Closing the last descriptor frees the file's blocks, which must not happen under the lock.
         let handle = self.open_files.lock().pop(&file);
         drop(handle);
+        self.direct_file.lock().take_if(|(cached, _)| *cached == file);
         result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 

@@ -1,5 +1,6 @@
 //! The store's view of one directory.
 
+mod direct;
 pub mod disk;
 #[cfg(feature = "simulation")]
 pub mod memory;
@@ -23,6 +24,11 @@ pub trait FileSystem: Send + Sync + 'static {
 
     /// Writes the concatenation of `chunks` at `offset`. Creates the file if it is missing.
     fn write_chunks(&self, file: FileId, offset: u64, chunks: &[Bytes]) -> io::Result<()>;
+
+    /// Returns the number of bytes to add to an append of `range` to make it, or the next one, cheaper.
+    fn get_padding_size(&self, _range: Range<u64>) -> u64 {
+        0
+    }
 
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()>;
 

@@ -23,7 +23,7 @@ const MIN_SEGMENT_COUNT: u64 = 16;
 
 /// The disk thread's handle. After its first error, every call fails and nothing more is written.
 ///
-/// ```ignore
+/// ```text
 /// while flusher.wait_for_batch(Duration::from_secs(1)) {
 ///     report_durable_batch(flusher.flush_batches()?);
 ///     flusher.run_maintenance(read_clocks())?;
@@ -59,6 +59,11 @@ impl Flusher {
             last_maintenance: None,
             last_eviction: (Duration::ZERO, 0),
         };
+        // A lowered limit takes effect before any index is rebuilt, so that deleting the indexes unblocks a full disk.
+        if flusher.shared.state.read().get_disk_bytes() > flusher.config.max_bytes {
+            flusher.enforce_max_bytes(&VecDeque::new())?;
+            flusher.shared.damage.lock().index_files.clear();
+        }
         flusher.build_missing_indexes()?;
         Ok(flusher)
     }

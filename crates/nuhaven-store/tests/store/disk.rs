@@ -44,9 +44,19 @@ fn a_directory_in_use_is_refused() {
 
 #[test]
 fn concurrent_retention_causes_no_wrong_read() {
-    let directory = tempfile::tempdir().unwrap();
+    run_concurrent_handles(false);
+}
+
+#[test]
+fn direct_writes_cause_no_wrong_read() {
+    run_concurrent_handles(true);
+}
+
+fn run_concurrent_handles(has_direct_writes: bool) {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let config = Config { max_bytes: 1 << 20, segment_size: 32 << 10, ..Config::new(1) };
-    let (mut writer, mut flusher, reader, _) = open(DiskFileSystem::open(directory.path()).unwrap(), config).unwrap();
+    let (mut writer, mut flusher, reader, _) =
+        open(DiskFileSystem::open(directory.path()).unwrap().with_direct_writes(has_direct_writes), config).unwrap();
     let (messages, open_message) = (&create_chain(0, 0..2000, 1000), &create_chain(1, 0..1, 1000)[0]);
     std::thread::scope(|scope| {
         let disk_thread = scope.spawn(move || {
@@ -91,4 +101,6 @@ fn concurrent_retention_causes_no_wrong_read() {
     });
     assert_eq!((reader.get_end_cursor().position(), reader.get_statistics().repair_count), (2000, 0));
     assert!(reader.get_oldest_cursor().position() > 1000);
+    drop(reader);
+    assert_eq!(verify(DiskFileSystem::open_read_only(directory.path()).unwrap()).unwrap().problems, []);
 }

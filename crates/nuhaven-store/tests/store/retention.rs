@@ -96,6 +96,19 @@ fn merged_runs_stay_few_and_find_every_key() {
 }
 
 #[test]
+fn a_full_disk_recovers_with_a_lower_limit_and_deleted_tables() {
+    let disk = MemoryFileSystem::default();
+    TestStore::open(&disk, 1).deliver_messages(&create_chain(0, 0..300, 1000));
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    for file in disk.list_files().unwrap().into_keys().filter(|file| matches!(file, FileId::Table(_))) {
+        disk.remove_file(file).unwrap();
+    }
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: 200_000, ..create_config(2) }).unwrap();
+    store.deliver_messages(&create_chain(0, 300..400, 1000));
+    assert!(disk.get_used_bytes() <= 200_000 && store.read_all_entries().unwrap().len() > 50);
+}
+
+#[test]
 fn limits_below_the_minimum_are_refused() {
     let error =
         TestStore::try_open(MemoryFileSystem::default(), Config { max_bytes: 10, ..Config::new(1) }).err().unwrap();
