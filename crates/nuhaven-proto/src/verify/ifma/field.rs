@@ -222,10 +222,11 @@ impl Product {
     }
 }
 
+/// `value` is below 2^59, so the rotation equals a shift. The compiler would turn a shift into a slower multiplication.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
 fn multiply_by_19(value: __m512i) -> __m512i {
-    _mm512_add_epi64(_mm512_add_epi64(value, _mm512_slli_epi64::<4>(value)), _mm512_add_epi64(value, value))
+    _mm512_add_epi64(_mm512_add_epi64(value, _mm512_rol_epi64::<4>(value)), _mm512_add_epi64(value, value))
 }
 
 /// Splits the low 255 bits of a little-endian integer, which may exceed p.

@@ -77,8 +77,10 @@ impl Backend for Ifma {
     }
 
     fn subtract_sums(&self, minuend: &PointVector, subtrahend: &PointVector) -> PointVector {
+        let mut difference = *minuend;
         // SAFETY: `self` proves processor support.
-        unsafe { minuend.add(&subtrahend.to_addend().negate_lanes(LaneMask::MAX)) }
+        unsafe { difference.add_assign(&subtrahend.create_addend().negate_lanes(LaneMask::MAX)) };
+        difference
     }
 
     fn is_small_order(&self, sum: &PointVector) -> bool {
@@ -99,14 +101,15 @@ fn sum_terms(terms: &[(u128, &AffinePoint)]) -> PointVector {
         for (window, digits) in recode_scalars(lanes.map(|(scalar, _)| scalar)).into_iter().enumerate() {
             let multiples = table.select_multiples(digits);
             match accumulators.get_mut(window) {
-                Some(accumulator) => *accumulator = accumulator.add(&multiples),
+                Some(accumulator) => accumulator.add_assign(&multiples),
                 None => accumulators.push(multiples.to_point()),
             }
         }
     }
     let mut sum = accumulators[WINDOW_COUNT - 1];
     for accumulator in accumulators[..WINDOW_COUNT - 1].iter().rev() {
-        sum = sum.multiply_by_power_of_two(WINDOW_BITS).add(&accumulator.to_addend());
+        sum = sum.multiply_by_power_of_two(WINDOW_BITS);
+        sum.add_assign(&accumulator.create_addend());
     }
     sum.sum_lanes()
 }

@@ -61,7 +61,7 @@ impl PointVector {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn to_addend(self) -> Addend {
+    pub fn create_addend(&self) -> Addend {
         Addend {
             sum: self.y.add(&self.x),
             difference: self.y.sub(&self.x),
@@ -72,18 +72,16 @@ impl PointVector {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn add(&self, other: &Addend) -> Self {
+    pub fn add_assign(&mut self, other: &Addend) {
         let differences = self.y.sub(&self.x).mul(&other.difference);
         let sums = self.y.add(&self.x).mul(&other.sum);
         let (t_product, z_product) = (self.t.mul(&other.scaled_t), self.z.mul(&other.twice_z));
         let (x_numerator, x_denominator) = (sums.sub(&differences), z_product.add(&t_product));
         let (y_numerator, y_denominator) = (sums.add(&differences), z_product.sub(&t_product));
-        Self {
-            x: x_numerator.mul(&y_denominator),
-            y: y_numerator.mul(&x_denominator),
-            z: x_denominator.mul(&y_denominator),
-            t: x_numerator.mul(&y_numerator),
-        }
+        self.x = x_numerator.mul(&y_denominator);
+        self.y = y_numerator.mul(&x_denominator);
+        self.z = x_denominator.mul(&y_denominator);
+        self.t = x_numerator.mul(&y_numerator);
     }
 
     /// Multiplies by `2^exponent`.
@@ -110,7 +108,7 @@ impl PointVector {
     pub fn sum_lanes(mut self) -> Self {
         for distance in [1, 2, 4] {
             let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|coordinate| coordinate.swap_lanes(distance));
-            self = self.add(&Self { x, y, z, t }.to_addend());
+            self.add_assign(&Self { x, y, z, t }.create_addend());
         }
         self
     }
@@ -152,10 +150,10 @@ impl MultipleTable {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub fn new(mut point: PointVector) -> Self {
-        let mut multiples = [point.to_addend(); 8];
+        let mut multiples = [point.create_addend(); 8];
         for index in 1..multiples.len() {
-            point = point.add(&multiples[0]);
-            multiples[index] = point.to_addend();
+            point.add_assign(&multiples[0]);
+            multiples[index] = point.create_addend();
         }
         Self(multiples)
     }
