@@ -168,3 +168,36 @@ fn decode_key<const COUNT: usize>(prefix: &'static str, text: &str) -> Result<[[
     hex::decode_to_slice(&digits[..64 * COUNT], key.as_flattened_mut()).map_err(|_| KeyError::Checksum)?;
     if encode_key(prefix, key.as_flattened()) == text { Ok(key) } else { Err(KeyError::Checksum) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_round_trips_after_editing() {
+        let (node, authority) = (NodeKey::from_seed([1; 32]), AuthorityKey::from_seed([2; 32]));
+        let edit_text = |text: String| format!("\u{feff} {}\r\n{}\r\n", &text[..50], text[50..].to_uppercase());
+        assert_eq!(NodeKey::from_file_text(&edit_text(node.to_file_text())).unwrap().seed, [1; 32]);
+        assert_eq!(AuthorityKey::from_file_text(&edit_text(authority.to_file_text())).unwrap().seed, [2; 32]);
+        assert_eq!(edit_text(node.public_keys().to_string()).parse(), Ok(node.public_keys()));
+        assert_eq!(edit_text(authority.public_key().to_string()).parse(), Ok(authority.public_key()));
+    }
+
+    #[test]
+    fn mistyped_truncated_private_and_small_order_keys_are_refused() {
+        let key = NodeKey::from_seed([1; 32]);
+        let text = key.public_keys().to_string();
+        for index in NODE_PUBLIC_PREFIX.len()..text.len() {
+            let mut mistyped = text.clone();
+            mistyped.replace_range(index..=index, if &text[index..=index] == "0" { "1" } else { "0" });
+            assert_eq!(mistyped.parse::<PublicKeys>(), Err(KeyError::Checksum));
+        }
+        for (text, expected) in [
+            (text[..text.len() - 1].to_owned(), KeyError::Size { actual: 135, expected: 136 }),
+            (key.to_file_text(), KeyError::Prefix(NODE_PUBLIC_PREFIX)),
+            (PublicKeys { signing: [0; 32], ..key.public_keys() }.to_string(), KeyError::InvalidPoint),
+        ] {
+            assert_eq!(text.parse::<PublicKeys>(), Err(expected));
+        }
+    }
+}

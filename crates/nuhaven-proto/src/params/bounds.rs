@@ -38,13 +38,16 @@ impl Bounds {
             reliable_count: honest_count - offline_count.min((node_count * LOST_READY_PERCENT).div_ceil(100)),
             honest_count,
             byzantine_count,
-            // A single node has no other node to disagree with.
-            double_echo_count: (node_count * DOUBLE_ECHO_PERCENT).div_ceil(100).min(node_count - 1),
+            double_echo_count: (node_count * DOUBLE_ECHO_PERCENT).div_ceil(100),
         }
     }
 
     /// Consistency or totality fails for any message during the lifetime of the samples.
     pub fn bound_safety(&self, thresholds: Thresholds, epsilon: f64) -> SafetyBound {
+        // Both consistency and totality are properties of pairs of honest nodes.
+        if self.honest_count == 1 {
+            return SafetyBound { total: LOG_ZERO, early_decision: LOG_ZERO };
+        }
         let [echo, feedback, ready, commit] = unpack_thresholds(thresholds);
         let stalled = self.bound_stalled_feedback(feedback, self.reliable_count);
         let ignition_size = stalled.partition_point(|bound| *bound >= epsilon.ln() - 100f64.ln()).max(1);

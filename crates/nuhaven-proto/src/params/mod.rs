@@ -3,6 +3,8 @@
 mod bounds;
 mod probability;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 

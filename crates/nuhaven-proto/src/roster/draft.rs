@@ -8,7 +8,7 @@ use crate::params;
 use crate::types::FederationId;
 
 /// An editable roster version. [`Self::build`] computes its thresholds.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RosterDraft {
     pub authority: Authority,
     pub budget: Budget,

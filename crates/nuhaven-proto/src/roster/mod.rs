@@ -5,6 +5,8 @@ mod error;
 mod history;
 mod signed;
 mod sync;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod validate;
 

@@ -152,7 +152,7 @@ impl SignedRoster {
 pub struct Manifest {
     pub(super) header: Header,
     /// In strictly ascending key order.
-    signatures: Vec<Signature>,
+    pub(super) signatures: Vec<Signature>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,7 +168,7 @@ pub(super) struct Header {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Signature {
+pub(super) struct Signature {
     key: AuthorityPublicKey,
     bytes: Bytes,
 }
