@@ -6,8 +6,10 @@ mod files;
 mod inspect;
 mod operate;
 mod output;
+mod params;
 mod publish;
 mod record;
+mod roster;
 mod signals;
 mod subscribe;
 mod testnet;
@@ -55,6 +57,11 @@ enum Command {
     /// Check a node's data directory.
     #[command(subcommand)]
     Storage(StorageCommand),
+    /// Create, change, sign and apply the member list.
+    #[command(subcommand)]
+    Roster(roster::Command),
+    /// Compute the sample size, vote thresholds and failure bounds for a network size.
+    Params(params::Arguments),
     /// Print a shell completion script.
     Completions { shell: clap_complete::Shell },
 }
@@ -72,6 +79,8 @@ fn main() -> ExitCode {
         Command::Get(arguments) => block_on(inspect::print_message(arguments, json)),
         Command::Status(node) => block_on(inspect::print_status(node, json)),
         Command::Peers(node) => block_on(inspect::print_peers(node, json)),
+        Command::Roster(command) => roster::run(command, json),
+        Command::Params(arguments) => params::run(arguments, json),
         Command::Completions { shell } => print_completions(shell, json),
     };
     match result {

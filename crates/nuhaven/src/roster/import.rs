@@ -1,0 +1,174 @@
+//! Import of a member list from a spreadsheet's CSV export.
+
+use std::{collections::HashMap, path::Path, str::FromStr};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::ValueEnum;
+use csv::StringRecord;
+use nuhaven_proto::roster::{Member, Quota};
+
+use super::edit::{QuotaArguments, QuotaPreset};
+
+const DELIMITERS: &[u8] = b",;\t|";
+const MAX_TITLE_ROW_COUNT: usize = 50;
+const MAX_REPORTED_ERROR_COUNT: usize = 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Column {
+    Name,
+    PublicKey,
+    Address,
+    Quota,
+    MessagesPerSecond,
+    BytesPerSecond,
+    BurstMessages,
+    BurstBytes,
+}
+
+/// Appends the rows of the CSV file to `members`, except those that repeat an existing member.
+pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
+    let bytes = std::fs::read(path)?;
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!is_malformed && !text.contains('\0'), "the file is not UTF-8 text; save it as \"CSV UTF-8\"");
+    // The CSV reader's line numbers count only line feeds, and omit the empty lines before a record.
+    let text = text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\n", "\n \n").replace("\n\n", "\n \n");
+    let (header, rows) = find_header(&text)?;
+
+    let mut names: HashMap<_, _> = members.iter().map(|member| member.name.to_lowercase()).zip(0..).collect();
+    let mut keys: HashMap<_, _> = members.iter().map(|member| member.keys.signing).zip(0..).collect();
+    let mut add_row = |row: &StringRecord| {
+        let (member, quota) = header.parse_member(row)?;
+        if let Some(&id) = names.get(&member.name.to_lowercase()) {
+            let existing: &Member = &members[id];
+            ensure!(
+                !existing.is_revoked,
+                "member {:?} is revoked; delete the row, or use `roster rotate`",
+                existing.name
+            );
+            let is_equal = *existing == Member { quota: quota.override_quota(existing.quota), ..member };
+            ensure!(
+                is_equal,
+                "member {:?} already exists with other values; use `roster update` or `roster rotate`",
+                existing.name
+            );
+        } else if let Some(&id) = keys.get(&member.keys.signing) {
+            let owner: &Member = &members[id];
+            bail!("the public key of {:?} already belongs to {:?}", member.name, owner.name);
+        } else {
+            names.insert(member.name.to_lowercase(), members.len());
+            keys.insert(member.keys.signing, members.len());
+            members.push(member);
+        }
+        Ok(())
+    };
+    let (mut row_count, mut errors) = (0, Vec::new());
+    for row in rows {
+        let row = row?;
+        if row.iter().any(|cell| !cell.is_empty()) && row != header.titles {
+            row_count += 1;
+            if let Err(error) = add_row(&row) {
+                errors.push(format!("line {}: {error:#}", row.position().map_or(0, csv::Position::line)));
+            }
+        }
+    }
+    ensure!(row_count > 0, "the file has no rows after its header");
+    let reported = errors[..errors.len().min(MAX_REPORTED_ERROR_COUNT)].join("\n");
+    ensure!(errors.is_empty(), "{} of {row_count} rows are invalid, so none is imported\n{reported}", errors.len());
+    Ok(())
+}
+
+/// Finds the delimiter and the row that yield the required columns, and returns the rows that follow.
+fn find_header(text: &str) -> Result<(Header, impl Iterator<Item = csv::Result<StringRecord>>)> {
+    for delimiter in DELIMITERS {
+        let mut builder = csv::ReaderBuilder::new();
+        builder.delimiter(*delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+        let mut rows = builder.from_reader(text.as_bytes()).into_records();
+        if let Some(header) = rows.by_ref().take(MAX_TITLE_ROW_COUNT + 1).flatten().find_map(Header::from_titles) {
+            header.check_columns()?;
+            return Ok((header, rows));
+        }
+    }
+    bail!("no header row has the columns name, public_key and address, separated by commas, semicolons or tabs")
+}
+
+struct Header {
+    titles: StringRecord,
+    /// `None` for a column that is ignored.
+    columns: Vec<Option<Column>>,
+}
+
+impl Header {
+    fn from_titles(titles: StringRecord) -> Option<Self> {
+        let columns: Vec<_> = titles.iter().map(identify_column).collect();
+        let required = [Column::Name, Column::PublicKey, Column::Address];
+        required.iter().all(|column| columns.contains(&Some(*column))).then_some(Self { titles, columns })
+    }
+
+    fn check_columns(&self) -> Result<()> {
+        for (index, (title, column)) in self.titles.iter().zip(&self.columns).enumerate() {
+            if column.is_some() {
+                ensure!(!self.columns[..index].contains(column), "the header repeats the column {title:?}");
+            } else if !title.is_empty() {
+                eprintln!("warning: column {title:?} is not a member field and is ignored");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the member, and the quota values that the row states explicitly.
+    fn parse_member(&self, row: &StringRecord) -> Result<(Member, QuotaArguments)> {
+        ensure!(
+            row.iter().skip(self.columns.len()).all(str::is_empty),
+            "the row has {} cells and the header has {}; quote any cell that contains the delimiter",
+            row.len(),
+            self.columns.len()
+        );
+        let get_cell = |column| {
+            let index = self.columns.iter().position(|candidate| *candidate == Some(column))?;
+            row.get(index).filter(|cell| !cell.is_empty())
+        };
+        let name = get_cell(Column::Name).context("name is empty")?;
+        let keys = get_cell(Column::PublicKey).with_context(|| format!("public_key of {name:?} is empty"))?;
+        let keys = keys.parse().with_context(|| format!("public_key of {name:?}"))?;
+        let addresses = get_cell(Column::Address).unwrap_or_default().replace([',', ';'], " ");
+        let addresses: Vec<_> = addresses.split_whitespace().map(str::to_owned).collect();
+        ensure!(!addresses.is_empty(), "address of {name:?} is empty");
+        let parse_preset =
+            |cell| QuotaPreset::from_str(cell, true).map_err(|_| anyhow!("quota {cell:?} is not `default` or `hub`"));
+        let quota = QuotaArguments {
+            preset: get_cell(Column::Quota).map(parse_preset).transpose()?,
+            messages_per_second: get_cell(Column::MessagesPerSecond).map(parse_integer).transpose()?,
+            bytes_per_second: get_cell(Column::BytesPerSecond).map(parse_integer).transpose()?,
+            burst_messages: get_cell(Column::BurstMessages).map(parse_integer).transpose()?,
+            burst_bytes: get_cell(Column::BurstBytes).map(parse_integer).transpose()?,
+        };
+        let member = Member::new(name, keys, addresses, quota.override_quota(Quota::DEFAULT));
+        member.validate()?;
+        Ok((member, quota))
+    }
+}
+
+/// Ignores case, spaces and punctuation.
+fn identify_column(title: &str) -> Option<Column> {
+    match title.to_lowercase().replace(|character: char| !character.is_alphanumeric(), "").as_str() {
+        "name" => Some(Column::Name),
+        "publickey" => Some(Column::PublicKey),
+        "address" | "addresses" => Some(Column::Address),
+        "quota" => Some(Column::Quota),
+        "messagespersecond" => Some(Column::MessagesPerSecond),
+        "bytespersecond" => Some(Column::BytesPerSecond),
+        "burstmessages" => Some(Column::BurstMessages),
+        "burstbytes" => Some(Column::BurstBytes),
+        _ => None,
+    }
+}
+
+/// Accepts a zero fraction of one or two digits. `1,000` and `1.000` depend on the locale and are refused.
+fn parse_integer<T: FromStr>(cell: &str) -> Result<T> {
+    let digits = match cell.rsplit_once(['.', ',']) {
+        Some((integer, "0" | "00")) => integer,
+        _ => cell,
+    };
+    let bit_count = 8 * size_of::<T>();
+    digits.parse().map_err(|_| anyhow!("{cell:?} is not an integer below 2^{bit_count}; write only digits, as in 1000"))
+}

@@ -1,0 +1,222 @@
+//! The offline `roster` commands and `params`, run as a user runs them.
+
+use std::process::{Command, Output};
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::roster::{RosterHistory, SignedRoster};
+use serde_json::{Value, json};
+
+struct Workspace(tempfile::TempDir);
+
+impl Workspace {
+    /// Creates the authority keys `a`, `b` and `c`, and an empty 2-of-3 draft named `list`.
+    fn new() -> Self {
+        let workspace = Self(tempfile::tempdir().unwrap());
+        for name in ["a", "b", "c"] {
+            workspace.run_json(&format!("roster keygen {name}"));
+        }
+        workspace.run_json("roster create list --authority a.pub --authority b.pub --authority c.pub");
+        workspace
+    }
+
+    fn with_signed_roster() -> Self {
+        let workspace = Self::new();
+        (0..5).for_each(|index| workspace.add_member(index));
+        workspace.sign_roster();
+        workspace
+    }
+
+    fn run_command(&self, command: &str) -> Output {
+        let arguments = shell_words::split(command).unwrap();
+        Command::new(env!("CARGO_BIN_EXE_nuhaven")).args(arguments).current_dir(&self.0).output().unwrap()
+    }
+
+    fn run_json(&self, command: &str) -> Value {
+        let output = self.run_command(&format!("{command} --json"));
+        assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// Asserts that `command` fails with `expected` in its message and leaves the roster file unchanged.
+    fn assert_refused(&self, command: &str, expected: &str) {
+        let before = self.read_file("list");
+        let output = self.run_command(command);
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && message.contains(expected), "{command}: {message}");
+        assert!(!message.contains('\u{1b}'));
+        assert_eq!(self.read_file("list"), before);
+    }
+
+    fn add_member(&self, index: u16) {
+        let key = create_public_key(index);
+        self.run_json(&format!("roster add list --name agency-{index} --public-key {key} --address host.example:7000"));
+    }
+
+    fn sign_roster(&self) -> Value {
+        assert_eq!(self.run_json("roster sign list --key a")["state"], "draft");
+        let summary = self.run_json("roster sign list --key b");
+        assert_eq!(summary["state"], "signed");
+        summary
+    }
+
+    fn read_file(&self, name: &str) -> Vec<u8> {
+        fs::read(self.0.path().join(name)).unwrap()
+    }
+
+    fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.0.path().join(name), content).unwrap();
+    }
+}
+
+fn create_public_key(index: u16) -> String {
+    NodeKey::from_seed(std::array::from_fn(|offset| index.to_le_bytes()[offset % 2])).public_keys().to_string()
+}
+
+#[test]
+fn edits_form_a_chain_that_a_node_accepts() {
+    let workspace = Workspace::with_signed_roster();
+    workspace.add_member(5);
+    workspace.run_json("roster revoke list --name agency-1");
+    workspace.run_json(&format!("roster rotate list --name agency-2 --public-key {}", create_public_key(9)));
+    assert_eq!(workspace.sign_roster()["version"], 2);
+    let members = workspace.run_json("roster show list")["members"].take();
+    assert_eq!((&members[1]["revoked"], &members[5]["name"]), (&json!(true), &json!("agency-5")));
+    assert_eq!(members[2]["public_key"], create_public_key(9));
+
+    workspace.run_json("roster update list --name agency-0 --address [::1]:9 --quota hub");
+    let expected = json!([
+        { "member": "agency-0", "field": "addresses", "old": "host.example:7000", "new": "[::1]:9" },
+        { "member": "agency-0", "field": "quota", "old": "default", "new": "hub" },
+    ]);
+    assert_eq!(workspace.sign_roster()["changes"], expected);
+
+    workspace.run_json("roster keygen d");
+    assert_eq!(workspace.run_json("roster budget list --messages-per-second 50")["budget"]["messages_per_second"], 50);
+    workspace.run_json("roster authority list --authority d.pub");
+    assert_eq!(workspace.run_json("roster sign list --key d")["state"], "draft");
+    workspace.sign_roster();
+
+    let decode_file = |name| SignedRoster::decode(workspace.read_file(name).into()).unwrap();
+    let mut history = RosterHistory::new(decode_file("list.v1"), &[]).unwrap();
+    for name in ["list.v2", "list.v3", "list"] {
+        assert_eq!(history.insert(decode_file(name)), Ok(true));
+    }
+}
+
+#[test]
+fn editing_a_partly_signed_draft_drops_its_signatures() {
+    let workspace = Workspace::new();
+    workspace.add_member(0);
+    workspace.run_json("roster sign list --key a");
+    workspace.add_member(1);
+    let summary = workspace.run_json("roster show list");
+    assert_eq!((&summary["version"], &summary["signers"]), (&json!(1), &json!([])));
+}
+
+#[test]
+fn concurrent_edits_are_all_kept() {
+    let workspace = &Workspace::new();
+    std::thread::scope(|scope| {
+        for index in 0..8 {
+            scope.spawn(move || workspace.add_member(index));
+        }
+    });
+    assert_eq!(workspace.run_json("roster show list")["active_member_count"], 8);
+}
+
+#[test]
+fn private_key_has_mode_600_and_is_never_overwritten() {
+    let workspace = Workspace::new();
+    let key = workspace.read_file("a");
+    workspace.assert_refused("roster keygen a", "never overwritten");
+    workspace.assert_refused("roster create a --authority a.pub", "never overwritten");
+    assert_eq!(workspace.read_file("a"), key);
+    assert_eq!(fs::metadata(workspace.0.path().join("a")).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn invalid_commands_are_refused_with_the_reason() {
+    let workspace = Workspace::with_signed_roster();
+    workspace.run_json("roster keygen d");
+    workspace.run_json("roster revoke list --name agency-0");
+    workspace.write_file("used", create_public_key(0));
+    workspace.write_file("new", create_public_key(9));
+    for (command, expected) in [
+        ("add list --name AGENCY-1 --public-key new --address h:1", "same name"),
+        ("add list --name x --public-key used --address h:1", "same public key"),
+        ("add list --name x\u{1b}[2J --public-key new --address h:1", "control character"),
+        ("add list --name x --public-key new --address h", "HOST:PORT"),
+        ("add list --name x --public-key a --address h:1", "starts with `nuhaven-node-1-`"),
+        ("rotate list --name agency-0 --public-key used", "already has this key"),
+        ("revoke list --name x", "no member is named"),
+        ("update list --name agency-1 --burst-bytes 1000", "burst_bytes 1000 is outside"),
+        ("authority list --authority a.pub --threshold 2", "threshold 2 is outside"),
+        ("sign list --key d", "not an authority key"),
+        ("sign list --key a.pub", "not a private key"),
+        ("sign list --key a --previous list", "not the signed predecessor"),
+        ("apply list", "0 of the 2 required signatures"),
+        ("show a", "malformed roster file"),
+    ] {
+        workspace.assert_refused(&format!("roster {command}"), expected);
+    }
+}
+
+#[test]
+fn spreadsheet_exports_give_the_same_members() {
+    let [first, second] = [0, 1].map(create_public_key);
+    let plain = format!("name,public_key,address,quota\n\"Zürich, Nord\",{first},a:1 b:2,hub\n東京,{second},c:3,\n");
+    let decorated = format!(
+        "\u{feff}sep=;\r\nMembers;;;;\r\n;;;;\r\n Address ;NAME;Public Key;Quota;Notes\r\n\
+         \"a:1; b:2\";Zürich, Nord ;{};Hub;x\r\n\r\nc:3;東京;{second}\r\n;;;;\r\n",
+        first.to_uppercase()
+    );
+    let utf16: Vec<u8> = decorated.replace(';', "\t").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let [expected, results @ ..] = [plain.into_bytes(), decorated.into_bytes(), utf16].map(|content| {
+        let workspace = Workspace::new();
+        workspace.write_file("members.csv", content);
+        let summary = workspace.run_json("roster import list members.csv");
+        assert_eq!(workspace.run_json("roster import list members.csv"), summary);
+        workspace.run_json("roster show list")["members"].take()
+    });
+    assert_eq!((&expected[0]["addresses"], &expected[1]["name"]), (&json!(["a:1", "b:2"]), &json!("東京")));
+    assert_eq!(results, [expected.clone(), expected]);
+}
+
+#[test]
+fn import_names_invalid_lines_and_adds_nothing() {
+    let workspace = Workspace::new();
+    let [first, second] = [0, 1].map(create_public_key);
+    for (row, expected) in [
+        (format!("b,{first},h:1"), "line 5: the public key of \"b\" already belongs to \"a\""),
+        (format!("a,{second},h:1"), "line 5: member \"a\" already exists"),
+        (format!("b,{second}0,h:1"), "line 5: public_key of \"b\": expected 136 hex digits"),
+        (format!("b,{second},h:1,1.000"), "line 5: \"1.000\" is not an integer"),
+        (format!("b,{second},h:1,1,000"), "line 5: the row has 5 cells"),
+    ] {
+        workspace.write_file(
+            "members.csv",
+            format!("name,public_key,address,burst_messages\r\na,{first},h:1\r\n\r\n\r\n{row}"),
+        );
+        workspace.assert_refused("roster import list members.csv", expected);
+    }
+    workspace.write_file("members.csv", b"name,public_key,address\nZ\xfcrich");
+    workspace.assert_refused("roster import list members.csv", "CSV UTF-8");
+}
+
+#[test]
+fn import_of_3000_rows_gets_the_thresholds_of_params() {
+    let workspace = Workspace::new();
+    let rows =
+        (0..3_000).map(|index| format!("Agency {index},{},node{index}.example:7000\n", create_public_key(index)));
+    workspace.write_file("members.csv", format!("name,public_key,address\n{}", rows.collect::<String>()));
+    let summary = workspace.run_json("roster import list members.csv");
+    let mut expected = summary["thresholds"].clone();
+    assert_eq!((&summary["active_member_count"], &expected["sample_size"]), (&json!(3_000), &json!(512)));
+    expected["log10_safety_failure"] = json!(-12.4);
+    expected["log10_stall"] = json!(-3.59);
+    assert_eq!(workspace.run_json("params --nodes 3000"), expected);
+    assert_eq!(workspace.run_json("params --nodes 3000 --check 512 357 177 344 309"), expected);
+    workspace.assert_refused("params --nodes 3000 --check 512 300 177 344 309", "limit 1e-12");
+    workspace.assert_refused("params --nodes 0", "node_count 0");
+}
