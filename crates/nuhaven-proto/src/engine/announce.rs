@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::Engine;
-use super::table::Handle;
+use super::tally::Handle;
 use crate::types::{Class, MemberId, MessageRef, Transmit, Votes};
 use crate::wire::{self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
 

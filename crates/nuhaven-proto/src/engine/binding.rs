@@ -6,9 +6,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::announce::MAX_RETAINED_FRAMES;
 use super::rate::{Bucket, Rate};
-use super::table::{Handle, Table, Voter};
+use super::table::Table;
+use super::tally::{COMMIT, ECHO, Handle, READY, Tallies, Voter};
 use super::{Engine, HashMap};
 use crate::types::{MemberId, MessageRef, Votes};
 use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
@@ -50,7 +53,7 @@ struct Group {
 
 struct UnboundGroup {
     group: Group,
-    names: Vec<Name>,
+    names: SmallVec<[Name; GROUP_SIZE]>,
     request_at: Duration,
 }
 
@@ -100,6 +103,23 @@ impl VoteStream {
     #[inline]
     fn get_cell(&mut self, entry: u64) -> Option<&mut u32> {
         self.cells.get_mut(entry.wrapping_sub(self.first_entry) as usize)
+    }
+
+    #[inline(never)]
+    fn count_bitmap<const KIND: usize>(&mut self, frame: &VoteFrame<'_>, tallies: &mut Tallies, voter: &Voter<'_>) {
+        let bitmap = frame.bitmaps[KIND];
+        for (word_index, bytes) in bitmap.bits.chunks(8).enumerate() {
+            let mut word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+            while word != 0 {
+                let entry = bitmap.first_entry + word_index as u64 * 64 + u64::from(word.trailing_zeros());
+                word &= word - 1;
+                match self.get_cell(entry) {
+                    Some(cell) if *cell >= UNBOUND => *cell |= 1 << KIND,
+                    Some(cell) => tallies.count_vote(Handle(*cell), KIND, voter),
+                    None => {}
+                }
+            }
+        }
     }
 
     fn take_unbound_group(&mut self, first_entry: u64) -> Option<UnboundGroup> {
@@ -177,20 +197,9 @@ impl Engine {
 
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
         let stream = self.peers[peer].stream.get_or_insert_default();
-        for (kind, bitmap) in frame.bitmaps.iter().enumerate() {
-            for (word_index, bytes) in bitmap.bits.chunks(8).enumerate() {
-                let mut word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-                while word != 0 {
-                    let entry = bitmap.first_entry + word_index as u64 * 64 + u64::from(word.trailing_zeros());
-                    word &= word - 1;
-                    match stream.get_cell(entry) {
-                        Some(cell) if *cell >= UNBOUND => *cell |= 1 << kind,
-                        Some(cell) => self.table.count_vote(Handle(*cell), kind, &voter),
-                        None => {}
-                    }
-                }
-            }
-        }
+        stream.count_bitmap::<ECHO>(frame, &mut self.table.tallies, &voter);
+        stream.count_bitmap::<READY>(frame, &mut self.table.tallies, &voter);
+        stream.count_bitmap::<COMMIT>(frame, &mut self.table.tallies, &voter);
     }
 
     fn get_stream(&mut self, peer: MemberId) -> &mut VoteStream {
@@ -251,7 +260,11 @@ impl Engine {
                 request_at = self.now + if is_requested { EXPLICIT_REQUEST_DELAY } else { Duration::ZERO };
             }
         }
-        self.get_stream(peer).unbound_groups.push(UnboundGroup { group, names: names.to_vec(), request_at });
+        self.get_stream(peer).unbound_groups.push(UnboundGroup {
+            group,
+            names: SmallVec::from_slice(names),
+            request_at,
+        });
         if self.binding.blocked_key_count > MAX_BLOCKED_KEYS {
             self.prune_blocked_keys();
         }
@@ -264,7 +277,7 @@ impl Engine {
             if let Some(cell) = stream.get_cell(entry).filter(|cell| **cell >= UNBOUND) {
                 let votes = Votes(std::mem::replace(cell, handle.0) as u8);
                 if !votes.is_empty() {
-                    self.table.count_votes(handle, votes, &voter);
+                    self.table.tallies.count_votes(handle, votes, &voter);
                 }
             }
         }
@@ -350,13 +363,13 @@ impl Engine {
 
     /// Unbinds cells with stale handles, so that table indexes whose generation wrapped can be used again.
     pub(super) fn recycle_retired_handles(&mut self) {
-        if self.table.retired_count() < RETIRED_HANDLE_BATCH {
+        if self.table.tallies.retired_count() < RETIRED_HANDLE_BATCH {
             return;
         }
         let cells = self.peers.iter_mut().flat_map(|peer| &mut peer.stream).flat_map(|stream| &mut stream.cells);
         for cell in cells.filter(|cell| **cell < UNBOUND && !self.table.contains(Handle(**cell))) {
             *cell = UNBOUND;
         }
-        self.table.release_retired();
+        self.table.tallies.release_retired();
     }
 }

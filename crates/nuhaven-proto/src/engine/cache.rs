@@ -7,7 +7,8 @@ use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use super::Engine;
-use super::table::{Body, Entry, Handle};
+use super::table::{Body, Entry};
+use super::tally::Handle;
 use crate::message::Message;
 use crate::storage::Record;
 use crate::types::{MemberId, MessageRef, Slot};
@@ -109,7 +110,7 @@ impl Engine {
     pub(super) fn close_entry(&mut self, handle: Handle) {
         self.pin_entry(handle);
         self.set_dependency(handle, None);
-        self.table.stop_counting(handle);
+        self.table.tallies.stop_counting(handle);
         let entry = &mut self.table[handle];
         entry.is_closed = true;
         if let Some(header) = &mut entry.header {

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::Engine;
 use super::rate::Timer;
-use super::table::{Handle, MAX_ENTRY_COUNT};
+use super::tally::{Handle, MAX_ENTRY_COUNT};
 use crate::storage::Gap;
 use crate::types::{MemberId, MessageId, Slot};
 use crate::wire::Target;

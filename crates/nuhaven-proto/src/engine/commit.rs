@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::rate::Pacer;
-use super::table::{Handle, Voter};
+use super::tally::{Handle, Voter};
 use super::{Engine, Event};
 use crate::message::Header;
 use crate::types::Votes;
@@ -100,14 +100,14 @@ impl Engine {
             for handle in batch.own_messages {
                 if let Some(entry) = self.table.get_mut(handle) {
                     entry.is_unsynced = false;
-                    self.table.changed.push_back(handle);
+                    self.table.mark_changed(handle);
                 }
             }
             let voter = Voter::new(self.member_id, &self.sample, &self.old_samples);
             for (handle, votes) in batch.votes {
                 if let Some(entry) = self.table.get_mut(handle) {
                     entry.durable_votes |= votes;
-                    self.table.count_votes(handle, votes, &voter);
+                    self.table.tallies.count_votes(handle, votes, &voter);
                     self.announcer.unsent.push((handle, votes));
                 }
             }

@@ -1,7 +1,8 @@
 //! Delivers decided messages in causal order.
 
 use super::Engine;
-use super::table::{Handle, Versions};
+use super::table::Versions;
+use super::tally::Handle;
 use crate::message::Header;
 use crate::storage::{DeliveryNotes, Gap, Record};
 use crate::types::{Slot, Votes};
@@ -19,7 +20,7 @@ impl Engine {
         let Some(header) = entry.header.clone().filter(|_| entry.has_body()) else {
             return self.pull_entry(handle);
         };
-        self.table.stop_counting(handle);
+        self.table.tallies.stop_counting(handle);
         let undelivered_prev = header.prev().map(|prev| prev.slot).filter(|&slot| !self.frontier.contains(slot));
         let dependency = undelivered_prev.or_else(|| self.find_undelivered_link(&header));
         self.set_dependency(handle, dependency);

@@ -183,7 +183,7 @@ impl Engine {
                 self.store_entry(handle);
             }
             self.table.prefer_by_name(handle);
-            self.table.changed.push_back(handle);
+            self.table.mark_changed(handle);
         }
         let is_popular = self.complete_pulls(handle);
         if has_message && !self.table[handle].is_closed {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Engine;
 use super::rate::{Bucket, Rate};
-use super::table::Handle;
+use super::tally::Handle;
 use crate::topology::Role;
 use crate::types::{Class, Seq};
 use crate::wire::Name;

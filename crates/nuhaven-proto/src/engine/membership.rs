@@ -130,7 +130,7 @@ impl Engine {
         tracing::info!(version = roster.version, "applied a new roster");
         let previous = std::mem::replace(&mut self.sample, Sample::new(&self.key, &roster));
         self.old_samples.insert(previous.roster_version, previous);
-        self.table.reset_delivery_reports(roster.thresholds.sample_size);
+        self.table.tallies.reset_delivery_reports(roster.thresholds.sample_size);
         self.roster = roster.clone();
         self.output.events.push(Event::RosterChanged(roster.clone()));
         self.grow_member_tables();

@@ -38,6 +38,7 @@ mod stall;
 mod status;
 mod sync;
 mod table;
+mod tally;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -50,7 +51,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use self::rate::Timer;
-use self::table::Handle;
+use self::tally::Handle;
 use crate::frontier::Frontier;
 use crate::keys::{NodeKey, PublicKeys};
 use crate::roster::{Roster, RosterHistory, RosterSync};
@@ -340,7 +341,7 @@ impl Protocol for Engine {
     fn next_deadline(&self) -> Duration {
         let has_output = !self.output.transmits.is_empty() || !self.output.events.is_empty();
         let deadlines = [
-            (has_output || !self.table.changed.is_empty()).then_some(self.now),
+            (has_output || !self.table.tallies.changed.is_empty()).then_some(self.now),
             self.ingest.next_deadline(),
             self.commits.next_deadline(),
             self.pulls.next_deadline(),

@@ -8,9 +8,9 @@ use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 
 use super::rate::Pacer;
-use super::table::Handle;
+use super::tally::{ECHO, Handle};
 use super::{Engine, HashMap};
-use crate::types::{MemberId, MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageRef, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Name, Packet, Target};
 
 /// Time from the first claim of an unknown name until its header is pulled.
@@ -318,8 +318,7 @@ impl Engine {
             let start = self.rng.random::<u16>().into();
             let members = self.get_slot_sample(reference.slot).members();
             let positions = (start..start + members.len()).map(|position: usize| position % members.len());
-            let echoers =
-                positions.filter(|&position| self.table.get_votes_at(handle, position as u16).contains(Votes::ECHO));
+            let echoers = positions.filter(|&position| self.table.tallies.has_vote(handle, position, ECHO));
             candidates.extend(echoers.take(2 * MAX_HOLDER_COUNT).map(|position| members[position]));
         }
         let has_usable_candidate = candidates.iter().any(|&member| !self.peers[member].is_avoided(self.now));

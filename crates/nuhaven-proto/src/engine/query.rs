@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::Engine;
 use super::ingest::LOOKUP_WORK;
 use super::rate::Timer;
-use super::table::{Handle, Voter};
+use super::tally::{Handle, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::{self, GROUP_SIZE, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, Packet, Target, VoteQuery, VoteReply};
 
@@ -206,7 +206,7 @@ impl Engine {
             if slots.binary_search(&reference.slot).is_ok()
                 && let Some(handle) = self.record_id_claim(peer, reference)
             {
-                self.table.count_votes(handle, votes, &Voter::new(peer, &self.sample, &self.old_samples));
+                self.table.tallies.count_votes(handle, votes, &Voter::new(peer, &self.sample, &self.old_samples));
             }
         }
         let mut unbound_slots = Vec::new();
@@ -220,7 +220,7 @@ impl Engine {
             let voter = Voter::new(peer, &self.sample, &self.old_samples);
             for ((slot, &votes), id) in voted().zip(ids) {
                 if let Some(handle) = self.table.find(MessageRef { slot, id: MessageId(id) }) {
-                    self.table.count_votes(handle, votes, &voter);
+                    self.table.tallies.count_votes(handle, votes, &voter);
                 }
             }
         }
@@ -248,7 +248,7 @@ impl Engine {
             let entry = &mut self.table[handle];
             entry.stall.failed_query_count += 1;
             if entry.is_unconfirmed() && std::mem::take(&mut entry.is_backlog) {
-                self.table.changed.push_back(handle);
+                self.table.mark_changed(handle);
             }
         }
     }

@@ -69,7 +69,7 @@ impl Engine {
         tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");
         self.recovery = None;
         let handles: Vec<_> = self.table.range(..).collect();
-        self.table.changed.extend(handles);
+        self.table.tallies.changed.extend(handles);
         self.repair_outbox();
         self.reinject_outbox();
     }

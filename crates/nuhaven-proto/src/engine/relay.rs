@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Engine;
-use super::table::Handle;
+use super::tally::Handle;
 use crate::topology::{Role, Topology};
 use crate::types::{Class, MemberId, MessageRef, Transmit};
 use crate::wire::{Name, Packet};

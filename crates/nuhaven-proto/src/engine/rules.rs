@@ -2,7 +2,8 @@
 
 use super::Engine;
 use super::budget::Standing;
-use super::table::{COMMIT, DELIVERED, ECHO, Handle, LinkCheck, MAX_ENTRY_COUNT, READY};
+use super::table::LinkCheck;
+use super::tally::{COMMIT, DELIVERED, ECHO, Handle, MAX_ENTRY_COUNT, READY};
 use crate::message::Header;
 use crate::storage::Record;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
@@ -14,13 +15,13 @@ impl Engine {
     /// Applies the rules to every changed entry until none is left.
     pub(super) fn apply_rules(&mut self) {
         loop {
-            while let Some(handle) = self.table.changed.pop_front() {
+            while let Some(handle) = self.table.tallies.changed.pop_front() {
                 if self.table.get(handle).is_some_and(|entry| !entry.is_closed) {
                     self.advance_entry(handle);
                 }
             }
             self.retry_resolved_groups();
-            if self.table.changed.is_empty() {
+            if self.table.tallies.changed.is_empty() {
                 return;
             }
         }
@@ -28,7 +29,7 @@ impl Engine {
 
     fn advance_entry(&mut self, handle: Handle) {
         let thresholds = self.get_slot_thresholds(self.table[handle].slot());
-        let counts = self.table.get_counts(handle);
+        let counts = self.table.tallies.get_counts(handle);
         if counts[COMMIT] >= thresholds.commit_threshold || counts[DELIVERED] >= self.thresholds().feedback_threshold {
             self.decide_with_ancestors(handle);
         }
@@ -106,7 +107,7 @@ impl Engine {
                 _ => return,
             }
             self.table[handle].is_backlog |= is_backlog;
-            self.table.changed.push_back(handle);
+            self.table.mark_changed(handle);
         }
     }
 
@@ -140,7 +141,7 @@ impl Engine {
 
     /// Returns whether so many sample members voted for the entry that one of them is honest.
     pub(super) fn is_popular(&self, handle: Handle) -> bool {
-        let counts = self.table.get_counts(handle);
+        let counts = self.table.tallies.get_counts(handle);
         counts[ECHO].max(counts[READY]) >= self.get_slot_thresholds(self.table[handle].slot()).feedback_threshold
     }
 
@@ -192,7 +193,7 @@ impl Engine {
 
     pub(super) fn wake_dependents(&mut self, first: Slot, last: Slot) {
         let dependents = self.dependents.range((first, Handle::MIN)..(last, Handle::INVALID));
-        self.table.changed.extend(dependents.map(|&(_, handle)| handle));
+        self.table.tallies.changed.extend(dependents.map(|&(_, handle)| handle));
     }
 
     fn get_standing(&self, slot: Slot, is_popular: bool) -> Standing {
@@ -236,7 +237,7 @@ impl Engine {
             if !self.is_echo_allowed(slot) {
                 self.throttled.remove(&(slot, handle));
             } else if self.try_admit(handle, &header) {
-                self.table.changed.push_back(handle);
+                self.table.mark_changed(handle);
             } else {
                 cursor = (*Slot::range_of(slot.sender).end(), Handle::INVALID);
             }

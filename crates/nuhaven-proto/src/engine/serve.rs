@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Engine;
 use super::ingest::LOOKUP_WORK;
-use super::table::Handle;
+use super::tally::Handle;
 use crate::message::Message;
 use crate::storage::Record;
 use crate::types::{Class, MAX_PACKET_SIZE, MemberId, MessageRef, Transmit};

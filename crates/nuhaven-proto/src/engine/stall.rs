@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::Engine;
-use super::table::{Body, Handle, READY};
+use super::table::Body;
+use super::tally::{Handle, READY};
 use crate::storage::Record;
 use crate::types::Votes;
 
@@ -62,10 +63,11 @@ impl Engine {
             return self.raise_target(dependency);
         }
         if !entry.has_body() && entry.header.is_some() {
-            self.table.changed.push_back(handle);
+            self.table.mark_changed(handle);
         }
-        let (vote_total, is_popular) = (self.table.get_vote_total(handle), self.is_popular(handle));
-        let is_ready = self.table.get_counts(handle)[READY] >= self.get_slot_thresholds(slot).feedback_threshold;
+        let (vote_total, is_popular) = (self.table.tallies.get_vote_total(handle), self.is_popular(handle));
+        let is_ready =
+            self.table.tallies.get_counts(handle)[READY] >= self.get_slot_thresholds(slot).feedback_threshold;
         let is_target = self.catch_up.is_target(slot);
         let entry = &mut self.table[handle];
         let age = self.now - entry.created_at;

@@ -1,40 +1,16 @@
-//! The message versions that a node tracks in memory, and their vote counts.
+//! The message versions that a node tracks in memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut, RangeBounds};
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use super::HashMap;
+use super::tally::{Handle, Tallies};
 use crate::message::{Header, Message};
-use crate::params::Thresholds;
-use crate::sample::Sample;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::Name;
-
-const INDEX_BITS: u32 = 18;
-pub const MAX_ENTRY_COUNT: usize = 1 << INDEX_BITS;
-
-/// Vote kinds as indexes; kind `k` is bit `k` of [`Votes`].
-pub const ECHO: usize = 0;
-pub const READY: usize = 1;
-pub const COMMIT: usize = 2;
-pub const DELIVERED: usize = 3;
-
-/// A table index (18 bits) and its generation (13 bits). The top bit is never set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Handle(pub u32);
-
-impl Handle {
-    pub const MIN: Self = Self(0);
-    /// Greater than every valid handle.
-    pub const INVALID: Self = Self(1 << 31);
-
-    fn index(self) -> usize {
-        self.0 as usize % MAX_ENTRY_COUNT
-    }
-}
 
 pub type Versions = SmallVec<[Handle; 2]>;
 
@@ -119,66 +95,39 @@ impl Entry {
     }
 }
 
-/// The part of an entry that every received vote touches, in one cache line.
-#[repr(align(64))]
-struct Tally {
-    id: MessageId,
-    handle: Handle,
-    roster_version: u16,
-    counts: [u16; 4],
-    /// Four bits per sample position, one per vote kind. Empty once the entry no longer counts votes.
-    voters: Box<[u8]>,
-}
-
-/// A sample member whose votes are being counted.
-pub struct Voter<'a> {
-    member: MemberId,
-    position: u16,
-    current: &'a Sample,
-    samples: &'a BTreeMap<u16, Sample>,
-}
-
-impl<'a> Voter<'a> {
-    pub fn new(member: MemberId, current: &'a Sample, samples: &'a BTreeMap<u16, Sample>) -> Self {
-        Self { member, position: current.get_position(member), current, samples }
-    }
-}
-
 pub struct Table {
-    tallies: Vec<Tally>,
+    pub tallies: Tallies,
+    /// Indexed like `entries`. Binding reads only these.
+    ids: Vec<MessageId>,
     entries: Vec<Entry>,
-    /// The next handle of each unused index.
-    free: VecDeque<Handle>,
-    /// Indexes whose generation wrapped. They are reused only after [`Self::release_retired`].
-    retired: Vec<Handle>,
     by_slot: BTreeMap<Slot, Versions>,
     by_name: HashMap<Name, Handle>,
-    /// Entries for which a broadcast rule may have become true.
-    pub changed: VecDeque<Handle>,
 }
 
 impl Table {
     pub fn new(by_name: HashMap<Name, Handle>) -> Self {
-        let (tallies, entries, free, retired, by_slot, changed) = Default::default();
-        Self { tallies, entries, free, retired, by_slot, by_name, changed }
+        let (tallies, ids, entries, by_slot) = Default::default();
+        Self { tallies, ids, entries, by_slot, by_name }
     }
 
     pub fn len(&self) -> usize {
-        self.entries.len() - self.free.len() - self.retired.len()
+        self.tallies.len()
+    }
+
+    /// Makes the engine apply the broadcast rules to the entry again.
+    pub fn mark_changed(&mut self, handle: Handle) {
+        self.tallies.changed.push_back(handle);
     }
 
     /// Adds a version that counts the votes of `sample_size` members. Returns `None` if the table is full.
     pub fn insert(&mut self, entry: Entry, sample_size: u16) -> Option<Handle> {
         let MessageRef { slot, id } = entry.reference;
-        let next_index = (self.entries.len() < MAX_ENTRY_COUNT).then_some(Handle(self.entries.len() as u32));
-        let handle = self.free.pop_front().or(next_index)?;
-        let voters = vec![0; usize::from(sample_size).div_ceil(2)].into();
-        let tally = Tally { id, handle, roster_version: slot.seq.roster_version(), counts: [0; 4], voters };
+        let handle = self.tallies.allocate(slot.seq.roster_version(), sample_size)?;
         if handle.index() == self.entries.len() {
-            self.tallies.push(tally);
+            self.ids.push(id);
             self.entries.push(entry);
         } else {
-            self.tallies[handle.index()] = tally;
+            self.ids[handle.index()] = id;
             self.entries[handle.index()] = entry;
         }
         self.by_slot.entry(slot).or_default().push(handle);
@@ -188,12 +137,7 @@ impl Table {
 
     pub fn remove(&mut self, handle: Handle) {
         let slot = std::mem::take(&mut self[handle]).slot();
-        self.stop_counting(handle);
-        self.tallies[handle.index()].handle = Handle::INVALID;
-        match Handle(handle.0 + (1 << INDEX_BITS)) {
-            next if next < Handle::INVALID => self.free.push_back(next),
-            _ => self.retired.push(Handle(handle.index() as u32)),
-        }
+        self.tallies.free(handle);
         let versions = self.by_slot.get_mut(&slot).expect("every entry is indexed by slot");
         versions.retain(|version| *version != handle);
         let successor = versions.first().copied();
@@ -209,17 +153,8 @@ impl Table {
         }
     }
 
-    pub fn retired_count(&self) -> usize {
-        self.retired.len()
-    }
-
-    /// Reuses retired indexes. The caller must have dropped every stale handle through which votes are counted.
-    pub fn release_retired(&mut self) {
-        self.free.extend(self.retired.drain(..));
-    }
-
     pub fn contains(&self, handle: Handle) -> bool {
-        self.tallies[handle.index()].handle == handle
+        self.tallies.contains(handle)
     }
 
     pub fn get(&self, handle: Handle) -> Option<&Entry> {
@@ -231,21 +166,7 @@ impl Table {
     }
 
     pub fn get_id(&self, handle: Handle) -> &MessageId {
-        &self.tallies[handle.index()].id
-    }
-
-    pub fn get_counts(&self, handle: Handle) -> [u16; 4] {
-        self.tallies[handle.index()].counts
-    }
-
-    pub fn get_vote_total(&self, handle: Handle) -> u32 {
-        self.get_counts(handle).into_iter().map(u32::from).sum()
-    }
-
-    /// Returns the counted votes of the sample member at `position`.
-    pub fn get_votes_at(&self, handle: Handle, position: u16) -> Votes {
-        let cell = self.tallies[handle.index()].voters.get(usize::from(position / 2));
-        Votes(cell.map_or(0, |cell| (cell >> (position % 2 * 4)) & 0xf))
+        &self.ids[handle.index()]
     }
 
     pub fn get_versions(&self, slot: Slot) -> &[Handle] {
@@ -260,7 +181,7 @@ impl Table {
     pub fn find_by_slot(&self, slot: Slot) -> Option<Handle> {
         self.get_versions(slot).iter().copied().max_by_key(|&handle| {
             let entry = &self[handle];
-            (entry.is_decided, entry.has_body(), self.get_vote_total(handle))
+            (entry.is_decided, entry.has_body(), self.tallies.get_vote_total(handle))
         })
     }
 
@@ -275,7 +196,7 @@ impl Table {
         let slot = self[handle].slot();
         let get_rank = |handle: Handle| {
             let entry = &self[handle];
-            (!entry.is_closed || entry.slot() == slot, entry.header.is_some(), self.get_vote_total(handle))
+            (!entry.is_closed || entry.slot() == slot, entry.header.is_some(), self.tallies.get_vote_total(handle))
         };
         let name = Name::from_slot(slot);
         let has_header = self[handle].header.is_some();
@@ -286,62 +207,6 @@ impl Table {
 
     pub fn range(&self, slots: impl RangeBounds<Slot>) -> impl DoubleEndedIterator<Item = Handle> + '_ {
         self.by_slot.range(slots).flat_map(|(_, versions)| versions.iter().copied())
-    }
-
-    /// Counts a vote that is bound to the id of `handle`, once per voter and kind.
-    ///
-    /// Votes use the sample of the slot's roster. Delivery reports use the current sample, because the members of an
-    /// old one may all have left.
-    #[inline]
-    pub fn count_vote(&mut self, handle: Handle, kind: usize, voter: &Voter<'_>) {
-        let tally = &mut self.tallies[handle.index()];
-        if tally.handle != handle {
-            return;
-        }
-        let (position, thresholds) = if tally.roster_version == voter.current.roster_version || kind == DELIVERED {
-            (voter.position, &voter.current.thresholds)
-        } else if let Some(sample) = voter.samples.get(&tally.roster_version) {
-            (sample.get_position(voter.member), &sample.thresholds)
-        } else {
-            return;
-        };
-        let Some(cell) = tally.voters.get_mut(usize::from(position / 2)) else { return };
-        let bit = 1 << (usize::from(position % 2) * 4 + kind);
-        if *cell & bit != 0 {
-            return;
-        }
-        *cell |= bit;
-        tally.counts[kind] += 1;
-        let Thresholds { echo_threshold, feedback_threshold, ready_threshold, commit_threshold, .. } = *thresholds;
-        let threshold = [echo_threshold, ready_threshold, commit_threshold, feedback_threshold][kind];
-        if tally.counts[kind] == threshold || tally.counts[kind] == feedback_threshold {
-            self.changed.push_back(handle);
-        }
-    }
-
-    /// Counts a set of votes. A delivery report also counts as ready and commit.
-    #[inline]
-    pub fn count_votes(&mut self, handle: Handle, mut votes: Votes, voter: &Voter<'_>) {
-        if votes.contains(Votes::DELIVERED) {
-            votes |= Votes::READY | Votes::COMMIT;
-        }
-        for kind in (ECHO..=DELIVERED).filter(|kind| votes.0 & (1 << kind) != 0) {
-            self.count_vote(handle, kind, voter);
-        }
-    }
-
-    pub fn stop_counting(&mut self, handle: Handle) {
-        self.tallies[handle.index()].voters = Box::default();
-    }
-
-    /// Forgets all delivery reports, and makes room for those of a new current sample.
-    pub fn reset_delivery_reports(&mut self, sample_size: u16) {
-        for tally in self.tallies.iter_mut().filter(|tally| !tally.voters.is_empty()) {
-            let mut voters: Vec<u8> = tally.voters.iter().map(|cell| cell & 0x77).collect();
-            voters.resize(voters.len().max(usize::from(sample_size).div_ceil(2)), 0);
-            tally.voters = voters.into();
-            tally.counts[DELIVERED] = 0;
-        }
     }
 }
 
