@@ -25,6 +25,9 @@ const MAX_HOLDER_COUNT: usize = 8;
 /// Attempts for a message that may not exist. Required messages are pulled until they arrive.
 const MAX_OPTIONAL_ATTEMPTS: u32 = 4;
 const MAX_HEDGE_WIDTH: usize = 4;
+/// The part of a normal decision time that does not depend on the vote interval.
+const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Pull {
@@ -49,12 +52,19 @@ pub struct Pulls {
     pub backlog_count: usize,
     /// Smoothed response time beyond the round trip, mostly queueing on this node's downlink.
     queue_delay: Duration,
+    /// Running median of the time from a message's arrival to its decision.
+    decision_time: Duration,
 }
 
 impl Pulls {
     pub fn new(by_target: HashMap<Target, Pull>) -> Self {
         let (schedule, pacer, backlog_count, queue_delay) = Default::default();
-        Self { by_target, schedule, pacer, backlog_count, queue_delay }
+        Self { by_target, schedule, pacer, backlog_count, queue_delay, decision_time: NOMINAL_FLIGHT_TIME }
+    }
+
+    pub fn record_decision_time(&mut self, sample: Duration) {
+        let factor = if sample > self.decision_time { 1.01 } else { 0.99 };
+        self.decision_time = self.decision_time.mul_f32(factor).max(NOMINAL_FLIGHT_TIME);
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
@@ -89,12 +99,22 @@ enum Need {
 }
 
 impl Engine {
+    /// Slow decisions mean that nodes or links are overloaded. Pushes and responses are then late rather than lost,
+    /// and pulling them early would add to the load.
+    pub(super) fn get_overload_delay(&self) -> Duration {
+        if !self.liveness.is_network_busy || self.lagging_since.is_some() {
+            return Duration::ZERO;
+        }
+        let excess = self.pulls.decision_time.saturating_sub(NOMINAL_FLIGHT_TIME + self.vote_interval() * 3);
+        (excess / 2).min(MAX_OVERLOAD_DELAY)
+    }
+
     /// Records that `peer` voted for a name that this node cannot resolve.
     pub(super) fn record_name_claim(&mut self, peer: MemberId, name: Name) {
         let target = Target::Name(name);
-        let delay = if self.expects_push(name) { HEADER_DELAY } else { Duration::ZERO };
+        let delay = if self.expects_push(name) { HEADER_DELAY + self.get_overload_delay() } else { Duration::ZERO };
         if self.record_claim(peer, target, delay) == self.thresholds().feedback_threshold {
-            self.pulls.ensure_due(target, self.now + POPULAR_PAYLOAD_DELAY);
+            self.pulls.ensure_due(target, self.now + POPULAR_PAYLOAD_DELAY + self.get_overload_delay());
         }
     }
 
@@ -146,9 +166,9 @@ impl Engine {
         let delay = if entry.is_decided || !self.expects_push(Name::from_slot(entry.slot())) {
             Duration::ZERO
         } else if self.is_popular(handle) {
-            POPULAR_PAYLOAD_DELAY
+            POPULAR_PAYLOAD_DELAY + self.get_overload_delay()
         } else {
-            RARE_PAYLOAD_DELAY
+            RARE_PAYLOAD_DELAY + self.get_overload_delay()
         };
         // The catch-up window already covers a backlog message; pull its exact id only if that takes long.
         let is_in_window = self.pulls.by_target.get(&Target::Slot(entry.slot())).is_some_and(|pull| pull.is_backlog);
@@ -279,7 +299,8 @@ impl Engine {
         let peers = self.choose_holders(target, holders, need, attempt_count);
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
         let timeout =
-            (round_trip_time * 3 / 2 + self.pulls.queue_delay * 2 + TIMEOUT_MARGIN) * (1 + attempt_count.min(12) / 3);
+            (round_trip_time * 3 / 2 + (self.pulls.queue_delay + self.get_overload_delay()) * 2 + TIMEOUT_MARGIN)
+                * (1 + attempt_count.min(12) / 3);
         let pull = self.pulls.by_target.get_mut(&target)?;
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
         reschedule(&mut self.pulls.schedule, target, pull, self.now + timeout);

@@ -124,7 +124,7 @@ impl Engine {
 
     /// Handles the first verified copy of a message.
     pub(super) fn handle_new_body(&mut self, handle: Handle, class: Class) {
-        let entry = &self.table[handle];
+        let (entry, miss_delay) = (&self.table[handle], MISS_DELAY + self.get_overload_delay());
         let name = Name::from_slot(entry.slot());
         let stripe = self.relay.topology.get_message_stripe(name);
         let attachment = &mut self.relay.attachments[stripe];
@@ -141,7 +141,7 @@ impl Engine {
             && attachment.suspected_misses.len() < MAX_SUSPECTED_MISSES
         {
             attachment.parents.iter_mut().for_each(|parent| parent.fault_score += LATE_SCORE);
-            attachment.suspected_misses.push_back((self.now + MISS_DELAY, name));
+            attachment.suspected_misses.push_back((self.now + miss_delay, name));
         }
     }
 

@@ -31,6 +31,9 @@ impl Engine {
         let thresholds = self.get_slot_thresholds(self.table[handle].slot());
         let counts = self.table.tallies.get_counts(handle);
         if counts[COMMIT] >= thresholds.commit_threshold || counts[DELIVERED] >= self.thresholds().feedback_threshold {
+            if !self.table[handle].is_decided {
+                self.pulls.record_decision_time(self.now - self.table[handle].created_at);
+            }
             self.decide_with_ancestors(handle);
         }
         if self.table[handle].is_decided {

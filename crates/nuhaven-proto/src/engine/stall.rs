@@ -20,7 +20,8 @@ const ABANDONED_LIFETIME: Duration = Duration::from_secs(30);
 
 impl Engine {
     pub(super) fn schedule_stall_check(&mut self, handle: Handle) {
-        self.stall_checks.push_back((self.now + MIN_CHECK_INTERVAL.max(self.vote_interval() * 4), handle));
+        let interval = MIN_CHECK_INTERVAL.max(self.vote_interval() * 4) + self.get_overload_delay();
+        self.stall_checks.push_back((self.now + interval, handle));
     }
 
     pub(super) fn check_stalls(&mut self) {
