@@ -306,3 +306,84 @@ impl DelayedDatagrams {
         Datagrams { address: self.address, bytes: &self.bytes, segment_size: self.segment_size }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A socket that receives what it sends, as if from the destination.
+    #[derive(Default)]
+    struct EchoSocket(Vec<DelayedDatagrams>);
+
+    impl Socket for EchoSocket {
+        fn send(&mut self, _now: Duration, batch: &[Datagrams<'_>]) {
+            self.0.extend(batch.iter().map(|datagrams| DelayedDatagrams::copy_filtered(*datagrams, || true)));
+        }
+
+        fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {
+            self.0.drain(..).for_each(|delayed| handler(delayed.as_datagrams()));
+            false
+        }
+
+        fn local_address(&self) -> SocketAddr {
+            ([127, 0, 0, 1], 1).into()
+        }
+
+        fn readable_fd(&self) -> Option<BorrowedFd<'_>> {
+            None
+        }
+    }
+
+    /// Sends 10 MB/s for 2 s in datagrams of 1,000 wire bytes. Returns the delays, in ms, of those that arrive in 3 s.
+    fn measure_delays(profiles: [LinkProfile; 2], control: &EmulationControl) -> Vec<u32> {
+        let addresses = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let config =
+            EmulationConfig { own_id: MemberId(0), seed: 0, links: addresses.into_iter().zip(profiles).collect() };
+        let mut socket = EmulatedSocket::new(Box::new(EchoSocket::default()), &config, control.clone());
+        let mut delays = Vec::new();
+        for millis in 0..3000u32 {
+            let now = Duration::from_millis(millis.into());
+            if millis < 2000 {
+                let bytes = millis.to_le_bytes().repeat(2430);
+                socket.send(now, &[Datagrams { address: addresses[1], bytes: &bytes, segment_size: 972 }]);
+            }
+            socket.flush(now);
+            socket.receive(now, &mut |datagrams| {
+                delays.extend(datagrams.iter().map(|bytes| millis - u32::from_le_bytes(*bytes.first_chunk().unwrap())));
+            });
+        }
+        delays.sort();
+        delays
+    }
+
+    #[test]
+    fn wan_applies_site_delay_jitter_and_loss() {
+        let delays = measure_delays([0, 7].map(LinkProfile::new_wan), &EmulationControl::default());
+        assert_eq!((delays[0], delays[delays.len() - 1]), (81, 89));
+        assert!((70..130).contains(&(20_000 - delays.len())), "{} arrived", delays.len());
+    }
+
+    #[test]
+    fn satellite_uplink_limits_the_rate_and_the_queue() {
+        let delays =
+            measure_delays([LinkProfile::new_satellite(0), LinkProfile::new_wan(0)], &EmulationControl::default());
+        assert!(delays.len().abs_diff(2 * 375 + MIN_QUEUE_BYTES / 1000) < 15, "{} arrived", delays.len());
+        assert!(delays.iter().all(|delay| (325..720).contains(delay)));
+    }
+
+    #[test]
+    fn control_partitions_limits_reads_and_replays() {
+        let control = EmulationControl::default();
+        let count_arrivals = || measure_delays([LinkProfile::LAN; 2], &control).len();
+        for (partition, expected) in [(&[0][..], 0), (&[1], 0), (&[0, 1], 20_000), (&[], 20_000)] {
+            control.set_partition(partition.iter().copied().map(MemberId));
+            assert_eq!(count_arrivals(), expected, "partition {partition:?}");
+        }
+        control.set_capture_limit(5);
+        control.set_read_limit(Some(1100));
+        assert_eq!(count_arrivals(), 0, "a batch arrives when its last byte is read");
+        control.set_read_limit(None);
+        control.take_captured().into_iter().for_each(|(address, bytes)| control.send_raw(address, bytes));
+        assert_eq!(count_arrivals(), 20_005);
+    }
+}

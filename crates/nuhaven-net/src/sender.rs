@@ -85,7 +85,7 @@ impl Sender {
     }
 
     pub fn is_window_open(&self, context: &Context) -> bool {
-        self.in_flight_bytes < self.get_window_size(context)
+        self.window.resume_time.is_none() && self.in_flight_bytes < self.get_window_size(context)
     }
 
     /// Returns `REPORT_REQUEST_FLAG` if the datagram with `nonce` is to request a report, and 0 otherwise.
@@ -117,6 +117,7 @@ impl Sender {
         self.retransmit_credit = MAX_RETRANSMIT_CREDIT.min(self.retransmit_credit + size / 2);
         self.probe_deadline = Some(context.now + TAIL_PROBE_DELAY);
         self.probe_count = 0;
+        self.window.pace_bytes(context.now, self.round_trip_time, size);
         while self.first_sequence < self.first_in_flight && self.buffered_bytes > get_buffer_limit(context) {
             self.pop_record(context);
         }
@@ -158,11 +159,12 @@ impl Sender {
 
     pub fn next_deadline(&self) -> Option<Duration> {
         let expiry = self.records.front().map(|record| record.expiry);
-        find_earliest([expiry, self.probe_deadline])
+        find_earliest([expiry, self.probe_deadline, self.window.resume_time])
     }
 
-    /// Returns true if a probe is to be sent now.
-    pub fn poll_probe(&mut self, now: Duration) -> bool {
+    /// Ends a pacing delay that has elapsed. Returns true if a probe is to be sent now.
+    pub fn handle_timeout(&mut self, now: Duration) -> bool {
+        self.window.resume_time.take_if(|time| *time <= now);
         let is_due = self.probe_deadline.take_if(|deadline| *deadline <= now).is_some() && self.in_flight_bytes > 0;
         if is_due {
             self.probe_count += 1;

@@ -165,7 +165,7 @@ impl Session {
         while let Some((report, missing)) = self.receiver.poll_report(context.now) {
             self.send_datagram(context, |output| report.write_to(output, missing.into_iter()));
         }
-        if self.sender.poll_probe(context.now) {
+        if self.sender.handle_timeout(context.now) {
             self.send_probe(context);
         }
     }

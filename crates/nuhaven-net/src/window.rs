@@ -1,4 +1,4 @@
-//! The congestion window of one session. It ignores random loss and shrinks under heavy loss.
+//! The congestion window and pacing of one session. It ignores random loss and shrinks under heavy loss.
 
 use std::time::Duration;
 
@@ -10,10 +10,21 @@ const HEAVY_LOSS_COUNT: u32 = 4;
 const HEAVY_LOSS_DIVISOR: u32 = 8;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(10);
 
+/// Pacing allows a burst of this duration, and of at least this many bytes.
+const BURST_SECONDS: f64 = 0.01;
+const MIN_BURST_BYTES: usize = 128 << 10;
+/// The pacing rate. Without it, a long path's whole window would arrive at a slow link's queue at once.
+const WINDOWS_PER_ROUND_TRIP: f64 = 1.5;
+
 pub struct Window {
     size: usize,
     is_slow_start: bool,
     round: Round,
+    /// Sent bytes that the pacing rate had not covered at `backlog_time`, plus those sent since.
+    backlog_bytes: usize,
+    backlog_time: Duration,
+    /// Set while pacing holds new datagrams back.
+    pub resume_time: Option<Duration>,
 }
 
 /// What the reports of about one round trip covered.
@@ -36,7 +47,14 @@ pub struct Feedback {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: INITIAL_WINDOW, is_slow_start: true, round: Round::default() }
+        Self {
+            size: INITIAL_WINDOW,
+            is_slow_start: true,
+            round: Round::default(),
+            backlog_bytes: 0,
+            backlog_time: Duration::ZERO,
+            resume_time: None,
+        }
     }
 }
 
@@ -62,6 +80,19 @@ impl Window {
             }
             *round = Round { end: now + round_trip_time.max(MIN_ROUND_DURATION), ..Round::default() };
         }
+        self.pace_bytes(now, round_trip_time, 0);
+    }
+
+    /// Charges `byte_count` sent bytes, and computes `resume_time` at the current rate.
+    pub fn pace_bytes(&mut self, now: Duration, round_trip_time: Duration, byte_count: usize) {
+        let bytes_per_second = WINDOWS_PER_ROUND_TRIP * self.size as f64 / round_trip_time.as_secs_f64().max(1e-6);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.backlog_time, now));
+        self.backlog_bytes =
+            self.backlog_bytes.saturating_sub((elapsed.as_secs_f64() * bytes_per_second) as usize) + byte_count;
+        let burst_bytes = MIN_BURST_BYTES.max((BURST_SECONDS * bytes_per_second) as usize);
+        // Sending resumes with credit for half a burst, which keeps segmented sends large.
+        self.resume_time = (self.backlog_bytes > burst_bytes)
+            .then(|| now + Duration::from_secs_f64((self.backlog_bytes - burst_bytes / 2) as f64 / bytes_per_second));
     }
 
     /// Called when a datagram expires that no report has covered.
