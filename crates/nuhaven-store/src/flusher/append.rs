@@ -143,6 +143,8 @@ impl Flusher {
                 encode_metadata(&state.unarchived),
                 Vec::new(),
             )?;
+            // A new archive's name must be durable before that of the segment whose checkpoint requires it.
+            self.shared.file_system.sync_directory()?;
             state.with_upgraded(|state| state.log.archive_size += size);
         }
         let checkpoint_size =

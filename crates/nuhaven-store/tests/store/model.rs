@@ -30,6 +30,23 @@ fn crashes_keep_a_prefix_with_every_durable_batch() {
     assert!(lost_suffix_count > 0 && failed_flush_count > 0 && pruned_log_count > 0);
 }
 
+#[test]
+fn power_loss_at_any_step_of_closing_a_segment_keeps_its_roster() {
+    let (roster, messages) = (Bytes::from(vec![1; MIN_SEGMENT_SIZE as usize]), create_chain(0, 0..1, 10));
+    for (operation_count, seed) in (0..16).flat_map(|count| (0..64).map(move |seed| (count, seed))) {
+        let disk = MemoryFileSystem::default();
+        let mut store = TestStore::open(&disk, 1);
+        store.deliver_messages(&messages);
+        store.commit_records(&[Record::Roster(&roster)]);
+        disk.set_operation_limit(Some(operation_count));
+        assert!(store.advance_minutes(1).is_ok() || operation_count < 15, "closing a segment needs more operations");
+        disk.lose_power(seed);
+        disk.set_operation_limit(None);
+        let store = TestStore::open(&disk, 2);
+        assert_eq!((store.read_all_entries().unwrap().len(), store.recovered.rosters), (1, vec![roster.clone()]));
+    }
+}
+
 #[derive(Default)]
 struct Coverage {
     lost_suffix_count: usize,
