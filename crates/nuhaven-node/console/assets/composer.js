@@ -54,13 +54,13 @@ function updateDraft() {
   const file = fileInput.files?.[0];
   const { size } = getPayload();
   textInput.disabled = file !== undefined;
-  setText("choose-file", file ? `Remove ${file.name}` : "Send a file instead");
+  setText("choose-file", file ? `Remove ${file.name}` : "Choose a file");
   if (size > MAX_PAYLOAD_SIZE)
     setText("payload-size", `${size} bytes exceed the limit of ${MAX_PAYLOAD_SIZE}`, "error fill");
   else setText("payload-size", size > 0 ? formatSize(size) : "", "muted fill");
   getElement("publish", HTMLButtonElement).disabled = size === 0 || size > MAX_PAYLOAD_SIZE;
   const buttons = [...links].map(([id, sender]) =>
-    createButton(`× Reply to ${abbreviateId(id)} from ${sender}`, () => {
+    createButton(`× Reply to ${sender} ${abbreviateId(id)}`, () => {
       links.delete(id);
       updateDraft();
     }),

@@ -77,8 +77,8 @@ function renderStatus(status) {
   Object.assign(getElement("sample-meter", HTMLMeterElement), meter);
   renderDefinitions("node-details", [
     ["Lag", `${status.lag_ms} ms`],
-    ["Backlog", `${status.backlog_messages} messages`],
-    ["Outbox", `${status.buffers.outbox_messages} messages`],
+    ["Messages behind", String(status.backlog_messages)],
+    ["Messages in outbox", String(status.buffers.outbox_messages)],
     ["Cache", formatSize(status.buffers.cache_bytes)],
     ["Log", formatSize(status.storage.disk_bytes)],
     ["Members", String(status.member_count)],

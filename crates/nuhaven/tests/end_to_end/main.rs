@@ -5,5 +5,6 @@
 mod commands;
 mod examples;
 mod failover;
+mod lifecycle;
 mod support;
 mod testnet;

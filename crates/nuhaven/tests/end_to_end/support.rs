@@ -114,7 +114,7 @@ impl Process {
     }
 
     #[track_caller]
-    fn wait_for_exit(&mut self) -> ExitStatus {
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
         wait_until("the process exits", || !self.is_running());
         self.child.wait().unwrap()
     }
