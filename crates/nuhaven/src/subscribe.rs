@@ -4,7 +4,7 @@ use std::{path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::{Result, bail};
 use futures_util::future::OptionFuture;
-use nuhaven_client::types::{Checkpoint, Heartbeat};
+use nuhaven_client::types::{Checkpoint, Heartbeat, NodeState};
 use nuhaven_client::{Client, Event, Subscription, SubscriptionOptions};
 use tokio::time::{Instant, sleep_until};
 
@@ -101,8 +101,13 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
 async fn get_checkpoint(clients: &[Client], record_count: u64) -> Result<Checkpoint> {
     let mut errors = Vec::new();
     for client in clients {
-        match client.get_checkpoint(record_count).await {
-            Ok(end) => return Ok(end.checkpoint),
+        match tokio::try_join!(client.get_status(), client.get_checkpoint(record_count)) {
+            Ok((status, end)) => {
+                if status.state != NodeState::Ready {
+                    eprintln!("warning: the node's log may be incomplete (state {})", status.state.as_str());
+                }
+                return Ok(end.checkpoint);
+            }
             Err(error) => errors.push(error.to_string()),
         }
     }

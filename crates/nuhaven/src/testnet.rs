@@ -60,6 +60,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     }
     let shutdown = listen_for_shutdown()?;
     let mut processes = federation.nodes.iter().map(NodeProcess::spawn).collect::<Result<Vec<_>>>()?;
+    eprintln!("Waiting until {} nodes are ready.", processes.len());
     let supervision = async {
         wait_until_ready(&mut processes).await?;
         print_summary(&federation, &manifest_file, &processes, json)?;

@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
+use nuhaven_node::config::{Config, TlsConfig};
 use tempfile::TempDir;
 
 use crate::support::{Testnet, spawn_nuhaven};
@@ -96,4 +97,31 @@ fn storage_verify_detects_flipped_bit() {
     }
     testnet.spawn_client(0, "storage verify").expect_failure("is damaged");
     testnet.spawn_command("storage verify missing").expect_failure("does not exist");
+}
+
+#[test]
+fn client_commands_verify_tls_certificate() {
+    let testnet = Testnet::start(5);
+    let node = &testnet.nodes[0];
+    testnet.kill_node(0);
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let other_identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let write_file = |name, content| {
+        let path = testnet.resolve_path(name);
+        fs::write(&path, content).and_then(|()| fs::set_permissions(&path, fs::Permissions::from_mode(0o600))).unwrap();
+        path
+    };
+    write_file("other.pem", other_identity.cert.pem());
+    let certificate_file = write_file("certificate.pem", identity.cert.pem());
+    let key_file = write_file("key.pem", identity.signing_key.serialize_pem());
+    let mut config = Config::load(&node.config).unwrap();
+    config.api.tls = Some(TlsConfig { ca_file: Some(certificate_file.clone()), certificate_file, key_file });
+    fs::write(&node.config, config.to_toml().unwrap()).unwrap();
+
+    let _process = testnet.spawn_client(0, "run");
+    let id = testnet.publish_message(0, b"sent over TLS");
+    let arguments = format!("subscribe --json --limit 1 --api {} --token {}", config.get_api_url(), node.token);
+    let subscriber = testnet.spawn_command(&format!("{arguments} --ca-file certificate.pem"));
+    assert_eq!(subscriber.expect_success().read_fields("id"), [id]);
+    testnet.spawn_command(&format!("{arguments} --ca-file other.pem")).expect_failure("invalid peer certificate");
 }
