@@ -64,7 +64,7 @@ fn main() -> Result<()> {
 
 fn measure_idle(node_count: usize, size: usize) -> Result<()> {
     let mut network = Network::create(node_count)?;
-    network.start()?;
+    network.start("/readyz")?;
     thread::sleep(Duration::from_secs(5));
     let node = &network.nodes[node_count / 2];
     let usage = node.read_usage()?;
@@ -81,7 +81,7 @@ fn measure_idle(node_count: usize, size: usize) -> Result<()> {
 
 fn measure_subscribers(subscriber_count: usize, rate: u32, size: usize, query: &str) -> Result<()> {
     let mut network = Network::create(4)?;
-    network.start()?;
+    network.start("/readyz")?;
     let (publisher, node, message_count) = (&network.nodes[0], &network.nodes[1], rate * MEASUREMENT_SECONDS);
     let query = format!("{query}&follow=true&limit={message_count}");
     let streams = (0..subscriber_count).map(|_| node.open_stream(&query)).collect::<Result<Vec<_>>>()?;
@@ -119,9 +119,10 @@ fn read_latencies(stream: impl BufRead) -> Result<Vec<Duration>> {
 }
 
 fn measure_replay(record_count: u32, size: usize, query: &str) -> Result<()> {
-    let mut network = Network::create(1)?;
+    let mut network = Network::create(2)?;
     write_log(&network.nodes[0].config, record_count, size)?;
-    network.start()?;
+    network.nodes.truncate(1);
+    network.start("/livez")?;
     let node = &network.nodes[0];
     for _ in 0..3 {
         let (usage, start) = (node.read_usage()?, Instant::now());
@@ -192,18 +193,18 @@ impl Network {
         Ok(Self { nodes: nodes.collect::<Result<_>>()?, _directory: directory })
     }
 
-    fn start(&mut self) -> Result<()> {
+    fn start(&mut self, health_path: &str) -> Result<()> {
         let start = Instant::now();
         for node in &mut self.nodes {
             node.process = Some(Command::new(env::current_exe()?).arg("node").arg(&node.config_file).spawn()?);
         }
         for node in &self.nodes {
-            while let Err(error) = node.get_text("/readyz") {
+            while let Err(error) = node.get_text(health_path) {
                 ensure!(start.elapsed() < Duration::from_secs(30), error);
                 thread::sleep(Duration::from_millis(5));
             }
         }
-        println!("{} nodes ready in {:.0?}", self.nodes.len(), start.elapsed());
+        println!("{} nodes pass {health_path} in {:.0?}", self.nodes.len(), start.elapsed());
         Ok(())
     }
 }
@@ -246,10 +247,12 @@ impl Node {
 
     fn read_usage(&self) -> Result<Usage> {
         let process_id = self.process.as_ref().context("the node is not started")?.id();
-        let schedstat = fs::read_to_string(format!("/proc/{process_id}/schedstat"))?;
+        let stat = fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/stat"))?;
+        // User and system time, in ticks of 10 ms.
+        let tick_count = stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
         Ok([
             ("us CPU", self.read_metric("process_cpu_seconds_total")? * 1e6),
-            ("us on the HTTP thread", schedstat.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e3),
+            ("us on the HTTP thread", tick_count * 1e4),
             ("peer bytes sent", self.read_metric("nuhaven_transport_sent_bytes_total")?),
             ("received", self.read_metric("nuhaven_transport_received_bytes_total")?),
         ])

@@ -1,0 +1,129 @@
+//! What clients see after pruning, a full disk, damaged data and equivocation.
+
+use nuhaven_client::types::{Checkpoint, EvidenceList, LogEnd, Receipt, Status, StreamLine};
+use nuhaven_node::files::{read_key, read_roster};
+use nuhaven_proto::message::{Draft, Evidence};
+use nuhaven_proto::storage::{Record, Storage};
+use nuhaven_proto::types::{MemberId, Seq, Slot};
+use nuhaven_store::{FileId, FileSystem};
+
+use crate::network::{Network, RequestExt, UNKNOWN_ID};
+
+#[test]
+fn pruned_history_is_never_skipped_silently() {
+    let network = Network::start(2, |node| node.config.retention.max_size_mib = 1);
+    let node = &network.nodes[0];
+    let start: LogEnd = node.get("/v1/checkpoint").expect_json(200);
+    let paused = node.get("/v1/deliveries?follow=true&limit=200").read_lines();
+    let ids: Vec<_> = (0..200).map(|index| node.publish([index; 65_536])).collect();
+
+    let mut lines: Vec<_> = paused.filter(|line| !matches!(line, StreamLine::Heartbeat(_))).collect();
+    assert!(matches!(lines.pop(), Some(StreamLine::Error(problem)) if problem.status == 410));
+    assert!(lines.iter().zip(&ids).all(|(line, id)| matches!(line, StreamLine::Delivery(record) if record.id == *id)));
+
+    let problem = node.get(&format!("/v1/deliveries?after={}", start.cursor)).expect_problem(410, "pruned");
+    assert!(problem.oldest_cursor.is_some());
+    node.resume(&start.checkpoint, "").expect_problem(410, "accept_gap=true");
+    assert_eq!(count_skipped_and_delivered(node.resume(&start.checkpoint, "accept_gap=true").read_lines()), 200);
+}
+
+#[test]
+fn node_that_returns_after_retention_reports_a_gap() {
+    let mut network = Network::start(6, |node| node.config.retention.max_size_mib = 1);
+    let first = network.nodes[0].publish("first");
+    network.nodes[5].wait_for_delivery(&first);
+    network.nodes[5].stop();
+    network.nodes[5].config.retention.max_size_mib = 100;
+    let ids: Vec<_> = (0..40).map(|index| network.nodes[0].publish([index; 65_536])).collect();
+    network.start_stopped_nodes();
+    let node = &network.nodes[5];
+    node.wait_for_delivery(&ids[39]);
+    assert_eq!(count_skipped_and_delivered(node.get("/v1/deliveries").read_lines()), 41);
+
+    // A client that saw the first 5 messages elsewhere is told only of the rest of the gap.
+    let mut checkpoint = Checkpoint::default();
+    checkpoint.advance(0, node.get("/v1/deliveries").read_deliveries().next().unwrap().seq + 4);
+    assert_eq!(count_skipped_and_delivered(node.resume(&checkpoint, "").read_lines()), 36);
+}
+
+#[test]
+fn full_disk_confirms_nothing_and_keeps_serving_reads() {
+    let mut network = Network::start(2, |_| {});
+    let node = &mut network.nodes[0];
+    let saved = node.publish("saved");
+    node.file_system.set_capacity(Some(0));
+    let request = node.post("/v1/messages").header("idempotency-key", "key").body(vec![1; 65_536]);
+    assert!(request.try_clone().unwrap().send().unwrap().status().is_server_error());
+    node.post("/v1/messages").body("refused").expect_problem(503, "storage_failed");
+    node.get("/readyz").expect_problem(503, "storage_failed");
+    node.get(&format!("/v1/messages/{UNKNOWN_ID}")).expect_problem(503, "storage_failed");
+    assert!(node.get("/v1/status").expect_json::<Status>(200).storage.error.is_some());
+    assert_eq!(node.get("/v1/deliveries").read_ids(), [saved.as_str()]);
+
+    node.stop();
+    node.file_system.set_capacity(None);
+    network.start_stopped_nodes();
+    let retried: Receipt = request.expect_json(201);
+    assert_eq!(network.nodes[0].get("/v1/deliveries").read_ids(), [saved, retried.id]);
+}
+
+#[test]
+fn stream_waits_for_the_repair_of_a_damaged_payload() {
+    let mut network = Network::start(4, |_| {});
+    let ids = [1, 2, 3, 4].map(|value| network.nodes[0].publish([value; 65_536]));
+    network.nodes.iter().for_each(|node| node.wait_for_delivery(&ids[3]));
+    // The log treats damage in its last write as a torn tail.
+    network.nodes[0].publish("last");
+    let expected: Vec<_> = network.nodes[0].get("/v1/deliveries").read_deliveries().collect();
+    network.nodes.iter_mut().for_each(|node| node.stop());
+
+    let node = &mut network.nodes[0];
+    let file = FileId::Segment(0);
+    let log = node.file_system.read_range(file, 0..200_000).unwrap();
+    let payload_offset = log.windows(64).position(|bytes| bytes == [2; 64]).unwrap();
+    node.file_system.flip_bit(file, payload_offset as u64 + 1000, 0).unwrap();
+    node.start();
+    node.get(&format!("/v1/messages/{}", ids[1])).expect_problem(503, "damaged");
+    let stream = node.get("/v1/deliveries?follow=true&limit=5").read_deliveries();
+    network.start_stopped_nodes();
+    assert!(stream.eq(expected));
+}
+
+#[test]
+fn equivocator_cannot_publish_and_its_evidence_is_listed() {
+    let mut network = Network::create(2, |_| {});
+    let node = &network.nodes[0];
+    let key = read_key(&node.config.key_file).unwrap();
+    let federation = read_roster(&node.config.roster_file).unwrap().roster().federation;
+    let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
+    let [first, second] = [1, u64::MAX].map(|timestamp_micros| {
+        Draft { federation, slot, timestamp_micros, ..Draft::default() }.sign(&key).unwrap().header().clone()
+    });
+    {
+        let config = nuhaven_store::Config::new(1);
+        let (mut writer, mut flusher, ..) = nuhaven_store::open(node.file_system.clone(), config).unwrap();
+        writer.append(Record::Evidence(&Evidence { first, second }));
+        writer.commit_batch();
+        flusher.flush_batches().unwrap();
+    }
+    network.start_stopped_nodes();
+    network.nodes[0].post("/v1/messages").expect_problem(403, "equivocated");
+    let [proof] = network.nodes[0].get("/v1/evidence").expect_json::<EvidenceList>(200).evidence.try_into().unwrap();
+    assert_eq!((proof.sender.as_str(), proof.seq), ("node-0000", slot.seq.0));
+    for version in [proof.first, proof.second] {
+        assert_eq!(blake3::hash(&const_hex::decode(version.header).unwrap()).to_string(), version.id);
+    }
+}
+
+/// Checks that the lines of one incarnation are contiguous and include a gap, and returns how many slots they cover.
+fn count_skipped_and_delivered(lines: impl Iterator<Item = StreamLine>) -> u64 {
+    let ranges = lines.map(|line| match line {
+        StreamLine::Delivery(record) => record.seq..record.seq + 1,
+        StreamLine::Gap(gap) => gap.first_seq..gap.last_seq + 1,
+        line => panic!("expected a delivery or a gap, found {line:?}"),
+    });
+    let ranges: Vec<_> = ranges.collect();
+    assert!(ranges.windows(2).all(|pair| pair[0].end == pair[1].start), "{ranges:?}");
+    assert!(ranges.iter().any(|range| range.end - range.start > 1), "{ranges:?}");
+    ranges.iter().map(|range| range.end - range.start).sum()
+}

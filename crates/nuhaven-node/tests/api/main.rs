@@ -1,0 +1,7 @@
+//! The HTTP API of whole nodes that talk over loopback sockets.
+
+mod deliveries;
+mod faults;
+mod network;
+mod operations;
+mod publish;

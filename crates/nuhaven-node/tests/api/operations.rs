@@ -1,0 +1,108 @@
+//! Tokens, TLS, rosters, status, metrics and OpenAPI.
+
+use nuhaven_client::types::{NodeState, PeerList, Roster, Status};
+use nuhaven_node::config::TlsConfig;
+use nuhaven_node::files::read_token;
+use nuhaven_proto::roster::SignedRoster;
+use reqwest::blocking::Client;
+use reqwest::{Certificate, Method};
+
+use crate::network::{Network, RequestExt, UNKNOWN_ID, wait_until};
+
+#[test]
+fn every_documented_route_exists_and_checks_its_token() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let document: serde_json::Value = node.get("/openapi.json").expect_json(200);
+    let paths = document["paths"].as_object().unwrap();
+    assert_eq!(paths.len(), 14);
+    for (path, operations) in paths {
+        let path = path.replace("{id}", UNKNOWN_ID);
+        for method in operations.as_object().unwrap().keys() {
+            let method: Method = method.to_uppercase().parse().unwrap();
+            let create_request = || node.request_without_token(method.clone(), &path);
+            if path.starts_with("/v1") {
+                create_request().expect_problem(401, "missing_token");
+                create_request().bearer_auth(UNKNOWN_ID).expect_problem(401, "invalid_token");
+                node.request(method, &format!("{path}?unknown=1")).expect_problem(400, r#"parameter "unknown""#);
+            } else {
+                create_request().expect_status(200);
+            }
+        }
+    }
+    node.get("/v1/unknown").expect_problem(404, "/v1/unknown");
+    node.get("/v1/messages").expect_problem(405, "GET");
+    assert_eq!(node.get("/v1/messages").expect_status(405).headers()["allow"], "POST");
+}
+
+#[test]
+fn token_is_limited_to_its_scopes() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let [publish_token, read_token] = [1, 2].map(|index| read_token(&node.config.api.tokens[index].file).unwrap());
+    let request = |token, method, path| node.request_without_token(method, path).bearer_auth(token);
+    request(&read_token, Method::GET, "/v1/status").expect_status(200);
+    request(&read_token, Method::POST, "/v1/messages").expect_problem(403, "`publish`");
+    request(&publish_token, Method::POST, "/v1/messages").expect_status(201);
+    request(&publish_token, Method::PUT, "/v1/roster").expect_problem(403, "`admin`");
+}
+
+#[test]
+fn api_is_served_over_tls() {
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_file, key_file] = ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
+    let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(&certificate_file, generated.cert.pem()).unwrap();
+    std::fs::write(&key_file, generated.signing_key.serialize_pem()).unwrap();
+    let tls = TlsConfig { certificate_file, key_file, ca_file: None };
+    let mut network = Network::create(2, |node| node.config.api.tls = Some(tls.clone()));
+    let certificate = Certificate::from_der(generated.cert.der()).unwrap();
+    let client = Client::builder().no_proxy().tls_certs_only([certificate]).build().unwrap();
+    network.nodes.iter_mut().for_each(|node| node.client = client.clone());
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let id = node.publish([1; 65_536]);
+    assert_eq!(node.get("/v1/deliveries").read_ids(), [id]);
+    assert!(node.client.get(format!("http://{}/livez", node.config.api.listen)).send().is_err());
+}
+
+#[test]
+fn applied_roster_spreads_and_revokes() {
+    let network = Network::start(6, |_| {});
+    let node = &network.nodes[0];
+    let first = SignedRoster::decode(node.get("/v1/roster/file").expect_status(200).bytes().unwrap()).unwrap();
+    let authority_seed = network.spec.derive_authority_seed();
+    let second = first.create_successor(authority_seed, |draft| draft.members[5].is_revoked = true).unwrap();
+    let unsigned = SignedRoster::new_unsigned((**second.roster()).clone());
+    let apply = |index: usize, body| network.nodes[index].request(Method::PUT, "/v1/roster").body(body);
+    apply(0, bytes::Bytes::from("{}")).expect_problem(400, "malformed");
+    apply(0, unsigned.encode()).expect_problem(422, "under-signed");
+    for index in [0, 0, 5] {
+        assert!(apply(index, second.encode()).expect_json::<Roster>(200).members[5].revoked);
+    }
+    apply(0, first.encode()).expect_problem(409, "stale");
+    wait_until("roster version 2", || network.nodes[3].get("/v1/roster").expect_json::<Roster>(200).version == 2);
+    network.nodes[5].post("/v1/messages").expect_problem(403, "revoked");
+    network.nodes[3].wait_for_delivery(&node.publish("after the revocation"));
+}
+
+#[test]
+fn status_peers_and_metrics_describe_the_node() {
+    let network = Network::start(3, |_| {});
+    let node = &network.nodes[1];
+    node.publish("12345");
+    let status: Status = node.get("/v1/status").expect_json(200);
+    assert_eq!((status.name.as_str(), status.state, status.member_count), ("node-0001", NodeState::Ready, 3));
+    let PeerList { peers } = node.get("/v1/peers").expect_json(200);
+    assert!(peers.iter().any(|peer| peer.name == "node-0002"));
+
+    let metrics = node.get("/metrics").expect_status(200).text().unwrap();
+    for expected in [r#"nuhaven_state{state="ready"} 1"#, "nuhaven_engine_delivered_payload_bytes_total 5"] {
+        assert!(metrics.lines().any(|line| line == expected), "{metrics}");
+    }
+    let rules = include_str!("../../../../packaging/alerts.yml");
+    let words = rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("nuhaven_") || word.starts_with("process_")) {
+        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no metric {name}");
+    }
+}

@@ -1,0 +1,151 @@
+//! Publishing, and reading single messages.
+
+use std::io::Cursor;
+
+use nuhaven_client::types::{Delivery, MessageState, Receipt};
+use nuhaven_proto::roster::Quota;
+use reqwest::blocking::Body;
+
+use crate::network::{Network, RequestExt, UNKNOWN_ID, wait_until};
+
+#[test]
+fn reply_is_delivered_everywhere_after_its_link_with_the_same_bytes() {
+    let network = Network::start(4, |_| {});
+    let closure = network.nodes[0].publish("road closed");
+    network.nodes[1].wait_for_delivery(&closure);
+    let payload: Vec<u8> = (0..=u8::MAX).cycle().take(65_536).collect();
+    let content_type = r#"text/html; name="a\b""#;
+    let request = network.nodes[1].post(&format!("/v1/messages?link={closure}&timeout_ms=50000"));
+    let reply: Receipt = request.header("content-type", content_type).body(payload.clone()).expect_json(201);
+    assert_eq!((reply.sender.as_str(), reply.state), ("node-0001", MessageState::Saved));
+    for node in &network.nodes {
+        let deliveries: Vec<_> = node.get("/v1/deliveries?follow=true&limit=2").read_deliveries().collect();
+        let [first, second] = deliveries.try_into().unwrap();
+        assert_eq!((&first.id, first.payload.as_deref()), (&closure, Some("cm9hZCBjbG9zZWQ=")));
+        assert_eq!((first.prev, first.content_type.as_str()), (None, "application/octet-stream"));
+        assert_eq!((&second.id, second.seq, second.sender_id, second.size), (&reply.id, reply.seq, 1, 65_536));
+        assert_eq!((second.links.as_slice(), second.content_type.as_str()), ([first.id].as_slice(), content_type));
+        second.timestamp.parse::<jiff::Timestamp>().unwrap();
+
+        let text = node.get(&format!("/v1/messages/{}", reply.id)).expect_status(200).text().unwrap();
+        assert_eq!(text, serde_json::to_string(&second).unwrap());
+        let raw = node.get(&format!("/v1/messages/{}/payload", reply.id)).expect_status(200);
+        assert_eq!(raw.headers()["content-type"], content_type);
+        assert_eq!(raw.headers()["content-security-policy"], "sandbox; default-src 'none'");
+        assert_eq!(raw.headers()["content-disposition"], "attachment");
+        assert_eq!(raw.headers()["x-content-type-options"], "nosniff");
+        assert_eq!(raw.bytes().unwrap(), payload);
+    }
+}
+
+#[test]
+fn invalid_request_names_the_value_and_publishes_nothing() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let first = node.publish("");
+    let publish = |query: &str| node.post(&format!("/v1/messages?{query}"));
+    publish("link=abc").expect_problem(400, r#"link "abc""#);
+    publish("links=abc").expect_problem(400, "accepts link, timeout_ms");
+    publish("timeout_ms=-1").expect_problem(400, r#"timeout_ms "-1""#);
+    publish("timeout_ms=3600001").expect_problem(400, "3600001 exceeds the limit 3600000");
+    publish("timeout_ms=1&timeout_ms=2").expect_problem(400, "occurs 2 times");
+    publish("").header("idempotency-key", "").expect_problem(400, "0 bytes");
+    publish("").header("content-type", "a".repeat(256)).expect_problem(400, "256 bytes");
+    publish("").body(vec![0; 65_537]).expect_problem(413, "65537 exceeds max_payload_size 65536");
+    publish("").body(vec![0; 8 << 20]).expect_problem(413, "8388608 exceeds");
+    publish("").body(Body::new(Cursor::new(vec![0; 65_537]))).expect_problem(413, "65537 or more");
+    publish(&format!("link={UNKNOWN_ID}")).expect_problem(422, UNKNOWN_ID);
+    publish(&format!("link={first}&").repeat(65)).expect_problem(422, "65 exceeds max_link_count 64");
+    let second: Receipt = publish(&format!("link={first}&").repeat(64)).expect_json(201);
+    assert_eq!(node.get("/v1/deliveries").read_ids(), [first, second.id]);
+    node.get("/v1/messages/%ff").expect_problem(400, "invalid_parameter");
+    node.get(&format!("/v1/messages/{UNKNOWN_ID}/payload")).expect_problem(404, UNKNOWN_ID);
+}
+
+#[test]
+fn idempotency_key_returns_the_same_message_after_power_loss() {
+    let mut network = Network::start(2, |_| {});
+    let publish = |network: &Network, payload: &'static str| {
+        network.nodes[0].post("/v1/messages").header("idempotency-key", "closure-17").body(payload)
+    };
+    let receipt: Receipt = publish(&network, "closed").expect_json(201);
+    network.nodes[0].stop();
+    network.nodes[0].file_system.lose_power(1);
+    network.start_stopped_nodes();
+    assert_eq!(publish(&network, "closed").expect_json::<Receipt>(201), receipt);
+    publish(&network, "open").expect_problem(422, &receipt.id);
+    assert_eq!(network.nodes[0].get("/v1/deliveries").read_ids(), [receipt.id]);
+}
+
+#[test]
+fn retry_succeeds_after_its_link_is_pruned() {
+    let network = Network::start(2, |node| node.config.retention.max_size_mib = 4);
+    let node = &network.nodes[0];
+    let link = node.publish("old");
+    (0..16).for_each(|_| drop(node.publish([0; 60_000])));
+    let publish = |key| node.post(&format!("/v1/messages?link={link}")).header("idempotency-key", key);
+    let receipt: Receipt = publish("first").expect_json(201);
+    wait_until("pruning of the link", || {
+        node.publish([0; 60_000]);
+        node.get(&format!("/v1/messages/{link}")).send().unwrap().status() == 404
+    });
+    assert_eq!(publish("first").expect_json::<Receipt>(201), receipt);
+    publish("second").expect_problem(422, "unknown_link");
+}
+
+#[test]
+fn pending_message_survives_a_restart_and_is_delivered_once() {
+    let mut network = Network::start(4, |_| {});
+    let saved = network.nodes[0].publish("saved");
+    network.nodes[1..].iter_mut().for_each(|node| node.stop());
+    let sender = &mut network.nodes[0];
+    let pending: Receipt = sender.post("/v1/messages?timeout_ms=50").body("pending").expect_json(202);
+    assert_eq!(pending.state, MessageState::Pending);
+    sender.wait_for_status("/readyz", 503);
+    sender.get("/readyz").expect_problem(503, "cut_off");
+
+    sender.stop();
+    sender.file_system.lose_power(2);
+    sender.start();
+    sender.get("/livez").expect_status(200);
+    sender.get("/readyz").expect_problem(503, "recovering");
+    sender.post("/v1/messages").expect_problem(503, "recovering");
+    sender.get(&format!("/v1/messages/{UNKNOWN_ID}")).expect_problem(503, "recovering");
+    assert_eq!(sender.get(&format!("/v1/messages/{saved}")).expect_json::<Delivery>(200).id, saved);
+    assert_eq!(sender.get(&format!("/v1/messages/{}", pending.id)).expect_json::<Receipt>(202), pending);
+
+    network.start_stopped_nodes();
+    for node in &network.nodes {
+        node.wait_for_delivery(&pending.id);
+        assert_eq!(node.get("/v1/deliveries").read_ids(), [saved.as_str(), &pending.id]);
+    }
+}
+
+#[test]
+fn exhausted_quota_gets_429() {
+    let quota = Quota { messages_per_second: 1, burst_messages: 2, ..Quota::DEFAULT };
+    let network = Network::start(2, |node| node.quota = quota);
+    let node = &network.nodes[0];
+    let mut saved_count = 0;
+    wait_until("status 429", || {
+        let response = node.post("/v1/messages").send().unwrap();
+        saved_count += usize::from(response.status() == 201);
+        response.status() == 429 && response.headers().contains_key("retry-after")
+    });
+    assert_eq!(node.get("/v1/deliveries").read_ids().len(), saved_count);
+}
+
+#[test]
+fn full_outbox_gets_429() {
+    let mut network = Network::start(2, |_| {});
+    network.nodes[1].stop();
+    let publish = || network.nodes[0].post("/v1/messages?timeout_ms=0").body(vec![0; 65_536]);
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(|| {
+                wait_until("outbox_full", || publish().send().unwrap().text().unwrap().contains("outbox_full"))
+            });
+        }
+    });
+    publish().expect_problem(429, "outbox_full");
+}
