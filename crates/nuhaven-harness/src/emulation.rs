@@ -79,6 +79,8 @@ pub struct EmulationConfig {
     pub seed: u64,
     /// Address and link of every node, indexed by [`MemberId`]. Other addresses are treated as this node's site.
     pub links: Vec<(SocketAddr, LinkProfile)>,
+    /// Members that no partition affects.
+    pub members_on_all_sides: HashSet<MemberId>,
 }
 
 /// Changes an [`EmulatedSocket`] from any thread. Changes apply at the socket's next operation.
@@ -150,7 +152,12 @@ impl EmulatedSocket {
             inner,
             control,
             profile,
-            paths: Paths { own_id: config.own_id, by_address, partition: HashSet::new() },
+            paths: Paths {
+                own_id: config.own_id,
+                by_address,
+                partition: HashSet::new(),
+                members_on_all_sides: config.members_on_all_sides.clone(),
+            },
             random: ChaCha8Rng::seed_from_u64(config.seed ^ u64::from(config.own_id.0) << 48),
             uplink: Bottleneck::default(),
             downlink: Bottleneck::default(),
@@ -251,6 +258,7 @@ struct Paths {
     by_address: HashMap<SocketAddr, (MemberId, Duration)>,
     /// A copy of the control's set, so that no lock is held while the receive handler runs.
     partition: HashSet<MemberId>,
+    members_on_all_sides: HashSet<MemberId>,
 }
 
 impl Paths {
@@ -258,6 +266,8 @@ impl Paths {
         !self.partition.is_empty()
             && self.partition.contains(&self.own_id)
                 != self.by_address.get(&address).is_some_and(|(id, _)| self.partition.contains(id))
+            && !self.members_on_all_sides.contains(&self.own_id)
+            && !self.by_address.get(&address).is_some_and(|(id, _)| self.members_on_all_sides.contains(id))
     }
 }
 
@@ -337,8 +347,12 @@ mod tests {
     /// Sends 10 MB/s for 2 s in datagrams of 1,000 wire bytes. Returns the delays, in ms, of those that arrive in 3 s.
     fn measure_delays(profiles: [LinkProfile; 2], control: &EmulationControl) -> Vec<u32> {
         let addresses = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        let config =
-            EmulationConfig { own_id: MemberId(0), seed: 0, links: addresses.into_iter().zip(profiles).collect() };
+        let config = EmulationConfig {
+            own_id: MemberId(0),
+            seed: 0,
+            links: addresses.into_iter().zip(profiles).collect(),
+            members_on_all_sides: HashSet::new(),
+        };
         let mut socket = EmulatedSocket::new(Box::new(EchoSocket::default()), &config, control.clone());
         let mut delays = Vec::new();
         for millis in 0..3000u32 {

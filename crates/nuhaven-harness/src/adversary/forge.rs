@@ -16,6 +16,8 @@ use super::votes::{ALL_VOTES, VoteBatch};
 use crate::scenario::derive_seed;
 
 const SIGNATURE_SIZE: usize = 64;
+/// A longer undelivered chain would leave the default quota's window and no longer be relayed.
+const MAX_COLLIDING_INDEX: u32 = 100;
 
 /// Returns a well-formed message in `slot`, signed with this node's key whoever the sender is.
 pub fn forge_message(context: &mut Context, slot: Slot) -> Message {
@@ -189,7 +191,7 @@ impl Attack for NameCollision {
         let mut draft = context.create_draft(64);
         let message = context.extend_chain(&draft);
         let (slot, name) = (draft.slot, Name::from_slot(draft.slot));
-        draft.prev = self.colliding_tip.filter(|_| slot.index() > 0);
+        draft.prev = self.colliding_tip.filter(|tip| slot.index() > 0 && tip.slot.index() < MAX_COLLIDING_INDEX);
         let get_newer_slot = |incarnation| Slot { seq: Seq::new(slot.seq.roster_version(), incarnation, 0), ..slot };
         draft.slot = match draft.prev {
             Some(prev) => prev.slot.with_index(slot.index()),

@@ -145,7 +145,7 @@ impl Attack for Replay {
             let peer = context.choose_honest_member();
             if self.is_mutating {
                 let (class, bytes) = mutate_packet(context, class, bytes.to_vec());
-                context.counters.increment("malformed_packets");
+                context.counters.increment("mutated_packets");
                 context.send_bytes(peer, class, bytes.into());
             } else {
                 context.counters.increment("replayed_packets");

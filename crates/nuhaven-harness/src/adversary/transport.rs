@@ -60,7 +60,7 @@ impl Attack for HandshakeFlood {
             context.spend_budget(COPIES_PER_HANDSHAKE + 1);
             let datagram = create_initiation(&context.key, context.own_id, &context.roster, victim);
             let Some((datagram, address)) = datagram.zip(find_address(context, victim)) else { continue };
-            context.counters.increment("handshakes");
+            context.counters.increment("flood_handshakes");
             link.send_raw(address, datagram.clone());
             (0..COPIES_PER_HANDSHAKE).for_each(|_| link.send_raw(address, copy_datagram(context, &datagram)));
         }
@@ -91,7 +91,7 @@ impl Attack for DatagramReplay {
             let victim = context.choose_victim();
             let other_address = find_address(context, victim).filter(|_| context.rng.random_ratio(1, 4));
             context.spend_budget(1);
-            context.counters.increment("replayed_datagrams");
+            context.counters.increment("datagram_replays");
             link.send_raw(other_address.unwrap_or(*address), copy_datagram(context, datagram));
         }
     }

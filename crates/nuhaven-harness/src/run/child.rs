@@ -1,5 +1,6 @@
 //! The `node` subcommand: one node process with an emulated link, a skewed clock or a Byzantine behavior.
 
+use std::collections::HashSet;
 use std::io::BufRead;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -37,11 +38,12 @@ pub(super) struct Environment {
     /// If set, each line on stdin is a JSON list of the members on one side of this node's partition. The node reads
     /// the first line before it starts.
     pub has_partitions: bool,
+    pub members_on_all_sides: HashSet<MemberId>,
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = Config::load(&arguments.config_file)?;
-    let Environment { seed, links, coalitions, max_clock_skew_ms, has_partitions } =
+    let Environment { seed, links, coalitions, max_clock_skew_ms, has_partitions, members_on_all_sides } =
         serde_json::from_slice(&fs::read(&arguments.environment_file)?)?;
     let own_id = MemberId(arguments.member_id);
     let coalition = coalitions.into_iter().find(|coalition| coalition.members.contains(&own_id));
@@ -51,7 +53,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     if has_partitions || coalition.is_some() || links.iter().any(|(_, link)| *link != LinkProfile::LAN) {
         let address = config.network.listen;
         let socket = nuhaven_net::UdpSocket::bind(address).with_context(|| format!("cannot bind {address}"))?;
-        let emulation = EmulationConfig { own_id, seed, links };
+        let emulation = EmulationConfig { own_id, seed, links, members_on_all_sides };
         hooks.socket = Some(Box::new(EmulatedSocket::new(Box::new(socket), &emulation, control.clone())));
     }
     if has_partitions {

@@ -9,6 +9,7 @@ mod phases;
 mod process;
 mod publisher;
 mod records;
+mod sample_check;
 mod sampler;
 mod setup;
 mod state;

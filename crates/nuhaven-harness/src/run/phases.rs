@@ -94,6 +94,10 @@ impl<'a> Phases<'a> {
 
         self.progress.set_message("verifying");
         self.collect_node_states().await;
+        let sample_check = timeout(self.get_request_timeout(), super::sample_check::check_samples(host)).await;
+        if let Err(error) = sample_check.map_err(anyhow::Error::from).flatten() {
+            host.add_violation(Promise::Liveness, format_args!("a node did not list its sample: {error}"));
+        }
         super::verifier::verify_logs(host, arguments.verify_timeout).await;
         Ok(())
     }

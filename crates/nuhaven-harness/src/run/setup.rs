@@ -4,6 +4,7 @@ use std::{ffi::OsString, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use nuhaven_client::Client;
+use nuhaven_proto::types::MemberId;
 use parking_lot::Mutex;
 
 use super::RunArguments;
@@ -12,7 +13,7 @@ use super::deployment::Deployment;
 use super::process::NodeProcess;
 use super::publisher::ConnectionLimits;
 use super::state::{Host, Node, Observation};
-use crate::adversary::Coalition;
+use crate::adversary::{Coalition, is_on_all_sides};
 use crate::emulation::LinkProfile;
 use crate::scenario::{Network, Operation, Scenario};
 
@@ -37,8 +38,16 @@ pub(super) fn create_host(
     let node_binary = arguments.node_binary.as_ref().map(resolve_path).transpose()?;
 
     let max_clock_skew_ms = arguments.clock_skew_ms.unwrap_or(0);
-    let environment =
-        Environment { seed: scenario.arguments.seed, links, coalitions, max_clock_skew_ms, has_partitions };
+    let roles = (0..).map(MemberId).zip(&scenario.roles);
+    let members_on_all_sides = roles.filter(|(_, role)| is_on_all_sides(role)).map(|(member, _)| member).collect();
+    let environment = Environment {
+        seed: scenario.arguments.seed,
+        links,
+        coalitions,
+        max_clock_skew_ms,
+        has_partitions,
+        members_on_all_sides,
+    };
     let environment_file = directory.join("environment.json");
     std::fs::write(&environment_file, serde_json::to_vec(&environment)?)?;
 

@@ -21,7 +21,6 @@ pub struct Environment {
     pub origin: Nanos,
     /// The first roster, verified once for all nodes.
     pub first_rosters: RosterHistory,
-    /// Keyed by behavior name.
     pub coalitions: Vec<Coalition>,
     pub verifier: SharedVerifier,
     /// The order of its entries depends on thread timing, so no behavior may depend on an index's value.

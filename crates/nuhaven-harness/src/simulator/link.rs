@@ -56,7 +56,8 @@ impl<T> Link<T> {
         let queue = &mut self.classes[class as usize];
         let tag = queue.finish_tags.entry(peer).or_default();
         let backlog = tag.saturating_sub(queue.virtual_time);
-        if backlog + size > MAX_FLOW_BYTES[class as usize] || (backlog > 0 && queue.byte_count + size > MAX_CLASS_BYTES) {
+        if backlog + size > MAX_FLOW_BYTES[class as usize] || (backlog > 0 && queue.byte_count + size > MAX_CLASS_BYTES)
+        {
             return false;
         }
         *tag = queue.virtual_time + backlog + size;
@@ -66,7 +67,8 @@ impl<T> Link<T> {
         }
         self.served_until = now;
         let remaining_time = self.bytes_per_second.map_or(0, |rate| size * SECOND / rate);
-        self.entries.insert((class, *tag, peer), Entry { remaining_time, expires_at: now + MAX_QUEUE_TIME, size, item });
+        self.entries
+            .insert((class, *tag, peer), Entry { remaining_time, expires_at: now + MAX_QUEUE_TIME, size, item });
         true
     }
 

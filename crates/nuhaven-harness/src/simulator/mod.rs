@@ -72,13 +72,13 @@ pub struct Simulation {
 
 impl Simulation {
     /// Starts the members of the first roster and runs the warm-up.
-    pub fn new(mut scenario: Scenario, options: Options) -> anyhow::Result<Self> {
-        let faults = std::mem::take(&mut scenario.faults);
+    pub fn new(scenario: Scenario, options: Options) -> anyhow::Result<Self> {
         let mut publications = vec![VecDeque::new(); scenario.node_count()];
         (0..)
             .zip(&scenario.publications)
             .for_each(|(index, publication)| publications[publication.node].push_back(index));
-        let environment = Environment::new(scenario, options)?;
+        let mut environment = Environment::new(scenario, options)?;
+        let faults = std::mem::take(&mut environment.scenario.faults);
         let roster = environment.first_rosters.current().clone();
         let member_count = roster.roster().members.len();
         let create_node = |(index, scheduled)| {
