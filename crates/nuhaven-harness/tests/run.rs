@@ -121,3 +121,11 @@ fn host_without_quorum_ends_and_writes_diagnostics() {
     let host = parse_report(create_command("merge . --host-index 0").current_dir(&directory).output().unwrap(), 0);
     assert_eq!(host["diagnostics"]["node_states"].as_array().unwrap().len(), 3);
 }
+
+#[test]
+fn publishes_replies_whose_links_are_pruned() {
+    let arguments = "run --json --nodes 4 --rate 150 --duration 5 --payload-size 65536 --retention-bytes 16777216";
+    let report = parse_report(create_command(arguments).output().unwrap(), 0);
+    assert!(report["history_counters"]["pruned_links"].as_u64() > Some(0));
+    assert_eq!(report["unpublished"], 0);
+}

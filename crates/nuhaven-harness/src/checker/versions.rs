@@ -69,9 +69,13 @@ fn matches_publication(scenario: &Scenario, catalog: &Catalog, publications: &[O
             None => byzantine_count += 1,
         }
     }
-    let min_link_count = publication.links.len() + byzantine_count;
+    // A client omits the links that its node has pruned.
+    let required_count = if scenario.arguments.retention_bytes.is_some() { 0 } else { publication.links.len() };
+    let min_link_count = required_count + byzantine_count;
     let max_link_count = publication.links.len() + usize::from(publication.cites_byzantine);
-    version.size == publication.size && (min_link_count..=max_link_count).contains(&version.links.len())
+    version.size == publication.size
+        && byzantine_count <= usize::from(publication.cites_byzantine)
+        && (min_link_count..=max_link_count).contains(&version.links.len())
 }
 
 /// Verifies the signatures of Byzantine senders and of this host's senders. Other hosts verify their own, and the

@@ -93,12 +93,14 @@ impl<'a> Phases<'a> {
         injector.stop_subscribers(0..host.scenario.node_count()).await;
 
         self.progress.set_message("verifying");
-        self.collect_node_states().await;
-        let sample_check = timeout(self.get_request_timeout(), super::sample_check::check_samples(host)).await;
+        let deadline = Instant::now() + arguments.verify_timeout;
+        let request_deadline = deadline.max(Instant::now() + self.get_request_timeout());
+        self.collect_node_states(request_deadline).await;
+        let sample_check = timeout_at(request_deadline, super::sample_check::check_samples(host)).await;
         if let Err(error) = sample_check.map_err(anyhow::Error::from).flatten() {
             host.add_violation(Promise::Liveness, format_args!("a node did not list its sample: {error}"));
         }
-        super::verifier::verify_logs(host, arguments.verify_timeout).await;
+        super::verifier::verify_logs(host, host.running_nodes(), deadline - Instant::now()).await;
         Ok(())
     }
 
@@ -174,8 +176,8 @@ impl<'a> Phases<'a> {
     }
 
     /// Records each node's status and evidence.
-    async fn collect_node_states(&mut self) {
-        let (host, deadline) = (self.host, Instant::now() + self.get_request_timeout());
+    async fn collect_node_states(&mut self, deadline: Instant) {
+        let host = self.host;
         let requests = stream::iter(host.running_nodes()).map(|node| async move {
             let request = async { anyhow::Ok((node.client.get_status().await?, node.client.get_evidence().await?)) };
             (node, timeout_at(deadline, request).await.map_err(anyhow::Error::from).flatten())

@@ -62,7 +62,7 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
         versions.push(delivery.await?);
     }
     versions.extend(node.observation.lock().position.last_byzantine_version.filter(|_| publication.cites_byzantine));
-    let request = Request {
+    let mut request = Request {
         links: versions.into_iter().map(|version| host.get_id(version).to_string()).collect(),
         content_type: Some(format_content_type(index)),
         idempotency_key: Some(format_content_type(index)),
@@ -87,15 +87,29 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
                 }
             }
             Err(error) => {
+                let is_link_unknown = error.problem().is_some_and(|problem| problem.code == "unknown_link");
                 // After a disk loss the node may not have delivered the links again yet.
-                let is_link_missing =
-                    error.problem().is_some_and(|problem| problem.status == 422) && count_disk_losses() > 0;
-                if !error.is_transient() && !is_link_missing {
+                let is_transient = error.is_transient() || is_link_unknown && count_disk_losses() > 0;
+                if is_link_unknown && host.scenario.arguments.retention_bytes.is_some() {
+                    remove_pruned_links(host, node, &mut request.links).await;
+                } else if !is_transient {
                     return Err(error.into());
                 }
                 host.count_error("publish", &error);
                 sleep(RETRY_DELAY).await;
             }
+        }
+    }
+}
+
+/// A node accepts links only to messages that it retains.
+async fn remove_pruned_links(host: &Host, node: &Node, links: &mut Vec<String>) {
+    for link in std::mem::take(links) {
+        match node.client.get_payload(&link).await {
+            Err(nuhaven_client::Error::Refused(problem)) if problem.status == 404 => {
+                host.client_counters.lock().add("pruned_links", 1)
+            }
+            _ => links.push(link),
         }
     }
 }

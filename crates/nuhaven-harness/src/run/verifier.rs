@@ -21,11 +21,11 @@ struct Verifier {
 }
 
 /// Checks that each stored log equals the streamed one and holds the published payloads, for at most `timeout`.
-pub(super) async fn verify_logs(host: &Arc<Host>, timeout: Duration) {
+pub(super) async fn verify_logs(host: &Arc<Host>, nodes: impl IntoIterator<Item = &Node>, timeout: Duration) {
     let payload_hashes = vec![OnceLock::new(); host.records.catalog.lock().versions().len()];
     let verifier = Arc::new(Verifier { host: host.clone(), payload_hashes, verified_count: AtomicU64::new(0) });
     let mut tasks = tokio::task::JoinSet::new();
-    for index in host.running_nodes().map(|node| node.index) {
+    for index in nodes.into_iter().map(|node| node.index) {
         let verifier = verifier.clone();
         tasks.spawn(tokio::time::timeout(timeout, async move { verifier.verify_node(index).await }));
     }
@@ -149,7 +149,7 @@ mod tests {
             write!(socket, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())
         });
         let host = Arc::new(host);
-        verify_logs(&host, Duration::from_secs(60)).await;
+        verify_logs(&host, &host.nodes, Duration::from_secs(60)).await;
         host.violations.lock().counts.keys().copied().collect()
     }
 
