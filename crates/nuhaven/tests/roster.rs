@@ -168,7 +168,7 @@ fn spreadsheet_exports_give_the_same_members() {
     let plain = format!("name,public_key,address,quota\n\"Zürich, Nord\",{first},a:1 b:2,hub\n東京,{second},c:3,\n");
     let decorated = format!(
         "\u{feff}sep=;\r\nMembers;;;;\r\n;;;;\r\n Address ;NAME;Public Key;Quota;Notes\r\n\
-         \"a:1; b:2\";Zürich, Nord ;{};Hub;x\r\n\r\nc:3;東京;{second}\r\n;;;;\r\n",
+         \"a:1; b:2\";Zu\u{308}rich,\u{a0}Nord ;{};Hub;x\r\n\r\nc:3;東京;{second}\r\n;;;;\r\n",
         first.to_uppercase()
     );
     let utf16: Vec<u8> = decorated.replace(';', "\t").encode_utf16().flat_map(u16::to_le_bytes).collect();

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use nuhaven_proto::keys::{AuthorityPublicKey, KeyError, PublicKeys};
 use nuhaven_proto::roster::{Authority, Budget, Member, Quota, RosterDraft};
 use nuhaven_proto::types::FederationId;
+use unicode_normalization::UnicodeNormalization;
 
 use super::{file, import, show};
 use crate::files::IfExists;
@@ -169,7 +170,7 @@ pub fn run(command: Command, json: bool) -> Result<()> {
         }
         Command::Add { member, key, address, quota } => edit_roster(&member.file, json, |draft| {
             draft.members.push(Member::new(
-                member.name.trim(),
+                normalize_name(&member.name),
                 key.public_key,
                 address,
                 quota.override_quota(Quota::DEFAULT),
@@ -215,8 +216,8 @@ pub fn run(command: Command, json: bool) -> Result<()> {
 
 fn edit_member(arguments: &MemberArguments, json: bool, edit: impl FnOnce(&mut Member) -> Result<()>) -> Result<()> {
     edit_roster(&arguments.file, json, |draft| {
-        let name = arguments.name.trim().to_lowercase();
-        let member = draft.members.iter_mut().find(|member| member.name.to_lowercase() == name);
+        let name = normalize_name(&arguments.name).to_lowercase();
+        let member = draft.members.iter_mut().find(|member| normalize_name(&member.name).to_lowercase() == name);
         edit(member.with_context(|| format!("no member is named {:?}; see `nuhaven roster show`", arguments.name))?)
     })
 }
@@ -253,6 +254,11 @@ fn edit_roster(path: &Path, json: bool, edit: impl FnOnce(&mut RosterDraft) -> R
         eprintln!("warning: the change invalidates the draft's signatures; its signers must sign again");
     }
     show::print_summary(&edited, json)
+}
+
+/// Composes accents and collapses white space, so that names that display identically are equal.
+pub fn normalize_name(name: &str) -> String {
+    name.split_whitespace().collect::<Vec<_>>().join(" ").nfc().collect()
 }
 
 /// Parses `argument` as a public key, or else as the path of a file that contains one.

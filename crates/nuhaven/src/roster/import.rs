@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use csv::StringRecord;
 use nuhaven_proto::roster::{Member, Quota};
 
-use super::edit::{QuotaArguments, QuotaPreset};
+use super::edit::{QuotaArguments, QuotaPreset, normalize_name};
 
 const DELIMITERS: &[u8] = b",;\t|";
 const MAX_TITLE_ROW_COUNT: usize = 50;
@@ -142,7 +142,7 @@ impl Header {
             burst_messages: get_cell(Column::BurstMessages).map(parse_integer).transpose()?,
             burst_bytes: get_cell(Column::BurstBytes).map(parse_integer).transpose()?,
         };
-        let member = Member::new(name, keys, addresses, quota.override_quota(Quota::DEFAULT));
+        let member = Member::new(normalize_name(name), keys, addresses, quota.override_quota(Quota::DEFAULT));
         member.validate()?;
         Ok((member, quota))
     }
@@ -163,12 +163,15 @@ fn identify_column(title: &str) -> Option<Column> {
     }
 }
 
-/// Accepts a zero fraction of one or two digits. `1,000` and `1.000` depend on the locale and are refused.
+/// Accepts spaces and a short zero fraction. `1,000` and `1.000` depend on the locale and are refused.
 fn parse_integer<T: FromStr>(cell: &str) -> Result<T> {
     let digits = match cell.rsplit_once(['.', ',']) {
         Some((integer, "0" | "00")) => integer,
         _ => cell,
     };
     let bit_count = 8 * size_of::<T>();
-    digits.parse().map_err(|_| anyhow!("{cell:?} is not an integer below 2^{bit_count}; write only digits, as in 1000"))
+    digits
+        .replace(char::is_whitespace, "")
+        .parse()
+        .map_err(|_| anyhow!("{cell:?} is not an integer below 2^{bit_count}; write only digits, as in 1000"))
 }
