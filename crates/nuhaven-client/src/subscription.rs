@@ -119,11 +119,8 @@ impl Subscription {
         let url = self.get_url();
         let client_count = self.clients.len();
         self.refusal_count = if error.is_transient() { 0 } else { self.refusal_count + 1 };
+        let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
         self.failure_count += 1;
-        let delay = match self.failure_count % client_count {
-            0 => compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX)),
-            _ => Duration::ZERO,
-        };
         self.select_client((self.client_index + 1) % client_count, delay);
         if self.refusal_count >= client_count { Err(error) } else { Ok(Event::Disconnected { url, error }) }
     }

@@ -70,6 +70,25 @@ fn checkpoint_resumes_at_every_node_and_after_disk_loss() {
 }
 
 #[test]
+fn killed_subscriber_resumes_without_gap() {
+    let testnet = Testnet::start(10);
+    let mut subscriber = testnet.spawn_client(0, "subscribe --json --checkpoint checkpoint.json");
+    let ids = publish_concurrently(&testnet, 10, || {
+        wait_until("the checkpoint has an entry", || {
+            fs::read_to_string(testnet.resolve_path("checkpoint.json")).is_ok_and(|text| text.contains("seq"))
+        });
+        subscriber.send_signal(Signal::KILL);
+        subscriber.wait_for_exit();
+    });
+    testnet.wait_for_deliveries(1, ids.len());
+    let resumed = testnet.spawn_client(1, "subscribe --json --checkpoint checkpoint.json --no-follow");
+    let (first_records, mut later_records) = (subscriber.read_json_lines(), resumed.expect_success().read_json_lines());
+    assert!(later_records.len() < ids.len());
+    later_records.retain(|record| first_records.iter().all(|first| first["id"] != record["id"]));
+    assert_complete_history(&[first_records, later_records].concat(), &ids);
+}
+
+#[test]
 fn pruned_checkpoint_is_refused_unless_gap_is_accepted() {
     let testnet = Testnet::start_with(5, |node| {
         let mut config = Config::load(&node.config).unwrap();
