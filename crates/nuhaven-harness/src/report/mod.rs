@@ -14,7 +14,7 @@ use serde_json::{Map, Value};
 pub use summary::*;
 
 use crate::checker::Violations;
-use crate::scenario::{Scenario, ScenarioArguments, compute_outages};
+use crate::scenario::{Outage, Scenario, ScenarioArguments, compute_outages};
 
 /// Stands for an infinite time, which JSON cannot express. It fails every comparison with a limit, unlike null.
 pub const INFINITE: f64 = f64::MAX;
@@ -57,7 +57,17 @@ pub struct Report {
 impl Report {
     /// Merges `summaries`, and checks consistency and totality between them.
     pub fn new(scenario: &Scenario, summaries: impl IntoIterator<Item = Summary>) -> Self {
-        let outages = compute_outages(scenario);
+        Self::with_lost_nodes(scenario, summaries, &[])
+    }
+
+    /// Like [`Self::new`], but an undelivered publication of `lost_nodes` counts as unpublished.
+    pub fn with_lost_nodes(
+        scenario: &Scenario,
+        summaries: impl IntoIterator<Item = Summary>,
+        lost_nodes: &[usize],
+    ) -> Self {
+        let mut outages = compute_outages(scenario);
+        lost_nodes.iter().for_each(|node| outages[*node].push(Outage { start: Duration::MAX, end: Duration::MAX }));
         let mut summary = merge::merge_summaries(scenario, &outages, summaries);
         let latencies = latency::compute_latencies(scenario, &outages, &mut summary);
         let Summary { nodes, violations, mut recoveries, history_counters, measurements, .. } = summary;

@@ -69,7 +69,9 @@ pub fn merge_directory(arguments: &MergeArguments, is_json: bool) -> Result<Exit
     let scenario = Scenario::new(&first.arguments)?;
     ensure!(first.summary.delays[0].len() == scenario.publications.len(), "the trace has changed since the run");
     let missing: BTreeSet<_> = (0..first.host_count).filter(|index| !hosts.contains_key(index)).collect();
-    let mut report = create_report(&scenario, hosts.into_values());
+    let checked_nodes: BTreeSet<_> = hosts.values().flat_map(|host| &host.summary.nodes).collect();
+    let lost_nodes: Vec<_> = scenario.honest_nodes().filter(|node| !checked_nodes.contains(node)).collect();
+    let mut report = create_report(&scenario, hosts.into_values(), &lost_nodes);
     if !missing.is_empty() {
         report.violations.add(Promise::Liveness, format_args!("hosts {missing:?} have no summary and are unchecked"));
     }
@@ -77,7 +79,11 @@ pub fn merge_directory(arguments: &MergeArguments, is_json: bool) -> Result<Exit
     report.print(is_json)
 }
 
-pub(super) fn create_report(scenario: &Scenario, hosts: impl IntoIterator<Item = HostSummary>) -> Report {
+pub(super) fn create_report(
+    scenario: &Scenario,
+    hosts: impl IntoIterator<Item = HostSummary>,
+    lost_nodes: &[usize],
+) -> Report {
     let (mut summaries, mut figures, mut cpu_models) = (Vec::new(), Vec::new(), CounterMap::default());
     let (mut details, mut harness_micros, mut record_count) = (json!({}), 0, 0);
     for HostSummary { mut summary, diagnostics, host_index, host_count, mtu, node_binary, .. } in hosts {
@@ -113,7 +119,7 @@ pub(super) fn create_report(scenario: &Scenario, hosts: impl IntoIterator<Item =
     figures.truncate(MAX_LISTED_HOSTS);
     details["slowest_hosts"] = json!(figures);
 
-    let mut report = Report::new(scenario, summaries);
+    let mut report = Report::with_lost_nodes(scenario, summaries, lost_nodes);
     report.details.append(details.as_object_mut().expect("details is an object"));
     report
 }

@@ -42,6 +42,8 @@ const MAX_START_DELAY: Duration = Duration::from_secs(3600);
 const LOG_TAIL_BYTES: usize = 24 << 10;
 /// Records per second that one runtime thread handles with ample reserve.
 const RECORDS_PER_THREAD: f64 = 50_000.0;
+/// Cost of a publish request, in received records.
+const RECORDS_PER_PUBLISH: usize = 25;
 
 pub fn run_scenario(arguments: &RunArguments, is_json: bool) -> Result<ExitCode> {
     let scenario = Scenario::new(&arguments.scenario)?;
@@ -75,10 +77,10 @@ pub fn run_scenario(arguments: &RunArguments, is_json: bool) -> Result<ExitCode>
     outcome?;
 
     if arguments.host_index.is_none() || is_json {
-        return merge::create_report(&scenario, [result]).print(is_json);
+        return merge::create_report(&scenario, [result], &[]).print(is_json);
     }
     let host_line = result.format_line();
-    let report = merge::create_report(&scenario, [result]);
+    let report = merge::create_report(&scenario, [result], &[]);
     println!("{host_line}, {}", report.format_line());
     Ok(report.get_exit_code())
 }
@@ -105,9 +107,9 @@ fn run_host(
     let coalitions = crate::adversary::list_coalitions(scenario, unix_start.as_micros() as u64)?;
     let host = Arc::new(setup::create_host(arguments, scenario.clone(), deployment, coalitions, directory)?);
 
-    let record_rate =
-        (scenario.publications.len() * host.nodes.len()) as f64 / scenario.duration.as_secs_f64().max(1.0);
-    let thread_count = ((record_rate / RECORDS_PER_THREAD) as usize + 2).min(8);
+    let publication_rate = scenario.publications.len() as f64 / scenario.duration.as_secs_f64().max(1.0);
+    let record_rate = publication_rate * (host.nodes.len() + RECORDS_PER_PUBLISH / deployment.hosts.len()) as f64;
+    let thread_count = ((record_rate / RECORDS_PER_THREAD) as usize + 1).clamp(2, 8);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
     let mut phases = Phases::new(arguments, &host);
     let outcome = runtime.block_on(async {
