@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::RngExt;
 
 use super::budget::get_quota_rates;
 use super::rate::Bucket;
@@ -12,11 +13,14 @@ use crate::message::{Content, Draft, Header};
 use crate::storage::Record;
 use crate::types::{KeyHash, MemberId, MessageRef, Now, Seq, Slot};
 
-/// Incarnation numbers count ticks of the wall clock since 2026-01-01, which lasts until 2060.
+/// Incarnation numbers count ticks of the wall clock since 2026-01-01, which lasts until 2058.
 const CLOCK_EPOCH_MICROS: u64 = 1_767_225_600_000_000;
 const CLOCK_TICK_MICROS: u64 = 250_000;
 /// A clock that is far ahead must leave room for later incarnations.
-const MAX_CLOCK_INCARNATION: u32 = u32::MAX - (1 << 24);
+const MAX_CLOCK_INCARNATION: u32 = u32::MAX - (1 << 27);
+/// While the clock is behind a known incarnation, the next one is a random step higher. A fixed step would repeat an
+/// incarnation that was lost with a disk and that only unreachable members have seen.
+const MAX_RANDOM_STEP: u32 = 1 << 14;
 const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
 
@@ -160,8 +164,10 @@ impl Engine {
         // Only this roster version's slots can collide; a stolen, replaced key may have exhausted older ones.
         let used = delivered.chain(signed).filter(|slot| slot.seq.roster_version() == self.roster.version);
         let highest = used.map(|slot| slot.seq.incarnation()).fold(self.signer.highest_incarnation, u32::max);
-        let incarnation = highest.checked_add(1).ok_or(PublishError::Equivocated)?;
-        self.signer.highest_incarnation = incarnation.max(get_clock_incarnation(self.unix_micros));
+        self.signer.highest_incarnation = match get_clock_incarnation(self.unix_micros) {
+            incarnation if incarnation > highest => incarnation,
+            _ => highest.checked_add(self.rng.random_range(1..=MAX_RANDOM_STEP)).ok_or(PublishError::Equivocated)?,
+        };
         let seq = Seq::new(self.roster.version, self.signer.highest_incarnation, 0);
         self.storage.append(Record::Incarnation(seq));
         let latest_delivered = self.frontier.chains_of(sender).next_back();
