@@ -67,8 +67,8 @@ impl Engine {
             self.table.mark_changed(handle);
         }
         let (vote_total, is_popular) = (self.table.tallies.get_vote_total(handle), self.is_popular(handle));
-        let is_ready =
-            self.table.tallies.get_counts(handle)[READY] >= self.get_slot_thresholds(slot).feedback_threshold;
+        let ready_count = self.table.tallies.get_counts(handle)[READY];
+        let is_ready = ready_count >= self.get_slot_thresholds(slot).feedback_threshold;
         let is_target = self.catch_up.is_target(slot);
         let entry = &mut self.table[handle];
         let age = self.now - entry.created_at;
@@ -81,8 +81,16 @@ impl Engine {
             0 => !has_progress || age >= MAX_UNQUERIED_AGE,
             _ => self.now >= entry.stall.queried_at + backoff,
         };
-        if is_due && (entry.is_admitted || !entry.votes.is_empty() || is_popular || is_target) {
-            self.queue_query(handle, is_ready || is_target || !self.liveness.is_network_busy);
+        if !is_due || !(entry.is_admitted || !entry.votes.is_empty() || ready_count > 0 || is_popular || is_target) {
+            return;
         }
+        // A query makes no member pull a slot that it cannot echo, so a subscriber that was offline learns of such a
+        // slot only from a frame. Its ready vote by feedback may be the one that is missing.
+        let votes = entry.durable_votes;
+        if is_ready && votes.contains(Votes::READY) && !self.is_echo_allowed(slot) {
+            self.table[handle].stream_entry = None;
+            self.commits.open.votes.push((handle, votes));
+        }
+        self.queue_query(handle, is_ready || is_target || !self.liveness.is_network_busy);
     }
 }
