@@ -27,6 +27,8 @@ const SIGNAL_LIFETIME: Duration = Duration::from_secs(2);
 /// Further members to compare with after one has delivered unknown messages.
 const FOLLOW_UP_COUNT: usize = 2;
 const MAX_HINTS_PER_REPLY: usize = 16;
+/// An entry of this age that a peer has delivered bypasses the routine query queue, which Byzantine senders can fill.
+const OVERDUE_AGE: Duration = Duration::from_secs(2);
 
 struct Round {
     query: FrontierQuery,
@@ -227,7 +229,9 @@ impl Engine {
                 match self.table.find_by_slot(slot) {
                     // On a busy network peers are always a little ahead.
                     Some(handle) if self.now >= self.table[handle].created_at + MIN_ROUND_INTERVAL => {
-                        self.queue_query(handle, !self.liveness.is_network_busy);
+                        let is_overdue =
+                            self.now >= self.table[handle].created_at + OVERDUE_AGE + self.get_overload_delay();
+                        self.queue_query(handle, is_overdue || !self.liveness.is_network_busy);
                     }
                     Some(_) => {}
                     None if unknown_count < MAX_HINTS_PER_REPLY => {
