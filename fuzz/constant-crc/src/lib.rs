@@ -1,0 +1,20 @@
+//! Replaces `crc32fast` in fuzz builds. Every checksum is 0, so mutated log bytes reach the parsers behind it.
+
+pub fn hash(_bytes: &[u8]) -> u32 {
+    0
+}
+
+#[derive(Default)]
+pub struct Hasher;
+
+impl Hasher {
+    pub fn new() -> Self {
+        Self
+    }
+
+    pub fn update(&mut self, _bytes: &[u8]) {}
+
+    pub fn finalize(self) -> u32 {
+        0
+    }
+}

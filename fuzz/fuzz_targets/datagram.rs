@@ -1,0 +1,97 @@
+//! An endpoint on an in-memory socket, which receives raw datagrams and a member's encrypted plaintexts.
+#![no_main]
+
+// The member's side of the session uses the transport's private modules.
+#[allow(dead_code)]
+#[path = "../../crates/nuhaven-net/src/cipher.rs"]
+mod cipher;
+#[allow(dead_code)]
+#[path = "../../crates/nuhaven-net/src/handshake.rs"]
+mod handshake;
+#[allow(dead_code)]
+#[path = "../../crates/nuhaven-net/src/wire.rs"]
+mod wire;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::os::fd::BorrowedFd;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+use arbitrary::Arbitrary;
+use handshake::{Identity, Initiator, PeerKey};
+use nuhaven_fuzz::{KEYS, ROSTERS};
+use nuhaven_net::{Config, Datagrams, Endpoint, Socket};
+use nuhaven_proto::types::{MAX_PACKET_SIZE, MemberId, Transmit};
+
+const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 2);
+const PEER: MemberId = MemberId(1);
+
+#[derive(Arbitrary, Debug)]
+enum Step<'a> {
+    ReceiveRaw(&'a [u8]),
+    ReceiveEncrypted(&'a [u8]),
+    Send { class_index: u8, size: u16 },
+    Wait { milliseconds: u16 },
+}
+
+struct MemorySocket {
+    incoming: Receiver<Vec<u8>>,
+    outgoing: Sender<Vec<u8>>,
+}
+
+impl Socket for MemorySocket {
+    fn send(&mut self, _now: Duration, batch: &[Datagrams<'_>]) {
+        batch.iter().flat_map(Datagrams::iter).for_each(|datagram| self.outgoing.send(datagram.to_vec()).unwrap());
+    }
+
+    fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {
+        self.incoming.try_iter().for_each(|datagram| handler(Datagrams::from_single(ADDRESS, &datagram)));
+        false
+    }
+
+    fn local_address(&self) -> SocketAddr {
+        SocketAddr::new(ADDRESS.ip(), 1)
+    }
+
+    fn readable_fd(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
+    let roster = ROSTERS.current().roster();
+    let ((peer_sender, incoming), (outgoing, peer_receiver)) = (channel(), channel());
+    let socket = Box::new(MemorySocket { incoming, outgoing });
+    let mut endpoint = Endpoint::new(socket, &KEYS[0], MemberId(0), roster.clone(), Config::default()).unwrap();
+    let poll_endpoint = |endpoint: &mut Endpoint, now| {
+        endpoint.receive(now, |sender, _, bytes| assert!(sender == PEER && bytes.len() <= MAX_PACKET_SIZE));
+        endpoint.flush(now);
+    };
+
+    let identity = Identity::new(&KEYS[PEER.index()], PEER, roster.federation);
+    let peer_key = PeerKey::new(&identity, MemberId(0), roster.members[0].keys.transport).unwrap();
+    let initiator = Initiator::new(&identity, &peer_key).unwrap();
+    let mut now = Duration::ZERO;
+    peer_sender.send(initiator.datagram.clone()).unwrap();
+    poll_endpoint(&mut endpoint, now);
+    let response = peer_receiver.try_recv().unwrap();
+    let mut cipher = initiator.complete_handshake(&identity, &peer_key.verify_datagram(&response).unwrap()).unwrap();
+
+    for step in steps {
+        match step {
+            Step::ReceiveRaw(datagram) => peer_sender.send(datagram.to_vec()).unwrap(),
+            Step::ReceiveEncrypted(plaintext) => {
+                let mut datagram = Vec::new();
+                cipher.write_datagram(&mut datagram, |output| output.extend(plaintext));
+                peer_sender.send(datagram).unwrap();
+            }
+            Step::Send { class_index, size } => {
+                let class = wire::CLASSES[usize::from(class_index) % wire::CLASSES.len()];
+                endpoint.send(now, Transmit { peer: PEER, class, bytes: vec![0; size.into()].into() });
+            }
+            Step::Wait { milliseconds } => now += Duration::from_millis(milliseconds.into()),
+        }
+        poll_endpoint(&mut endpoint, now);
+        peer_receiver.try_iter().for_each(drop);
+    }
+});

@@ -1,0 +1,89 @@
+//! A data directory with edited, truncated and missing files. Every CRC matches, so edits reach the record parsers.
+#![no_main]
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use arbitrary::Arbitrary;
+use bytes::Bytes;
+use nuhaven_fuzz::{ROSTERS, sign_message};
+use nuhaven_proto::message::Evidence;
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Storage};
+use nuhaven_proto::types::{MemberId, Now, Seq, Slot, Votes};
+use nuhaven_store::{Config, EntryBody, FileSystem, MemoryFileSystem, ReadOptions, StoreError};
+
+#[derive(Arbitrary, Debug)]
+enum Edit<'a> {
+    Overwrite { offset: u16, bytes: &'a [u8] },
+    Truncate { size: u16 },
+    Remove,
+}
+
+static DIRECTORY: LazyLock<MemoryFileSystem> = LazyLock::new(|| {
+    let file_system = MemoryFileSystem::default();
+    append_chain(&file_system, MemberId(0), 24).unwrap();
+    file_system
+});
+
+fn create_config() -> Config {
+    Config { segment_size: 4096, ..Config::new(1) }
+}
+
+/// Appends every kind of record, and leaves the last message undelivered.
+fn append_chain(file_system: &MemoryFileSystem, sender: MemberId, message_count: u32) -> Result<(), StoreError> {
+    let (mut writer, mut flusher, ..) = nuhaven_store::open(file_system.clone(), create_config())?;
+    let slot = Slot { sender, seq: Seq::new(1, 2, 0) };
+    let [first, second] = [0, 1].map(|tag| sign_message(slot, None, Vec::new(), tag).unwrap().header().clone());
+    writer.append(Record::Evidence(&Evidence { first, second }));
+    writer.append(Record::Roster(&ROSTERS.current().encode()));
+    writer.append(Record::Incarnation(slot.seq));
+    writer.append(Record::Gap(Gap { first_index: 0, last: Slot { sender, seq: Seq::new(1, 1, 5) }, last_id: None }));
+    let mut prev = None;
+    for index in 0..message_count {
+        let message = sign_message(slot.with_index(index), prev, Vec::new(), index as u8).unwrap();
+        prev = Some(message.header().reference());
+        writer.append(Record::Message(&message));
+        writer.append(Record::Votes(message.header().reference(), Votes::ECHO));
+        if index + 1 < message_count {
+            writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
+        }
+        writer.commit_batch();
+        flusher.flush_batches()?;
+    }
+    Ok(())
+}
+
+fn read_and_prune(file_system: &MemoryFileSystem) -> Result<(), Box<dyn std::error::Error>> {
+    let (mut writer, mut flusher, reader, _) = nuhaven_store::open(file_system.clone(), create_config())?;
+    for entry in reader.read_entries(reader.get_oldest_cursor(), ReadOptions::default())? {
+        if let EntryBody::Delivery(delivery) = entry.body {
+            let header = delivery.header;
+            writer.read_message(header.reference());
+            writer.find_by_key(header.slot().sender, header.key_hash());
+            reader.read_by_id(header.id(), true)?;
+            let _ = reader.find_resume_cursor(&[header.slot()]);
+        }
+    }
+    for (seconds, unix_micros) in [(1, 0), (2, 0), (3, u64::MAX)] {
+        flusher.run_maintenance(Now { monotonic: Duration::from_secs(seconds), unix_micros })?;
+    }
+    Ok(())
+}
+
+libfuzzer_sys::fuzz_target!(|edits: Vec<(u8, Edit)>| {
+    let file_system = DIRECTORY.take_snapshot();
+    let files: Vec<_> = file_system.list_files().unwrap().into_iter().collect();
+    for (file_index, edit) in edits {
+        let (file, file_size) = files[usize::from(file_index) % files.len()];
+        let _ = match edit {
+            Edit::Overwrite { offset, bytes } => {
+                file_system.write_chunks(file, u64::from(offset) % (file_size + 1), &[Bytes::copy_from_slice(bytes)])
+            }
+            Edit::Truncate { size } => file_system.truncate_file(file, size.into()),
+            Edit::Remove => file_system.remove_file(file),
+        };
+    }
+    let _ = nuhaven_store::verify(file_system.clone());
+    let _ = read_and_prune(&file_system);
+    let _ = append_chain(&file_system, MemberId(1), 2);
+});

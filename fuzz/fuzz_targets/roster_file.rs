@@ -1,0 +1,22 @@
+//! Roster files and key text: raw bytes, and a valid file with edits.
+#![no_main]
+
+use bytes::Bytes;
+use nuhaven_fuzz::ROSTERS;
+use nuhaven_proto::keys::{NodeKey, PublicKeys};
+use nuhaven_proto::roster::SignedRoster;
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
+    let (edits, data) = input;
+    let mut edited = ROSTERS.current().encode().to_vec();
+    let size = edited.len();
+    edits.into_iter().for_each(|(offset, byte)| edited[usize::from(offset) % size] = byte);
+    for bytes in [Bytes::copy_from_slice(data), edited.into()] {
+        if let Ok(roster) = SignedRoster::decode(bytes) {
+            let _ = roster.roster().validate();
+            assert_ne!(ROSTERS.clone().insert(roster), Ok(true), "a roster without a valid signature was accepted");
+        }
+    }
+    let text = String::from_utf8_lossy(data);
+    let _ = (text.parse::<PublicKeys>(), NodeKey::from_file_text(&text));
+});
