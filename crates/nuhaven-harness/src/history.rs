@@ -24,8 +24,8 @@ pub struct History {
     pub violations: Violations,
     /// When the observation ended.
     pub end: Duration,
-    /// Every roster version, if keys were rotated. Otherwise the scenario derives the keys.
-    pub rosters: Vec<std::sync::Arc<nuhaven_proto::roster::Roster>>,
+    /// The rosters after the scenario's first, each with the time at which it was signed.
+    pub rosters: Vec<(Duration, std::sync::Arc<nuhaven_proto::roster::Roster>)>,
 }
 
 /// The fields of a delivery record that are equal at every node.

@@ -45,7 +45,7 @@ pub(super) fn check_order(scenario: &Scenario, history: &History, violations: &m
         versions,
         publications: map_publications(scenario, history),
         dependencies: versions.iter().map(resolve).collect(),
-        confirmed_ids: history.nodes.iter().flat_map(|node| &node.confirmations).map(|saved| saved.id).collect(),
+        confirmed_ids: list_confirmed_ids(scenario, history),
         is_pruning: scenario.arguments.retention_bytes.is_some(),
     };
     for node in &history.nodes {
@@ -53,6 +53,23 @@ pub(super) fn check_order(scenario: &Scenario, history: &History, violations: &m
             checker.check_log(node.node, log, violations);
         }
     }
+}
+
+/// Returns the saved messages that must never be late. A request that spans a disk loss or a roster change is exempt,
+/// because its retry can find the message delivered after the sender has already forked.
+fn list_confirmed_ids(scenario: &Scenario, history: &History) -> HashSet<MessageId> {
+    let mut ids = HashSet::new();
+    for node in &history.nodes {
+        let disk_losses = node.logs().skip(1).map(|log| log.opened_at);
+        let fork_times: Vec<_> = disk_losses.chain(history.rosters.iter().map(|(signed_at, _)| *signed_at)).collect();
+        for saved in &node.confirmations {
+            let requested_at = scenario.publications.get(saved.publication as usize).map_or(saved.at, |item| item.at);
+            if !fork_times.iter().any(|time| (requested_at..saved.at).contains(time)) {
+                ids.insert(saved.id);
+            }
+        }
+    }
+    ids
 }
 
 fn list_dependencies(version: &Version) -> impl Iterator<Item = &MessageId> {
@@ -121,8 +138,14 @@ impl OrderChecker<'_> {
             if let Some(publication) = self.publications[index] {
                 let first_copy = *first_copies[publication as usize].get_or_insert(delivery.version);
                 let expected = (first_copy != delivery.version).then(|| self.versions[first_copy as usize].id);
-                // A node that has pruned the first copy cannot mark the second.
-                if marks.duplicate_of != expected && !(self.is_pruning && marks.duplicate_of.is_none()) {
+                let is_earlier_copy = |id| {
+                    let mut earlier = log.deliveries[..position].iter().map(|delivery| delivery.version as usize);
+                    earlier.any(|other| self.versions[other].id == id && self.publications[other] == Some(publication))
+                };
+                // A node that has pruned the first copy can name only a later one.
+                if marks.duplicate_of != expected
+                    && !(self.is_pruning && marks.duplicate_of.is_none_or(is_earlier_copy))
+                {
                     let actual = marks.duplicate_of;
                     report(Promise::NoDuplicates, format_args!("with duplicate_of {actual:?}, expected {expected:?}"));
                 }

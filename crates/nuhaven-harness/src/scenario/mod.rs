@@ -19,7 +19,7 @@ use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterError, SignedRoster};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-pub use reachability::{Outage, compute_outages};
+pub use reachability::{Outage, compute_outages, get_min_voter_count};
 
 use crate::emulation::SITE_COUNT;
 

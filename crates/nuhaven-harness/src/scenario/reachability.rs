@@ -12,13 +12,16 @@ pub struct Outage {
     pub end: Duration,
 }
 
-pub(super) fn get_min_voter_count(node_count: usize) -> usize {
-    (node_count * 7).div_ceil(10)
+/// Returns the voters that the thresholds need: all but 20% and 10% of the members, each rounded down.
+pub fn get_min_voter_count(node_count: usize) -> usize {
+    let model = nuhaven_proto::params::FaultModel::with_defaults(node_count);
+    model.map_or(node_count, |model| node_count - model.byzantine_count - model.offline_count)
 }
 
 /// Returns each node's outages in ascending order. Byzantine members count as not voting.
 pub fn compute_outages(scenario: &Scenario) -> Vec<Vec<Outage>> {
     let node_count = scenario.node_count();
+    let min_voter_count = get_min_voter_count(node_count);
     let mut outages = vec![Vec::<Outage>::new(); node_count];
     let mut is_running = vec![true; node_count];
     let mut sides = vec![0; node_count];
@@ -37,7 +40,7 @@ pub fn compute_outages(scenario: &Scenario) -> Vec<Vec<Outage>> {
         let mut voter_counts = vec![0; fault_index + 2];
         scenario.honest_nodes().for_each(|node| voter_counts[sides[node]] += usize::from(is_running[node]));
         for node in scenario.honest_nodes() {
-            let is_reachable = is_running[node] && voter_counts[sides[node]] >= get_min_voter_count(node_count);
+            let is_reachable = is_running[node] && voter_counts[sides[node]] >= min_voter_count;
             match (outages[node].last_mut().filter(|outage| outage.end == Duration::MAX), is_reachable) {
                 (Some(outage), true) => outage.end = fault.at,
                 (None, false) => outages[node].push(Outage { start: fault.at, end: Duration::MAX }),

@@ -18,39 +18,32 @@ const RETRY_INTERVAL: Nanos = 100 * MILLISECOND;
 /// Above this size, clients read delivery records without payloads.
 const MAX_NODE_COUNT_WITH_PAYLOADS: usize = 300;
 
-/// What a client knows of one delivery log. It is saved, restored and lost together with the data directory.
-#[derive(Clone, Default)]
-struct LogState {
-    cursor: Option<Cursor>,
-    /// For each publication, the catalog index of its first delivered copy.
-    versions: Vec<Option<u32>>,
-    last_byzantine: Option<MessageRef>,
-}
-
 struct Request {
     publication: u32,
     /// Fixed at the first attempt, so that a retry has the same content.
     content: Option<Content>,
 }
 
+#[derive(Default)]
 pub struct Client {
     pub history: NodeHistory,
-    /// Publications that the node refused because it had pruned one of their links.
-    pub abandoned: Vec<u32>,
     /// Publications that are not due yet.
     scheduled: VecDeque<u32>,
     /// Requests that are due and that the running process has not accepted.
     waiting: Vec<Request>,
     retry_at: Option<Nanos>,
     pending: BTreeMap<MessageId, (Request, Published)>,
-    state: LogState,
-    snapshot: LogState,
+    cursor: Option<Cursor>,
+    /// The cursor at the time of the data directory's snapshot.
+    snapshot_cursor: Option<Cursor>,
+    /// For each publication, the catalog index of the first copy that this client received.
+    versions: Vec<Option<u32>>,
+    last_byzantine: Option<MessageRef>,
 }
 
 impl Client {
     pub fn new(node: usize, scheduled: VecDeque<u32>) -> Self {
-        let (abandoned, waiting, retry_at, pending, state, snapshot) = Default::default();
-        Self { history: NodeHistory::new(node), abandoned, scheduled, waiting, retry_at, pending, state, snapshot }
+        Self { history: NodeHistory::new(node), scheduled, ..Self::default() }
     }
 
     /// The publications whose links this client has received and that its node has not confirmed.
@@ -71,17 +64,17 @@ impl Client {
     }
 
     pub fn take_snapshot(&mut self) {
-        self.snapshot = self.state.clone();
+        self.snapshot_cursor = self.cursor;
         self.history.record_snapshot();
     }
 
     pub fn restore_snapshot(&mut self, at: Duration) {
-        self.state = self.snapshot.clone();
+        self.cursor = self.snapshot_cursor;
         self.history.record_rollback(at);
     }
 
     pub fn handle_wipe(&mut self, at: Duration) {
-        self.state = LogState::default();
+        self.cursor = None;
         self.history.record_wipe(at);
     }
 
@@ -104,10 +97,6 @@ impl Client {
             match request.content.clone().map(&mut publish) {
                 Some(Ok(published)) => drop(self.pending.insert(published.reference.id, (request, published))),
                 None => self.waiting.push(request),
-                // A link that is pruned can never be cited again.
-                Some(Err(PublishError::UnknownLink(id))) if self.has_passed(environment, id) => {
-                    self.abandoned.push(request.publication);
-                }
                 Some(Err(
                     error @ (PublishError::Invalid(_) | PublishError::Equivocated | PublishError::KeyReused(_)),
                 )) => {
@@ -149,7 +138,7 @@ impl Client {
     /// Reads the delivery log from the last cursor to its end, or to a message that waits for a repair.
     pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
         let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;
-        let mut cursor = self.state.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
+        let mut cursor = self.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
         while cursor != reader.get_end_cursor() {
             let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
                 Ok(entries) if !entries.is_empty() => entries,
@@ -170,7 +159,7 @@ impl Client {
                     EntryBody::Gap(gap) => self.history.record_gap(gap),
                 }
             }
-            self.state.cursor = Some(cursor);
+            self.cursor = Some(cursor);
         }
     }
 
@@ -189,16 +178,6 @@ impl Client {
         gaps.any(|(_, gap)| (gap.last.with_index(gap.first_index)..=gap.last).contains(&version.slot))
     }
 
-    /// Whether nodes prune and this log has already delivered or skipped the message `id`.
-    fn has_passed(&self, environment: &Environment, id: MessageId) -> bool {
-        let catalog = environment.catalog.read();
-        environment.scenario.arguments.retention_bytes.is_some()
-            && catalog.find_index(&id).is_some_and(|index| {
-                self.history.log.deliveries.iter().any(|delivery| delivery.version == index)
-                    || self.is_in_gap(&catalog.versions()[index as usize])
-            })
-    }
-
     fn record_delivery(
         &mut self,
         at: Duration,
@@ -214,10 +193,10 @@ impl Client {
         let version = Self::intern_header(environment, &header);
         self.history.record_delivery(at, version, Marks::from_notes(&header, &notes));
         if !environment.scenario.is_honest(header.slot().sender.index()) {
-            self.state.last_byzantine = Some(header.reference());
+            self.last_byzantine = Some(header.reference());
         } else if let Some(index) = parse_content_type(header.content_type()) {
-            self.state.versions.resize(environment.scenario.publications.len(), None);
-            self.state.versions[index as usize].get_or_insert(version);
+            self.versions.resize(environment.scenario.publications.len(), None);
+            self.versions[index as usize].get_or_insert(version);
         }
     }
 
@@ -230,14 +209,14 @@ impl Client {
     /// Returns `None` until this client has received every link of publication `index`.
     fn create_content(&self, environment: &Environment, index: u32) -> Option<Content> {
         let publication = &environment.scenario.publications[index as usize];
-        let versions = publication.links.iter().map(|link| *self.state.versions.get(*link as usize)?);
+        let versions = publication.links.iter().map(|link| *self.versions.get(*link as usize)?);
         let versions = versions.collect::<Option<Vec<_>>>()?;
         let catalog = environment.catalog.read();
         let links = versions.iter().map(|version| &catalog.versions()[*version as usize]);
         let links = links.map(|version| MessageRef { slot: version.slot, id: version.id });
         let content_type = format_content_type(index);
         Some(Content {
-            links: links.chain(self.state.last_byzantine.filter(|_| publication.cites_byzantine)).collect(),
+            links: links.chain(self.last_byzantine.filter(|_| publication.cites_byzantine)).collect(),
             key_hash: KeyHash::from_key(content_type.as_bytes()),
             content_type,
             payload: environment.scenario.generate_payload(index),

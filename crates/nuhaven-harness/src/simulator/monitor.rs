@@ -64,6 +64,8 @@ pub struct Monitor {
     committed_batch: u64,
     /// Changes with their batch numbers, in append order.
     unsynced: Vec<(u64, Change)>,
+    /// The incarnations that this process has opened.
+    own_chains: Vec<Slot>,
     slots_by_name: FxHashMap<Name, Vec<Slot>>,
     /// The entries of this process's vote stream.
     entry_names: FxHashMap<u64, Name>,
@@ -112,6 +114,7 @@ impl Monitor {
             }
             Record::Delivery(header, _) => Change::Frontier(header.slot()),
             Record::Gap(gap) => Change::Frontier(gap.last),
+            Record::Incarnation(seq) => return self.own_chains.push(Slot { sender: self.member, seq }),
             _ => return,
         };
         self.add_change(change);
@@ -149,14 +152,17 @@ impl Monitor {
                     self.check_vote(self.durable.has_votes(reference, votes), votes, reference);
                 }
             }
-            Class::Inject => {
+            Class::Inject | Class::Push | Class::Pull => {
                 let Ok(header) = Header::decode(transmit.bytes.clone()) else { return };
                 let reference = header.reference();
-                if !self.durable.headers.contains_key(&reference) && !self.durable.frontier.contains(reference.slot) {
-                    self.add_violation(Promise::Durability, format_args!("injected {reference:?} before its fsync"));
+                if self.own_chains.contains(&reference.slot.chain()) && !self.durable.headers.contains_key(&reference) {
+                    self.add_violation(
+                        Promise::Durability,
+                        format_args!("sent its own {reference:?} before its fsync"),
+                    );
                 }
             }
-            _ => {}
+            Class::Vote => {}
         }
     }
 

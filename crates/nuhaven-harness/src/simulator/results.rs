@@ -20,7 +20,6 @@ impl Simulation {
         let mut history = History { end: self.now(), ..History::default() };
         let mut measurements = Measurements::default();
         let mut state_hasher = blake3::Hasher::new();
-        let mut abandoned = Vec::new();
         let honest = self.nodes.iter().filter(|node| node.client.is_some());
         let ready_times = honest.map(|node| node.first_ready_at).collect::<Option<Vec<_>>>();
         measurements.startup_ms = ready_times.and_then(|times| Some((times.iter().max()? / MILLISECOND) as f64));
@@ -57,28 +56,23 @@ impl Simulation {
                 received_packets: traffic.received_datagrams.iter().sum(),
                 ..NodeUsage::default()
             });
-            abandoned.extend(client.abandoned);
             history.nodes.push(client.history);
         }
         if self.nodes.len() >= super::MIN_PARALLEL_NODE_COUNT {
             self.nodes.into_par_iter().for_each(drop);
         }
         history.catalog = self.environment.catalog.into_inner();
-        history.rosters = self.rosters.iter().map(|roster| roster.roster().clone()).collect();
+        history.rosters =
+            self.roster_times.into_iter().zip(self.rosters[1..].iter().map(|roster| roster.roster().clone())).collect();
 
         let scenario = &self.environment.scenario;
         let mut summary = check_history(scenario, &history);
         summary.measurements = measurements;
-        // A refused request is unpublished, unless an earlier attempt was delivered.
-        abandoned.retain(|index| history.catalog.versions().iter().all(|version| version.publication != Some(*index)));
-        for index in abandoned {
-            summary.delays.iter_mut().for_each(|delays| delays[index as usize] = 0.0);
-        }
         let mut report = Report::new(scenario, [summary]);
         let previous_totals = [0.0].iter().chain(&self.datagram_totals);
         let rates = self.datagram_totals.iter().zip(previous_totals).map(|(total, previous)| total - previous);
         report.add_detail("peak_packets_per_second", rates.reduce(f64::max).map(f64::round));
-        report.add_detail("sample_size", history.rosters[0].thresholds.sample_size);
+        report.add_detail("sample_size", self.rosters[0].roster().thresholds.sample_size);
         report.add_detail("mtu", self.environment.options.mtu);
         report.add_detail("simulated_seconds", history.end.as_secs_f64());
         report.add_detail("state_hash", &state_hasher.finalize().to_hex()[..32]);

@@ -12,8 +12,11 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Action, Options, Simulation};
 use crate::adversary::Behavior;
+use crate::checker::TOTALITY_LIMIT;
 use crate::report::Report;
-use crate::scenario::{Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, create_rng};
+use crate::scenario::{
+    Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, create_rng, get_min_voter_count,
+};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 
@@ -28,6 +31,8 @@ enum Episode {
     RestartLoop,
     Wipe,
     Rollback,
+    /// A sender that reaches only a few nodes publishes, loses its disk, and returns to the others.
+    Fork,
     FullDisk,
     FlippedBit,
     ClockJump,
@@ -74,7 +79,7 @@ impl Schedule {
         let retention_time = options.max_age.map_or(0, |age| age.as_millis() as u64);
         let mut generator = Generator {
             node_count: roles.len(),
-            spare_voter_count: honest.len() - (roles.len() * 7).div_ceil(10),
+            spare_voter_count: honest.len() - get_min_voter_count(roles.len()),
             honest,
             end: rng.random_range(2000..12_000) + 2 * retention_time,
             rng,
@@ -140,7 +145,7 @@ fn sample_settings(rng: &mut ChaCha8Rng, seed: u64) -> (ScenarioArguments, Optio
         network: if rng.random_bool(0.8) { Network::Wan } else { Network::Lan },
         vote_interval_ms: rng.random_bool(0.3).then(|| rng.random_range(20..=125)),
         no_relay: rng.random_bool(0.1),
-        retention_bytes: is_pruning.then_some(64 << 20),
+        retention_bytes: is_pruning.then(|| if rng.random_bool(0.3) { 1 << 20 } else { 64 << 20 }),
         ..ScenarioArguments::default()
     };
     let options = Options {
@@ -165,7 +170,7 @@ impl Generator {
         let count = self.rng.random_range(1..=max_count);
         let mut nodes: Vec<_> = self.honest.sample(&mut self.rng, count).copied().collect();
         // The thresholds allow for 1% of the members, rounded up, to lose their votes.
-        if matches!(episode, Episode::Wipe | Episode::Rollback) {
+        if matches!(episode, Episode::Wipe | Episode::Rollback | Episode::Fork) {
             nodes = vec![self.honest[0]];
         }
         let node = nodes[0];
@@ -201,6 +206,20 @@ impl Generator {
                     (backup_at, trace(Restart)),
                     (start, trace(Rollback)),
                     (end, trace(Restart)),
+                ]
+            }
+            Episode::Fork => {
+                let witnesses: Vec<_> = self.honest[1..].sample(&mut self.rng, count).copied().collect();
+                let lost_at = self.rng.random_range(start..=end);
+                self.publications.push((start, node));
+                self.add_publications_before(lost_at, node);
+                vec![
+                    (start, Action::Trace(Partition, [&witnesses[..], &nodes].concat())),
+                    (lost_at, trace(if self.rng.random() { Wipe } else { Rollback })),
+                    (lost_at, Action::Trace(Heal, Vec::new())),
+                    (lost_at, Action::Trace(Partition, witnesses)),
+                    (lost_at, trace(Restart)),
+                    (end, Action::Trace(Heal, Vec::new())),
                 ]
             }
             Episode::FullDisk => {
@@ -308,6 +327,9 @@ impl Generator {
             }
             _ => {}
         }
+        // After the time limit for catching up has passed in an idle network, nodes must still be able to publish.
+        let idle_end = self.end + TOTALITY_LIMIT.as_millis() as u64 + 500;
+        self.publications.extend(restarted.iter().take(6).map(|node| (idle_end, *node)));
         let actions = [
             Action::Trace(Operation::Heal, Vec::new()),
             Action::Trace(Operation::Restart, restarted),

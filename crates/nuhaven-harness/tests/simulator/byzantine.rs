@@ -1,0 +1,219 @@
+//! Lets a test act as the Byzantine members, schedule the packets of honest nodes and observe their votes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nuhaven_harness::simulator::{Packet, Simulation};
+use nuhaven_proto::message::{Content, Draft, Header, Message};
+use nuhaven_proto::params::Thresholds;
+use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
+use nuhaven_proto::wire::{self, Bitmap, Name, VoteFrame, VoteQuery};
+use parking_lot::Mutex;
+
+use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
+
+pub const SENDER: usize = BYZANTINE.start;
+/// Long enough for all three votes, with pulls and snapshots.
+const SETTLE_TIME: Duration = Duration::from_secs(3);
+const STEP_TIME: Duration = Duration::from_millis(20);
+
+type DropRule = Box<dyn Fn(&Packet) -> bool + Send>;
+
+#[derive(Default)]
+struct State {
+    drop_rule: Option<DropRule>,
+    /// The nodes that may receive each message or its header. Other messages are unrestricted.
+    receivers: BTreeMap<MessageId, Vec<usize>>,
+    /// Control packets to Byzantine members.
+    inbox: Vec<(usize, usize, wire::Packet)>,
+}
+
+/// A loss-free network with full quorums, so that every honest node counts the same votes.
+pub struct Attack {
+    pub simulation: Simulation,
+    state: Arc<Mutex<State>>,
+    /// The messages that [`SENDER`] serves to each node.
+    offers: Vec<(usize, Message)>,
+    /// The entry of each vote stream that was sent.
+    streams: Vec<(usize, usize, MessageRef)>,
+    reported_votes: BTreeMap<(MessageId, usize), Votes>,
+}
+
+pub fn is_vote_packet(packet: &Packet) -> bool {
+    packet.class == Class::Vote || matches!(decode_control(packet), Some(wire::Packet::VoteReply(_)))
+}
+
+fn decode_control(packet: &Packet) -> Option<wire::Packet> {
+    (packet.class == Class::Control).then(|| wire::Packet::decode(&packet.bytes))?
+}
+
+fn list_message_ids(packet: &Packet) -> Vec<MessageId> {
+    let headers = match decode_control(packet) {
+        Some(wire::Packet::Headers(headers)) => headers,
+        Some(wire::Packet::Evidence(first, second)) => vec![first, second],
+        _ => vec![packet.bytes.clone()],
+    };
+    headers.into_iter().filter_map(|bytes| Some(Header::decode(bytes).ok()?.id())).collect()
+}
+
+impl Attack {
+    pub fn start(mut script: Script) -> Self {
+        (script.options.full_quorums, script.arguments.network) = (true, nuhaven_harness::scenario::Network::Lan);
+        let (mut simulation, state) = (script.start(), Arc::<Mutex<State>>::default());
+        let shared_state = state.clone();
+        simulation.set_packet_filter(Some(Box::new(move |packet| {
+            let (mut state, receiver) = (shared_state.lock(), packet.receiver.index());
+            if BYZANTINE.contains(&receiver) {
+                state.inbox.extend(decode_control(packet).map(|control| (packet.sender.index(), receiver, control)));
+            }
+            let is_allowed = |id| state.receivers.get(&id).is_none_or(|nodes| nodes.contains(&receiver));
+            list_message_ids(packet).into_iter().all(is_allowed)
+                && !state.drop_rule.as_ref().is_some_and(|rule| rule(packet))
+        })));
+        Self { simulation, state, offers: Vec::new(), streams: Vec::new(), reported_votes: BTreeMap::new() }
+    }
+
+    pub fn thresholds(&self) -> Thresholds {
+        self.simulation.roster().roster().thresholds
+    }
+
+    /// Signs the first message of an incarnation of [`SENDER`], with `tag` as its payload, after `edit`.
+    pub fn sign_message(&self, incarnation: u32, tag: u8, edit: impl FnOnce(&mut Draft)) -> Message {
+        let mut draft = Draft {
+            federation: self.simulation.roster().roster().federation,
+            slot: Slot { sender: MemberId(SENDER as u16), seq: Seq::new(1, incarnation, 0) },
+            content: Content { key_hash: KeyHash([tag; 16]), payload: vec![tag].into(), ..Content::default() },
+            ..Draft::default()
+        };
+        edit(&mut draft);
+        draft.sign(&self.simulation.scenario().derive_key(draft.slot.sender.index().max(SENDER))).unwrap()
+    }
+
+    pub fn sign_successor(&self, prev: &Message) -> Message {
+        let prev = prev.header().reference();
+        self.sign_message(0, 0, |draft| {
+            (draft.slot, draft.prev) = (prev.slot.with_index(prev.slot.index() + 1), Some(prev));
+            draft.content.key_hash = KeyHash::from_key(&prev.id.0);
+        })
+    }
+
+    /// Drops the packets to honest nodes that match `rule`, instead of those that matched the previous rule.
+    pub fn drop_packets(&self, rule: impl Fn(&Packet) -> bool + Send + 'static) {
+        self.state.lock().drop_rule = Some(Box::new(rule));
+    }
+
+    /// Makes `nodes` pull `message`, and keeps it from all other nodes.
+    pub fn offer_message(&mut self, message: &Message, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            self.state.lock().receivers.entry(message.header().id()).or_default().push(node);
+            self.offers.push((node, message.clone()));
+            self.send_query(node, message);
+        }
+    }
+
+    pub fn send_evidence(&mut self, first: &Message, second: &Message, nodes: impl IntoIterator<Item = usize>) {
+        let bytes = wire::Packet::Evidence(first.header().bytes().clone(), second.header().bytes().clone()).encode();
+        for node in nodes {
+            for message in [first, second] {
+                self.state.lock().receivers.entry(message.header().id()).or_default().push(node);
+            }
+            self.send_packet(SENDER, node, Class::Control, bytes.clone());
+        }
+    }
+
+    /// Sends a frame with `votes` for `message` from each of `voters` to each of `nodes`.
+    pub fn send_votes(
+        &mut self,
+        message: &Message,
+        votes: Votes,
+        voters: impl IntoIterator<Item = usize>,
+        nodes: impl IntoIterator<Item = usize> + Clone,
+    ) {
+        let reference = message.header().reference();
+        let bitmaps = [Votes::ECHO, Votes::READY, Votes::COMMIT]
+            .map(|kind| Bitmap { first_entry: 0, bits: if votes.contains(kind) { &[1] } else { &[] } });
+        for voter in voters {
+            for node in nodes.clone() {
+                self.streams.push((voter, node, reference));
+                let frame = VoteFrame {
+                    stream: (self.streams.len() as u64).to_le_bytes(),
+                    names: &wire::encode_names([Name::from_slot(reference.slot)]),
+                    group_sizes: &[1],
+                    group_hashes: &wire::hash_group([0; 8], &[reference.id.0]),
+                    bitmaps,
+                    ..VoteFrame::default()
+                };
+                self.send_packet(voter, node, Class::Vote, frame.encode());
+            }
+        }
+    }
+
+    /// Runs the network, while the Byzantine members serve their offers and state the ids of their votes.
+    pub fn wait_for_votes(&mut self) {
+        let end = self.simulation.now() + SETTLE_TIME;
+        while self.simulation.now() < end {
+            self.run_step();
+        }
+    }
+
+    /// Returns how many honest nodes have echoed, are ready for and have committed to the undelivered `message`.
+    pub fn count_votes(&mut self, message: &Message) -> [usize; 3] {
+        self.wait_for_votes();
+        HONEST.for_each(|node| self.send_query(node, message));
+        self.run_step();
+        let id = message.header().id();
+        assert_eq!(self.simulation.count_deliveries(id), 0);
+        let reported = || self.reported_votes.range((id, 0)..=(id, usize::MAX)).map(|(_, votes)| votes);
+        [Votes::ECHO, Votes::READY, Votes::COMMIT].map(|kind| reported().filter(|votes| votes.contains(kind)).count())
+    }
+
+    pub fn count_deliveries(&mut self, message: &Message) -> usize {
+        self.wait_for_votes();
+        self.simulation.count_deliveries(message.header().id())
+    }
+
+    /// Lets all packets through, and asserts every promise.
+    pub fn assert_promises(mut self) {
+        self.simulation.set_packet_filter(None);
+        self.simulation.run_for(SETTLE_TIME);
+        self.simulation.assert_promises();
+    }
+
+    fn run_step(&mut self) {
+        self.simulation.run_for(STEP_TIME);
+        let inbox = std::mem::take(&mut self.state.lock().inbox);
+        for (node, member, packet) in inbox {
+            match packet {
+                wire::Packet::Pull { .. } => {
+                    for (_, message) in self.offers.clone().into_iter().filter(|(receiver, _)| *receiver == node) {
+                        self.send_packet(member, node, Class::Pull, message.bytes().clone());
+                    }
+                }
+                wire::Packet::EntryRequest { .. } => {
+                    let index = self.streams.iter().rposition(|stream| (stream.0, stream.1) == (member, node)).unwrap();
+                    let (stream, entries) = ((index as u64 + 1).to_le_bytes(), vec![self.streams[index].2]);
+                    let reply = wire::Packet::EntryReply { stream, first_entry: 0, entries };
+                    self.send_packet(member, node, Class::Control, reply.encode());
+                }
+                wire::Packet::VoteReply(reply) => {
+                    self.reported_votes
+                        .extend(reply.explicit.into_iter().map(|(reference, votes)| ((reference.id, node), votes)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// A query also makes a node that lacks the slot pull it from the querier.
+    fn send_query(&mut self, node: usize, message: &Message) {
+        let query = VoteQuery { salt: [0; 8], slots: vec![message.header().slot()], is_explicit: true };
+        self.send_packet(SENDER, node, Class::Control, wire::Packet::VoteQuery(query).encode());
+    }
+
+    fn send_packet(&mut self, sender: usize, receiver: usize, class: Class, bytes: Bytes) {
+        let [sender, receiver] = [sender, receiver].map(|index| MemberId(index as u16));
+        self.simulation.inject_packet(Packet { sender, receiver, class, bytes });
+    }
+}

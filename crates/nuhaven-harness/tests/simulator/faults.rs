@@ -1,0 +1,196 @@
+//! One scripted test per fault, each with 20% of the members silent.
+
+use nuhaven_harness::scenario::Operation::*;
+use nuhaven_harness::simulator::{Action, Simulation};
+use nuhaven_proto::engine::NodeState;
+use nuhaven_store::ReadError;
+
+use crate::support::{HONEST, Script, SimulationExt};
+
+const HOUR_MICROS: i64 = 3_600_000_000;
+
+fn start_under_load() -> Simulation {
+    Script::new().with_load(0..5000, 0..4).start()
+}
+
+/// Returns how many incarnations of `sender` a node without faults has delivered from.
+fn count_incarnations(simulation: &mut Simulation, sender: usize) -> usize {
+    simulation.wait_for_convergence();
+    let slots = simulation.list_deliveries(HONEST.end - 1).into_iter().map(|version| version.slot);
+    let chains = slots.filter(|slot| slot.sender.index() == sender).map(|slot| slot.chain());
+    chains.collect::<std::collections::BTreeSet<_>>().len()
+}
+
+#[test]
+fn killed_node_catches_up_after_restart() {
+    let mut simulation = start_under_load();
+    simulation.apply_operation_at(1000, Kill, [0, 5]);
+    simulation.apply_operation_at(3000, Restart, [0, 5]);
+    assert_eq!(simulation.get_engine(0).state(), NodeState::Recovering);
+    assert!(simulation.list_deliveries(0).len() + 20 < simulation.list_deliveries(1).len());
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn immediate_restart_needs_no_closed_session() {
+    let mut simulation = start_under_load();
+    for at_ms in [1010, 1020, 3010] {
+        simulation.apply_operation_at(at_ms, Kill, [0]);
+        simulation.apply_operation_at(at_ms, Restart, [0]);
+    }
+    assert!(count_incarnations(&mut simulation, 0) >= 2);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn paused_node_catches_up_after_resume() {
+    let mut simulation = start_under_load();
+    simulation.apply_operation_at(1000, Pause, [0, 5]);
+    let delivery_count = simulation.list_deliveries(0).len();
+    simulation.apply_operation_at(30_000, Resume, [0, 5]);
+    assert_eq!(simulation.list_deliveries(0).len(), delivery_count);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn even_partition_stops_deliveries_until_it_heals() {
+    let mut simulation = start_under_load();
+    simulation.apply_operation_at(1000, Partition, HONEST.step_by(2));
+    simulation.apply_operation_at(8000, Heal, []);
+    assert!(HONEST.into_iter().all(|node| simulation.list_deliveries(node).len() <= 20));
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn long_partition_heals_into_an_idle_network() {
+    let mut simulation = start_under_load();
+    simulation.apply_operation_at(1000, Partition, [8, 9]);
+    simulation.apply_operation_at(600_000, Heal, []);
+    assert_eq!(simulation.get_engine(8).state(), NodeState::CutOff);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn sent_votes_survive_power_loss_on_one_node() {
+    let mut simulation = start_under_load();
+    for at_ms in [1003, 2507, 4011] {
+        simulation.apply_at(at_ms, Action::LosePower(vec![0]));
+        simulation.apply_operation_at(at_ms + 100, Restart, [0]);
+    }
+    assert!(simulation.assert_all_delivered().transport_counters.get("monitored_votes") > 1000);
+}
+
+#[test]
+fn saved_messages_survive_power_loss_on_all_nodes() {
+    let mut simulation = start_under_load();
+    simulation.apply_at(2005, Action::LosePower(HONEST.collect()));
+    let saved = simulation.list_deliveries(0);
+    assert!(!saved.is_empty());
+    simulation.apply_operation_at(3000, Restart, HONEST);
+    assert!(saved.iter().all(|version| simulation.get_reader(0).read_by_id(version.id, true).unwrap().is_some()));
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn full_disk_confirms_nothing_until_it_is_freed() {
+    let mut simulation = start_under_load();
+    simulation.apply_at(1000, Action::FillDisk { node: 0, free_bytes: 3000 });
+    simulation.apply_at(4000, Action::FreeDisk { node: 0 });
+    assert!(simulation.list_deliveries(0).len() < 25);
+    assert_eq!(simulation.assert_all_delivered().engine_counters.get("storage_failures"), 1);
+}
+
+#[test]
+fn flipped_bit_is_repaired_from_peers() {
+    let mut simulation = start_under_load();
+    simulation.apply_operation_at(3500, Kill, [0]);
+    // Enough for hits in both payloads and metadata.
+    (0..8).for_each(|_| simulation.apply_action(&Action::FlipBit { node: 0 }));
+    simulation.apply_operation_at(3500, Restart, [0]);
+    let count_damaged = |simulation: &Simulation| {
+        let reads =
+            simulation.list_deliveries(0).into_iter().map(|item| simulation.get_reader(0).read_by_id(item.id, true));
+        reads.filter(|result| matches!(result, Err(ReadError::Damaged(_)))).count()
+    };
+    let damaged_count = count_damaged(&simulation);
+    assert!(damaged_count > 0);
+    simulation.run_until_ms(8500);
+    assert_eq!(count_damaged(&simulation), 0);
+    assert_eq!(simulation.assert_all_delivered().engine_counters.get("repaired_messages"), damaged_count as u64);
+}
+
+#[test]
+fn clock_skew_and_jumps_never_reuse_a_slot() {
+    let mut simulation = Script::new().with_load(0..8000, 0..4).start();
+    for (at_ms, offset_hours, operation) in [(0, 48, Kill), (2000, -48, Kill), (4000, 0, Wipe), (6000, -96, Wipe)] {
+        simulation.apply_at(at_ms, Action::SetClock { node: 1, offset_micros: -offset_hours * HOUR_MICROS });
+        simulation.apply_at(at_ms, Action::SetClock { node: 0, offset_micros: offset_hours * HOUR_MICROS });
+        simulation.apply_operation_at(at_ms, operation, [0]);
+        simulation.apply_operation_at(at_ms, Restart, [0]);
+    }
+    assert_eq!(count_incarnations(&mut simulation, 0), 4);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn cold_start_progresses_with_70_percent_of_the_members() {
+    let mut simulation = start_under_load();
+    simulation.apply_at(1005, Action::LosePower(HONEST.collect()));
+    simulation.apply_operation_at(2000, Restart, 0..14);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn node_that_returns_after_retention_reports_a_gap_and_publishes_again() {
+    let script = Script::new().with_retention(6000).with_load(0..1000, 0..4).with_load(1000..22_000, 1..4);
+    let mut simulation = script.with_load(22_000..23_000, 0..4).start();
+    simulation.apply_operation_at(900, Kill, [0]);
+    simulation.apply_operation_at(20_000, Restart, [0]);
+    assert_eq!(count_incarnations(&mut simulation, 0), 2);
+    assert!(simulation.assert_promises().history_counters.get("gaps") > 0);
+}
+
+#[test]
+fn heavy_loss_delays_messages_and_loses_none() {
+    let mut simulation = start_under_load();
+    simulation.apply_at(500, Action::SetLoss(Some(0.3)));
+    simulation.apply_at(20_000, Action::SetLoss(None));
+    assert!(simulation.list_deliveries(0).len() > 50);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn node_restored_from_a_backup_publishes_again_without_equivocating() {
+    let mut simulation = start_under_load();
+    simulation.apply_operation_at(1020, Snapshot, [0]);
+    simulation.apply_operation_at(1020, Restart, [0]);
+    simulation.apply_operation_at(3030, Rollback, [0]);
+    simulation.apply_operation_at(3030, Restart, [0]);
+    assert_eq!(count_incarnations(&mut simulation, 0), 3);
+    assert_eq!(simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
+}
+
+#[test]
+fn node_restored_from_its_key_publishes_again_without_equivocating() {
+    let mut simulation = start_under_load();
+    simulation.apply_operation_at(2030, Wipe, [0]);
+    simulation.apply_operation_at(2030, Restart, [0]);
+    assert_eq!(count_incarnations(&mut simulation, 0), 2);
+    assert_eq!(simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
+}
+
+#[test]
+fn second_disk_loss_with_a_slow_clock_does_not_reuse_an_unseen_incarnation() {
+    let script = Script::new().with_load(0..50, 0..1).with_load(3000..3050, 0..1).with_load(5000..5050, 0..1);
+    let mut simulation = script.start();
+    simulation.apply_at(1000, Action::SetClock { node: 0, offset_micros: -HOUR_MICROS });
+    simulation.apply_operation_at(1000, Wipe, [0]);
+    simulation.apply_operation_at(1000, Restart, [0]);
+    simulation.apply_operation_at(2900, Partition, [0, 1]);
+    simulation.apply_operation_at(4900, Wipe, [0]);
+    simulation.apply_operation_at(4900, Heal, []);
+    simulation.apply_operation_at(4900, Partition, [1]);
+    simulation.apply_operation_at(4900, Restart, [0]);
+    simulation.apply_operation_at(8000, Heal, []);
+    assert_eq!(simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
+}

@@ -1,0 +1,8 @@
+//! Tests of the engine and the log on the simulated network.
+
+mod byzantine;
+mod faults;
+mod model;
+mod rosters;
+mod rules;
+mod support;

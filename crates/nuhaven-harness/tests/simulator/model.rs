@@ -1,0 +1,72 @@
+//! Determinism, the network model and the quick set of random schedules.
+
+use clap::Parser;
+use nuhaven_harness::report::Report;
+use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
+use nuhaven_harness::simulator::{Options, Schedule, simulate_scenario};
+use rayon::prelude::*;
+
+const QUICK_SCHEDULE_COUNT: u64 = 60;
+
+fn simulate_arguments(arguments: &str, options: Options) -> Report {
+    let arguments = ScenarioArguments::parse_from([""].into_iter().chain(arguments.split(' ')));
+    let report = simulate_scenario(Scenario::new(&arguments).unwrap(), options).unwrap();
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    assert!(report.latencies.delivered_everywhere > 0);
+    report
+}
+
+#[test]
+fn result_depends_on_the_seed_and_not_on_the_thread_count() {
+    let [first, second, other_seed] = [(1, 1), (1, 3), (2, 3)].map(|(seed, thread_count)| {
+        let arguments =
+            format!("--nodes 130 --rate 20 --duration 1 --network wan --byzantine 0.2 --behavior mixed --seed {seed}");
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        serde_json::to_value(pool.install(|| simulate_arguments(&arguments, Options::default()))).unwrap()
+    });
+    assert_eq!(first, second);
+    assert_ne!(first["state_hash"], other_seed["state_hash"]);
+}
+
+#[test]
+fn schedule_repeats_from_its_seed() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let [first, second] = [(); 2].map(|()| Schedule::from_seed(seed).run().unwrap());
+        assert_eq!(first.details["state_hash"], second.details["state_hash"], "seed {seed}");
+    });
+}
+
+#[test]
+fn random_schedules_keep_every_promise() {
+    (0..QUICK_SCHEDULE_COUNT).into_par_iter().for_each(|seed| {
+        let report = Schedule::from_seed(seed).run().unwrap();
+        assert!(report.violations.is_empty(), "simulate --schedules 1 --seed {seed}: {:#?}", report.violations);
+    });
+}
+
+#[test]
+fn latency_includes_site_delays_and_fsync_time() {
+    let measure_p50 = |network: &str, fsync_ms| {
+        let options = Options { fsync_ms, ..Options::default() };
+        simulate_arguments(&format!("--duration 1 --network {network}"), options).latencies.latency_ms.p50
+    };
+    let lan_p50 = measure_p50("lan", 1);
+    // Four one-way trips, or four fsyncs in sequence: the message, then each of the three votes.
+    assert!(measure_p50("wan", 1) > lan_p50 + 4.0 * 10.0);
+    assert!(measure_p50("lan", 100) > lan_p50 + 4.0 * 50.0);
+}
+
+#[test]
+fn satellite_nodes_do_not_delay_the_others() {
+    let report =
+        simulate_arguments("--nodes 20 --rate 20 --duration 3 --network wan --satellite 0.1", Options::default());
+    let satellite_p50 = report.latencies.satellite_latency_ms.unwrap().p50;
+    assert!(satellite_p50 > report.latencies.latency_ms.p50 + 200.0, "{report}");
+}
+
+#[test]
+fn full_quorums_sample_every_member() {
+    let report =
+        simulate_arguments("--nodes 100 --rate 5 --duration 1", Options { full_quorums: true, ..Options::default() });
+    assert_eq!(report.details["sample_size"], 100);
+}

@@ -1,0 +1,53 @@
+//! Roster changes under load.
+
+use nuhaven_harness::scenario::Operation::*;
+use nuhaven_harness::simulator::Action;
+
+use crate::support::{BYZANTINE, HONEST, NODE_COUNT, Script, SimulationExt};
+
+#[test]
+fn new_member_receives_the_history_and_publishes() {
+    let mut script = Script::new().with_load(0..4000, 0..4).with_load(4000..5000, NODE_COUNT..NODE_COUNT + 1);
+    (script.arguments.node_count, script.options.joining_node_count) = (NODE_COUNT + 1, 1);
+    let mut simulation = script.start();
+    simulation.apply_at(2000, Action::Join);
+    simulation.apply_at(2000, Action::SpreadRoster);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn message_delivered_once_before_its_sender_is_revoked_reaches_all() {
+    let mut simulation = Script::new().with_load(0..4000, 0..4).start();
+    // Revoking a Byzantine member first keeps their share at or below 20%.
+    simulation.apply_at(0, Action::Revoke { node: BYZANTINE.start });
+    simulation.apply_at(2000, Action::Revoke { node: 0 });
+    let deliveries = HONEST.flat_map(|node| simulation.list_deliveries(node));
+    let last =
+        deliveries.filter(|version| version.slot.sender.index() == 0).max_by_key(|version| version.slot).unwrap();
+    assert!(simulation.count_deliveries(last.id) <= 2);
+    simulation.wait_for_convergence();
+    assert!(HONEST.skip(1).all(|node| simulation.list_deliveries(node).contains(&last)));
+    assert!(simulation.assert_promises().latencies.unpublished > 0);
+}
+
+#[test]
+fn rotated_key_keeps_pending_messages() {
+    let mut simulation = Script::new().with_load(0..5000, 0..4).start();
+    simulation.apply_at(2020, Action::RotateKey { node: 0 });
+    simulation.apply_at(2020, Action::SpreadRoster);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn node_that_was_offline_learns_every_roster_change() {
+    let mut simulation = Script::new().with_load(0..8000, 0..4).start();
+    simulation.apply_operation_at(1020, Kill, [0]);
+    for (at_ms, node) in [(1500, 1), (4000, 2)] {
+        simulation.apply_at(at_ms, Action::RotateKey { node });
+        simulation.apply_at(at_ms, Action::SpreadRoster);
+    }
+    simulation.apply_operation_at(6000, Restart, [0]);
+    simulation.wait_for_convergence();
+    assert_eq!(simulation.get_engine(0).rosters().current_version(), 3);
+    simulation.assert_all_delivered();
+}
