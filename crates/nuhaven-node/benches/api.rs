@@ -70,12 +70,14 @@ fn measure_idle(node_count: usize, size: usize) -> Result<()> {
     let usage = node.read_usage()?;
     thread::sleep(Duration::from_secs(MEASUREMENT_SECONDS.into()));
     node.print_usage_since(&usage, MEASUREMENT_SECONDS, "second")?;
-    let latencies = (0..50).map(|_| {
-        thread::sleep(Duration::from_millis(300));
-        let start = Instant::now();
-        node.publish(size, 10_000).map(|()| start.elapsed())
-    });
-    print_percentiles("publish until saved", latencies.collect::<Result<_>>()?);
+    for pause in [Duration::from_millis(300), Duration::ZERO] {
+        let latencies = (0..50).map(|_| {
+            thread::sleep(pause);
+            let start = Instant::now();
+            node.publish(size, 10_000).map(|()| start.elapsed())
+        });
+        print_percentiles(&format!("publish after a pause of {pause:?}"), latencies.collect::<Result<_>>()?);
+    }
     Ok(())
 }
 

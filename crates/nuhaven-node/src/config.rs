@@ -21,6 +21,8 @@ pub struct Config {
     pub key_file: PathBuf,
     pub roster_file: PathBuf,
     pub data_directory: PathBuf,
+    /// See `DiskFileSystem::with_direct_writes` for its gain and cost.
+    pub direct_writes: bool,
     pub network: NetworkConfig,
     pub retention: RetentionConfig,
     pub log: LogConfig,
@@ -107,6 +109,7 @@ impl Default for Config {
             key_file: "node.key".into(),
             roster_file: "roster.bin".into(),
             data_directory: "data".into(),
+            direct_writes: false,
             network: NetworkConfig::default(),
             retention: RetentionConfig::default(),
             log: LogConfig::default(),

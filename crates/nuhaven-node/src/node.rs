@@ -75,7 +75,7 @@ pub fn run_with(config: &Config, hooks: Hooks) -> Result<()> {
     let directory = &config.data_directory;
     let file_system =
         DiskFileSystem::open(directory).with_context(|| format!("cannot open data_directory {directory:?}"))?;
-    run_until(config, hooks, file_system, async {
+    run_until(config, hooks, file_system.with_direct_writes(config.direct_writes), async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         tokio::select! {
             _ = terminate.recv() => Ok(()),
@@ -137,9 +137,11 @@ pub fn run_until(
     let router = api::create_router(handle.clone(), reader, tokens, &server);
     let result = runtime.block_on(server.serve(router, async {
         tokio::select! {
-            result = stop => result,
-            () = handle.wait_for_exit() => Ok(()),
+            result = stop => result?,
+            () = handle.wait_for_exit() => {}
         }
+        let _ = handle.call(|event_loop| event_loop.limit_publish_timeouts(server::CLOSE_TIMEOUT / 2)).await;
+        Ok(())
     }));
     drop(runtime);
     threads.stop()?;

@@ -27,7 +27,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the idle timeout. It exceeds that of common client pools, so that a client does not reuse a closing connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request extension that records whether the connection has presented a valid token.

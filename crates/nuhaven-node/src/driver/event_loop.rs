@@ -82,6 +82,11 @@ impl EventLoop {
         }
     }
 
+    /// Makes every waiting publish reply within `timeout`.
+    pub fn limit_publish_timeouts(&mut self, timeout: Duration) {
+        self.waiters.limit_deadlines(self.now.monotonic + timeout);
+    }
+
     pub fn get_heartbeat(&mut self) -> Heartbeat {
         let lag = match self.shared.storage_failure.get() {
             Some(failure) => self.now.monotonic.saturating_sub(failure.time),

@@ -41,6 +41,11 @@ impl Waiters {
         self.by_id.entry(published.reference.id).or_default().push(Waiter { published, deadline, reply });
     }
 
+    pub fn limit_deadlines(&mut self, deadline: Duration) {
+        self.next_scan = self.next_scan.min(deadline);
+        self.by_id.values_mut().flatten().for_each(|waiter| waiter.deadline = waiter.deadline.min(deadline));
+    }
+
     pub fn handle_delivery(&mut self, reference: MessageRef) {
         for waiter in self.by_id.remove(&reference.id).unwrap_or_default() {
             let _ = waiter.reply.send(PublishOutcome::Accepted(reference, MessageState::Saved));

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use nuhaven_client::types::{Delivery, MessageState, Receipt};
+use nuhaven_client::types::{Delivery, MessageState, Receipt, Status};
 use nuhaven_proto::roster::Quota;
 use reqwest::blocking::Body;
 
@@ -119,6 +119,18 @@ fn pending_message_survives_a_restart_and_is_delivered_once() {
         node.wait_for_delivery(&pending.id);
         assert_eq!(node.get("/v1/deliveries").read_ids(), [saved.as_str(), &pending.id]);
     }
+}
+
+#[test]
+fn shutdown_answers_a_waiting_publish() {
+    let mut network = Network::start(2, |_| {});
+    network.nodes[1].stop();
+    let node = &mut network.nodes[0];
+    let request = node.post("/v1/messages?timeout_ms=3600000");
+    let publisher = std::thread::spawn(|| request.expect_json::<Receipt>(202));
+    wait_until("the publish", || node.get("/v1/status").expect_json::<Status>(200).buffers.outbox_messages == 1);
+    node.stop();
+    assert_eq!(publisher.join().unwrap().state, MessageState::Pending);
 }
 
 #[test]
