@@ -59,7 +59,8 @@ impl Engine {
         let rotation = self.injector.rotations.get(&stripe).copied().unwrap_or_default();
         if !is_direct {
             roots.retain(|&root| root != self.member_id);
-            roots.sort_by_key(|&root| self.peers[root].min_round_trip_time.unwrap_or(Duration::MAX));
+            let first = self.member_id.index() % roots.len();
+            roots.rotate_left(first);
             let offset = rotation * entry_count % roots.len();
             roots.rotate_left(offset);
             roots.sort_by_key(|&root| !self.peers[root].is_responsive(self.now));

@@ -49,7 +49,9 @@ struct Attachment {
     role: Role,
     candidates: Vec<MemberId>,
     /// A search probes candidates and tries them in the order of their replies, which prefers nearby ones.
-    responders: VecDeque<MemberId>,
+    /// Each is asked once for spare capacity, and then, with the flag set, for any.
+    responders: VecDeque<(MemberId, bool)>,
+    pending: Option<(MemberId, bool)>,
     search_at: Duration,
     search_count: u8,
     attach_at: Duration,
@@ -79,10 +81,21 @@ pub struct Relay {
 impl Relay {
     pub fn new(topology: Topology, member: MemberId) -> Self {
         let create_attachment = |stripe| {
-            let (responders, search_at, search_count) = Default::default();
-let (attach_at, parents, changed_at, suspected_misses) = Default::default();
+            let (responders, pending, search_at, search_count) = Default::default();
+            let (attach_at, parents, changed_at, suspected_misses) = Default::default();
             let (role, candidates) = (topology.get_role(member, stripe), topology.list_candidates(member, stripe));
-            Attachment { role, candidates, responders, search_at, search_count, attach_at, parents, changed_at, suspected_misses }
+            Attachment {
+                role,
+                candidates,
+                responders,
+                pending,
+                search_at,
+                search_count,
+                attach_at,
+                parents,
+                changed_at,
+                suspected_misses,
+            }
         };
         Self {
             attachments: (0..topology.stripe_count()).map(create_attachment).collect(),
@@ -184,12 +197,21 @@ impl Engine {
             && self.settings.uplink_bytes_per_second >= self.roster.budget.bytes_per_second.min(10_000_000)
     }
 
-    pub(super) fn handle_attach(&mut self, peer: MemberId) {
-        let is_accepted = self.is_relay() && self.try_add_child(peer);
+    pub(super) fn handle_optional_attach(&mut self, peer: MemberId) {
+        let max_count = self.get_max_child_count().min(self.relay.topology.even_child_count() * 110 / 100);
+        self.handle_attach(peer, if self.relay.children.len() < max_count { max_count } else { 0 });
+    }
+
+    pub(super) fn get_max_child_count(&self) -> usize {
+        self.relay.topology.max_child_count()
+    }
+
+    pub(super) fn handle_attach(&mut self, peer: MemberId, max_child_count: usize) {
+        let is_accepted = self.is_relay() && max_child_count > 0 && self.try_add_child(peer, max_child_count);
         self.send_reply(peer, &Packet::AttachReply { is_accepted });
     }
 
-    fn try_add_child(&mut self, member: MemberId) -> bool {
+    fn try_add_child(&mut self, member: MemberId, max_child_count: usize) -> bool {
         let Relay { topology, children, .. } = &mut self.relay;
         children.retain(|child| child.member != member);
         let stripe = topology.get_relay_stripe(self.member_id);
@@ -199,7 +221,7 @@ impl Engine {
         let rank = if topology.get_role(member, stripe) == Role::Branch { position } else { 2 * position + 2 };
         let index = children.partition_point(|child| child.rank <= rank);
         children.insert(index, Child { member, rank, expires_at: self.now + CHILD_LIFETIME });
-        if children.len() <= topology.max_child_count() {
+        if children.len() <= max_child_count {
             return true;
         }
         let displaced = children.pop().expect("a child was just inserted").member;
@@ -218,7 +240,8 @@ impl Engine {
         let refresh_at = self.now + ATTACH_REFRESH_INTERVAL;
         if !is_accepted {
             attachment.parents.retain(|parent| parent.member != peer);
-            if std::mem::take(&mut self.peers[peer].is_attach_pending) {
+            if let Some((_, is_forced)) = attachment.pending.take_if(|(member, _)| *member == peer) {
+                attachment.responders.extend((!is_forced).then_some((peer, true)));
                 attachment.attach_at = self.now;
             }
         } else if let Some(parent) = attachment.find_parent(peer) {
@@ -241,11 +264,12 @@ impl Engine {
         let stripe = self.relay.topology.get_relay_stripe(peer);
         let attachment = &mut self.relay.attachments[stripe];
         if attachment.candidates.contains(&peer)
-            && !attachment.responders.contains(&peer)
+            && !attachment.responders.iter().any(|&(member, _)| member == peer)
             && attachment.find_parent(peer).is_none()
             && (attachment.search_count > 2 || !self.peers[peer].was_faulty_parent)
         {
-            attachment.responders.push_back(peer);
+            let index = attachment.responders.partition_point(|&(_, is_forced)| !is_forced);
+            attachment.responders.insert(index, (peer, false));
             self.attach_next_responder(stripe);
         }
     }
@@ -255,11 +279,14 @@ impl Engine {
         if attachment.needs_parent()
             && self.now >= attachment.attach_at
             && !self.catch_up.is_far_behind
-            && let Some(candidate) = attachment.responders.pop_front()
+            && let Some((candidate, is_forced)) = attachment.responders.pop_front()
         {
             attachment.attach_at = self.now + ATTACH_TIMEOUT;
+            // On a busy network a missing parent costs more than an uneven tree.
+            let is_forced = is_forced || self.liveness.is_network_busy;
+            attachment.pending = Some((candidate, is_forced));
             self.peers[candidate].is_attach_pending = true;
-            self.send_packet(candidate, &Packet::Attach);
+            self.send_packet(candidate, if is_forced { &Packet::Attach } else { &Packet::AttachIfUnderloaded });
         }
     }
 
@@ -277,7 +304,7 @@ impl Engine {
 
     /// Confirms all parents and restarts the search for missing ones, after an outage of this node.
     pub(super) fn refresh_parents(&mut self) {
-self.peers.iter_mut().for_each(|peer| peer.was_faulty_parent = false);
+        self.peers.iter_mut().for_each(|peer| peer.was_faulty_parent = false);
         for attachment in &mut self.relay.attachments {
             (attachment.search_at, attachment.changed_at, attachment.search_count) = (self.now, self.now, 0);
             attachment.parents.iter_mut().for_each(|parent| parent.refresh_at = self.now);
@@ -306,7 +333,8 @@ self.peers.iter_mut().for_each(|peer| peer.was_faulty_parent = false);
                 let count = if is_first { FIRST_SEARCH_WIDTH } else { usize::MAX };
                 // A replaced parent is better than none, so it is eligible again after two searches.
                 let is_eligible = |member: &MemberId| {
-                    now >= self.peers[*member].banned_until && (attachment.search_count >= 2 || !self.peers[*member].was_faulty_parent)
+                    now >= self.peers[*member].banned_until
+                        && (attachment.search_count >= 2 || !self.peers[*member].was_faulty_parent)
                 };
                 probed.extend(attachment.candidates.iter().copied().filter(is_eligible).take(count));
                 attachment.search_at = now + if attachment.search_count < 2 { ATTACH_TIMEOUT } else { retry_delay };
