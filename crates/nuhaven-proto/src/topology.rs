@@ -56,11 +56,6 @@ impl Topology {
         self.stripe_count() * if has_branches { 13 } else { 18 } / 8
     }
 
-    /// The number of children per relay if all relays work and have equally many.
-    pub fn even_child_count(&self) -> usize {
-        self.stripe_count() + 2 * usize::from(self.relays[0].len() > MAX_SINGLE_LEVEL_RELAYS) - 1
-    }
-
     pub fn get_message_stripe(&self, name: Name) -> usize {
         mix(name.0.into()) as usize % self.stripe_count()
     }

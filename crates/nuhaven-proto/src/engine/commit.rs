@@ -46,10 +46,6 @@ impl Commits {
         batches.flat_map(|batch| &batch.deliveries).map(|(_, header)| header)
     }
 
-    pub fn is_frame_due(&self, now: Duration) -> bool {
-        self.needs_frame() && now >= self.frame_pacer.ready_at
-    }
-
     fn needs_frame(&self) -> bool {
         self.has_unframed_votes || !self.open.votes.is_empty()
     }

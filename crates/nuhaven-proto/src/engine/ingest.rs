@@ -118,11 +118,7 @@ impl Engine {
     }
 
     pub(super) fn poll_ingest(&mut self) {
-        // An echo that misses a frame waits for a whole vote interval.
-        if !self.ingest.batch.is_empty()
-            && (self.ingest.pacer.try_start(self.now, self.settings.batch_interval)
-                || self.commits.is_frame_due(self.now))
-        {
+        if !self.ingest.batch.is_empty() && self.ingest.pacer.try_start(self.now, self.settings.batch_interval) {
             self.verify_batch();
         }
     }

@@ -58,11 +58,9 @@ impl Engine {
                 && self.injector.direct_bucket.try_take(self.now, direct_rate, direct_cost));
         let rotation = self.injector.rotations.get(&stripe).copied().unwrap_or_default();
         if !is_direct {
-            roots.retain(|&root| root != self.member_id);
-            let first = self.member_id.index() % roots.len();
-            roots.rotate_left(first);
-            let offset = rotation * entry_count % roots.len();
+            let offset = (self.member_id.index() + rotation * entry_count) % roots.len();
             roots.rotate_left(offset);
+            roots.retain(|&root| root != self.member_id);
             roots.sort_by_key(|&root| !self.peers[root].is_responsive(self.now));
             roots.truncate(entry_count);
         }

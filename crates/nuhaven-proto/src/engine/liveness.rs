@@ -95,7 +95,6 @@ impl Engine {
         if std::mem::take(&mut state.is_probe_timed) {
             state.record_round_trip(self.now - probed_at);
         }
-        self.record_candidate_reply(peer);
         if let Some(bytes) = reply.latest_header {
             self.handle_own_header(peer, bytes);
         }

@@ -37,7 +37,6 @@ pub struct Peer {
     pub is_voter: bool,
     pub stream: Option<Box<VoteStream>>,
     pub is_attach_pending: bool,
-    pub was_faulty_parent: bool,
     /// Its last probe declined votes, so its queries do not subscribe.
     pub has_unsubscribed: bool,
     /// Consecutive pull timeouts, and the time until which this member is avoided for them.

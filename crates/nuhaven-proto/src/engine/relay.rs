@@ -12,7 +12,6 @@ use crate::types::{Class, MemberId, MessageRef, Transmit};
 use crate::wire::{Name, Packet};
 
 const ATTACH_TIMEOUT: Duration = Duration::from_millis(400);
-const FIRST_SEARCH_WIDTH: usize = 5;
 const ATTACH_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const CHILD_LIFETIME: Duration = Duration::from_secs(25);
 /// Pause after all candidates have been tried, on a busy and on an idle network.
@@ -48,12 +47,7 @@ struct Parent {
 struct Attachment {
     role: Role,
     candidates: Vec<MemberId>,
-    /// A search probes candidates and tries them in the order of their replies, which prefers nearby ones.
-    /// Each is asked once for spare capacity, and then, with the flag set, for any.
-    responders: VecDeque<(MemberId, bool)>,
-    pending: Option<(MemberId, bool)>,
-    search_at: Duration,
-    search_count: u8,
+    next_candidate: usize,
     attach_at: Duration,
     parents: Vec<Parent>,
     changed_at: Duration,
@@ -81,21 +75,9 @@ pub struct Relay {
 impl Relay {
     pub fn new(topology: Topology, member: MemberId) -> Self {
         let create_attachment = |stripe| {
-            let (responders, pending, search_at, search_count) = Default::default();
-            let (attach_at, parents, changed_at, suspected_misses) = Default::default();
+            let (next_candidate, attach_at, parents, changed_at, suspected_misses) = Default::default();
             let (role, candidates) = (topology.get_role(member, stripe), topology.list_candidates(member, stripe));
-            Attachment {
-                role,
-                candidates,
-                responders,
-                pending,
-                search_at,
-                search_count,
-                attach_at,
-                parents,
-                changed_at,
-                suspected_misses,
-            }
+            Attachment { role, candidates, next_candidate, attach_at, parents, changed_at, suspected_misses }
         };
         Self {
             attachments: (0..topology.stripe_count()).map(create_attachment).collect(),
@@ -197,21 +179,12 @@ impl Engine {
             && self.settings.uplink_bytes_per_second >= self.roster.budget.bytes_per_second.min(10_000_000)
     }
 
-    pub(super) fn handle_optional_attach(&mut self, peer: MemberId) {
-        let max_count = self.get_max_child_count().min(self.relay.topology.even_child_count() * 110 / 100);
-        self.handle_attach(peer, if self.relay.children.len() < max_count { max_count } else { 0 });
-    }
-
-    pub(super) fn get_max_child_count(&self) -> usize {
-        self.relay.topology.max_child_count()
-    }
-
-    pub(super) fn handle_attach(&mut self, peer: MemberId, max_child_count: usize) {
-        let is_accepted = self.is_relay() && max_child_count > 0 && self.try_add_child(peer, max_child_count);
+    pub(super) fn handle_attach(&mut self, peer: MemberId) {
+        let is_accepted = self.is_relay() && self.try_add_child(peer);
         self.send_reply(peer, &Packet::AttachReply { is_accepted });
     }
 
-    fn try_add_child(&mut self, member: MemberId, max_child_count: usize) -> bool {
+    fn try_add_child(&mut self, member: MemberId) -> bool {
         let Relay { topology, children, .. } = &mut self.relay;
         children.retain(|child| child.member != member);
         let stripe = topology.get_relay_stripe(self.member_id);
@@ -221,7 +194,7 @@ impl Engine {
         let rank = if topology.get_role(member, stripe) == Role::Branch { position } else { 2 * position + 2 };
         let index = children.partition_point(|child| child.rank <= rank);
         children.insert(index, Child { member, rank, expires_at: self.now + CHILD_LIFETIME });
-        if children.len() <= max_child_count {
+        if children.len() <= topology.max_child_count() {
             return true;
         }
         let displaced = children.pop().expect("a child was just inserted").member;
@@ -239,9 +212,9 @@ impl Engine {
         let attachment = &mut self.relay.attachments[self.relay.topology.get_relay_stripe(peer)];
         let refresh_at = self.now + ATTACH_REFRESH_INTERVAL;
         if !is_accepted {
-            attachment.parents.retain(|parent| parent.member != peer);
-            if let Some((_, is_forced)) = attachment.pending.take_if(|(member, _)| *member == peer) {
-                attachment.responders.extend((!is_forced).then_some((peer, true)));
+            let is_awaited = attachment.candidates[..attachment.next_candidate].last() == Some(&peer);
+            if is_awaited || attachment.find_parent(peer).is_some() {
+                attachment.parents.retain(|parent| parent.member != peer);
                 attachment.attach_at = self.now;
             }
         } else if let Some(parent) = attachment.find_parent(peer) {
@@ -250,43 +223,8 @@ impl Engine {
             attachment.parents.push(Parent { member: peer, refresh_at, unanswered_count: 0, fault_score: 0.0 });
             (attachment.changed_at, attachment.attach_at) = (self.now, self.now);
             attachment.suspected_misses.clear();
-            if !attachment.needs_parent() {
-                (attachment.search_count, attachment.search_at) = (0, self.now);
-            }
         } else {
             self.send_reply(peer, &Packet::Detach);
-        }
-        self.attach_next_responder(self.relay.topology.get_relay_stripe(peer));
-    }
-
-    /// Records that `peer` answered a probe.
-    pub(super) fn record_candidate_reply(&mut self, peer: MemberId) {
-        let stripe = self.relay.topology.get_relay_stripe(peer);
-        let attachment = &mut self.relay.attachments[stripe];
-        if attachment.candidates.contains(&peer)
-            && !attachment.responders.iter().any(|&(member, _)| member == peer)
-            && attachment.find_parent(peer).is_none()
-            && (attachment.search_count > 2 || !self.peers[peer].was_faulty_parent)
-        {
-            let index = attachment.responders.partition_point(|&(_, is_forced)| !is_forced);
-            attachment.responders.insert(index, (peer, false));
-            self.attach_next_responder(stripe);
-        }
-    }
-
-    fn attach_next_responder(&mut self, stripe: usize) {
-        let attachment = &mut self.relay.attachments[stripe];
-        if attachment.needs_parent()
-            && self.now >= attachment.attach_at
-            && !self.catch_up.is_far_behind
-            && let Some((candidate, is_forced)) = attachment.responders.pop_front()
-        {
-            attachment.attach_at = self.now + ATTACH_TIMEOUT;
-            // On a busy network a missing parent costs more than an uneven tree.
-            let is_forced = is_forced || self.liveness.is_network_busy;
-            attachment.pending = Some((candidate, is_forced));
-            self.peers[candidate].is_attach_pending = true;
-            self.send_packet(candidate, if is_forced { &Packet::Attach } else { &Packet::AttachIfUnderloaded });
         }
     }
 
@@ -296,17 +234,14 @@ impl Engine {
             attachment.parents.retain(|parent| parent.member != peer);
             attachment.attach_at = self.now;
             self.counters.parent_changes += 1;
-            self.peers[peer].was_faulty_parent = !self.catch_up.is_far_behind && !self.liveness.is_cut_off;
             self.send_packet(peer, &Packet::Detach);
-            self.attach_next_responder(self.relay.topology.get_relay_stripe(peer));
         }
     }
 
     /// Confirms all parents and restarts the search for missing ones, after an outage of this node.
     pub(super) fn refresh_parents(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.was_faulty_parent = false);
         for attachment in &mut self.relay.attachments {
-            (attachment.search_at, attachment.changed_at, attachment.search_count) = (self.now, self.now, 0);
+            (attachment.attach_at, attachment.changed_at, attachment.next_candidate) = (self.now, self.now, 0);
             attachment.parents.iter_mut().for_each(|parent| parent.refresh_at = self.now);
         }
     }
@@ -315,7 +250,7 @@ impl Engine {
         let now = self.now;
         self.relay.children.retain(|child| child.expires_at > now);
         let retry_delay = if self.liveness.is_network_busy { BUSY_RETRY_DELAY } else { IDLE_RETRY_DELAY };
-        let (mut faulty, mut requested, mut probed) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut faulty, mut requested) = (Vec::new(), Vec::new());
         for attachment in &mut self.relay.attachments {
             while attachment.suspected_misses.pop_front_if(|(missed_at, _)| *missed_at <= now).is_some() {
                 attachment.parents.iter_mut().for_each(|parent| parent.fault_score += 1.0 - LATE_SCORE);
@@ -328,21 +263,19 @@ impl Engine {
                     requested.push(parent.member);
                 }
             }
-            if attachment.needs_parent() && now >= attachment.search_at && !self.catch_up.is_far_behind {
-                let is_first = attachment.search_count == 0;
-                let count = if is_first { FIRST_SEARCH_WIDTH } else { usize::MAX };
-                // A replaced parent is better than none, so it is eligible again after two searches.
-                let is_eligible = |member: &MemberId| {
-                    now >= self.peers[*member].banned_until
-                        && (attachment.search_count >= 2 || !self.peers[*member].was_faulty_parent)
+            while attachment.needs_parent() && now >= attachment.attach_at && !self.catch_up.is_far_behind {
+                let Some(&candidate) = attachment.candidates.get(attachment.next_candidate) else {
+                    (attachment.next_candidate, attachment.attach_at) = (0, now + retry_delay);
+                    break;
                 };
-                probed.extend(attachment.candidates.iter().copied().filter(is_eligible).take(count));
-                attachment.search_at = now + if attachment.search_count < 2 { ATTACH_TIMEOUT } else { retry_delay };
-                attachment.search_count = attachment.search_count.saturating_add(1);
+                attachment.next_candidate += 1;
+                if attachment.find_parent(candidate).is_none() && now >= self.peers[candidate].banned_until {
+                    attachment.attach_at = now + ATTACH_TIMEOUT;
+                    self.peers[candidate].is_attach_pending = true;
+                    requested.push(candidate);
+                }
             }
         }
-        self.send_probes(probed, None);
-        (0..self.relay.attachments.len()).for_each(|stripe| self.attach_next_responder(stripe));
         faulty.into_iter().for_each(|parent| self.drop_parent(parent));
         requested.into_iter().for_each(|peer| self.send_packet(peer, &Packet::Attach));
     }

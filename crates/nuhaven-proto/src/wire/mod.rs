@@ -52,8 +52,6 @@ pub enum Packet {
     Unavailable(Vec<Target>),
     /// Asks to become or remain a child in the stripe that the receiver relays.
     Attach,
-    /// Like `Attach`, but only if the receiver has less than its even share of children.
-    AttachIfUnderloaded,
     AttachReply {
         is_accepted: bool,
     },
