@@ -7,6 +7,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nuhaven_client::types::NodeState;
 use nuhaven_proto::types::MemberId;
+use rustix::process::Signal;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout, timeout_at};
 
 use super::RunArguments;
@@ -28,6 +29,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const TIME_PER_REQUEST: Duration = Duration::from_millis(3);
 /// Bounds the size of the diagnostics.
 const MAX_SAMPLE_COUNT: u64 = 150;
+/// More node processes than this run at a lower priority, so that the harness keeps its deadlines under overload.
+const MAX_NODES_AT_EQUAL_PRIORITY: usize = 200;
 
 pub(super) struct Phases<'a> {
     arguments: &'a RunArguments,
@@ -106,12 +109,20 @@ impl<'a> Phases<'a> {
 
     /// Returns the start of the schedule.
     async fn start_nodes(&mut self, planned_start: Instant) -> Result<Instant> {
-        let (arguments, host, spawned_at) = (self.arguments, self.host, Instant::now());
+        let (arguments, host) = (self.arguments, self.host);
         self.start_progress("starting", host.nodes.len());
-        for node in self.progress.wrap_iter(host.nodes.iter()).take(host.nodes.len()) {
+        // Nodes stay stopped until all exist, because their handshake attempts would slow the remaining spawns.
+        for node in &host.nodes {
             node.process.spawn_child()?;
+            node.process.send_signal(Signal::STOP)?;
+            if host.nodes.len() > MAX_NODES_AT_EQUAL_PRIORITY {
+                node.process.lower_priority()?;
+            }
+            self.progress.inc(1);
             tokio::task::yield_now().await;
         }
+        let spawned_at = Instant::now();
+        host.nodes.iter().try_for_each(|node| node.process.send_signal(Signal::CONT))?;
         let default_timeout = Duration::from_secs(30 + host.nodes.len() as u64 / 10);
         let startup_timeout = arguments.startup_timeout.unwrap_or(default_timeout);
         let deadline = if arguments.start_at.is_some() { planned_start } else { spawned_at + startup_timeout };

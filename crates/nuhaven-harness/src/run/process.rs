@@ -9,7 +9,7 @@ use std::{fs, io::Write};
 use anyhow::{Context, Result};
 use nuhaven_node::federation::FederationNode;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal, setpriority_pgrp};
 use walkdir::WalkDir;
 
 const LOG_FILE: &str = "node.log";
@@ -49,6 +49,11 @@ impl NodeProcess {
 
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
         Ok(self.child.lock().as_ref().map_or(Ok(()), |child| kill_process(Pid::from_child(child), signal))?)
+    }
+
+    /// Gives all threads of the process the lowest scheduling priority.
+    pub fn lower_priority(&self) -> Result<()> {
+        Ok(self.child.lock().as_ref().map_or(Ok(()), |child| setpriority_pgrp(Some(Pid::from_child(child)), 19))?)
     }
 
     pub fn get_pid(&self) -> Option<u32> {
