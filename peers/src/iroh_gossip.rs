@@ -45,8 +45,7 @@ impl Driver for IrohDriver {
             .bind()
             .await?;
         let address = endpoint.bound_sockets()[0];
-        let mut membership = HyparviewConfig::default();
-        membership.active_view_capacity = setup.tuning.active_view_size;
+        let membership = HyparviewConfig { active_view_capacity: setup.tuning.active_view_size, ..Default::default() };
         let mut broadcast = PlumtreeConfig::default();
         broadcast.graft_timeout_1 = Duration::from_millis(setup.tuning.graft_timeout_ms);
         broadcast.graft_timeout_2 = broadcast.graft_timeout_1 / 2;

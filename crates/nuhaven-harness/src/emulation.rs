@@ -91,6 +91,7 @@ pub struct EmulationControl(Arc<Mutex<ControlState>>);
 struct ControlState {
     partition: HashSet<MemberId>,
     read_limit: Option<u64>,
+    max_sent_size: Option<usize>,
     raw_datagrams: Vec<(SocketAddr, Vec<u8>)>,
     capture_limit: usize,
     captured: Vec<(SocketAddr, Vec<u8>)>,
@@ -105,6 +106,11 @@ impl EmulationControl {
     /// Overrides the downlink rate, like a process that reads its socket slowly.
     pub fn set_read_limit(&self, bytes_per_second: Option<u64>) {
         self.lock_state().read_limit = bytes_per_second;
+    }
+
+    /// Drops the endpoint's outgoing datagrams that are larger than `size`.
+    pub fn set_max_sent_size(&self, size: usize) {
+        self.lock_state().max_sent_size = Some(size);
     }
 
     /// Sends `bytes` as one datagram from the node's own port and over its uplink, at the next flush.
@@ -198,8 +204,11 @@ impl Socket for EmulatedSocket {
         let copies =
             batch.iter().flat_map(|datagrams| datagrams.iter().map(|bytes| (datagrams.address, bytes.to_vec())));
         state.captured.extend(copies.take(capture_count));
+        let max_sent_size = state.max_sent_size;
         drop(state);
-        self.send_over_uplink(now, batch);
+        let Some(max_size) = max_sent_size else { return self.send_over_uplink(now, batch) };
+        let singles = batch.iter().flat_map(|all| all.iter().map(|bytes| Datagrams::from_single(all.address, bytes)));
+        self.send_over_uplink(now, &singles.filter(|single| single.bytes.len() <= max_size).collect::<Vec<_>>());
     }
 
     fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {

@@ -119,7 +119,7 @@ define_simulated_tests! {
 fn every_attack_above_the_transport_has_a_simulated_test() {
     let mut untested = Behavior::Mixed.list_attacks();
     untested.retain(|attack| !SIMULATED_ATTACKS.contains(&attack.to_string().replace('-', "_").as_str()));
-    assert_eq!(untested, [Behavior::LieDatagram, Behavior::FloodHandshake]);
+    assert_eq!(untested, [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::FloodHandshake]);
 }
 
 #[test]
@@ -146,4 +146,9 @@ fn real_nodes_tolerate_a_slow_reader() {
 #[test]
 fn real_nodes_tolerate_one_key_on_two_hosts() {
     assert_attack_is_tolerated(&run_behavior("equivocate-twin"), &["second_host_packets", "evidence_records"]);
+}
+
+#[test]
+fn real_nodes_tolerate_incomplete_packets() {
+    assert_attack_is_tolerated(&run_behavior("withhold-fragment"), &["incomplete_packets"]);
 }

@@ -57,6 +57,7 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::WithholdHalf => Box::new(withhold::FirstEcho::new(withhold::Service::Half)),
         Behavior::WithholdSlow => Box::new(withhold::FirstEcho::new(withhold::Service::Slow)),
         Behavior::WithholdHeader => Box::new(withhold::FirstEcho::new(withhold::Service::Header)),
+        Behavior::WithholdFragment => Box::new(transport::IncompletePackets),
         Behavior::WithholdSingle => Box::new(withhold::SingleRecipient),
         Behavior::WithholdPredict => Box::new(withhold::PredictedEcho::default()),
         Behavior::WithholdParent => Box::new(withhold::WithheldParent::default()),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use nuhaven_net::{Endpoint, UdpSocket, create_initiation};
-use nuhaven_proto::types::{Class, MemberId, Transmit};
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -46,6 +46,23 @@ impl Attack for SlowReader {
         context.counters.increment("slow_read_rounds");
         flood::send_pull(context);
         (0..10).for_each(|_| flood::send_subscription(context));
+    }
+}
+
+/// Sends only the short last datagram of each large packet, so that its receiver buffers it and asks for repairs.
+pub struct IncompletePackets;
+
+impl Attack for IncompletePackets {
+    fn run_round(&mut self, context: &mut Context) {
+        const MAX_SENT_SIZE: usize = 1000;
+        static CONTENT: [u8; MAX_PACKET_SIZE] = [0; MAX_PACKET_SIZE];
+        let Some(link) = &context.link else { return };
+        link.set_max_sent_size(MAX_SENT_SIZE);
+        while context.has_budget() {
+            let (victim, size) = (context.choose_victim(), context.rng.random_range(1..=MAX_PACKET_SIZE));
+            context.counters.increment("incomplete_packets");
+            context.send_bytes(victim, Class::Pull, Bytes::from_static(&CONTENT[..size]));
+        }
     }
 }
 
