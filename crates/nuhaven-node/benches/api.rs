@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -42,7 +43,7 @@ enum Scenario {
     /// Idle cost, and the latency of single publishes
     Idle { node_count: usize },
     /// Subscribers at one node of four, while another publishes
-    Subscribers { subscriber_count: usize, messages_per_second: u32 },
+    Subscribers { subscriber_count: NonZeroUsize, messages_per_second: u32 },
     /// Restart with a long log, and read all of it
     Replay { record_count: u32 },
     #[command(hide = true)]
@@ -55,7 +56,7 @@ fn main() -> Result<()> {
     match scenario.unwrap_or(Scenario::Idle { node_count: 10 }) {
         Scenario::Idle { node_count } => measure_idle(node_count, size),
         Scenario::Subscribers { subscriber_count, messages_per_second } => {
-            measure_subscribers(subscriber_count, messages_per_second, size, &query)
+            measure_subscribers(subscriber_count.get(), messages_per_second, size, &query)
         }
         Scenario::Replay { record_count } => measure_replay(record_count, size, &query),
         Scenario::Node { config_file } => nuhaven_node::run(&Config::load(&config_file)?),

@@ -10,9 +10,10 @@ use nuhaven_store::{Cursor, EntryBody, ReadError, ReadOptions, Reader};
 
 use super::encode::{JsonWriter, get_member_name, write_delivery};
 
-/// These two bound the memory that one stream holds.
-const MAX_CHUNK_RECORDS: u64 = 256;
-const MAX_CHUNK_MESSAGE_BYTES: usize = 128 << 10;
+const MAX_CHUNK_RECORDS: u64 = 512;
+/// The message bytes that open streams divide among their chunks, within [`CHUNK_MESSAGE_BYTES`] for each.
+const TOTAL_CHUNK_MESSAGE_BYTES: usize = 16 << 20;
+const CHUNK_MESSAGE_BYTES: Range<usize> = 64 << 10..512 << 10;
 /// About half a second of peak traffic with payloads.
 const MAX_CACHE_BYTES: usize = 8 << 20;
 const MAX_CACHE_CHUNKS: usize = 128;
@@ -108,9 +109,12 @@ impl Chunk {
         format: Format,
         after: Cursor,
         max_count: u64,
+        stream_count: usize,
     ) -> Result<Self, ReadError> {
         let max_count = max_count.min(MAX_CHUNK_RECORDS) as usize;
-        let options = ReadOptions { max_count, max_bytes: MAX_CHUNK_MESSAGE_BYTES, with_payload: format.with_payload };
+        let max_bytes =
+            (TOTAL_CHUNK_MESSAGE_BYTES / stream_count).clamp(CHUNK_MESSAGE_BYTES.start, CHUNK_MESSAGE_BYTES.end);
+        let options = ReadOptions { max_count, max_bytes, with_payload: format.with_payload };
         let entries = reader.read_entries(after, options)?;
         let mut output = Vec::with_capacity(entries.iter().map(|entry| estimate_size(&entry.body)).sum());
         let records = entries.iter().map(|entry| {

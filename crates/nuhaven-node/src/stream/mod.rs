@@ -180,10 +180,11 @@ impl DeliveryStream {
         if let Some(chunk) = streams.lock_cache().find(format, cursor) {
             return Ok(chunk);
         }
-        let api = self.api.clone();
-        let read_chunk = move || Chunk::read(&api.reader, &api.handle.get_roster(), format, cursor, max_count);
+        let (api, stream_count) = (self.api.clone(), streams.count_open());
+        let read_chunk =
+            move || Chunk::read(&api.reader, &api.handle.get_roster(), format, cursor, max_count, stream_count);
         let chunk = Arc::new(if is_tail { read_chunk() } else { run_blocking(read_chunk).await }?);
-        if is_tail && streams.count_open() > 1 {
+        if is_tail && stream_count > 1 {
             streams.lock_cache().insert(chunk.clone());
         }
         Ok(chunk)

@@ -30,7 +30,10 @@ impl Network {
         let bind_ports = |_| (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         let sockets: Vec<_> = (0..node_count).map(bind_ports).collect();
         let nodes = sockets.iter().enumerate().map(|(index, (socket, listener))| {
-            NodeSpec::new(index, socket.local_addr().unwrap(), listener.local_addr().unwrap())
+            let mut node = NodeSpec::new(index, socket.local_addr().unwrap(), listener.local_addr().unwrap());
+            node.config.network.vote_interval_ms = Some(5);
+            node.config.network.batch_interval_ms = Some(2);
+            node
         });
         let mut spec = FederationSpec { seed: [7; 32], budget: Budget::DEFAULT, nodes: nodes.collect() };
         spec.nodes.iter_mut().for_each(edit);
