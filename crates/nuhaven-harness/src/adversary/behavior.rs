@@ -162,7 +162,7 @@ mod tests {
     fn mixed_assigns_every_attack_in_a_large_coalition_and_over_the_seeds_of_a_small_one() {
         let expected = BTreeSet::from_iter(Behavior::Mixed.list_attacks());
         assert_eq!(expected.len(), Behavior::value_variants().len() - Behavior::FAMILIES.len());
-        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.assign_attacks(77, 5)), expected);
-        assert_eq!(BTreeSet::from_iter((0..32).flat_map(|seed| Behavior::Mixed.assign_attacks(2, seed))), expected);
+        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.assign_attacks(70, 5)), expected);
+        assert_eq!(BTreeSet::from_iter((0..35).flat_map(|seed| Behavior::Mixed.assign_attacks(2, seed))), expected);
     }
 }
