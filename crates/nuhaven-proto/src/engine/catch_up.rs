@@ -52,6 +52,8 @@ pub struct CatchUp {
     targets: BTreeMap<Slot, ChainTarget>,
     window: f32,
     has_unfetched: bool,
+    /// Part of the present backlog is pruned at peers.
+    has_floor: bool,
     fetch_timer: Timer,
     decay_timer: Timer,
     progressed_at: Duration,
@@ -84,6 +86,7 @@ impl CatchUp {
 
     pub fn set_floor(&mut self, last_pruned: Slot, last_id: Option<MessageId>) {
         if let Some(target) = self.targets.get_mut(&last_pruned.chain()) {
+            self.has_floor = true;
             target.floor = target.floor.max(Some((last_pruned.index(), last_id)));
         }
     }
@@ -114,7 +117,7 @@ impl Engine {
             return;
         }
         if catch_up.targets.is_empty() {
-            (catch_up.window, catch_up.progressed_at) = (INITIAL_WINDOW, self.now);
+            (catch_up.window, catch_up.progressed_at, catch_up.has_floor) = (INITIAL_WINDOW, self.now, false);
         }
         let new_target = ChainTarget { next_index, next_fetch_index: next_index, ..ChainTarget::default() };
         catch_up.targets.entry(slot.chain()).or_insert(new_target).last_index = slot.index();
@@ -224,19 +227,20 @@ impl Engine {
         let Some(target) = self.catch_up.targets.get_mut(&chain) else { return };
         let head = chain.with_index(target.next_index);
         let entry = self.table.find_by_slot(head).map(|handle| &self.table[handle]).filter(|entry| entry.has_body());
-        let is_unobtainable = match (entry, self.pulls.by_target.get(&Target::Slot(head))) {
-            (Some(entry), _) => entry.is_unconfirmed(),
-            (None, Some(pull)) if pull.is_backlog => pull.attempt_count >= GAP_ATTEMPT_COUNT,
+        let attempt_count = match (entry, self.pulls.by_target.get(&Target::Slot(head))) {
+            (Some(entry), _) => GAP_ATTEMPT_COUNT * u32::from(entry.is_unconfirmed()),
+            (None, Some(pull)) if pull.is_backlog => pull.attempt_count,
             (None, _) => {
                 (target.next_fetch_index, self.catch_up.has_unfetched) = (target.next_index, true);
-                false
+                0
             }
         };
-        let Some((floor_index, floor_id)) = target.floor.filter(|&(index, _)| is_unobtainable && index >= head.index())
-        else {
+        let Some((floor_index, floor_id)) = target.floor.filter(|&(index, _)| index >= head.index()) else {
+            // Peers may have pruned it since the last round.
+            self.catch_up.needs_round |= self.catch_up.has_floor && attempt_count >= GAP_ATTEMPT_COUNT / 2;
             return;
         };
-        if self.liveness.is_cut_off {
+        if attempt_count < GAP_ATTEMPT_COUNT || self.liveness.is_cut_off {
             return;
         }
         let floor = chain.with_index(floor_index);
