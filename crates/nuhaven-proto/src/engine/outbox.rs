@@ -7,8 +7,9 @@ use super::{Engine, Event, Published};
 use crate::message::Header;
 use crate::types::{KeyHash, MessageId, MessageRef, Seq};
 
-/// A message of an old roster that stalls this long on a connected node has too few voters left.
-const OLD_ROSTER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
+/// log record is damaged.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Pending {
     pub header: Header,
@@ -127,7 +128,7 @@ impl Engine {
         let slot = header.slot();
         let waited_since = entry.created_at.max(self.degraded_at);
         if !self.is_echo_allowed(slot)
-            || (self.now >= waited_since + OLD_ROSTER_TIMEOUT && self.is_roster_depleted(slot))
+            || (self.now >= waited_since + STALL_TIMEOUT && (self.is_roster_depleted(slot) || !entry.has_body()))
         {
             return false;
         }

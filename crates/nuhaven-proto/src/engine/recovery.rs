@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
+
 use super::Engine;
 use super::table::Body;
 use crate::message::Header;
@@ -9,16 +11,19 @@ use crate::types::{MessageRef, Slot, Votes};
 
 /// Bounds the walk from a blocked message to the cause.
 const MAX_DEPENDENCY_DEPTH: usize = 256;
+/// How long a sender asks peers for its own damaged pending messages before it forks its chain without them.
+const OWN_REPAIR_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub struct Recovery {
     /// The undelivered targets of the first complete round.
     targets: Option<Vec<Slot>>,
     ends_after: Duration,
+    repair_deadline: Option<Duration>,
 }
 
 impl Recovery {
     pub fn new(ends_after: Duration) -> Self {
-        Self { targets: None, ends_after }
+        Self { targets: None, ends_after, repair_deadline: None }
     }
 }
 
@@ -57,11 +62,16 @@ impl Engine {
         self.catch_up.needs_round |= is_truncated;
         if let Some(recovery) = self.recovery.as_mut().filter(|_| !is_truncated) {
             recovery.targets.get_or_insert_with(|| self.catch_up.list_targets());
+            recovery.repair_deadline.get_or_insert(self.now + OWN_REPAIR_TIMEOUT);
         }
     }
 
     pub(super) fn maintain_recovery(&mut self) {
-        let Some(Recovery { targets: Some(targets), ends_after }) = &mut self.recovery else { return };
+        let repair_deadline = self.recovery.as_ref().and_then(|recovery| recovery.repair_deadline);
+        if repair_deadline.is_some_and(|deadline| self.now < deadline) && self.pull_own_damaged_messages() {
+            return;
+        }
+        let Some(Recovery { targets: Some(targets), ends_after, .. }) = &mut self.recovery else { return };
         targets.retain(|&slot| !self.frontier.contains(slot));
         if self.now < *ends_after || !targets.clone().into_iter().all(|slot| self.is_blocked_by_unconfirmed(slot)) {
             return;
@@ -72,6 +82,28 @@ impl Engine {
         self.table.tallies.changed.extend(handles);
         self.repair_outbox();
         self.reinject_outbox();
+    }
+
+    /// Pulls the own messages whose echo is in the log without the message, and returns those that have arrived to
+    /// the outbox. Returns whether any is still missing.
+    fn pull_own_damaged_messages(&mut self) -> bool {
+        let mut is_any_missing = false;
+        for handle in self.table.range(Slot::range_of(self.member_id)).collect::<Vec<_>>() {
+            let entry = &self.table[handle];
+            if entry.is_closed
+                || !entry.votes.contains(Votes::ECHO)
+                || self.outbox.find_by_id(entry.reference.id).is_some()
+            {
+                continue;
+            }
+            if let Some(header) = entry.header.clone().filter(|_| entry.has_body()) {
+                self.outbox.insert(header, self.commits.request_batch());
+            } else if let Some(&voter) = self.voters.choose(&mut self.rng) {
+                is_any_missing = true;
+                self.record_slot_hint(voter, entry.slot(), Duration::ZERO);
+            }
+        }
+        is_any_missing
     }
 
     /// A target counts only if the sample confirms the ids up to it. Otherwise liars that claim an index and then
