@@ -191,7 +191,9 @@ impl Attack for NameCollision {
         let mut draft = context.create_draft(64);
         let message = context.extend_chain(&draft);
         let (slot, name) = (draft.slot, Name::from_slot(draft.slot));
-        draft.prev = self.colliding_tip.filter(|tip| tip.slot.index() + 1 == slot.index() && tip.slot.index() < MAX_COLLIDING_INDEX);
+        draft.prev = self
+            .colliding_tip
+            .filter(|tip| tip.slot.index() + 1 == slot.index() && tip.slot.index() < MAX_COLLIDING_INDEX);
         let get_newer_slot = |incarnation| Slot { seq: Seq::new(slot.seq.roster_version(), incarnation, 0), ..slot };
         draft.slot = match draft.prev {
             Some(prev) => prev.slot.with_index(slot.index()),

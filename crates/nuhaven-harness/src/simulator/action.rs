@@ -111,6 +111,7 @@ impl Simulation {
                 let node = &mut self.nodes[index];
                 let location = node.file_system.flip_random_bit(node.rng.random());
                 tracing::info!(?location);
+                node.client.iter_mut().for_each(|client| client.handle_disk_damage());
             }
             Action::SetClock { node, offset_micros } => self.nodes[node].clock_offset_micros = offset_micros,
             Action::SetLoss(probability) => self.environment.network.set_loss(probability),

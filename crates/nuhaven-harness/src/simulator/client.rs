@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nuhaven_proto::engine::{Engine, Event, PublishError, Published};
+use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::{Content, Header};
+use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
 use nuhaven_store::{Cursor, Delivery, EntryBody, ReadError, ReadOptions, Reader};
 
@@ -33,6 +35,11 @@ pub struct Client {
     waiting: Vec<Request>,
     retry_at: Option<Nanos>,
     pending: BTreeMap<MessageId, (Request, Published)>,
+    /// Requests that were answered as pending. They must be delivered without a retry unless the disk fails.
+    accepted: Vec<Request>,
+    is_disk_damaged: bool,
+    /// The bytes that the store had written when this client last reached the end of the log.
+    written_bytes: u64,
     cursor: Option<Cursor>,
     /// The cursor at the time of the data directory's snapshot.
     snapshot_cursor: Option<Cursor>,
@@ -57,10 +64,19 @@ impl Client {
         scheduled.unwrap_or(Nanos::MAX).min(self.retry_at.unwrap_or(Nanos::MAX))
     }
 
-    /// Queues the unconfirmed requests for a retry under their idempotency keys.
-    pub fn handle_disconnect(&mut self) {
-        self.waiting.extend(std::mem::take(&mut self.pending).into_values().map(|(request, _)| request));
+    /// Queues the unconfirmed requests for a retry under their idempotency keys, except half of the durable ones.
+    pub fn handle_disconnect(&mut self, durable_batch: u64) {
+        for (request, published) in std::mem::take(&mut self.pending).into_values() {
+            let is_accepted = published.batch <= durable_batch && request.publication % 2 == 1 && !self.is_disk_damaged;
+            if is_accepted { &mut self.accepted } else { &mut self.waiting }.push(request);
+        }
         self.waiting.sort_by_key(|request| request.publication);
+        self.written_bytes = 0;
+    }
+
+    pub fn handle_disk_damage(&mut self) {
+        self.is_disk_damaged = true;
+        self.waiting.append(&mut self.accepted);
     }
 
     pub fn take_snapshot(&mut self) {
@@ -70,11 +86,13 @@ impl Client {
 
     pub fn restore_snapshot(&mut self, at: Duration) {
         self.cursor = self.snapshot_cursor;
+        self.waiting.append(&mut self.accepted);
         self.history.record_rollback(at);
     }
 
     pub fn handle_wipe(&mut self, at: Duration) {
         self.cursor = None;
+        self.waiting.append(&mut self.accepted);
         self.history.record_wipe(at);
     }
 
@@ -139,10 +157,17 @@ impl Client {
     pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
         let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;
         let mut cursor = self.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
+        let written_bytes = reader.get_statistics().written_bytes;
+        let retention_bytes = environment.scenario.arguments.retention_bytes.unwrap_or(u64::MAX);
         while cursor != reader.get_end_cursor() {
             let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
                 Ok(entries) if !entries.is_empty() => entries,
                 Ok(_) | Err(ReadError::Damaged(_)) => return,
+                // A catch-up burst of about the log's size limit prunes records before any client can read them.
+                Err(ReadError::Pruned { .. }) if written_bytes - self.written_bytes > retention_bytes / 4 => {
+                    cursor = self.skip_pruned_entries(environment, reader);
+                    continue;
+                }
                 Err(error) => {
                     let node = self.history.node;
                     violations.add(
@@ -161,10 +186,32 @@ impl Client {
             }
             self.cursor = Some(cursor);
         }
+        (self.cursor, self.written_bytes) = (Some(cursor), written_bytes);
+    }
+
+    /// Records the pruned entries that this client has not read as gaps, and returns the oldest cursor.
+    fn skip_pruned_entries(&mut self, environment: &Environment, reader: &Reader) -> Cursor {
+        let (catalog, log, mut frontier) = (environment.catalog.read(), &self.history.log, Frontier::default());
+        let delivered = log.deliveries.iter().map(|delivery| catalog.versions()[delivery.version as usize].slot);
+        delivered.chain(log.gaps.iter().map(|(_, gap)| gap.last)).for_each(|slot| frontier.advance(slot, None, None));
+        let (cursor, pruned) = reader.get_pruned_frontier();
+        for last in pruned.into_iter().filter(|last| !frontier.contains(*last)) {
+            self.history.record_gap(Gap { first_index: frontier.get_next_index(last), last, last_id: None });
+        }
+        *self.cursor.insert(cursor)
+    }
+
+    /// Whether every request is delivered here, and the log holds every message that any client has read.
+    pub fn has_converged(&self, environment: &Environment) -> bool {
+        let is_received =
+            |request: &Request| self.versions.get(request.publication as usize).is_some_and(Option::is_some);
+        self.iter_unconfirmed().next().is_none()
+            && self.accepted.iter().all(is_received)
+            && self.has_all_messages(environment)
     }
 
     /// Whether the log holds every message of the catalog, as a delivery or inside a gap.
-    pub fn has_all_messages(&self, environment: &Environment) -> bool {
+    fn has_all_messages(&self, environment: &Environment) -> bool {
         let catalog = environment.catalog.read();
         let skipped_count = match self.history.log.gaps.is_empty() {
             true => 0,

@@ -177,9 +177,7 @@ impl Simulation {
         while self.time < progress_at + CONVERGENCE_TIMEOUT {
             self.run_steps(self.time + CONVERGENCE_CHECK_INTERVAL);
             let mut clients = self.iter_clients().filter(|client| self.availability.is_available(client.history.node));
-            if clients
-                .all(|client| client.iter_unconfirmed().next().is_none() && client.has_all_messages(&self.environment))
-            {
+            if clients.all(|client| client.has_converged(&self.environment)) {
                 return;
             }
             let logs = self.iter_clients().map(|client| &client.history.log);

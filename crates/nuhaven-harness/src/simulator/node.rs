@@ -155,6 +155,7 @@ impl Node {
         self.check_sample();
         self.collect_results();
         let Some(mut process) = self.process.take() else { return };
+        self.client.iter_mut().for_each(|client| client.handle_disconnect(process.protocol.engine().durable_batch()));
         if process.disk.write_end() != Nanos::MAX {
             self.file_system.set_operation_limit(Some(self.rng.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)));
             // The process ends before it can act on the result.
@@ -164,7 +165,6 @@ impl Node {
         drop(process);
         self.file_system.set_operation_limit(None);
         self.transport.clear();
-        self.client.iter_mut().for_each(Client::handle_disconnect);
     }
 
     /// Records the counters and the evidence of the process. Call it once per process.

@@ -194,3 +194,34 @@ fn second_disk_loss_with_a_slow_clock_does_not_reuse_an_unseen_incarnation() {
     simulation.apply_operation_at(8000, Heal, []);
     assert_eq!(simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
 }
+
+/// Node 0 publishes a large message on a partition with `witnesses`, and then that message is damaged on its disk.
+fn damage_pending_message(witnesses: &[usize]) -> Simulation {
+    let mut script = Script::new().with_load(100..200, 0..1);
+    script.publications[0].size = 65_536;
+    let mut simulation = script.start();
+    simulation.apply_operation_at(0, Partition, [&[0], witnesses].concat());
+    simulation.apply_at(6000, Action::FlipBit { node: 0 });
+    simulation
+}
+
+#[test]
+fn damaged_pending_message_does_not_block_its_sender() {
+    let mut simulation = damage_pending_message(&[]);
+    simulation.apply_operation_at(6000, Heal, []);
+    // The restart makes the client publish the lost message again.
+    simulation.apply_operation_at(12_000, Kill, [0]);
+    assert_eq!(simulation.list_deliveries(1).iter().map(|version| version.publication).collect::<Vec<_>>(), [Some(1)]);
+    simulation.apply_operation_at(12_000, Restart, [0]);
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn sender_repairs_its_damaged_pending_message_instead_of_forking() {
+    let mut simulation = damage_pending_message(&[1, 2, 3, 4, 5, 6, 7]);
+    for operation in [Kill, Heal, Restart] {
+        simulation.apply_operation_at(6000, operation, [0]);
+    }
+    assert_eq!(count_incarnations(&mut simulation, 0), 1);
+    simulation.assert_all_delivered();
+}
