@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// The interval between iterations under sustained load.
+/// The interval between iterations under sustained load. See `journal/node-driver.md` for other values.
 const TICK: Duration = Duration::from_millis(5);
 /// Iterations that may run without delay after an idle period.
 const BURST_ITERATIONS: u32 = 200;
