@@ -29,3 +29,6 @@ changed (20 seeds each):
 
 **A test was wrong.** Its faulty peers always advertised a false newer version, so they were never asked for an older one, and
 the assertion that the attack took place failed. They now advertise the true version in that case. Limits and seeds did not change.
+
+A model-labelled review found that this replacement was not as strict: no case was left in which false newer versions compete
+with the fetch of an older one. The test now runs both advertisement patterns for every seed, with the same limit.

@@ -3,7 +3,7 @@
 //! A signature `(R, s)` by key `A` is valid if `s` is canonical, `A` and `R` decode to curve points, and its residual
 //! `R + kA - sB` has small order, where `k = SHA-512(R || A || id)`. A batch sums the residuals, each multiplied by a
 //! random nonzero 127-bit weight. For one signature that test is exact; for more, it accepts an invalid signature
-//! with a probability of at most 2^-126.
+//! with a probability of at most 2^-126 in each of the up to eight sums that bisection tests it in.
 
 use curve25519_dalek::Scalar;
 use foldhash::HashMap;

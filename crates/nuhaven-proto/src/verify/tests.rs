@@ -10,13 +10,14 @@ use super::*;
 use crate::keys::NodeKey;
 use crate::message::{Content, Draft};
 
+fn verify_with_reference(item: &SignedId) -> bool {
+    let key = ed25519_zebra::VerificationKey::try_from(item.key);
+    key.and_then(|key| key.verify(&item.signature.into(), &item.id)).is_ok()
+}
+
 /// Returns the number of valid signatures.
 fn assert_matches_reference(items: &[SignedId]) -> usize {
-    let verify_single = |item: &SignedId| {
-        let key = ed25519_zebra::VerificationKey::try_from(item.key);
-        key.and_then(|key| key.verify(&item.signature.into(), &item.id)).is_ok()
-    };
-    let expected: Vec<bool> = items.iter().map(verify_single).collect();
+    let expected: Vec<bool> = items.iter().map(verify_with_reference).collect();
     for batch_size in [1, 2, 7, 8, 9, 41, 600] {
         let seed = [batch_size as u8; 32];
         for mut verifier in [BatchVerifier::new(seed), BatchVerifier::new_portable(seed)] {
@@ -112,6 +113,45 @@ fn every_flipped_bit_is_located_among_valid_signatures() {
     }
     items.shuffle(&mut rng);
     assert_eq!(assert_matches_reference(&items), 3_000 - 1_024);
+}
+
+#[test]
+#[ignore = "takes several minutes; run it after a change to the group arithmetic"]
+fn million_random_signatures_match_the_reference() {
+    let mut rng = ChaCha8Rng::seed_from_u64(6);
+    let (mut verifier, encodings) = (BatchVerifier::new([6; 32]), list_boundary_encodings());
+    // Returns an encoding and the discrete logarithm of its prime-order part, or zero for a boundary encoding.
+    let generate_point = |rng: &mut ChaCha8Rng, boundary_probability| {
+        if rng.random_bool(boundary_probability) {
+            return (encodings[rng.random_range(0..encodings.len())], Scalar::ZERO);
+        }
+        let scalar = Scalar::from_bytes_mod_order(rng.random());
+        ((EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[rng.random_range(0..8)]).compress().0, scalar)
+    };
+    let mut counts = [0; 2];
+    while counts[0] + counts[1] < 1_000_000 {
+        let fault_probability = [0.0, 0.01, 0.3][rng.random_range(0..3)];
+        let (mut key, mut secret) = generate_point(&mut rng, fault_probability);
+        let mut batch = Vec::new();
+        for _ in 0..=rng.random_range(0..300) >> rng.random_range(0..6) {
+            if rng.random() {
+                (key, secret) = generate_point(&mut rng, fault_probability);
+            }
+            let ((nonce_point, nonce), id) = (generate_point(&mut rng, fault_probability), rng.random());
+            let hash = Sha512::digest([nonce_point, key, id].as_flattened());
+            let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+            let mut signature = join_signature(nonce_point, response.to_bytes());
+            signature[rng.random_range(0..64)] ^=
+                u8::from(rng.random_bool(fault_probability)) << rng.random_range(0..8);
+            batch.push(SignedId { key, id, signature });
+        }
+        for (item, is_valid) in batch.iter().zip(verifier.batcher.verify_batch(&batch)) {
+            assert_eq!(is_valid, verify_with_reference(item), "{item:?}");
+            counts[usize::from(is_valid)] += 1;
+        }
+    }
+    println!("invalid and valid signatures: {counts:?}");
+    assert!(counts.iter().all(|count| *count > 100_000));
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -15,6 +15,8 @@ struct Network {
     peer_count: u16,
     faulty_count: u16,
     loss_probability: f64,
+    /// Whether faulty peers advertise a false newer version to a node that lacks only older versions.
+    is_version_always_false: bool,
 }
 
 #[derive(Debug, Default)]
@@ -40,7 +42,8 @@ impl Network {
             for peer in 0..self.faulty_count {
                 // A false version would exclude a faulty peer from the requests for older versions.
                 let is_current = history.current_version() == self.honest_history.current_version();
-                let version = if is_current { history.current_version() } else { u16::MAX };
+                let version =
+                    if is_current && !self.is_version_always_false { history.current_version() } else { u16::MAX };
                 sync.handle_advertisement(now, MemberId(peer), version, &history);
             }
             let honest_peer = MemberId(rng.random_range(self.faulty_count..self.peer_count));
@@ -49,9 +52,9 @@ impl Network {
             for (peer, request) in sync.poll_packets(now, &history) {
                 let mut server = RosterSync::default();
                 server.handle_packet(now, MemberId(0), request, &mut self.honest_history.clone());
-                let Some((_, mut response)) = server.poll_packets(now, &self.honest_history).pop() else { continue };
                 let fault = (peer.0 < self.faulty_count).then_some(peer.0 % 4);
                 outcome.fault_count += usize::from(fault.is_some());
+                let Some((_, mut response)) = server.poll_packets(now, &self.honest_history).pop() else { continue };
                 match (fault, &mut response) {
                     (Some(0), _) | (Some(2), RosterPacket::Chunk { .. }) => continue,
                     (Some(1), RosterPacket::Manifest(manifest)) => **manifest = Manifest::clone(&forged.manifest),
@@ -72,7 +75,13 @@ impl Network {
 }
 
 fn create_honest_network(chain: &[SignedRoster]) -> Network {
-    Network { honest_history: create_history(chain), peer_count: 1, faulty_count: 0, loss_probability: 0.0 }
+    Network {
+        honest_history: create_history(chain),
+        peer_count: 1,
+        faulty_count: 0,
+        loss_probability: 0.0,
+        is_version_always_false: false,
+    }
 }
 
 #[test]
@@ -115,13 +124,14 @@ fn complete_change_arrives_within_five_seconds_despite_faulty_peers_and_loss() {
         let change = chain[0]
             .create_successor(SEED, |draft| draft.members.iter_mut().for_each(|member| member.quota = Quota::HUB));
         chain.push(change.unwrap());
-        let network = Network {
+        let mut network = Network {
             peer_count: member_count,
             faulty_count: member_count / 5,
             loss_probability: 0.1,
             ..create_honest_network(&chain)
         };
-        for seed in 0..20 {
+        for (seed, is_version_always_false) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+            network.is_version_always_false = is_version_always_false;
             let outcome = network.synchronize_node(create_history(&chain[seed % 2..=seed % 2]), seed as u64);
             println!("{member_count} members: {outcome:?}");
             assert!(outcome.fault_count > 0 && outcome.elapsed <= Duration::from_secs(5));
