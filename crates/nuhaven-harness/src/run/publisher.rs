@@ -6,7 +6,7 @@ use anyhow::Result;
 use nuhaven_client::Publication as Request;
 use nuhaven_client::types::{MessageState, Receipt};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::state::{Host, Node};
 use crate::checker::Promise;
@@ -58,8 +58,7 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     let publication = &host.scenario.publications[index as usize];
     let mut versions = Vec::new();
     for link in &publication.links {
-        let delivery = node.observation.lock().watch_publication(*link);
-        versions.push(delivery.await?);
+        versions.extend(wait_for_link(host, node, *link).await);
     }
     versions.extend(node.observation.lock().position.last_byzantine_version.filter(|_| publication.cites_byzantine));
     let mut request = Request {
@@ -79,11 +78,11 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
             // A pending message must be delivered without another request, unless the node loses its disk.
             Ok(_) => {
                 host.client_counters.lock().add("publish_pending", 1);
-                let mut delivery = node.observation.lock().watch_publication(index);
                 while count_disk_losses() == disk_loss_count {
-                    if timeout(RETRY_DELAY, &mut delivery).await.is_ok() {
+                    if node.observation.lock().position.find_version(index).is_some() {
                         return Ok(());
                     }
+                    sleep(RETRY_DELAY).await;
                 }
             }
             Err(error) => {
@@ -91,13 +90,37 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
                 // After a disk loss the node may not have delivered the links again yet.
                 let is_transient = error.is_transient() || is_link_unknown && count_disk_losses() > 0;
                 if is_link_unknown && host.scenario.arguments.retention_bytes.is_some() {
+                    let link_count = request.links.len();
                     remove_pruned_links(host, node, &mut request.links).await;
+                    if request.links.len() < link_count {
+                        continue;
+                    }
                 } else if !is_transient {
                     return Err(error.into());
                 }
                 host.count_error("publish", &error);
                 sleep(RETRY_DELAY).await;
             }
+        }
+    }
+}
+
+/// Returns the catalog index of publication `link` once `node` has delivered it, or `None` if a gap contains it.
+async fn wait_for_link(host: &Host, node: &Node, link: u32) -> Option<u32> {
+    loop {
+        let delivery = node.observation.lock().watch_publication(link);
+        let gaps = node.observation.lock().history.log.gaps.clone();
+        if !gaps.is_empty()
+            && let Some(version) =
+                host.honest_nodes().find_map(|other| other.observation.lock().position.find_version(link))
+        {
+            let slot = host.records.catalog.lock().versions()[version as usize].slot;
+            if gaps.iter().any(|(_, gap)| (gap.last.with_index(gap.first_index)..=gap.last).contains(&slot)) {
+                return None;
+            }
+        }
+        if let Ok(version) = delivery.await {
+            return Some(version);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use std::{fmt::Display, time::Duration};
 
 use nuhaven_client::Client;
+use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::MessageId;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -140,6 +141,12 @@ impl Observation {
             None => self.waiters.entry(publication).or_default().push(sender),
         }
         receiver
+    }
+
+    /// Closes the receivers of [`Self::watch_publication`], because the gap may contain their publications.
+    pub fn record_gap(&mut self, gap: Gap) {
+        self.history.record_gap(gap);
+        self.waiters.clear();
     }
 
     pub fn record_snapshot(&mut self) {

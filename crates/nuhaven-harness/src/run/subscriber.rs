@@ -57,7 +57,7 @@ pub(super) fn record_line(host: &Host, node: &Node, text: &[u8]) -> Result<()> {
             let first_index = Seq(gap.first_seq).index();
             let skipped_count = (first_index..=last.index()).count();
             let mut observation = node.observation.lock();
-            observation.history.record_gap(Gap { first_index, last, last_id: None });
+            observation.record_gap(Gap { first_index, last, last_id: None });
             observation.position.cursor = gap.cursor.into_bytes();
             observation.position.message_count += skipped_count;
             if host.scenario.is_honest(last.sender.index()) {
