@@ -23,6 +23,8 @@ enum Command {
     Run(Box<run::RunArguments>),
     /// Check and report a run on several hosts from their summary files
     Merge(run::MergeArguments),
+    /// Measure one real node under the traffic of a large network
+    BenchNode(run::BenchNodeArguments),
     #[command(hide = true)]
     Node(run::NodeArguments),
     /// Check a scenario and print its size, without running it
@@ -38,6 +40,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Run(arguments) => run::run_scenario(&arguments, json),
         Command::Merge(arguments) => run::merge_directory(&arguments, json),
+        Command::BenchNode(arguments) => run::run_node_benchmark(&arguments, json),
         Command::Node(arguments) => run::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Plan(arguments) => print_plan(&arguments, json),
         Command::Generate(arguments) => nuhaven_harness::generate::print_trace(&arguments),

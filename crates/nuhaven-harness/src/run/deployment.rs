@@ -92,6 +92,11 @@ impl Deployment {
     }
 }
 
+/// A loopback address derived from the process id keeps concurrent runs apart.
+pub(super) fn get_private_loopback() -> Ipv4Addr {
+    Ipv4Addr::from_bits(0x7f40_0000 | std::process::id())
+}
+
 fn list_hosts(arguments: &RunArguments) -> Result<Vec<String>> {
     if let Some(path) = &arguments.hosts_file {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read --hosts-file {path:?}"))?;
@@ -99,8 +104,7 @@ fn list_hosts(arguments: &RunArguments) -> Result<Vec<String>> {
         return Ok(hosts.filter(|host| !host.is_empty()).map(str::to_owned).collect());
     }
     if arguments.hosts.is_empty() {
-        // A loopback address derived from the process id keeps concurrent runs apart.
-        return Ok(vec![Ipv4Addr::from_bits(0x7f40_0000 | std::process::id()).to_string()]);
+        return Ok(vec![get_private_loopback().to_string()]);
     }
     Ok(arguments.hosts.clone())
 }

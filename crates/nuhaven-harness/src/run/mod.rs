@@ -1,6 +1,7 @@
 //! `run`: one process per node, driven through the HTTP API.
 
 mod arguments;
+mod bench_node;
 mod child;
 mod deployment;
 mod injector;
@@ -22,6 +23,7 @@ use std::{fs, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use arguments::RunArguments;
+pub use bench_node::{BenchNodeArguments, run_node_benchmark};
 pub use child::{NodeArguments, run_node};
 pub use merge::{MergeArguments, merge_directory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -93,8 +95,7 @@ fn run_host(
     directory: &std::path::Path,
     result: &mut HostSummary,
 ) -> Result<()> {
-    let max_files = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: max_files, maximum: max_files })?;
+    raise_file_limit()?;
     let (now, unix_now) = (Instant::now(), UNIX_EPOCH.elapsed()?);
     let unix_start = arguments.start_at.unwrap_or_else(|| unix_now + estimate_start_delay(arguments, scenario));
     ensure!(
@@ -129,6 +130,12 @@ fn run_host(
     }
     (result.summary, result.diagnostics) = summarize_host(&host, phases, end);
     outcome.and(shutdown)
+}
+
+fn raise_file_limit() -> Result<()> {
+    let max_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: max_files, maximum: max_files })?;
+    Ok(())
 }
 
 fn has_timed_attacks(scenario: &Scenario) -> bool {

@@ -112,7 +112,7 @@ async fn sample_node(node: &Node) -> Option<CounterMap> {
 }
 
 /// Returns the counters and the gauges of a Prometheus document. Label values become part of the name.
-fn parse_metrics(text: &str) -> (CounterMap, CounterMap) {
+pub(super) fn parse_metrics(text: &str) -> (CounterMap, CounterMap) {
     let (mut counters, mut gauges) = (CounterMap::default(), CounterMap::default());
     for (series, value) in text.lines().filter_map(|line| line.strip_prefix("nuhaven_")?.rsplit_once(' ')) {
         let (name, labels) = series.split_once('{').unwrap_or((series, ""));
@@ -151,6 +151,6 @@ fn read_cpu_micros(process: &Process) -> Option<u64> {
     process.stat().ok().map(|stat| convert_ticks(stat.utime + stat.stime))
 }
 
-fn convert_ticks(ticks: u64) -> u64 {
+pub(super) fn convert_ticks(ticks: u64) -> u64 {
     ticks * 1_000_000 / procfs::ticks_per_second()
 }

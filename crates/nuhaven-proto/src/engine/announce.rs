@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 
-use super::Engine;
 use super::tally::Handle;
+use super::{Engine, Settings};
 use crate::types::{Class, MemberId, MessageRef, Transmit, Votes};
 use crate::wire::{self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
 
@@ -42,12 +42,19 @@ pub struct Announcer {
     transmission_time: Duration,
 }
 
+impl Settings {
+    /// Returns the time between the vote frames of a busy node whose uplink is not the limit.
+    pub fn get_base_vote_interval(&self, sample_size: u16) -> Duration {
+        let sample_size = u32::from(sample_size).min(FULL_SAMPLE_SIZE);
+        let interval = MIN_VOTE_INTERVAL + (FULL_VOTE_INTERVAL - MIN_VOTE_INTERVAL) * sample_size / FULL_SAMPLE_SIZE;
+        self.vote_interval.unwrap_or(interval)
+    }
+}
+
 impl Engine {
     pub(super) fn vote_interval(&self) -> Duration {
         self.settings.vote_interval.unwrap_or_else(|| {
-            let sample_size = u32::from(self.thresholds().sample_size).min(FULL_SAMPLE_SIZE);
-            let interval =
-                MIN_VOTE_INTERVAL + (FULL_VOTE_INTERVAL - MIN_VOTE_INTERVAL) * sample_size / FULL_SAMPLE_SIZE;
+            let interval = self.settings.get_base_vote_interval(self.thresholds().sample_size);
             self.announcer.transmission_time.clamp(interval, MAX_VOTE_INTERVAL)
         })
     }
