@@ -3,7 +3,7 @@
 //! Each distinct message is stored once in a [`Catalog`], so a delivery takes 8 bytes. All times are relative to the
 //! start of the schedule.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use nuhaven_proto::message::Header;
@@ -28,7 +28,7 @@ pub struct History {
     pub rosters: Vec<(Duration, std::sync::Arc<nuhaven_proto::roster::Roster>)>,
 }
 
-/// The fields of a delivery record that are equal at every node.
+/// The fields of a delivery record that are equal at every node, and the signature.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Version {
     pub id: MessageId,
@@ -68,6 +68,8 @@ impl Version {
 pub struct Catalog {
     versions: Vec<Version>,
     indexes: HashMap<MessageId, u32>,
+    /// Further signatures by version index. A Byzantine sender can create many valid signatures of one id.
+    other_signatures: BTreeSet<(u32, [u8; 64])>,
 }
 
 impl Catalog {
@@ -75,11 +77,20 @@ impl Catalog {
     pub fn intern(&mut self, version: Version) -> u32 {
         let next_index = self.versions.len() as u32;
         let index = *self.indexes.entry(version.id).or_insert(next_index);
-        if self.versions.get(index as usize) == Some(&version) {
+        if let Some(known) = self.versions.get(index as usize)
+            && (*known == version || *known == Version { signature: known.signature, ..version.clone() })
+        {
+            self.other_signatures.extend((known.signature != version.signature).then_some((index, version.signature)));
             return index;
         }
         self.versions.push(version);
         next_index
+    }
+
+    /// Returns a copy of a version for each further signature that it was delivered with.
+    pub fn list_signature_variants(&self) -> Vec<Version> {
+        let to_variant = |&(index, signature)| Version { signature, ..self.versions[index as usize].clone() };
+        self.other_signatures.iter().map(to_variant).collect()
     }
 
     pub fn find_index(&self, id: &MessageId) -> Option<u32> {

@@ -99,7 +99,7 @@ impl Attack for MalleableSignatures {
         let message = context.sign_successor(64);
         let key_seed = derive_seed(context.coalition.seed, "node key", context.own_id.0.into());
         let copies = create_edge_signatures(key_seed, message.header().id())
-            .map(|signature| Bytes::from([&signature, &message.bytes()[SIGNATURE_SIZE..]].concat()));
+            .map(|signature| Bytes::from([&signature[..], &message.bytes()[SIGNATURE_SIZE..]].concat()));
         context.counters.increment("malleable_messages");
         for &member in context.honest_members.clone().iter() {
             // A member that gets the invalid copy bans this node, so each member always gets the same kind.
@@ -111,14 +111,14 @@ impl Attack for MalleableSignatures {
 
 /// Returns signatures of `id` whose `R` has a torsion component, has small order, or is a non-canonical encoding, all
 /// valid under ZIP 215; and last an invalid one, whose `S` is not reduced.
-fn create_edge_signatures(key_seed: [u8; 32], id: MessageId) -> [Vec<u8>; 4] {
+pub fn create_edge_signatures(key_seed: [u8; 32], id: MessageId) -> [[u8; SIGNATURE_SIZE]; 4] {
     let expanded_key = Sha512::digest(blake3::derive_key("nuhaven 1 signing key", &key_seed));
     let secret = Scalar::from_bytes_mod_order(clamp_integer(std::array::from_fn(|index| expanded_key[index])));
     let public_key = EdwardsPoint::mul_base(&secret).compress().0;
     let create_signature = |nonce: Scalar, commitment: [u8; 32]| {
         let challenge =
             Scalar::from_bytes_mod_order_wide(&Sha512::digest([commitment, public_key, id.0].concat()).into());
-        [commitment, (nonce + challenge * secret).to_bytes()].concat()
+        ed25519_zebra::Signature::from_components(commitment, (nonce + challenge * secret).to_bytes()).to_bytes()
     };
     let nonce = Scalar::from_bytes_mod_order(blake3::keyed_hash(&key_seed, &id.0).into());
     let commitment = EdwardsPoint::mul_base(&nonce);

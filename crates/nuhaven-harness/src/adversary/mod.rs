@@ -21,6 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use behavior::Behavior;
+#[cfg(test)]
+pub(crate) use forge::create_edge_signatures;
 use nuhaven_proto::engine::{Engine, Protocol};
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::types::MemberId;

@@ -7,6 +7,7 @@ use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 
 use super::Promise::{self, *};
 use super::check_history;
+use crate::adversary::create_edge_signatures;
 use crate::history::{History, Marks, NodeHistory, Version};
 use crate::report::{INFINITE, Report};
 use crate::scenario::{Scenario, ScenarioArguments};
@@ -112,6 +113,24 @@ fn rejects_forged_id_of_byzantine_sender() {
     fixture.deliver_at(0..9, &fixture.sign_byzantine(7), Marks::default());
     fixture.assert_violations(&[]);
     fixture.logs.iter_mut().for_each(|log| log[3].1.id = MessageId([8; 32]));
+    fixture.assert_violations(&[Authenticity]);
+}
+
+#[test]
+fn accepts_several_signatures_of_one_id_only_if_all_are_valid_and_the_sender_is_byzantine() {
+    for nodes_per_host in [9, 3] {
+        let mut fixture = Fixture { nodes_per_host, ..Fixture::new(&[]) };
+        let version = fixture.sign_byzantine(7);
+        fixture.deliver_at(0..9, &version, Marks::default());
+        let [valid, .., invalid] = create_edge_signatures(fixture.scenario.derive_key_seed(BYZANTINE_NODE), version.id);
+        fixture.logs[6][3].1.signature = valid;
+        fixture.assert_violations(&[]);
+        fixture.logs[7][3].1.signature = invalid;
+        fixture.assert_violations(&[Authenticity]);
+    }
+    let mut fixture = Fixture::new(&[]);
+    fixture.logs[7][0].1.signature =
+        create_edge_signatures(fixture.scenario.derive_key_seed(0), fixture.workload[0].id)[0];
     fixture.assert_violations(&[Authenticity]);
 }
 

@@ -51,7 +51,9 @@ pub(super) fn compute_digests(scenario: &Scenario, catalog: &Catalog, is_due: &[
         digest.due_count += u64::from(*is_due);
         digest.message_count += 1;
         digest.slots = digest.slots.wrapping_add(hasher.hash_one(version.slot));
-        digest.versions = digest.versions.wrapping_add(hasher.hash_one(version));
+        // Every host verifies a Byzantine sender's signatures, which may differ between hosts.
+        let signature = if scenario.is_honest(version.slot.sender.index()) { version.signature } else { [0; 64] };
+        digest.versions = digest.versions.wrapping_add(hasher.hash_one(Version { signature, ..version.clone() }));
     }
     digests
 }
@@ -83,7 +85,11 @@ fn matches_publication(scenario: &Scenario, catalog: &Catalog, publications: &[O
 fn check_signatures(scenario: &Scenario, history: &History, violations: &mut Violations) {
     let local_nodes: HashSet<_> = history.nodes.iter().map(|node| node.node).collect();
     let mut by_sender = BTreeMap::<_, Vec<_>>::new();
-    for version in history.catalog.versions() {
+    let variants = history.catalog.list_signature_variants();
+    for Version { id, .. } in variants.iter().filter(|variant| scenario.is_honest(variant.slot.sender.index())) {
+        violations.add(Promise::Authenticity, format_args!("message {id} of an honest sender has several signatures"));
+    }
+    for version in history.catalog.versions().iter().chain(&variants) {
         let sender = version.slot.sender.index();
         if sender >= scenario.node_count() {
             violations.add(Promise::Authenticity, format_args!("sender {sender} of {} is not a member", version.id));

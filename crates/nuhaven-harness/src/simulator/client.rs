@@ -248,8 +248,11 @@ impl Client {
     }
 
     fn intern_header(environment: &Environment, header: &Header) -> u32 {
-        // The store computes the id from the header's bytes, so a known id has known fields.
-        let known_index = environment.catalog.read().find_index(&header.id());
+        // The store computes the id from the header's bytes, so a known id has known fields, except for the signature.
+        let catalog = environment.catalog.read();
+        let has_same_signature = |index: &u32| catalog.versions()[*index as usize].signature == header.signature();
+        let known_index = catalog.find_index(&header.id()).filter(has_same_signature);
+        drop(catalog);
         known_index.unwrap_or_else(|| environment.catalog.write().intern(Version::from_header(header)))
     }
 
