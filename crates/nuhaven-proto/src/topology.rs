@@ -2,8 +2,8 @@
 //!
 //! Traffic is split into stripes, and each member relays one. A stripe's relays are its *roots*, which receive
 //! messages from senders, and in large networks its *branches*, which attach to two roots. All other members are
-//! *leaves* of that stripe and attach to one relay. A member may attach only to its ranked candidates, so a tree has
-//! no cycle and at most three levels, and hostile members cannot take all of a relay's capacity.
+//! *leaves* of that stripe and attach to one relay. If its relays are full or faulty, a leaf attaches to another
+//! leaf. A member may attach only to its ranked candidates, so hostile members cannot take all of a relay's capacity.
 
 use crate::roster::Roster;
 use crate::types::MemberId;
@@ -15,7 +15,9 @@ const MIN_RELAYS_PER_STRIPE: usize = 6;
 const MAX_SINGLE_LEVEL_RELAYS: usize = 24;
 const MIN_ROOT_COUNT: usize = 12;
 const RELAYS_PER_ROOT: usize = 10;
-const CANDIDATE_COUNT: usize = 12;
+const RELAY_CANDIDATE_COUNT: usize = 4;
+const ROOT_CANDIDATE_COUNT: usize = 12;
+const OVERFLOW_CANDIDATE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -28,7 +30,8 @@ pub enum Role {
 pub struct Topology {
     /// The relays of each stripe, roots first.
     relays: Vec<Vec<MemberId>>,
-    /// Each member's index in a pseudorandom order of all members.
+    /// The active members in a pseudorandom order, and each member's index in it.
+    members: Vec<MemberId>,
     positions: Vec<u16>,
 }
 
@@ -38,7 +41,11 @@ impl Topology {
         let mut members: Vec<_> = roster.active_ids().collect();
         members.sort_by_key(|member| mix(seed ^ u64::from(member.0)));
         let stripe_count = (members.len() / MIN_RELAYS_PER_STRIPE).clamp(1, MAX_STRIPE_COUNT);
-        let mut topology = Self { relays: vec![Vec::new(); stripe_count], positions: vec![0; roster.members.len()] };
+        let mut topology = Self {
+            relays: vec![Vec::new(); stripe_count],
+            members: members.clone(),
+            positions: vec![0; roster.members.len()],
+        };
         for (position, &member) in members.iter().enumerate() {
             topology.relays[member.index() % stripe_count].push(member);
             topology.positions[member.index()] = position as u16;
@@ -52,8 +59,7 @@ impl Topology {
 
     /// A relay's upload is this count divided by the stripe count, in copies of all traffic.
     pub fn max_child_count(&self) -> usize {
-        let has_branches = self.relays[0].len() > MAX_SINGLE_LEVEL_RELAYS;
-        self.stripe_count() * if has_branches { 13 } else { 18 } / 8
+        self.stripe_count() * 3 / 2
     }
 
     pub fn get_message_stripe(&self, name: Name) -> usize {
@@ -86,23 +92,29 @@ impl Topology {
     /// Returns the relays that `member` may attach to in `stripe`, most preferred first.
     pub fn list_candidates(&self, member: MemberId, stripe: usize) -> Vec<MemberId> {
         let (relays, roots) = (&self.relays[stripe], self.get_roots(stripe));
-        let pool = match self.get_role(member, stripe) {
-            Role::Root => &[],
-            Role::Branch => roots,
+        let role = self.get_role(member, stripe);
+        let (pool, count) = match role {
+            Role::Root => return Vec::new(),
+            Role::Branch => (roots, ROOT_CANDIDATE_COUNT),
             // Branches use all the capacity of these roots.
-            Role::Leaf if relays.len() >= MIN_ROOT_COUNT * RELAYS_PER_ROOT => &relays[roots.len()..],
-            Role::Leaf => relays.as_slice(),
+            Role::Leaf if relays.len() >= MIN_ROOT_COUNT * RELAYS_PER_ROOT => {
+                (&relays[roots.len()..], 2 * RELAY_CANDIDATE_COUNT)
+            }
+            Role::Leaf => (relays.as_slice(), RELAY_CANDIDATE_COUNT),
         };
+        let draw = |rank: usize| mix(u64::from(member.0) << 32 | (stripe as u64) << 16 | rank as u64) as u32 as usize;
         let position = self.positions.get(member.index()).copied().unwrap_or_default();
         let mut pool = pool.to_vec();
-        (0..CANDIDATE_COUNT.min(pool.len()))
-            .map(|rank| {
-                // First choices are spread exactly evenly, later ones at random.
-                let draw = mix(u64::from(member.0) << 32 | (stripe as u64) << 16 | rank as u64);
-                let index = if rank == 0 { position.into() } else { draw as usize };
-                pool.swap_remove(index % pool.len())
-            })
-            .collect()
+        // First choices are spread exactly evenly, later ones at random.
+        let indexes = (0..count.min(pool.len())).map(|rank| if rank == 0 { position.into() } else { draw(rank) });
+        let mut candidates: Vec<_> = indexes.map(|index| pool.swap_remove(index % pool.len())).collect();
+        for rank in (count..count + OVERFLOW_CANDIDATE_COUNT).filter(|_| role == Role::Leaf) {
+            let other = self.members[draw(rank) % self.members.len()];
+            if other != member && !candidates.contains(&other) {
+                candidates.push(other);
+            }
+        }
+        candidates
     }
 }
 

@@ -78,9 +78,10 @@ pub fn publish_incarnation(context: &mut Context) {
 pub fn send_subscription(context: &mut Context) {
     let (peer, salt) = (context.choose_honest_member(), Some(context.rng.random()));
     let probe = Probe { roster_version: context.roster.version, is_subscribed: true, is_recovering: true, salt };
+    let stripe = context.topology.get_relay_stripe(peer) as u8;
     context.counters.increment("subscriptions");
     context.send_packet(peer, &Packet::Probe(probe));
-    context.send_packet(peer, &Packet::Attach);
+    context.send_packet(peer, &Packet::Attach { stripe });
 }
 
 pub fn send_pull(context: &mut Context) {

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::tally::Handle;
 use super::{Engine, Settings};
-use crate::types::{Class, MemberId, MessageRef, Transmit, Votes};
+use crate::types::{Class, MemberId, MessageRef, Votes};
 use crate::wire::{self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
 
 /// Entries of similar age are sorted by name in runs of this size. Longer runs encode shorter, but make more groups
@@ -22,6 +22,8 @@ const MIN_VOTE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval at [`FULL_SAMPLE_SIZE`] and above.
 const FULL_VOTE_INTERVAL: Duration = Duration::from_millis(125);
 const FULL_SAMPLE_SIZE: u32 = 512;
+/// Above about 65 messages/s this makes the interval grow to its full length.
+const INTERVAL_PER_VOTE: Duration = Duration::from_millis(5);
 const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
 /// Approximate IP, UDP and transport bytes per packet.
 const PACKET_OVERHEAD: usize = 64;
@@ -40,6 +42,7 @@ pub struct Announcer {
     frames: VecDeque<(Duration, u64, Bytes)>,
     /// The time that the last frame needed on two thirds of the uplink.
     transmission_time: Duration,
+    last_vote_count: usize,
 }
 
 impl Settings {
@@ -59,6 +62,17 @@ impl Engine {
         })
     }
 
+    /// Shortens a batching interval while there is little to batch, as far as the packet rate of a full-size sample.
+    pub(super) fn scale_to_load(&self, interval: Duration) -> Duration {
+        if self.settings.vote_interval.is_some() {
+            return interval;
+        }
+        let shortest = FULL_VOTE_INTERVAL * u32::from(self.thresholds().sample_size) / FULL_SAMPLE_SIZE;
+        let by_load = INTERVAL_PER_VOTE * self.announcer.last_vote_count as u32;
+        let vote_interval = by_load.max(shortest).max(self.announcer.transmission_time);
+        interval.mul_f64(vote_interval.div_duration_f64(self.vote_interval()).min(1.0))
+    }
+
     pub(super) fn set_subscription(&mut self, peer: MemberId, is_subscribed: bool) {
         if is_subscribed {
             self.announcer.subscribers.insert(peer, self.now + SUBSCRIPTION_LIFETIME);
@@ -72,13 +86,12 @@ impl Engine {
         votes.retain(|&(handle, _)| self.table.contains(handle));
         self.announcer.subscribers.retain(|_, expires_at| *expires_at > self.now);
         self.liveness.sent_frame_count += 1;
+        self.announcer.last_vote_count = votes.len();
         let mut byte_count = 0;
         for votes in votes.chunks(MAX_FRAME_ENTRIES) {
             let bytes = self.build_frame(votes);
             byte_count += (bytes.len() + PACKET_OVERHEAD) * self.announcer.subscribers.len();
-            let subscribers = self.announcer.subscribers.keys();
-            let transmits = subscribers.map(|&peer| Transmit { peer, class: Class::Vote, bytes: bytes.clone() });
-            self.output.transmits.extend(transmits);
+            self.send_to_all(self.announcer.subscribers.keys().copied().collect::<Vec<_>>(), Class::Vote, &bytes);
         }
         let seconds = 1.5 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64;
         self.announcer.transmission_time = Duration::from_secs_f64(seconds);
@@ -141,9 +154,11 @@ impl Engine {
             .map(|&(handle, _)| (handle, &self.table[handle]))
             .filter(|(_, entry)| entry.stream_entry.is_none_or(|number| number < oldest_entry))
             .map(|(handle, entry)| {
-                let is_rare = entry.is_rare || self.has_evidence(entry.slot());
+                let name = Name::from_slot(entry.slot());
+                let is_rare =
+                    entry.is_rare || self.has_evidence(entry.slot()) || self.table.list_alternatives(name).len() > 1;
                 let timestamp = entry.header.as_ref().map(|header| header.timestamp_micros());
-                (is_rare, timestamp, Name::from_slot(entry.slot()), handle)
+                (is_rare, timestamp, name, handle)
             })
             .collect();
         new_entries.sort_unstable();
@@ -163,7 +178,7 @@ impl Engine {
         for number in first_number.max(oldest_number)..end_number {
             let bytes = self.announcer.frames[(number - oldest_number) as usize].2.clone();
             if self.try_charge_bytes(peer, bytes.len() + PACKET_OVERHEAD) {
-                self.output.transmits.push(Transmit { peer, class: Class::Vote, bytes });
+                self.send_bytes(peer, Class::Vote, bytes);
             }
         }
     }

@@ -3,7 +3,7 @@
 //! An entry is bound when its group's hash matches the ids that this node associates with the names, or when the
 //! voter states the id explicitly. Votes for an unbound entry wait in its cell.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -19,6 +19,7 @@ use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_RETAINED_ENTRIES, Name, Nonce
 const MAX_UNBOUND_GROUPS_PER_VOTER: usize = 256;
 /// Bounds the index from unknown names to groups, which may hold keys of groups that no longer exist.
 const MAX_BLOCKED_KEYS: usize = 262_144;
+const MAX_MISMATCHED_KEYS: usize = 4096;
 /// Combinations of known versions to try on a mismatch.
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 /// A group that is unbound for this long is resolved by asking its voter for the ids.
@@ -68,14 +69,18 @@ pub struct Binding {
     blocked: HashMap<Name, Vec<(MemberId, u64)>>,
     blocked_key_count: usize,
     resolved: Vec<(MemberId, u64)>,
+    /// Recently mismatched groups, and the names that have gained an alternative since they were last retried.
+    mismatched: VecDeque<(MemberId, u64)>,
+    pub new_alternatives: BTreeSet<Name>,
     request_bucket: Bucket,
     name_buffer: Vec<Name>,
 }
 
 impl Binding {
     pub fn new(blocked: HashMap<Name, Vec<(MemberId, u64)>>) -> Self {
-        let (blocked_key_count, resolved, request_bucket, name_buffer) = Default::default();
-        Self { blocked, blocked_key_count, resolved, request_bucket, name_buffer }
+        let (blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, name_buffer) =
+            Default::default();
+        Self { blocked, blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, name_buffer }
     }
 
     pub fn mark_resolved(&mut self, name: Name) {
@@ -122,6 +127,10 @@ impl VoteStream {
         }
     }
 
+    fn find_unbound_group(&self, first_entry: u64) -> Option<&UnboundGroup> {
+        self.unbound_groups.iter().rfind(|unbound| unbound.group.first_entry == first_entry)
+    }
+
     fn take_unbound_group(&mut self, first_entry: u64) -> Option<UnboundGroup> {
         let index = self.unbound_groups.iter().rposition(|unbound| unbound.group.first_entry == first_entry)?;
         Some(self.unbound_groups.swap_remove(index))
@@ -146,19 +155,23 @@ fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
     if is_match(&handles) {
         return Resolution::Bound(handles);
     }
-    let versions: Vec<_> =
-        handles[..names.len()].iter().map(|&handle| table.get_versions(table[handle].slot())).collect();
-    let combination_count = versions.iter().fold(1usize, |count, versions| count.saturating_mul(versions.len()));
-    let alternatives = (0..combination_count.min(MAX_ALTERNATIVE_COUNT)).map(|mut combination| {
-        let mut alternative = handles;
-        for (handle, versions) in alternative.iter_mut().zip(&versions) {
-            *handle = versions[combination % versions.len()];
-            combination /= versions.len();
+    // A voter most likely uses the same alternative, that is the same incarnation, for all names of one sender.
+    let alternatives = names.iter().enumerate().map(|(index, &name)| (index, table.list_alternatives(name)));
+    let ambiguous: Vec<_> = alternatives.filter(|(_, alternatives)| alternatives.len() > 1).collect();
+    let senders: Vec<_> = ambiguous.chunk_by(|a, b| names[a.0].sender() == names[b.0].sender()).collect();
+    let combination_count = senders.iter().fold(1usize, |count, entries| count.saturating_mul(entries[0].1.len()));
+    let combinations = (0..combination_count.min(MAX_ALTERNATIVE_COUNT)).map(|mut number| {
+        let mut combination = handles;
+        for entries in &senders {
+            for (index, alternatives) in *entries {
+                combination[*index] = alternatives[number % alternatives.len()];
+            }
+            number /= entries[0].1.len();
         }
-        alternative
+        combination
     });
-    alternatives
-        .filter(|alternative| *alternative != handles)
+    combinations
+        .filter(|combination| *combination != handles)
         .find(is_match)
         .map_or(Resolution::Mismatch, Resolution::Bound)
 }
@@ -258,6 +271,8 @@ impl Engine {
                 self.counters.mismatched_groups += 1;
                 let is_requested = self.try_request_entries(peer, group.first_entry, names.len());
                 request_at = self.now + if is_requested { EXPLICIT_REQUEST_DELAY } else { Duration::ZERO };
+                self.binding.mismatched.truncate(MAX_MISMATCHED_KEYS - 1);
+                self.binding.mismatched.push_front((peer, group.first_entry));
             }
         }
         self.get_stream(peer).unbound_groups.push(UnboundGroup {
@@ -319,8 +334,28 @@ impl Engine {
             {
                 self.bind_entries(peer, entry, &[handle]);
                 self.table.prefer_by_name(handle);
+                if self.table[handle].is_contested && self.table.tallies.get_vote_total(handle) <= 3 {
+                    self.binding.new_alternatives.insert(name);
+                }
             }
         }
+    }
+
+    pub(super) fn retry_mismatched_groups(&mut self) {
+        let names = std::mem::take(&mut self.binding.new_alternatives);
+        if names.is_empty() {
+            return;
+        }
+        self.binding.mismatched.retain(|&(peer, first_entry)| {
+            let Some(unbound) =
+                self.peers[peer].stream.as_ref().and_then(|stream| stream.find_unbound_group(first_entry))
+            else {
+                return false;
+            };
+            let is_affected = unbound.names.iter().any(|name| names.contains(name));
+            self.binding.resolved.extend(is_affected.then_some((peer, first_entry)));
+            !is_affected
+        });
     }
 
     /// Asks for the explicit ids of overdue groups.
@@ -349,8 +384,7 @@ impl Engine {
             keys.sort_unstable();
             keys.dedup();
             keys.retain(|&(peer, first_entry)| {
-                let mut groups = peers[peer].stream.iter().flat_map(|stream| &stream.unbound_groups);
-                groups.any(|unbound| unbound.group.first_entry == first_entry)
+                peers[peer].stream.as_ref().is_some_and(|stream| stream.find_unbound_group(first_entry).is_some())
             });
             !keys.is_empty()
         });

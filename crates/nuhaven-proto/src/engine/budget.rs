@@ -8,10 +8,12 @@ use std::time::Duration;
 use super::rate::{Bucket, Rate};
 use crate::message::Header;
 use crate::roster::{Quota, Roster};
-use crate::types::Seq;
+use crate::types::{Seq, Slot};
 
 /// A sender's window under contention, in seconds of its fair rate.
 const WINDOW_SECONDS: f64 = 1.5;
+/// The backlog, in seconds of the budget, up to which senders may exceed their fair rate.
+const BURST_BACKLOG_SECONDS: f64 = 0.05;
 /// A sender that was refused this recently has unlimited demand.
 const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
 /// Incarnations that are not explained by a roster change or an exhausted index.
@@ -28,6 +30,9 @@ struct Account {
     demand: Pair,
     throttled_until: Duration,
     incarnations: Bucket,
+    /// Until then, nothing after this slot in its incarnation is admitted.
+    blocked_until: Duration,
+    blocked_slot: Slot,
 }
 
 /// Why a message may exceed some limits.
@@ -47,6 +52,8 @@ pub struct Admission {
     updated_at: Duration,
     /// Bytes of messages that are larger than their sender's whole window.
     overdraft: Bucket,
+    /// All admissions, draining at the budget's rate. Bursts are admitted only while it is nearly empty.
+    total: [Bucket; 2],
 }
 
 pub fn get_quota_rates(quota: &Quota) -> [Rate; 2] {
@@ -74,8 +81,8 @@ fn is_restart(header: &Header) -> bool {
 
 impl Admission {
     pub fn new() -> Self {
-        let (accounts, admitted_since_update, updated_at, overdraft) = Default::default();
-        Self { accounts, fair_level: [f64::INFINITY; 2], admitted_since_update, updated_at, overdraft }
+        let (accounts, admitted_since_update, updated_at, overdraft, total) = Default::default();
+        Self { accounts, fair_level: [f64::INFINITY; 2], admitted_since_update, updated_at, overdraft, total }
     }
 
     pub fn grow(&mut self, member_count: usize) {
@@ -118,6 +125,16 @@ impl Admission {
             return false;
         }
         let (sender, cost, budget) = (header.slot().sender.index(), get_cost(header), get_budget(roster));
+        let (account, quota) = (&self.accounts[sender], get_quota_rates(&roster.members[sender].quota));
+        let is_excess_burst = (0..2).any(|unit| {
+            self.total[unit].drain(now, budget[unit]) > budget[unit] * BURST_BACKLOG_SECONDS
+                && account.demand[unit] > quota[unit].per_second * self.fair_level[unit].min(1.0)
+        });
+        let is_blocked = now < account.blocked_until
+            && (account.blocked_slot..=account.blocked_slot.with_index(Seq::MAX_INDEX)).contains(&header.slot());
+        if (is_excess_burst || is_blocked) && !standing.is_popular {
+            return false;
+        }
         let byte_window = self.fair_level[1] * roster.members[sender].quota.bytes_per_second as f64 * WINDOW_SECONDS;
         let overdraft_rate = Rate::new(budget[1] / 4.0, budget[1] / 4.0);
         if cost[1] > byte_window && !standing.is_popular && !self.overdraft.try_take(now, overdraft_rate, cost[1]) {
@@ -129,6 +146,7 @@ impl Admission {
         }
         for (unit, cost) in cost.iter().enumerate() {
             account.demand[unit] += cost;
+            self.total[unit].add(*cost, budget[unit]);
             self.admitted_since_update[unit] += cost;
         }
         self.reserve(header);
@@ -136,6 +154,12 @@ impl Admission {
             self.update_fair_level(now, roster);
         }
         true
+    }
+
+    /// Stops admitting, and so relaying, the descendants of a message that cannot be echoed.
+    pub fn block_descendants(&mut self, slot: Slot, until: Duration) {
+        let account = &mut self.accounts[slot.sender.index()];
+        (account.blocked_slot, account.blocked_until) = (slot, until);
     }
 
     /// Adds the message to its sender's window unconditionally.

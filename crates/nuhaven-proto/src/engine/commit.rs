@@ -46,6 +46,10 @@ impl Commits {
         batches.flat_map(|batch| &batch.deliveries).map(|(_, header)| header)
     }
 
+    pub fn is_frame_due(&self, now: Duration) -> bool {
+        self.needs_frame() && now >= self.frame_pacer.ready_at
+    }
+
     fn needs_frame(&self) -> bool {
         self.has_unframed_votes || !self.open.votes.is_empty()
     }
@@ -73,7 +77,8 @@ impl Commits {
 
 impl Engine {
     pub(super) fn poll_commit(&mut self) {
-        let (now, vote_interval, batch_interval) = (self.now, self.vote_interval(), self.settings.batch_interval);
+        let (now, vote_interval, batch_interval) =
+            (self.now, self.scale_to_load(self.vote_interval()), self.scale_to_load(self.settings.batch_interval));
         let commits = &mut self.commits;
         let ends_frame = commits.needs_frame() && commits.frame_pacer.try_start(now, vote_interval);
         let is_publish_due =

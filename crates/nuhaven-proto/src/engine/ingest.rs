@@ -9,6 +9,7 @@ use super::table::Body;
 use super::{Engine, HashMap};
 use crate::message::{Header, Message};
 use crate::types::{Class, MemberId, MessageId};
+use crate::wire::Name;
 
 const MAX_BATCH_SIZE: usize = 256;
 const FORGERY_BAN: Duration = Duration::from_secs(300);
@@ -118,7 +119,11 @@ impl Engine {
     }
 
     pub(super) fn poll_ingest(&mut self) {
-        if !self.ingest.batch.is_empty() && self.ingest.pacer.try_start(self.now, self.settings.batch_interval) {
+        let interval = self.scale_to_load(self.settings.batch_interval);
+        // An echo that misses a frame waits for a whole vote interval.
+        if !self.ingest.batch.is_empty()
+            && (self.ingest.pacer.try_start(self.now, interval) || self.commits.is_frame_due(self.now))
+        {
             self.verify_batch();
         }
     }
@@ -183,12 +188,19 @@ impl Engine {
                 self.store_entry(handle);
             }
             self.table.prefer_by_name(handle);
+            let name = Name::from_slot(reference.slot);
+            if self.table.list_alternatives(name).len() > 1 {
+                self.binding.new_alternatives.insert(name);
+            }
             self.table.mark_changed(handle);
         }
         let is_popular = self.complete_pulls(handle);
         if has_message && !self.table[handle].is_closed {
             self.table[handle].is_rare = class == Class::Pull && !is_popular;
-            self.handle_new_body(handle, class);
+            self.table[handle].is_injected = class == Class::Inject;
+            self.counters.pulled_messages += u64::from(class == Class::Pull);
+            self.counters.pushed_messages += u64::from(class != Class::Pull);
+            self.score_parents(handle, class);
         }
     }
 }

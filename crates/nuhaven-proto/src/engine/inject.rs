@@ -53,7 +53,7 @@ impl Engine {
         let direct_rate = Rate::new(direct_rate, direct_rate * DIRECT_BURST_SECONDS);
         let direct_cost = (roots.len() * message.bytes().len()) as f64;
         let is_direct = roots.len() <= entry_count
-            || (is_root && !self.relay.children.is_empty())
+            || (is_root && self.is_relay())
             || (direct_cost < 2.0 * direct_rate.burst
                 && self.injector.direct_bucket.try_take(self.now, direct_rate, direct_cost));
         let rotation = self.injector.rotations.get(&stripe).copied().unwrap_or_default();

@@ -2,9 +2,9 @@
 //!
 //! | Concern | Modules |
 //! |---|---|
-//! | Broadcast rules | `rules`, `delivery`, `evidence`, `table` |
+//! | Broadcast rules | `rules`, `delivery`, `evidence`, `table`, `tally` |
 //! | Votes on the wire | `announce`, `binding`, `query`, `stall` |
-//! | Payloads | `ingest`, `inject`, `relay`, `pull`, `serve` |
+//! | Payloads | `ingest`, `inject`, `relay`, `parents`, `pull`, `serve` |
 //! | Own messages | `publish`, `outbox` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `liveness` |
 //! | Bounds | `budget`, `cache`, `peers`, `rate` |
@@ -25,6 +25,7 @@ mod inject;
 mod liveness;
 mod membership;
 mod outbox;
+mod parents;
 mod peers;
 mod publish;
 mod pull;
@@ -214,7 +215,7 @@ impl Engine {
         }
         engine.restore_entries(recovered.messages, recovered.votes);
         engine.start_round();
-        engine.maintain_relay();
+        engine.maintain_parents();
         Ok(engine)
     }
 
@@ -232,15 +233,20 @@ impl Engine {
         }
     }
 
+    fn send_bytes(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
+        self.peers.record_upload(bytes.len());
+        self.output.transmits.push(Transmit { peer, class, bytes });
+    }
+
     fn send_packet(&mut self, peer: MemberId, packet: &Packet) {
-        self.output.transmits.push(Transmit { peer, class: Class::Control, bytes: packet.encode() });
+        self.send_bytes(peer, Class::Control, packet.encode());
     }
 
     /// Sends a packet that `peer` caused, unless it has used up its share of the uplink.
     fn send_reply(&mut self, peer: MemberId, packet: &Packet) {
         let bytes = packet.encode();
         if self.try_charge_bytes(peer, bytes.len()) {
-            self.output.transmits.push(Transmit { peer, class: Class::Control, bytes });
+            self.send_bytes(peer, Class::Control, bytes);
         }
     }
 
@@ -267,9 +273,9 @@ impl Engine {
             Packet::Pull { targets, is_header_only } => self.handle_pull(peer, targets, is_header_only),
             Packet::Headers(headers) => headers.into_iter().for_each(|bytes| self.handle_header(peer, bytes)),
             Packet::Unavailable(targets) => self.handle_unavailable(peer, &targets),
-            Packet::Attach => self.handle_attach(peer),
-            Packet::AttachReply { is_accepted } => self.handle_attach_reply(peer, is_accepted),
-            Packet::Detach => self.handle_detach(peer),
+            Packet::Attach { stripe } => self.handle_attach(peer, stripe),
+            Packet::AttachReply { stripe, is_accepted } => self.handle_attach_reply(peer, stripe, is_accepted),
+            Packet::Detach { stripe } => self.handle_detach(peer, stripe),
             Packet::Evidence(first, second) => self.handle_evidence(peer, first, second),
             Packet::EvidenceRequest { known } => self.handle_evidence_request(peer, &known),
             Packet::Roster(packet) => self.handle_roster_packet(peer, packet),
@@ -284,13 +290,15 @@ impl Engine {
     fn run_maintenance(&mut self) {
         self.maintained_at = self.now;
         self.maintain_liveness();
-        self.maintain_relay();
+        self.maintain_parents();
+        self.maintain_children();
         self.maintain_round();
         self.maintain_catch_up();
         self.maintain_recovery();
         self.admission.update_fair_level(self.now, &self.roster);
         self.retry_throttled();
         self.retry_injections();
+        self.retry_mismatched_groups();
         self.request_overdue_groups();
         self.check_stalls();
         self.check_outbox();
@@ -321,6 +329,7 @@ impl Protocol for Engine {
 
     fn poll_output(&mut self, now: Now, output: &mut Output) {
         self.set_time(now);
+        self.estimate_uplink_delay();
         self.release_durable_batches();
         self.poll_ingest();
         self.apply_rules();

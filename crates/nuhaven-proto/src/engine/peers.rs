@@ -17,10 +17,44 @@ const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 const RESERVED_WORK: Rate = Rate::new(200_000.0, 20_000_000.0);
 const POOLED_WORK: Rate = Rate::new(50_000.0, 50_000.0);
 const MIN_WORK_BURST: f64 = 20_000.0;
-const RESERVED_BYTE_BURST: f64 = (128 << 20) as f64;
+const RESERVED_BYTE_BURST: f64 = (16 << 20) as f64;
+const MAX_UPLINK_QUEUE_BYTES: f64 = (16 << 20) as f64;
+/// The part of the uplink that is left after headers, parity and retransmission.
+const USABLE_UPLINK_SHARE: f64 = 0.85;
 const MIN_BYTE_BURST: f64 = (256 << 10) as f64;
 /// Limits reply traffic on links that are faster than the CPU can fill.
 const MAX_SERVING_UPLINK: u64 = 125_000_000;
+
+/// How a member has answered pulls.
+#[derive(Default)]
+pub struct Reputation {
+    timeout_count: u8,
+    refusal_count: u8,
+    has_served: bool,
+    avoided_until: Duration,
+}
+
+impl Reputation {
+    pub fn is_avoided(&self, now: Duration) -> bool {
+        now < self.avoided_until
+    }
+
+    /// One timeout may be a lost packet, so avoidance starts at a second and grows to minutes.
+    pub fn record_timeout(&mut self, now: Duration) {
+        if !self.is_avoided(now) {
+            self.avoided_until = now + Duration::from_secs(6u64.pow(self.timeout_count.into()));
+            self.timeout_count = (self.timeout_count + 1).min(3);
+        }
+    }
+
+    pub fn record_refusal(&mut self) {
+        self.refusal_count = self.refusal_count.saturating_add(1).min(16);
+    }
+
+    pub fn record_success(&mut self) {
+        *self = Self { has_served: true, refusal_count: self.refusal_count / 2, ..Self::default() };
+    }
+}
 
 #[derive(Default)]
 pub struct Peer {
@@ -36,13 +70,14 @@ pub struct Peer {
     /// Member of a sample in use.
     pub is_voter: bool,
     pub stream: Option<Box<VoteStream>>,
-    pub is_attach_pending: bool,
+    /// The stripes in which this node has asked to become its child, as a bit set.
+    pub pending_attach_stripes: u16,
+    pub may_push_until: Duration,
     /// Its last probe declined votes, so its queries do not subscribe.
     pub has_unsubscribed: bool,
-    /// Consecutive pull timeouts, and the time until which this member is avoided for them.
-    pub failure_count: u8,
-    pub avoided_until: Duration,
-    pub has_served: bool,
+    /// Kept apart, because serving headers is a cheap way for a liar to look useful.
+    pub header_reputation: Reputation,
+    pub payload_reputation: Reputation,
     /// Messages from this member are ignored until then, because it relayed a forgery.
     pub banned_until: Duration,
     /// Pulls that exist only because of this member's claims.
@@ -66,28 +101,21 @@ impl Peer {
     }
 
     pub fn is_avoided(&self, now: Duration) -> bool {
-        now < self.avoided_until.max(self.banned_until) || !self.is_responsive(now)
+        self.payload_reputation.is_avoided(now) || now < self.banned_until || !self.is_responsive(now)
     }
 
     /// The expected time to obtain a message from this member. It never affects how votes are counted.
     pub fn get_pull_cost(&self, now: Duration) -> Duration {
-        let penalty_millis = match (self.is_avoided(now), self.has_served) {
-            (true, _) => 10_000 * (1 + u64::from(self.failure_count)),
-            (false, false) => 200,
-            (false, true) => 0,
-        };
+        let Reputation { timeout_count, refusal_count, has_served, .. } = self.payload_reputation;
+        let penalty_millis = 10_000 * u64::from(self.is_avoided(now))
+            + 300 * u64::from(timeout_count + self.header_reputation.timeout_count)
+            + 60 * u64::from(refusal_count)
+            + 150 * u64::from(!has_served);
         self.round_trip_time() + Duration::from_millis(penalty_millis)
     }
 
-    pub fn record_pull_timeout(&mut self, now: Duration) {
-        if now >= self.avoided_until {
-            self.failure_count = (self.failure_count + 1).min(4);
-            self.avoided_until = now + Duration::from_secs(20 << self.failure_count);
-        }
-    }
-
-    pub fn record_pull_success(&mut self) {
-        (self.has_served, self.failure_count, self.avoided_until) = (true, 0, Duration::ZERO);
+    pub fn get_reputation(&mut self, is_header_only: bool) -> &mut Reputation {
+        if is_header_only { &mut self.header_reputation } else { &mut self.payload_reputation }
     }
 }
 
@@ -96,11 +124,17 @@ pub struct Peers {
     peers: Vec<Peer>,
     work_pool: Bucket,
     byte_pool: Bucket,
+    /// Models the transport's send queue.
+    uplink_queue: Bucket,
 }
 
 impl Peers {
     pub fn len(&self) -> usize {
         self.peers.len()
+    }
+
+    pub fn record_upload(&mut self, size: usize) {
+        self.uplink_queue.add(size as f64, MAX_UPLINK_QUEUE_BYTES);
     }
 
     pub fn grow(&mut self, member_count: usize) {
@@ -140,13 +174,20 @@ impl Engine {
         is_allowed
     }
 
-    /// Charges `peer` for a reply of `size` bytes. Half of the uplink is reserved in equal shares, and an eighth is
-    /// pooled (half on a node without children).
+    /// Returns how long the packets that this node has sent still need on its uplink.
+    pub(super) fn estimate_uplink_delay(&mut self) -> Duration {
+        let bytes_per_second = self.settings.uplink_bytes_per_second as f64 * USABLE_UPLINK_SHARE;
+        Duration::from_secs_f64(self.peers.uplink_queue.drain(self.now, bytes_per_second) / bytes_per_second)
+    }
+
+    /// Charges `peer` for a reply of `size` bytes. A quarter of the uplink is reserved in equal shares. An eighth is
+    /// pooled, or most of it on a node that relays nothing.
     pub(super) fn try_charge_bytes(&mut self, peer: MemberId, size: usize) -> bool {
         let uplink = self.settings.uplink_bytes_per_second.min(MAX_SERVING_UPLINK) as f64;
         let member_count = self.peers.len() as f64;
-        let share = Rate::new(uplink / 2.0 / member_count, (RESERVED_BYTE_BURST / member_count).max(MIN_BYTE_BURST));
-        let pooled = uplink / if self.relay.children.is_empty() { 2.0 } else { 8.0 };
+        let share = Rate::new(uplink / 4.0 / member_count, (RESERVED_BYTE_BURST / member_count).max(MIN_BYTE_BURST));
+        let pooled =
+            uplink * if self.relay.children.is_empty() || !self.liveness.is_network_busy { 0.75 } else { 0.125 };
         let is_allowed = self.peers.byte_pool.try_take(self.now, Rate::new(pooled, pooled / 4.0), size as f64)
             || self.peers[peer].byte_bucket.try_take(self.now, share, size as f64);
         self.counters.refused_requests += u64::from(!is_allowed);

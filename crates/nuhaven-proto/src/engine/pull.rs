@@ -23,7 +23,7 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
 const MAX_CLAIMED_PULLS_PER_PEER: u16 = 512;
 const MAX_HOLDER_COUNT: usize = 8;
 /// Attempts for a message that may not exist. Required messages are pulled until they arrive.
-const MAX_OPTIONAL_ATTEMPTS: u32 = 4;
+const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
 const MAX_HEDGE_WIDTH: usize = 4;
 /// The part of a normal decision time that does not depend on the vote interval.
 const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
@@ -38,6 +38,9 @@ pub struct Pull {
     /// The cheapest member that claimed the message, then a random selection of the others.
     holders: SmallVec<[MemberId; MAX_HOLDER_COUNT]>,
     pub attempt_count: u32,
+    /// Two for each timeout and one for each repeated refusal. Every two double the hedge width.
+    failure_weight: u32,
+    is_header_only: bool,
     /// The members that have not answered the last attempt, and the time of that attempt.
     awaited: SmallVec<[MemberId; MAX_HEDGE_WIDTH]>,
     sent_at: Duration,
@@ -114,16 +117,24 @@ impl Engine {
         let target = Target::Name(name);
         let delay = if self.expects_push(name) { HEADER_DELAY + self.get_overload_delay() } else { Duration::ZERO };
         if self.record_claim(peer, target, delay) == self.thresholds().feedback_threshold {
-            self.pulls.ensure_due(target, self.now + POPULAR_PAYLOAD_DELAY + self.get_overload_delay());
+            let due_at = self.now + POPULAR_PAYLOAD_DELAY + self.get_overload_delay();
+            // Liars that echo a name early must not use up its attempts.
+            if let Some(pull) =
+                self.pulls.by_target.get_mut(&target).filter(|pull| pull.is_header_only || pull.awaited.is_empty())
+            {
+                (pull.attempt_count, pull.failure_weight, pull.awaited) = Default::default();
+                reschedule(&mut self.pulls.schedule, target, pull, due_at);
+            }
         }
     }
 
     /// Returns the entry of a version that `peer` stated explicitly, and pulls its header if that is unknown.
     pub(super) fn record_id_claim(&mut self, peer: MemberId, reference: MessageRef) -> Option<Handle> {
         let handle = self.find_or_insert(reference, peer)?;
+        self.table[handle].is_contested = self.has_evidence(reference.slot);
         let entry = &self.table[handle];
         if entry.header.is_none()
-            && !self.has_evidence(reference.slot)
+            && !entry.is_contested
             && !(entry.is_closed && self.get_delivered_id(reference.slot).is_none_or(|id| id == reference.id))
         {
             self.record_claim(peer, Target::Exact(reference), Duration::ZERO);
@@ -136,6 +147,9 @@ impl Engine {
         let pull = match self.pulls.by_target.get_mut(&target) {
             Some(pull) => pull,
             None if self.peers[peer].claimed_pull_count >= MAX_CLAIMED_PULLS_PER_PEER => return 0,
+            None if self.peers[peer].header_reputation.is_avoided(self.now) && self.liveness.is_network_busy => {
+                return 0;
+            }
             None => {
                 self.peers[peer].claimed_pull_count += 1;
                 let pull = self.pulls.ensure_due(target, self.now + delay);
@@ -210,10 +224,11 @@ impl Engine {
             pull.awaited.clear();
             // If the response turns out to be useless, the next attempt follows its verification.
             reschedule(&mut self.pulls.schedule, target, pull, self.now + self.settings.batch_interval * 2);
-            let (elapsed, is_backlog) = (self.now - pull.sent_at, pull.is_backlog);
+            let (elapsed, is_backlog, is_header_only) = (self.now - pull.sent_at, pull.is_backlog, pull.is_header_only);
             self.peers[peer].record_round_trip(elapsed);
-            if has_payload {
-                self.peers[peer].record_pull_success();
+            self.peers[peer].get_reputation(!has_payload).record_success();
+            if !has_payload && !is_header_only {
+                self.peers[peer].payload_reputation.record_timeout(self.now);
             }
             let queue_delay = elapsed - self.peers[peer].round_trip_time();
             self.pulls.queue_delay = (self.pulls.queue_delay * 15 + queue_delay) / 16;
@@ -231,7 +246,7 @@ impl Engine {
         let [by_name, by_slot, exact] = list_targets(entry.reference);
         let by_slot = is_complete.then(|| self.remove_pull(by_slot)).flatten();
         if by_slot.is_some_and(|pull| !pull.is_backlog) {
-            self.queue_query(handle, true);
+            self.queue_query(handle, !self.liveness.is_network_busy);
         }
         let finished = [by_name, exact].map(|target| self.remove_pull(target));
         let claim_count = finished.iter().flatten().map(|pull| pull.claim_count).max().unwrap_or_default();
@@ -245,11 +260,12 @@ impl Engine {
     }
 
     pub(super) fn handle_unavailable(&mut self, peer: MemberId, targets: &[Target]) {
+        let mut is_refusal = false;
         for &target in targets {
             let Some(pull) = self.pulls.by_target.get_mut(&target).filter(|pull| pull.awaited.contains(&peer)) else {
                 continue;
             };
-            self.peers[peer].has_served = false;
+            is_refusal = true;
             pull.awaited.retain(|member| *member != peer);
             if pull.holders.len() > 1 {
                 pull.holders.retain(|member| *member != peer);
@@ -258,6 +274,9 @@ impl Engine {
                 let backoff = Duration::from_millis(10 << pull.attempt_count.min(7));
                 reschedule(&mut self.pulls.schedule, target, pull, (pull.sent_at + backoff).max(self.now));
             }
+        }
+        if is_refusal {
+            self.peers[peer].payload_reputation.record_refusal();
         }
     }
 
@@ -287,16 +306,21 @@ impl Engine {
     /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
     fn start_attempt(&mut self, target: Target) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
         let pull = self.pulls.by_target.get_mut(&target)?;
+        pull.failure_weight += if pull.awaited.is_empty() { u32::from(pull.attempt_count > 1) } else { 2 };
+        let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).min(2));
         for peer in std::mem::take(&mut pull.awaited) {
             self.counters.pull_timeouts += 1;
-            self.peers[peer].record_pull_timeout(self.now);
+            self.peers[peer].get_reputation(pull.is_header_only).record_timeout(self.now);
         }
         let (attempt_count, claim_count, holders) = (pull.attempt_count, pull.claim_count, pull.holders.to_vec());
         let need = self.get_need(target, claim_count)?;
-        if need != Need::Required && attempt_count >= MAX_OPTIONAL_ATTEMPTS {
+        if need != Need::Required
+            && attempt_count
+                >= MAX_OPTIONAL_ATTEMPTS.min(if need == Need::Header { 1 + u32::from(claim_count) } else { u32::MAX })
+        {
             return None;
         }
-        let peers = self.choose_holders(target, holders, need, attempt_count);
+        let peers = self.choose_holders(target, holders, need, attempt_count, width);
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
         let timeout =
             (round_trip_time * 3 / 2 + (self.pulls.queue_delay + self.get_overload_delay()) * 2 + TIMEOUT_MARGIN)
@@ -332,6 +356,7 @@ impl Engine {
         mut candidates: Vec<MemberId>,
         need: Need,
         attempt_count: u32,
+        width: usize,
     ) -> SmallVec<[MemberId; MAX_HEDGE_WIDTH]> {
         if let Target::Exact(reference) = target
             && let Some(handle) = self.table.find(reference)
@@ -349,7 +374,6 @@ impl Engine {
         candidates.retain(|&member| member != self.member_id && self.roster.get_active(member).is_some());
         candidates.sort_by_cached_key(|&member| (self.peers[member].get_pull_cost(self.now), member));
         candidates.dedup();
-        let width = MAX_HEDGE_WIDTH.min(1 << attempt_count.min(2));
         // After several failures the only holder may be a member that is avoided.
         if attempt_count < MAX_OPTIONAL_ATTEMPTS {
             let usable_count = candidates.partition_point(|&member| !self.peers[member].is_avoided(self.now));

@@ -15,6 +15,7 @@ use crate::wire::{self, GROUP_SIZE, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, 
 /// A query goes to the whole sample, so these intervals bound its packet rate.
 const URGENT_INTERVAL: Duration = Duration::from_millis(250);
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(2);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OUTSTANDING_QUERIES: usize = 64;
 const MAX_QUERIES_PER_INTERVAL: usize = 8;
 /// A slot that a peer queries and this node lacks is pulled from that peer after this delay.
@@ -23,6 +24,7 @@ const HINT_DELAY: Duration = Duration::from_millis(50);
 struct OutstandingQuery {
     salt: Nonce,
     slots: Vec<Slot>,
+    sent_at: Duration,
     /// Sorted.
     responders: Vec<MemberId>,
     /// Members that were asked again for explicit ids.
@@ -53,6 +55,16 @@ impl Engine {
     pub(super) fn poll_queries(&mut self) {
         let is_routine_due = self.now >= self.queries.routine_timer.due_at && !self.queries.routine.is_empty();
         if self.now < self.queries.urgent_timer.due_at || (self.queries.urgent.is_empty() && !is_routine_due) {
+            return;
+        }
+        // Slow answers indicate overload, which more queries would deepen.
+        let commit_threshold = usize::from(self.thresholds().commit_threshold);
+        if self
+            .queries
+            .outstanding
+            .back()
+            .is_some_and(|query| query.responders.len() < commit_threshold && self.now < query.sent_at + QUERY_TIMEOUT)
+        {
             return;
         }
         let mut transmission_time = Duration::ZERO;
@@ -119,6 +131,7 @@ impl Engine {
             salt,
             slots,
             responders,
+            sent_at: self.now,
             explicit_responders: Vec::new(),
         });
         self.counters.vote_queries += 1;

@@ -96,6 +96,9 @@ impl Engine {
         entry.votes |= votes;
         self.storage.append(Record::Votes(entry.reference, votes));
         self.commits.open.votes.push((handle, votes));
+        if entry.votes == votes {
+            self.table.prefer_by_name(handle);
+        }
     }
 
     /// Decides a message and, since only `prev` vouches for a message, its undelivered ancestors by `prev`.

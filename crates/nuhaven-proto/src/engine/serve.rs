@@ -9,14 +9,15 @@ use super::ingest::LOOKUP_WORK;
 use super::tally::Handle;
 use crate::message::Message;
 use crate::storage::Record;
-use crate::types::{Class, MAX_PACKET_SIZE, MemberId, MessageRef, Transmit};
+use crate::types::{Class, MAX_PACKET_SIZE, MemberId, MessageRef};
 use crate::wire::{Packet, Target};
 
 const READ_WORK: usize = 5;
-/// One message may take this share of the uplink per [`COPY_PERIOD`], but at least [`MIN_COPY_COUNT`] copies.
-const COPY_UPLINK_DIVISOR: u64 = 20;
-const COPY_PERIOD: Duration = Duration::from_millis(100);
-const MIN_COPY_COUNT: u64 = 4;
+/// A payload is served while the uplink's queue is shorter than this, divided by one more than the number of copies
+/// of it that were already served. Scarce messages therefore go first, and requesters move on to newer holders.
+const MAX_UPLINK_DELAY: Duration = Duration::from_millis(240);
+/// The number of copies assumed for a message that many members hold.
+const COMMON_COPY_COUNT: u16 = 3;
 const MAX_DAMAGED_COUNT: usize = 4096;
 
 impl Engine {
@@ -35,7 +36,7 @@ impl Engine {
                 }
                 Some(bytes) => {
                     self.try_charge_bytes(peer, bytes.len());
-                    self.output.transmits.push(Transmit { peer, class: Class::Pull, bytes });
+                    self.send_bytes(peer, Class::Pull, bytes);
                     has_capacity = self.try_charge_bytes(peer, 0);
                 }
                 None => unavailable.push(target),
@@ -65,21 +66,21 @@ impl Engine {
             Some((handle, entry)) if !entry.is_closed => {
                 self.try_count_copy(handle).then(|| self.load_message(handle))??
             }
-            _ => self.storage.read_message(reference)?,
+            _ => (is_header_only || self.has_uplink_room(COMMON_COPY_COUNT))
+                .then(|| self.storage.read_message(reference))??,
         };
         Some(if is_header_only { message.header().bytes() } else { message.bytes() }.clone())
     }
 
-    /// Limits the copies of a new message, so that requesters move on to the members that have already pulled it.
     fn try_count_copy(&mut self, handle: Handle) -> bool {
-        let entry = &mut self.table[handle];
-        let Some(header) = &entry.header else { return false };
-        let limit = self.settings.uplink_bytes_per_second / COPY_UPLINK_DIVISOR / header.message_size() as u64;
-        if self.now >= entry.served.0 + COPY_PERIOD {
-            entry.served = (self.now, 0);
-        }
-        entry.served.1 = entry.served.1.saturating_add(1);
-        u64::from(entry.served.1) <= limit.max(MIN_COPY_COUNT)
+        let copy_count = if self.is_popular(handle) { COMMON_COPY_COUNT } else { self.table[handle].served_count };
+        let has_room = self.has_uplink_room(copy_count);
+        self.table[handle].served_count = copy_count.saturating_add(has_room.into());
+        has_room
+    }
+
+    fn has_uplink_room(&mut self, copy_count: u16) -> bool {
+        self.estimate_uplink_delay() < MAX_UPLINK_DELAY / (u32::from(copy_count) + 1)
     }
 
     /// Starts pulls for damaged records, and ends those for records that were pruned meanwhile.

@@ -14,14 +14,19 @@ const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
 /// Queries of an entry are this far apart, or an eighth of its age if that is more.
 const MIN_QUERY_BACKOFF: Duration = Duration::from_millis(600);
 const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);
+/// A message whose ancestor is unknown for this long blocks its descendants.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(1);
 const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
 /// An entry that can never be echoed again, and has no ready vote of this node, is dropped at this age.
 const ABANDONED_LIFETIME: Duration = Duration::from_secs(30);
 
 impl Engine {
     pub(super) fn schedule_stall_check(&mut self, handle: Handle) {
-        let interval = MIN_CHECK_INTERVAL.max(self.vote_interval() * 4) + self.get_overload_delay();
-        self.stall_checks.push_back((self.now + interval, handle));
+        self.stall_checks.push_back((self.now + self.get_check_interval(), handle));
+    }
+
+    fn get_check_interval(&self) -> Duration {
+        MIN_CHECK_INTERVAL.max(self.vote_interval() * 4) + self.get_overload_delay()
     }
 
     pub(super) fn check_stalls(&mut self) {
@@ -62,6 +67,17 @@ impl Engine {
             // Honest members have delivered the links of a decided message, and will deliver its ancestors.
             let dependency = entry.dependency.unwrap_or(slot);
             return self.raise_target(dependency);
+        }
+        let is_orphan = entry
+            .dependency
+            .is_some_and(|slot| self.table.get_versions(slot).is_empty() || self.frontier.contains(slot));
+        let is_unechoable = is_orphan || entry.link_check.is_some_and(|check| check.has_mismatch);
+        if is_unechoable
+            && self.now >= entry.created_at + ORPHAN_TIMEOUT
+            && self.lagging_since.is_none()
+            && !self.is_popular(handle)
+        {
+            self.admission.block_descendants(slot, self.now + self.get_check_interval() * 3 / 2);
         }
         if !entry.has_body() && entry.header.is_some() {
             self.table.mark_changed(handle);

@@ -52,14 +52,15 @@ pub struct Entry {
     pub is_backlog: bool,
     /// Signed by this node and not durable yet, so it must not leave the node.
     pub is_unsynced: bool,
+    /// Its key has equivocated, so honest members may have voted for it although no header is held.
+    pub is_contested: bool,
     pub is_decided: bool,
     /// The slot is delivered, as this version if `is_delivered`.
     pub is_closed: bool,
     pub is_delivered: bool,
     pub is_delivery_durable: bool,
     pub stall: StallState,
-    /// Copies served since the given time.
-    pub served: (Duration, u16),
+    pub served_count: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,12 +103,14 @@ pub struct Table {
     entries: Vec<Entry>,
     by_slot: BTreeMap<Slot, Versions>,
     by_name: HashMap<Name, Handle>,
+    /// All entries of each name that has several, in slot order.
+    ambiguous: BTreeMap<Name, Versions>,
 }
 
 impl Table {
     pub fn new(by_name: HashMap<Name, Handle>) -> Self {
-        let (tallies, ids, entries, by_slot) = Default::default();
-        Self { tallies, ids, entries, by_slot, by_name }
+        let (tallies, ids, entries, by_slot, ambiguous) = Default::default();
+        Self { tallies, ids, entries, by_slot, by_name, ambiguous }
     }
 
     pub fn len(&self) -> usize {
@@ -131,6 +134,11 @@ impl Table {
             self.entries[handle.index()] = entry;
         }
         self.by_slot.entry(slot).or_default().push(handle);
+        let name = Name::from_slot(slot);
+        if let Some(present) = self.find_by_name(name) {
+            let handles = self.ambiguous.entry(name).or_insert_with(|| Versions::from_slice(&[present]));
+            handles.insert(handles.partition_point(|other| self.entries[other.index()].slot() <= slot), handle);
+        }
         self.prefer_by_name(handle);
         Some(handle)
     }
@@ -140,11 +148,14 @@ impl Table {
         self.tallies.free(handle);
         let versions = self.by_slot.get_mut(&slot).expect("every entry is indexed by slot");
         versions.retain(|version| *version != handle);
-        let successor = versions.first().copied();
-        if successor.is_none() {
+        if versions.is_empty() {
             self.by_slot.remove(&slot);
         }
         let name = Name::from_slot(slot);
+        let mut others = self.ambiguous.remove(&name).unwrap_or_default();
+        others.retain(|other| *other != handle);
+        let successor = others.first().copied();
+        self.ambiguous.extend((others.len() > 1).then_some((name, others)));
         if self.by_name.get(&name) == Some(&handle) {
             match successor {
                 Some(successor) => self.by_name.insert(name, successor),
@@ -191,12 +202,18 @@ impl Table {
         self.by_name.get(&name).copied()
     }
 
+    /// Returns the entries with this name that an honest voter may mean, if the name is ambiguous.
+    pub fn list_alternatives(&self, name: Name) -> Versions {
+        let handles = self.ambiguous.get(&name).into_iter().flatten().copied();
+        handles.filter(|&handle| self[handle].header.is_some() || self[handle].is_contested).collect()
+    }
+
     /// Makes `handle` the result of [`Self::find_by_name`] if it is more likely than the present one.
     pub fn prefer_by_name(&mut self, handle: Handle) {
         let slot = self[handle].slot();
         let get_rank = |handle: Handle| {
             let entry = &self[handle];
-            (!entry.is_closed || entry.slot() == slot, entry.header.is_some(), self.tallies.get_vote_total(handle))
+            (entry.is_decided || !entry.votes.is_empty(), entry.header.is_some(), self.tallies.get_vote_total(handle))
         };
         let name = Name::from_slot(slot);
         let has_header = self[handle].header.is_some();

@@ -50,12 +50,18 @@ pub enum Packet {
     Headers(Vec<Bytes>),
     /// The peer is busy or does not hold these messages.
     Unavailable(Vec<Target>),
-    /// Asks to become or remain a child in the stripe that the receiver relays.
-    Attach,
+    /// Asks to become or remain the receiver's child.
+    Attach {
+        stripe: u8,
+    },
+    /// Also sent unasked to dismiss a child.
     AttachReply {
+        stripe: u8,
         is_accepted: bool,
     },
-    Detach,
+    Detach {
+        stripe: u8,
+    },
     /// Two signed headers for one slot.
     Evidence(Bytes, Bytes),
     /// Asks for evidence other than that for the listed senders and roster versions.
