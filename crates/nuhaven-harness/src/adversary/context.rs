@@ -51,7 +51,7 @@ pub struct Context {
     pub transmits: Vec<Transmit>,
     /// The last message of this node's own chain.
     pub tip: Option<MessageRef>,
-    topology: Topology,
+    pub topology: Topology,
     served_messages: BTreeMap<Name, Message>,
     delayed_packets: BTreeMap<(Duration, u64), Transmit>,
     delayed_total: u64,

@@ -20,6 +20,9 @@ const DATAGRAM_OVERHEAD: usize = 60;
 /// Framing of one packet inside a datagram.
 const PACKET_OVERHEAD: usize = 6;
 const MAX_REPAIR_COUNT: usize = 8;
+/// On a lossy network, a packet of this many datagrams gets one parity datagram per group.
+const MIN_PARITY_DATAGRAMS: usize = 8;
+const PARITY_GROUP_SIZE: usize = 24;
 /// Bytes that wait for a busy or paused process.
 const SOCKET_BUFFER_SIZE: usize = 8 << 20;
 /// Jitter adds up to this fraction of the delay.
@@ -78,6 +81,11 @@ pub struct Transport {
     downlink: Link<Envelope>,
     socket_buffer: Vec<Envelope>,
     socket_bytes: usize,
+}
+
+fn count_parity_datagrams(network: &Network, datagram_count: usize) -> usize {
+    let has_parity = network.loss_probability > 0.0 && datagram_count >= MIN_PARITY_DATAGRAMS;
+    if has_parity { datagram_count.div_ceil(PARITY_GROUP_SIZE) } else { 0 }
 }
 
 pub fn get_key_prefix(keys: &PublicKeys) -> [u8; 4] {
@@ -139,7 +147,8 @@ impl Transport {
         let free_size = if session.sent_at == now { session.free_size as usize } else { 0 };
         let datagram_count = size.saturating_sub(free_size).div_ceil(capacity);
         (session.sent_at, session.free_size) = (now, (free_size + datagram_count * capacity - size) as u32);
-        let wire_size = size + datagram_count * DATAGRAM_OVERHEAD;
+        let wire_size =
+            size + datagram_count * DATAGRAM_OVERHEAD + count_parity_datagrams(network, datagram_count) * network.mtu;
         let envelope = Envelope {
             packet: Packet { sender: self.member, receiver: peer, class, bytes },
             sender_identity: network.hosts[self.member.index()].identity,
@@ -231,7 +240,12 @@ impl Transport {
                 self.counters.repaired_datagrams += missing_count as u64;
                 self.counters.sent_bytes += (missing_count * network.mtu.min(size + DATAGRAM_OVERHEAD)) as u64;
             }
-            missing_count = (0..missing_count).filter(|_| self.rng.random_bool(network.loss_probability)).count();
+            let has_parity = repair_count == 0 && is_repaired && count_parity_datagrams(network, missing_count) > 0;
+            let group_sizes =
+                (0..missing_count).step_by(PARITY_GROUP_SIZE).map(|first| PARITY_GROUP_SIZE.min(missing_count - first));
+            let loss_counts =
+                group_sizes.map(|size| (0..size).filter(|_| self.rng.random_bool(network.loss_probability)).count());
+            missing_count = loss_counts.filter(|&loss_count| loss_count > usize::from(has_parity)).sum();
             if missing_count == 0 {
                 return Some(repair_count as u64);
             }
