@@ -20,7 +20,7 @@ const FAR_BEHIND_MESSAGES: u64 = 32_768;
 const CAUGHT_UP_MESSAGES: u64 = 4096;
 /// Bounds of the number of outstanding pulls.
 const MIN_WINDOW: f32 = 32.0;
-const INITIAL_WINDOW: f32 = 512.0;
+const INITIAL_WINDOW: f32 = 256.0;
 const MAX_WINDOW: f32 = 4096.0;
 /// The window shrinks while responses queue for longer than this.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(80);
@@ -103,7 +103,7 @@ impl CatchUp {
     }
 
     pub fn adjust_window(&mut self, queue_delay: Duration) {
-        let step = if queue_delay < TARGET_QUEUE_DELAY { 0.5 } else { -0.4 };
+        let step = (1.0 - queue_delay.div_duration_f32(TARGET_QUEUE_DELAY)).max(-1.0) / 2.0;
         self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
     }
 }

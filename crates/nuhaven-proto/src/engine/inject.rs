@@ -82,7 +82,11 @@ impl Engine {
             {
                 continue;
             }
-            let stripe = self.relay.topology.get_message_stripe(Name::from_slot(entry.slot()));
+            let name = Name::from_slot(entry.slot());
+            if !self.expects_push(name) && self.liveness.is_network_busy {
+                continue;
+            }
+            let stripe = self.relay.topology.get_message_stripe(name);
             let current_rotation = self.injector.rotations.entry(stripe).or_default();
             *current_rotation = (rotation + 1).max(*current_rotation);
             self.inject_message(handle, attempt_count + 1);

@@ -82,6 +82,7 @@ pub struct Peer {
     pub banned_until: Duration,
     /// Pulls that exist only because of this member's claims.
     pub claimed_pull_count: u16,
+    pub failed_claims: Bucket,
     pub frame_bucket: Bucket,
     work_bucket: Bucket,
     byte_bucket: Bucket,

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 
-use super::rate::Pacer;
+use super::rate::{Pacer, Rate};
 use super::tally::{ECHO, Handle};
 use super::{Engine, HashMap};
 use crate::types::{MemberId, MessageRef, Slot};
@@ -21,6 +21,8 @@ const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(150);
 const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(30);
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
 const MAX_CLAIMED_PULLS_PER_PEER: u16 = 512;
+/// A member whose claims lead to no header more often than this cannot start pulls.
+const FAILED_CLAIM_RATE: Rate = Rate::new(32.0, 64.0);
 const MAX_HOLDER_COUNT: usize = 8;
 /// Attempts for a message that may not exist. Required messages are pulled until they arrive.
 const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
@@ -44,6 +46,8 @@ pub struct Pull {
     /// The members that have not answered the last attempt, and the time of that attempt.
     awaited: SmallVec<[MemberId; MAX_HEDGE_WIDTH]>,
     sent_at: Duration,
+    /// The first request that timed out. A late answer to it is the clearest sign of a full downlink.
+    expired: Option<(MemberId, Duration)>,
     /// Counted in the catch-up window.
     pub is_backlog: bool,
 }
@@ -105,7 +109,9 @@ impl Engine {
     /// Slow decisions mean that nodes or links are overloaded. Pushes and responses are then late rather than lost,
     /// and pulling them early would add to the load.
     pub(super) fn get_overload_delay(&self) -> Duration {
-        if !self.liveness.is_network_busy || self.lagging_since.is_some() {
+        if self.lagging_since.is_some() {
+            return self.pulls.queue_delay * 2;
+        } else if !self.liveness.is_network_busy {
             return Duration::ZERO;
         }
         let excess = self.pulls.decision_time.saturating_sub(NOMINAL_FLIGHT_TIME + self.vote_interval() * 3);
@@ -147,9 +153,7 @@ impl Engine {
         let pull = match self.pulls.by_target.get_mut(&target) {
             Some(pull) => pull,
             None if self.peers[peer].claimed_pull_count >= MAX_CLAIMED_PULLS_PER_PEER => return 0,
-            None if self.peers[peer].header_reputation.is_avoided(self.now) && self.liveness.is_network_busy => {
-                return 0;
-            }
+            None if !self.peers[peer].failed_claims.try_take(self.now, FAILED_CLAIM_RATE, 0.0) => return 0,
             None => {
                 self.peers[peer].claimed_pull_count += 1;
                 let pull = self.pulls.ensure_due(target, self.now + delay);
@@ -174,7 +178,11 @@ impl Engine {
     /// Pulls what the entry lacks.
     pub(super) fn pull_entry(&mut self, handle: Handle) {
         let entry = &self.table[handle];
-        if !entry.is_decided && self.pulls.by_target.contains_key(&Target::Slot(entry.slot())) {
+        // Catch-up pulls by slot, within its window. Only if that yields another version is the id needed.
+        let has_other_body = || self.table.get_versions(entry.slot()).iter().any(|&other| self.table[other].has_body());
+        if (self.catch_up.is_target(entry.slot()) && !has_other_body())
+            || (!entry.is_decided && self.pulls.by_target.contains_key(&Target::Slot(entry.slot())))
+        {
             return;
         }
         let delay = if entry.is_decided || !self.expects_push(Name::from_slot(entry.slot())) {
@@ -184,9 +192,6 @@ impl Engine {
         } else {
             RARE_PAYLOAD_DELAY + self.get_overload_delay()
         };
-        // The catch-up window already covers a backlog message; pull its exact id only if that takes long.
-        let is_in_window = self.pulls.by_target.get(&Target::Slot(entry.slot())).is_some_and(|pull| pull.is_backlog);
-        let delay = if is_in_window { Duration::from_secs(1) } else { delay };
         self.pulls.ensure_due(Target::Exact(entry.reference), self.now + delay);
     }
 
@@ -218,20 +223,21 @@ impl Engine {
         for target in list_targets(reference) {
             let Some(pull) = self.pulls.by_target.get_mut(&target) else { continue };
             is_solicited = true;
-            if !pull.awaited.contains(&peer) {
-                continue;
-            }
+            let expired = pull.expired.take_if(|(member, _)| *member == peer).map(|(_, sent_at)| sent_at);
+            let Some(sent_at) = expired.or(pull.awaited.contains(&peer).then_some(pull.sent_at)) else { continue };
             pull.awaited.clear();
             // If the response turns out to be useless, the next attempt follows its verification.
             reschedule(&mut self.pulls.schedule, target, pull, self.now + self.settings.batch_interval * 2);
-            let (elapsed, is_backlog, is_header_only) = (self.now - pull.sent_at, pull.is_backlog, pull.is_header_only);
+            let (elapsed, is_backlog, is_header_only) = (self.now - sent_at, pull.is_backlog, pull.is_header_only);
             self.peers[peer].record_round_trip(elapsed);
             self.peers[peer].get_reputation(!has_payload).record_success();
             if !has_payload && !is_header_only {
                 self.peers[peer].payload_reputation.record_timeout(self.now);
             }
             let queue_delay = elapsed - self.peers[peer].round_trip_time();
-            self.pulls.queue_delay = (self.pulls.queue_delay * 15 + queue_delay) / 16;
+            // One slow member must not lengthen the timeouts of all.
+            let sample = queue_delay.min(self.pulls.queue_delay * 2 + TIMEOUT_MARGIN);
+            self.pulls.queue_delay = (self.pulls.queue_delay * 15 + sample) / 16;
             if is_backlog {
                 self.catch_up.adjust_window(queue_delay);
             }
@@ -306,10 +312,16 @@ impl Engine {
     /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
     fn start_attempt(&mut self, target: Target) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
         let pull = self.pulls.by_target.get_mut(&target)?;
+        if let Some(claimant) = pull.claimant.filter(|_| pull.attempt_count == 1 && pull.is_header_only) {
+            self.peers[claimant].failed_claims.add(1.0, FAILED_CLAIM_RATE.burst * 3.0);
+        }
+        // While many pulls fill the link, a duplicate costs more than a late message.
+        let is_bulk = pull.is_backlog && self.pulls.backlog_count > MAX_PULL_TARGETS;
         pull.failure_weight += if pull.awaited.is_empty() { u32::from(pull.attempt_count > 1) } else { 2 };
-        let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).min(2));
+        let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).saturating_sub(is_bulk.into()).min(2));
         for peer in std::mem::take(&mut pull.awaited) {
             self.counters.pull_timeouts += 1;
+            pull.expired.get_or_insert((peer, pull.sent_at));
             self.peers[peer].get_reputation(pull.is_header_only).record_timeout(self.now);
         }
         let (attempt_count, claim_count, holders) = (pull.attempt_count, pull.claim_count, pull.holders.to_vec());
@@ -322,9 +334,10 @@ impl Engine {
         }
         let peers = self.choose_holders(target, holders, need, attempt_count, width);
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
-        let timeout =
-            (round_trip_time * 3 / 2 + (self.pulls.queue_delay + self.get_overload_delay()) * 2 + TIMEOUT_MARGIN)
-                * (1 + attempt_count.min(12) / 3);
+        let timeout = (round_trip_time * 3 / 2
+            + (self.pulls.queue_delay + self.get_overload_delay()) * 2
+            + TIMEOUT_MARGIN * if is_bulk { 3 } else { 1 })
+            * (1 + attempt_count.min(12) / 3);
         let pull = self.pulls.by_target.get_mut(&target)?;
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
         reschedule(&mut self.pulls.schedule, target, pull, self.now + timeout);

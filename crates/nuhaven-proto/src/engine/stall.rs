@@ -66,6 +66,9 @@ impl Engine {
         if entry.is_decided {
             // Honest members have delivered the links of a decided message, and will deliver its ancestors.
             let dependency = entry.dependency.unwrap_or(slot);
+            if !entry.has_body() {
+                self.pull_entry(handle);
+            }
             return self.raise_target(dependency);
         }
         let is_orphan = entry
