@@ -132,7 +132,7 @@ impl Puppet {
             self.send_packet(&Packet::Probe(Probe { roster_version, is_subscribed: true, is_recovering: false, salt }));
         }
         if self.attach_timer.try_fire(now) {
-            self.send_packet(&Packet::Attach);
+            self.send_packet(&Packet::Attach { stripe: traffic.topology.get_relay_stripe(traffic.node) as u8 });
         }
         for (class, bytes) in self.output.drain(..) {
             self.endpoint.send(now, Transmit { peer: traffic.node, class, bytes });
@@ -197,12 +197,12 @@ impl Puppet {
                     self.output.extend(messages.map(|message| (Class::Pull, message.bytes().clone())));
                 }
             }
-            Packet::Attach => {
+            Packet::Attach { stripe } => {
                 self.is_parent = true;
-                self.send_packet(&Packet::AttachReply { is_accepted: true });
+                self.send_packet(&Packet::AttachReply { stripe, is_accepted: true });
             }
-            Packet::AttachReply { is_accepted: true } => self.attach_timer.due_at = now + ATTACH_INTERVAL,
-            Packet::Detach => self.is_parent = false,
+            Packet::AttachReply { is_accepted: true, .. } => self.attach_timer.due_at = now + ATTACH_INTERVAL,
+            Packet::Detach { .. } => self.is_parent = false,
             _ => {}
         }
     }
