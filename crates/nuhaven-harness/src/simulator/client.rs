@@ -7,7 +7,7 @@ use nuhaven_proto::engine::{Engine, Event, PublishError, Published};
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::{Content, Header};
 use nuhaven_proto::storage::Gap;
-use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
+use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
 use nuhaven_store::{Cursor, Delivery, EntryBody, ReadError, ReadOptions, Reader};
 
 use super::environment::Environment;
@@ -181,7 +181,11 @@ impl Client {
                 cursor = entry.cursor;
                 match entry.body {
                     EntryBody::Delivery(delivery) => self.record_delivery(at, environment, delivery, violations),
-                    EntryBody::Gap(gap) => self.history.record_gap(gap),
+                    EntryBody::Gap(gap) => {
+                        // The network has delivered and pruned these. Their requests end as pending.
+                        self.pending.retain(|_, (_, published)| !contains_slot(&gap, published.reference.slot));
+                        self.history.record_gap(gap);
+                    }
                 }
             }
             self.cursor = Some(cursor);
@@ -213,16 +217,11 @@ impl Client {
     /// Whether the log holds every message of the catalog, as a delivery or inside a gap.
     fn has_all_messages(&self, environment: &Environment) -> bool {
         let catalog = environment.catalog.read();
-        let skipped_count = match self.history.log.gaps.is_empty() {
-            true => 0,
-            false => catalog.versions().iter().filter(|version| self.is_in_gap(version)).count(),
+        let count_skipped = |(_, gap): &(usize, Gap)| {
+            catalog.versions().iter().filter(|version| contains_slot(gap, version.slot)).count()
         };
+        let skipped_count: usize = self.history.log.gaps.iter().map(count_skipped).sum();
         self.history.log.deliveries.len() + skipped_count >= catalog.versions().len()
-    }
-
-    fn is_in_gap(&self, version: &Version) -> bool {
-        let mut gaps = self.history.log.gaps.iter();
-        gaps.any(|(_, gap)| (gap.last.with_index(gap.first_index)..=gap.last).contains(&version.slot))
     }
 
     fn record_delivery(
@@ -276,4 +275,8 @@ impl Client {
     fn get_due_time(environment: &Environment, index: u32) -> Nanos {
         environment.origin + to_nanos(environment.scenario.publications[index as usize].at)
     }
+}
+
+fn contains_slot(gap: &Gap, slot: Slot) -> bool {
+    (gap.last.with_index(gap.first_index)..=gap.last).contains(&slot)
 }
