@@ -8,6 +8,7 @@ pub mod frontier;
 pub mod keys;
 pub mod message;
 pub mod params;
+pub mod prefetch;
 pub mod roster;
 pub mod sample;
 pub mod storage;

@@ -11,8 +11,9 @@ use smallvec::SmallVec;
 use super::announce::MAX_RETAINED_FRAMES;
 use super::rate::{Bucket, Rate};
 use super::table::Table;
-use super::tally::{COMMIT, ECHO, Handle, READY, Tallies, Voter};
+use super::tally::{COMMIT, ECHO, Handle, READY, VoteBatch, Voter, iter_set_bits};
 use super::{Engine, HashMap};
+use crate::prefetch::{CACHE_LINE_SIZE, prefetch_value};
 use crate::types::{MemberId, MessageRef, Votes};
 use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
 
@@ -110,17 +111,20 @@ impl VoteStream {
         self.cells.get_mut(entry.wrapping_sub(self.first_entry) as usize)
     }
 
+    fn prefetch_cells(&self, first_entry: u64, count: usize) {
+        let start = first_entry.saturating_sub(self.first_entry) as usize;
+        self.cells.iter().skip(start).take(count).step_by(CACHE_LINE_SIZE / size_of::<u32>()).for_each(prefetch_value);
+    }
+
     #[inline(never)]
-    fn count_bitmap<const KIND: usize>(&mut self, frame: &VoteFrame<'_>, tallies: &mut Tallies, voter: &Voter<'_>) {
+    fn count_bitmap<const KIND: usize>(&mut self, frame: &VoteFrame<'_>, batch: &mut VoteBatch<'_>) {
         let bitmap = frame.bitmaps[KIND];
         for (word_index, bytes) in bitmap.bits.chunks(8).enumerate() {
-            let mut word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-            while word != 0 {
-                let entry = bitmap.first_entry + word_index as u64 * 64 + u64::from(word.trailing_zeros());
-                word &= word - 1;
-                match self.get_cell(entry) {
+            let word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+            for offset in iter_set_bits(word) {
+                match self.get_cell(bitmap.first_entry + (word_index * 64 + offset) as u64) {
                     Some(cell) if *cell >= UNBOUND => *cell |= 1 << KIND,
-                    Some(cell) => tallies.count_vote(Handle(*cell), KIND, voter),
+                    Some(cell) => batch.add_votes(Handle(*cell), Votes(1 << KIND)),
                     None => {}
                 }
             }
@@ -201,6 +205,9 @@ impl Engine {
         self.track_frame_number(peer, frame);
         let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
         self.get_stream(peer).advance_window(oldest_entry, frame.first_entry + names.len() as u64);
+        for bitmap in &frame.bitmaps[READY..] {
+            self.get_stream(peer).prefetch_cells(bitmap.first_entry, bitmap.bits.len() * 8);
+        }
         let mut first_entry = frame.first_entry;
         for (&size, &hash) in frame.group_sizes.iter().zip(frame.group_hashes.as_chunks().0) {
             let group_names = names.split_off(..size.into()).expect("decode checked the group sizes");
@@ -210,9 +217,10 @@ impl Engine {
 
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
         let stream = self.peers[peer].stream.get_or_insert_default();
-        stream.count_bitmap::<ECHO>(frame, &mut self.table.tallies, &voter);
-        stream.count_bitmap::<READY>(frame, &mut self.table.tallies, &voter);
-        stream.count_bitmap::<COMMIT>(frame, &mut self.table.tallies, &voter);
+        let mut batch = self.table.tallies.open_batch(&voter);
+        stream.count_bitmap::<ECHO>(frame, &mut batch);
+        stream.count_bitmap::<READY>(frame, &mut batch);
+        stream.count_bitmap::<COMMIT>(frame, &mut batch);
     }
 
     fn get_stream(&mut self, peer: MemberId) -> &mut VoteStream {
@@ -288,11 +296,12 @@ impl Engine {
     fn bind_entries(&mut self, peer: MemberId, first_entry: u64, handles: &[Handle]) {
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
         let stream = self.peers[peer].stream.get_or_insert_default();
+        let mut batch = self.table.tallies.open_batch(&voter);
         for (entry, &handle) in (first_entry..).zip(handles) {
             if let Some(cell) = stream.get_cell(entry).filter(|cell| **cell >= UNBOUND) {
                 let votes = Votes(std::mem::replace(cell, handle.0) as u8);
                 if !votes.is_empty() {
-                    self.table.tallies.count_votes(handle, votes, &voter);
+                    batch.add_votes(handle, votes);
                 }
             }
         }

@@ -1,11 +1,14 @@
 //! Handles and vote counters, laid out so that a frame touches few cache lines.
 //!
 //! Handles are allocated in tiles of 64, so messages of similar age are adjacent. One voter's votes for a whole tile
-//! are four words.
+//! are four words, and bit-sliced counters add a word of votes at once.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use smallvec::SmallVec;
+
 use crate::params::Thresholds;
+use crate::prefetch::prefetch_value;
 use crate::sample::Sample;
 use crate::types::{MemberId, Votes};
 
@@ -36,8 +39,18 @@ impl Handle {
     }
 
     #[inline]
+    fn tile_index(self) -> usize {
+        self.index() / TILE_SIZE
+    }
+
+    #[inline]
+    fn tile_offset(self) -> usize {
+        self.index() % TILE_SIZE
+    }
+
+    #[inline]
     fn tile_bit(self) -> u64 {
-        1 << (self.index() % TILE_SIZE)
+        1 << self.tile_offset()
     }
 }
 
@@ -63,29 +76,136 @@ impl<'a> Voter<'a> {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Tally {
-    /// The handle in use at this index, or the next one while the index is free.
-    handle: Handle,
-    roster_version: u16,
-    is_used: bool,
-    is_counting: bool,
-    counts: [u16; 4],
+/// One 16-bit counter for each index of a tile. Word `n` holds bit `n` of every counter.
+#[derive(Clone, Copy, Default)]
+struct SlicedCounters([u64; 16]);
+
+impl SlicedCounters {
+    fn get_count(&self, offset: usize) -> u16 {
+        self.0.iter().rev().fold(0, |count, word| count << 1 | (word >> offset) as u16 & 1)
+    }
+
+    /// Increments the counters in `mask`, and returns those that now equal one of `thresholds`. No counter or threshold
+    /// may exceed `max_count`.
+    #[inline]
+    fn increment(&mut self, mask: u64, thresholds: [u16; 2], max_count: u16) -> u64 {
+        let (mut carry, mut equal) = (mask, [mask; 2]);
+        for (bit, word) in self.0[..(u16::BITS - max_count.leading_zeros()) as usize].iter_mut().enumerate() {
+            (*word, carry) = (*word ^ carry, *word & carry);
+            for (equal, threshold) in equal.iter_mut().zip(thresholds) {
+                *equal &= *word ^ u64::from(threshold >> bit & 1).wrapping_sub(1);
+            }
+        }
+        equal[0] | equal[1]
+    }
 }
 
+/// Each `u64` is a set of the tile's indexes.
 struct Tile {
+    /// The handle in use at each index, or the next one while the index is free.
+    handles: [Handle; TILE_SIZE],
     /// By sample position and vote kind, the indexes that have this vote. Empty while no index counts votes.
     votes: Vec<[u64; 4]>,
+    counters: [SlicedCounters; 4],
+    /// The indexes of each roster version.
+    roster_versions: SmallVec<[(u16, u64); 1]>,
+    /// By vote kind, the votes of the open [`VoteBatch`].
+    staged: [u64; 4],
     free: u64,
+    used: u64,
     counting: u64,
+    /// In [`Tallies::staged_tiles`].
+    is_staged: bool,
     /// In [`Tallies::reusable_tiles`].
     is_listed: bool,
 }
 
+impl Tile {
+    fn new(tile_index: usize) -> Self {
+        let handles = std::array::from_fn(|offset| Handle((tile_index * TILE_SIZE + offset) as u32));
+        let (votes, counters, roster_versions, staged, used, counting, is_staged, is_listed) = Default::default();
+        Self { handles, votes, counters, roster_versions, staged, free: u64::MAX, used, counting, is_staged, is_listed }
+    }
+
+    /// Counts the staged votes once per voter and kind.
+    ///
+    /// Votes use the sample of the slot's roster. Delivery reports use the current sample, because the members of an
+    /// old one may all have left.
+    fn count_staged(&mut self, voter: &Voter<'_>, changed: &mut VecDeque<Handle>) {
+        let (staged, max_count, mut reached) = (std::mem::take(&mut self.staged), self.votes.len() as u16, 0);
+        self.is_staged = false;
+        for (kind, staged) in staged.into_iter().enumerate().filter(|(_, staged)| staged & self.counting != 0) {
+            for &(roster_version, indexes) in &self.roster_versions {
+                let (position, thresholds) = if roster_version == voter.roster_version || kind == DELIVERED {
+                    (voter.position, voter.thresholds)
+                } else {
+                    voter.find_in_old_sample(roster_version)
+                };
+                let Some(words) = self.votes.get_mut(usize::from(position)) else { continue };
+                let new_votes = staged & self.counting & indexes & !words[kind];
+                words[kind] |= new_votes;
+                let Thresholds { echo_threshold, feedback_threshold, ready_threshold, commit_threshold, .. } =
+                    thresholds;
+                let threshold = [echo_threshold, ready_threshold, commit_threshold, feedback_threshold][kind];
+                reached |= self.counters[kind].increment(new_votes, [threshold, feedback_threshold], max_count);
+            }
+        }
+        changed.extend(iter_set_bits(reached).map(|offset| self.handles[offset]));
+    }
+}
+
+/// The offsets of the set bits of `word`, in ascending order.
+#[inline]
+pub fn iter_set_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let offset = (word != 0).then(|| word.trailing_zeros() as usize)?;
+        word &= word - 1;
+        Some(offset)
+    })
+}
+
+/// Collects votes of one voter, and counts them when it is dropped.
+pub struct VoteBatch<'a> {
+    tiles: &'a mut [Tile],
+    staged_tiles: &'a mut Vec<usize>,
+    changed: &'a mut VecDeque<Handle>,
+    voter: &'a Voter<'a>,
+}
+
+impl VoteBatch<'_> {
+    /// Adds votes that are bound to the id of `handle`. A delivery report also counts as ready and commit.
+    #[inline(always)]
+    pub fn add_votes(&mut self, handle: Handle, mut votes: Votes) {
+        let tile = &mut self.tiles[handle.tile_index()];
+        if tile.handles[handle.tile_offset()] != handle {
+            return;
+        }
+        if !tile.is_staged {
+            tile.is_staged = true;
+            self.staged_tiles.push(handle.tile_index());
+            tile.votes.get(usize::from(self.voter.position)).into_iter().for_each(prefetch_value);
+        }
+        if votes.contains(Votes::DELIVERED) {
+            votes |= Votes::READY | Votes::COMMIT;
+        }
+        for (kind, staged) in tile.staged.iter_mut().enumerate() {
+            *staged |= u64::from(votes.0 >> kind & 1) << handle.tile_offset();
+        }
+    }
+}
+
+impl Drop for VoteBatch<'_> {
+    fn drop(&mut self) {
+        for tile_index in self.staged_tiles.drain(..) {
+            self.tiles[tile_index].count_staged(self.voter, self.changed);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Tallies {
-    tallies: Vec<Tally>,
     tiles: Vec<Tile>,
+    staged_tiles: Vec<usize>,
     /// The tile that handles are allocated from, and its free indexes whose votes are cleared.
     open_tile: (usize, u64),
     reusable_tiles: VecDeque<usize>,
@@ -107,31 +227,25 @@ impl Tallies {
             self.open_next_tile()?;
         }
         let (tile_index, cleared) = &mut self.open_tile;
-        let tally = &mut self.tallies[*tile_index * TILE_SIZE + cleared.trailing_zeros() as usize];
-        *tally = Tally { handle: tally.handle, roster_version, is_used: true, is_counting: true, counts: [0; 4] };
-        let (tile, bit) = (&mut self.tiles[*tile_index], tally.handle.tile_bit());
-        *cleared &= !bit;
-        tile.counting |= bit;
+        let tile = &mut self.tiles[*tile_index];
+        let handle = tile.handles[cleared.trailing_zeros() as usize];
+        *cleared &= !handle.tile_bit();
+        tile.used |= handle.tile_bit();
+        tile.counting |= handle.tile_bit();
+        match tile.roster_versions.iter_mut().find(|(version, _)| *version == roster_version) {
+            Some((_, indexes)) => *indexes |= handle.tile_bit(),
+            None => tile.roster_versions.push((roster_version, handle.tile_bit())),
+        }
         tile.votes.resize(tile.votes.len().max(sample_size.into()), [0; 4]);
         self.used_count += 1;
-        Some(tally.handle)
+        Some(handle)
     }
 
     fn open_next_tile(&mut self) -> Option<()> {
         let tile_index = match self.reusable_tiles.pop_front() {
             Some(tile_index) => tile_index,
-            None if self.tallies.len() < MAX_ENTRY_COUNT => {
-                let indexes = self.tallies.len() as u32..(self.tallies.len() + TILE_SIZE) as u32;
-                let (roster_version, is_used, is_counting, counts) = Default::default();
-                let handles = indexes.map(Handle);
-                self.tallies.extend(handles.map(|handle| Tally {
-                    handle,
-                    roster_version,
-                    is_used,
-                    is_counting,
-                    counts,
-                }));
-                self.tiles.push(Tile { votes: Vec::new(), free: u64::MAX, counting: 0, is_listed: false });
+            None if self.tiles.len() < MAX_ENTRY_COUNT / TILE_SIZE => {
+                self.tiles.push(Tile::new(self.tiles.len()));
                 self.tiles.len() - 1
             }
             None => (0..self.tiles.len()).max_by_key(|&index| self.tiles[index].free.count_ones())?,
@@ -139,7 +253,12 @@ impl Tallies {
         let tile = &mut self.tiles[tile_index];
         let free = std::mem::take(&mut tile.free);
         tile.is_listed = false;
-        tile.votes.as_flattened_mut().iter_mut().for_each(|word| *word &= !free);
+        let counter_words = tile.counters.iter_mut().flat_map(|counters| &mut counters.0);
+        tile.votes.as_flattened_mut().iter_mut().chain(counter_words).for_each(|word| *word &= !free);
+        tile.roster_versions.retain(|(_, indexes)| {
+            *indexes &= !free;
+            *indexes != 0
+        });
         self.open_tile = (tile_index, free);
         (free != 0).then_some(())
     }
@@ -148,16 +267,17 @@ impl Tallies {
         self.stop_counting(handle);
         self.used_count -= 1;
         let next = Handle((handle.0 + (1 << INDEX_BITS)) % Handle::INVALID.0);
-        let tally = &mut self.tallies[handle.index()];
-        (tally.handle, tally.is_used) = (next, false);
+        let tile = &mut self.tiles[handle.tile_index()];
+        tile.handles[handle.tile_offset()] = next;
+        tile.used &= !handle.tile_bit();
         if next > handle { self.mark_free(next) } else { self.retired.push(next) }
     }
 
     fn mark_free(&mut self, handle: Handle) {
-        let tile = &mut self.tiles[handle.index() / TILE_SIZE];
+        let tile = &mut self.tiles[handle.tile_index()];
         tile.free |= handle.tile_bit();
         if tile.free.count_ones() >= MIN_REUSED_INDEXES && !std::mem::replace(&mut tile.is_listed, true) {
-            self.reusable_tiles.push_back(handle.index() / TILE_SIZE);
+            self.reusable_tiles.push_back(handle.tile_index());
         }
     }
 
@@ -172,12 +292,13 @@ impl Tallies {
 
     #[inline]
     pub fn contains(&self, handle: Handle) -> bool {
-        let tally = &self.tallies[handle.index()];
-        tally.handle == handle && tally.is_used
+        let tile = &self.tiles[handle.tile_index()];
+        tile.handles[handle.tile_offset()] == handle && tile.used & handle.tile_bit() != 0
     }
 
+    #[inline]
     pub fn get_counts(&self, handle: Handle) -> [u16; 4] {
-        self.tallies[handle.index()].counts
+        self.tiles[handle.tile_index()].counters.each_ref().map(|counters| counters.get_count(handle.tile_offset()))
     }
 
     pub fn get_vote_total(&self, handle: Handle) -> u32 {
@@ -185,54 +306,20 @@ impl Tallies {
     }
 
     pub fn has_vote(&self, handle: Handle, position: usize, kind: usize) -> bool {
-        let words = self.tiles[handle.index() / TILE_SIZE].votes.get(position);
+        let words = self.tiles[handle.tile_index()].votes.get(position);
         words.is_some_and(|words| words[kind] & handle.tile_bit() != 0)
     }
 
-    /// Counts a vote that is bound to the id of `handle`, once per voter and kind.
-    ///
-    /// Votes use the sample of the slot's roster. Delivery reports use the current sample, because the members of an
-    /// old one may all have left.
-    #[inline(always)]
-    pub fn count_vote(&mut self, handle: Handle, kind: usize, voter: &Voter<'_>) {
-        let tally = &mut self.tallies[handle.index()];
-        if tally.handle != handle || !tally.is_counting {
-            return;
-        }
-        let (position, thresholds) = if tally.roster_version == voter.roster_version || kind == DELIVERED {
-            (voter.position, voter.thresholds)
-        } else {
-            voter.find_in_old_sample(tally.roster_version)
-        };
-        let Some(words) = self.tiles[handle.index() / TILE_SIZE].votes.get_mut(usize::from(position)) else { return };
-        if words[kind] & handle.tile_bit() != 0 {
-            return;
-        }
-        words[kind] |= handle.tile_bit();
-        tally.counts[kind] += 1;
-        let Thresholds { echo_threshold, feedback_threshold, ready_threshold, commit_threshold, .. } = thresholds;
-        let threshold = [echo_threshold, ready_threshold, commit_threshold, feedback_threshold][kind];
-        if tally.counts[kind] == threshold || tally.counts[kind] == feedback_threshold {
-            self.changed.push_back(handle);
-        }
+    pub fn open_batch<'a>(&'a mut self, voter: &'a Voter<'a>) -> VoteBatch<'a> {
+        VoteBatch { tiles: &mut self.tiles, staged_tiles: &mut self.staged_tiles, changed: &mut self.changed, voter }
     }
 
-    /// Counts a set of votes. A delivery report also counts as ready and commit.
-    #[inline]
-    pub fn count_votes(&mut self, handle: Handle, mut votes: Votes, voter: &Voter<'_>) {
-        if votes.contains(Votes::DELIVERED) {
-            votes |= Votes::READY | Votes::COMMIT;
-        }
-        for kind in [ECHO, READY, COMMIT, DELIVERED] {
-            if votes.0 & (1 << kind) != 0 {
-                self.count_vote(handle, kind, voter);
-            }
-        }
+    pub fn count_votes(&mut self, handle: Handle, votes: Votes, voter: &Voter<'_>) {
+        self.open_batch(voter).add_votes(handle, votes);
     }
 
     pub fn stop_counting(&mut self, handle: Handle) {
-        self.tallies[handle.index()].is_counting = false;
-        let tile = &mut self.tiles[handle.index() / TILE_SIZE];
+        let tile = &mut self.tiles[handle.tile_index()];
         tile.counting &= !handle.tile_bit();
         if tile.counting == 0 {
             tile.votes = Vec::new();
@@ -241,7 +328,7 @@ impl Tallies {
 
     /// Forgets all delivery reports, and makes room for those of a new current sample.
     pub fn reset_delivery_reports(&mut self, sample_size: u16) {
-        self.tallies.iter_mut().for_each(|tally| tally.counts[DELIVERED] = 0);
+        self.tiles.iter_mut().for_each(|tile| tile.counters[DELIVERED] = SlicedCounters::default());
         for tile in self.tiles.iter_mut().filter(|tile| tile.counting != 0) {
             tile.votes.iter_mut().for_each(|words| words[DELIVERED] = 0);
             tile.votes.resize(tile.votes.len().max(sample_size.into()), [0; 4]);
@@ -277,6 +364,42 @@ mod tests {
         tallies.count_votes(handle, Votes::READY, &create_voter(0));
         assert_eq!(tallies.get_counts(handle), [2, 1, 1, 1]);
         assert_eq!(tallies.changed, [handle]);
+    }
+
+    #[test]
+    fn batches_match_a_set_of_votes_and_report_each_threshold() {
+        use std::collections::BTreeSet;
+
+        use rand::{RngExt, SeedableRng};
+
+        let thresholds = Thresholds {
+            sample_size: 64,
+            echo_threshold: 64,
+            feedback_threshold: 21,
+            ready_threshold: 43,
+            commit_threshold: 32,
+        };
+        let (mut tallies, mut rng) = (Tallies::default(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        // The voters are absent from the sample of roster version 2.
+        let handles: Vec<_> = (0..150).map(|index| tallies.allocate(1 + index % 5 / 4, 64).unwrap()).collect();
+        let mut expected_voters = vec![[const { BTreeSet::new() }; 3]; handles.len()];
+        for _ in 0..3000 {
+            let voter = Voter { thresholds, ..create_voter(rng.random_range(0..64)) };
+            let (mut batch, mut expected_changed) = (tallies.open_batch(&voter), BTreeSet::new());
+            for _ in 0..100 {
+                let (index, kind) = (rng.random_range(0..handles.len()), rng.random_range(ECHO..=COMMIT));
+                batch.add_votes(handles[index], Votes(1 << kind));
+                let voters = &mut expected_voters[index][kind];
+                if index % 5 != 4 && voters.insert(voter.position) && [21, [64, 43, 32][kind]].contains(&voters.len()) {
+                    expected_changed.insert(handles[index]);
+                }
+            }
+            drop(batch);
+            assert_eq!(tallies.changed.drain(..).collect::<BTreeSet<_>>(), expected_changed);
+        }
+        for (handle, voters) in handles.into_iter().zip(expected_voters) {
+            assert_eq!(tallies.get_counts(handle)[..3], voters.map(|voters| voters.len() as u16));
+        }
     }
 
     #[test]
