@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::types::{MemberId, MessageId, Slot};
 
@@ -18,9 +19,32 @@ pub struct Chain {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredFrontier", into = "StoredFrontier")]
 pub struct Frontier {
-    /// Keyed by [`Slot::chain`].
-    chains: BTreeMap<Slot, Chain>,
+    /// Indexed by sender, and sorted by [`Slot::chain`].
+    senders: Vec<SmallVec<[Chain; 1]>>,
+}
+
+/// Keyed by [`Slot::chain`].
+type StoredFrontier = BTreeMap<Slot, Chain>;
+
+impl From<StoredFrontier> for Frontier {
+    fn from(stored: StoredFrontier) -> Self {
+        let mut frontier = Self::default();
+        stored.into_values().for_each(|chain| frontier.insert_chain(chain));
+        frontier
+    }
+}
+
+impl From<Frontier> for StoredFrontier {
+    fn from(frontier: Frontier) -> Self {
+        frontier.chains().map(|chain| (chain.last.chain(), *chain)).collect()
+    }
+}
+
+#[inline]
+fn search_chains(chains: &[Chain], slot: Slot) -> Result<usize, usize> {
+    chains.binary_search_by_key(&slot.chain().seq, |chain| chain.last.chain().seq)
 }
 
 impl Frontier {
@@ -29,17 +53,30 @@ impl Frontier {
         if self.contains(last) {
             return;
         }
-        self.chains.insert(last.chain(), Chain { last, last_id, is_tip: true });
+        self.insert_chain(Chain { last, last_id, is_tip: true });
         if let Some(prev) = prev.filter(|_| last.index() == 0)
-            && let Some(chain) = self.chains.get_mut(&prev.chain()).filter(|chain| chain.last == prev)
+            && let Some(chains) = self.senders.get_mut(prev.sender.index())
+            && let Ok(index) = search_chains(chains, prev)
+            && chains[index].last == prev
         {
-            chain.is_tip = false;
+            chains[index].is_tip = false;
+        }
+    }
+
+    fn insert_chain(&mut self, chain: Chain) {
+        let sender_index = chain.last.sender.index();
+        self.senders.resize_with(self.senders.len().max(sender_index + 1), SmallVec::new);
+        let chains = &mut self.senders[sender_index];
+        match search_chains(chains, chain.last) {
+            Ok(index) => chains[index] = chain,
+            Err(index) => chains.insert(index, chain),
         }
     }
 
     /// Returns the delivered prefix of the incarnation that `slot` belongs to.
     pub fn get_chain(&self, slot: Slot) -> Option<&Chain> {
-        self.chains.get(&slot.chain())
+        let chains = self.senders.get(slot.sender.index())?;
+        chains.get(search_chains(chains, slot).ok()?)
     }
 
     /// Returns the lowest undelivered index of the incarnation that `slot` belongs to.
@@ -53,11 +90,11 @@ impl Frontier {
 
     /// The incarnations of `sender` in ascending order.
     pub fn chains_of(&self, sender: MemberId) -> impl DoubleEndedIterator<Item = &Chain> {
-        self.chains.range(Slot::range_of(sender)).map(|(_, chain)| chain)
+        self.senders.get(sender.index()).map_or(&[][..], SmallVec::as_slice).iter()
     }
 
     /// All incarnations in ascending order.
     pub fn chains(&self) -> impl Iterator<Item = &Chain> {
-        self.chains.values()
+        self.senders.iter().flatten()
     }
 }

@@ -1,7 +1,7 @@
 //! The message versions that a node tracks in memory.
 
 use std::collections::BTreeMap;
-use std::ops::{Index, IndexMut, RangeBounds};
+use std::ops::{Bound, Index, IndexMut, RangeBounds};
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -101,7 +101,8 @@ pub struct Table {
     /// Indexed like `entries`. Binding reads only these.
     ids: Vec<MessageId>,
     entries: Vec<Entry>,
-    by_slot: BTreeMap<Slot, Versions>,
+    /// Indexed by sender, which keeps the trees shallow.
+    by_slot: Vec<BTreeMap<Slot, Versions>>,
     by_name: HashMap<Name, Handle>,
     /// All entries of each name that has several, in slot order.
     ambiguous: BTreeMap<Name, Versions>,
@@ -133,7 +134,8 @@ impl Table {
             self.ids[handle.index()] = id;
             self.entries[handle.index()] = entry;
         }
-        self.by_slot.entry(slot).or_default().push(handle);
+        self.by_slot.resize_with(self.by_slot.len().max(slot.sender.index() + 1), BTreeMap::new);
+        self.by_slot[slot.sender.index()].entry(slot).or_default().push(handle);
         let name = Name::from_slot(slot);
         if let Some(present) = self.find_by_name(name) {
             let handles = self.ambiguous.entry(name).or_insert_with(|| Versions::from_slice(&[present]));
@@ -146,10 +148,11 @@ impl Table {
     pub fn remove(&mut self, handle: Handle) {
         let slot = std::mem::take(&mut self[handle]).slot();
         self.tallies.free(handle);
-        let versions = self.by_slot.get_mut(&slot).expect("every entry is indexed by slot");
+        let by_slot = &mut self.by_slot[slot.sender.index()];
+        let versions = by_slot.get_mut(&slot).expect("every entry is indexed by slot");
         versions.retain(|version| *version != handle);
         if versions.is_empty() {
-            self.by_slot.remove(&slot);
+            by_slot.remove(&slot);
         }
         let name = Name::from_slot(slot);
         let mut others = self.ambiguous.remove(&name).unwrap_or_default();
@@ -181,7 +184,7 @@ impl Table {
     }
 
     pub fn get_versions(&self, slot: Slot) -> &[Handle] {
-        self.by_slot.get(&slot).map_or(&[], Versions::as_slice)
+        self.by_slot.get(slot.sender.index()).and_then(|by_slot| by_slot.get(&slot)).map_or(&[], Versions::as_slice)
     }
 
     pub fn find(&self, reference: MessageRef) -> Option<Handle> {
@@ -223,7 +226,14 @@ impl Table {
     }
 
     pub fn range(&self, slots: impl RangeBounds<Slot>) -> impl DoubleEndedIterator<Item = Handle> + '_ {
-        self.by_slot.range(slots).flat_map(|(_, versions)| versions.iter().copied())
+        let bounds = (slots.start_bound().cloned(), slots.end_bound().cloned());
+        let get_sender_index = |bound: Bound<Slot>| match bound {
+            Bound::Included(slot) | Bound::Excluded(slot) => Some(slot.sender.index()),
+            Bound::Unbounded => None,
+        };
+        let senders = self.by_slot.iter().take(get_sender_index(bounds.1).map_or(usize::MAX, |index| index + 1));
+        let senders = senders.skip(get_sender_index(bounds.0).unwrap_or(0));
+        senders.flat_map(move |by_slot| by_slot.range(bounds)).flat_map(|(_, versions)| versions.iter().copied())
     }
 }
 
