@@ -61,15 +61,26 @@ struct UnboundGroup {
 
 enum Resolution {
     Bound([Handle; GROUP_SIZE]),
-    Unknown(Name),
+    /// The set of offsets whose names are unknown.
+    Unknown(u64),
     Mismatch,
 }
 
+/// Identifies a group that waits for an unknown name.
+#[derive(Clone, Copy, Default)]
+pub struct BlockedKey {
+    peer: MemberId,
+    first_entry: u64,
+    /// Some of the group's unknown names. The group, which has left the CPU cache, is not read until they are known.
+    names: [Name; 12],
+    name_count: u8,
+}
+
 pub struct Binding {
-    /// The voter and first entry of the groups that wait for each unknown name.
-    blocked: HashMap<Name, Vec<(MemberId, u64)>>,
+    /// The groups that wait for each unknown name.
+    blocked: HashMap<Name, Vec<BlockedKey>>,
     blocked_key_count: usize,
-    resolved: Vec<(MemberId, u64)>,
+    resolved: Vec<BlockedKey>,
     /// Recently mismatched groups, and the names that have gained an alternative since they were last retried.
     mismatched: VecDeque<(MemberId, u64)>,
     pub new_alternatives: BTreeSet<Name>,
@@ -78,10 +89,15 @@ pub struct Binding {
 }
 
 impl Binding {
-    pub fn new(blocked: HashMap<Name, Vec<(MemberId, u64)>>) -> Self {
+    pub fn new(blocked: HashMap<Name, Vec<BlockedKey>>) -> Self {
         let (blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, name_buffer) =
             Default::default();
         Self { blocked, blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, name_buffer }
+    }
+
+    fn block_group(&mut self, name: Name, key: BlockedKey) {
+        self.blocked.entry(name).or_default().push(key);
+        self.blocked_key_count += 1;
     }
 
     pub fn mark_resolved(&mut self, name: Name) {
@@ -143,11 +159,13 @@ impl VoteStream {
 
 fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
     let mut handles = [Handle::INVALID; GROUP_SIZE];
-    for (handle, &name) in handles.iter_mut().zip(names) {
-        match table.find_by_name(name) {
-            Some(found) => *handle = found,
-            None => return Resolution::Unknown(name),
-        }
+    let mut unknown_offsets = 0;
+    for (offset, (handle, &name)) in handles.iter_mut().zip(names).enumerate() {
+        *handle = table.find_by_name(name).unwrap_or(Handle::INVALID);
+        unknown_offsets |= u64::from(*handle == Handle::INVALID) << offset;
+    }
+    if unknown_offsets != 0 {
+        return Resolution::Unknown(unknown_offsets);
     }
     let is_match = |handles: &[Handle; GROUP_SIZE]| {
         let mut ids = [[0; 32]; GROUP_SIZE];
@@ -249,13 +267,9 @@ impl Engine {
 
     fn bind_new_group(&mut self, peer: MemberId, group: Group, names: &[Name]) {
         let resolution = resolve_group(&self.table, group, names);
-        if let Resolution::Unknown(_) = resolution {
+        if let Resolution::Unknown(offsets) = resolution {
             self.counters.blocked_groups += 1;
-            for &name in names {
-                if self.table.find_by_name(name).is_none() {
-                    self.record_name_claim(peer, name);
-                }
-            }
+            iter_set_bits(offsets).for_each(|offset| self.record_name_claim(peer, names[offset]));
         }
         self.apply_resolution(peer, group, names, resolution, self.now + EXPLICIT_REQUEST_DELAY);
     }
@@ -271,9 +285,12 @@ impl Engine {
         match resolution {
             Resolution::Bound(handles) => return self.bind_entries(peer, group.first_entry, &handles[..names.len()]),
             _ if self.get_stream(peer).unbound_groups.len() >= MAX_UNBOUND_GROUPS_PER_VOTER => return,
-            Resolution::Unknown(name) => {
-                self.binding.blocked.entry(name).or_default().push((peer, group.first_entry));
-                self.binding.blocked_key_count += 1;
+            Resolution::Unknown(offsets) => {
+                let mut key = BlockedKey { peer, first_entry: group.first_entry, ..Default::default() };
+                for (name, offset) in key.names.iter_mut().zip(iter_set_bits(offsets).skip(1)) {
+                    (*name, key.name_count) = (names[offset], key.name_count + 1);
+                }
+                self.binding.block_group(names[offsets.trailing_zeros() as usize], key);
             }
             Resolution::Mismatch => {
                 self.counters.mismatched_groups += 1;
@@ -308,8 +325,11 @@ impl Engine {
     }
 
     pub(super) fn retry_resolved_groups(&mut self) {
-        while let Some((peer, first_entry)) = self.binding.resolved.pop() {
-            if let Some(UnboundGroup { group, names, request_at }) =
+        while let Some(key @ BlockedKey { peer, first_entry, .. }) = self.binding.resolved.pop() {
+            let names = &key.names[..key.name_count.into()];
+            if let Some(index) = names.iter().rposition(|&name| self.table.find_by_name(name).is_none()) {
+                self.binding.block_group(names[index], BlockedKey { name_count: index as u8, ..key });
+            } else if let Some(UnboundGroup { group, names, request_at }) =
                 self.get_stream(peer).take_unbound_group(first_entry)
             {
                 let resolution = resolve_group(&self.table, group, &names);
@@ -362,7 +382,7 @@ impl Engine {
                 return false;
             };
             let is_affected = unbound.names.iter().any(|name| names.contains(name));
-            self.binding.resolved.extend(is_affected.then_some((peer, first_entry)));
+            self.binding.resolved.extend(is_affected.then_some(BlockedKey { peer, first_entry, ..Default::default() }));
             !is_affected
         });
     }
@@ -390,9 +410,9 @@ impl Engine {
     pub(super) fn prune_blocked_keys(&mut self) {
         let peers = &self.peers;
         self.binding.blocked.retain(|_, keys| {
-            keys.sort_unstable();
-            keys.dedup();
-            keys.retain(|&(peer, first_entry)| {
+            keys.sort_unstable_by_key(|key| (key.peer, key.first_entry));
+            keys.dedup_by_key(|key| (key.peer, key.first_entry));
+            keys.retain(|&BlockedKey { peer, first_entry, .. }| {
                 peers[peer].stream.as_ref().is_some_and(|stream| stream.find_unbound_group(first_entry).is_some())
             });
             !keys.is_empty()
