@@ -242,6 +242,10 @@ impl Socket for EmulatedSocket {
         self.inner.local_address()
     }
 
+    fn receive_buffer_size(&self) -> usize {
+        self.inner.receive_buffer_size()
+    }
+
     fn readable_fd(&self) -> Option<BorrowedFd<'_>> {
         self.inner.readable_fd()
     }

@@ -24,6 +24,8 @@ pub struct Context {
     /// Number of handshake steps so far that needed X25519. It bounds the work of one call.
     pub key_exchange_count: u64,
     pub parity_until: Duration,
+    /// The latest time until which the pacing of a session holds datagrams back.
+    pub paced_until: Duration,
 }
 
 /// Bytes held for all peers.
@@ -47,6 +49,7 @@ impl Context {
             memory: MemoryUsage::default(),
             key_exchange_count: 0,
             parity_until: Duration::ZERO,
+            paced_until: Duration::ZERO,
         }
     }
 

@@ -116,6 +116,16 @@ impl Endpoint {
         find_earliest([timer, unsent, scheduler.next_deadline(), self.socket.next_deadline()])
     }
 
+    /// Returns whether pacing or the socket holds datagrams back, so that a late [`Self::flush`] costs throughput.
+    pub fn has_delayed_datagrams(&self) -> bool {
+        let PeerTable { context, scheduler, .. } = &self.table;
+        context.now < context.paced_until || scheduler.next_deadline().or(self.socket.next_deadline()).is_some()
+    }
+
+    pub fn receive_buffer_size(&self) -> usize {
+        self.socket.receive_buffer_size()
+    }
+
     /// Blocks until `timeout` elapses, `waker` is woken or, if `wake_on_readable` is set, a datagram arrives.
     pub fn wait(&self, waker: &Waker, timeout: Duration, wake_on_readable: bool) {
         waker.wait(self.socket.readable_fd().filter(|_| wake_on_readable), timeout);

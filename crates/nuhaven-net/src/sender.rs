@@ -118,6 +118,7 @@ impl Sender {
         self.probe_deadline = Some(context.now + TAIL_PROBE_DELAY);
         self.probe_count = 0;
         self.window.pace_bytes(context.now, self.round_trip_time, size);
+        context.paced_until = context.paced_until.max(self.window.resume_time.unwrap_or_default());
         while self.first_sequence < self.first_in_flight && self.buffered_bytes > get_buffer_limit(context) {
             self.pop_record(context);
         }

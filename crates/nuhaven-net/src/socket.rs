@@ -39,6 +39,11 @@ pub trait Socket: Send {
     /// The descriptor that becomes readable when [`Self::receive`] has work.
     fn readable_fd(&self) -> Option<BorrowedFd<'_>>;
 
+    /// The memory for unread datagrams, including the kernel's overhead. 0 if it is unknown.
+    fn receive_buffer_size(&self) -> usize {
+        0
+    }
+
     /// Sends delayed datagrams that are due. Called at the end of every `Endpoint::flush`.
     fn flush(&mut self, _now: Duration) {}
 

@@ -22,6 +22,7 @@ pub struct UdpSocket {
     local_address: SocketAddr,
     /// `BATCH_SIZE` slots. Only the pages that a datagram was written to become resident.
     receive_buffer: Vec<u8>,
+    kernel_buffer_size: usize,
     next_error_log: Duration,
 }
 
@@ -74,6 +75,7 @@ impl UdpSocket {
         unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_UDP, libc::UDP_GRO, (&raw const enabled).cast(), 4) };
         Ok(Self {
             local_address: socket.local_addr()?,
+            kernel_buffer_size: options.recv_buffer_size()?,
             socket,
             receive_buffer: vec![0; BATCH_SIZE * SLOT_SIZE],
             next_error_log: Duration::ZERO,
@@ -158,6 +160,10 @@ impl Socket for UdpSocket {
 
     fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    fn receive_buffer_size(&self) -> usize {
+        self.kernel_buffer_size
     }
 
     fn readable_fd(&self) -> Option<BorrowedFd<'_>> {

@@ -12,7 +12,7 @@ use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
 use super::waiters::{PublishOutcome, Waiters};
-use super::wake_limiter::WakeLimiter;
+use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
 use super::{Clock, Job, Shared};
 
 /// Keeps a burst of client requests from delaying peer traffic.
@@ -29,6 +29,7 @@ pub struct EventLoop {
     now: Now,
     output: Output,
     waiters: Waiters,
+    read_interval: ReadInterval,
     next_heartbeat_refresh: Duration,
 }
 
@@ -59,6 +60,7 @@ impl EventLoop {
             now: clock.now(),
             output: Output::default(),
             waiters: Waiters::default(),
+            read_interval: ReadInterval::default(),
             next_heartbeat_refresh: Duration::ZERO,
         }
     }
@@ -127,8 +129,10 @@ impl EventLoop {
                 self.engine().handle_durable(durable_batch);
             }
             let has_more_packets = is_online && self.receive_packets();
+            let mut job_count = 0;
             for job in std::iter::from_fn(|| jobs.try_recv().ok()).take(MAX_JOBS_PER_ITERATION) {
                 job(&mut self);
+                job_count += 1;
             }
             if is_online {
                 self.handle_output();
@@ -141,7 +145,13 @@ impl EventLoop {
                 self.shared.log_end.send_if_modified(|cursor| std::mem::replace(cursor, end) != end);
             }
             self.refresh_heartbeat();
-            if !has_more_packets && jobs.is_empty() {
+            if has_more_packets || job_count == MAX_JOBS_PER_ITERATION {
+                continue;
+            }
+            if let Some(delay) = self.get_batch_delay() {
+                // Only the disk thread interrupts this sleep.
+                thread::park_timeout(delay);
+            } else if jobs.is_empty() {
                 // Nothing interrupts this sleep, so other threads make no system call to wake this one.
                 thread::sleep(limiter.take_token(self.clock.origin.elapsed()));
                 self.wait_for_input(is_online);
@@ -192,6 +202,16 @@ impl EventLoop {
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
         let heartbeat = self.get_heartbeat();
         self.shared.heartbeat.send_replace(heartbeat);
+    }
+
+    /// Returns the time until the next batch, if the engine is busy enough to have one scheduled. Every wake-up starts
+    /// with cold caches, so all input is handled at once then. See `journal/cpu.md`.
+    fn get_batch_delay(&mut self) -> Option<Duration> {
+        let now = self.clock.origin.elapsed();
+        let delay = self.engine().next_batch_time().checked_sub(now)?;
+        let Self { endpoint, read_interval, .. } = self;
+        let max_delay = read_interval.update(now, &endpoint.counters().received, endpoint.receive_buffer_size());
+        Some(delay.min(if endpoint.has_delayed_datagrams() { TICK } else { max_delay }))
     }
 
     fn wait_for_input(&self, is_online: bool) {

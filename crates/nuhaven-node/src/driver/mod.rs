@@ -6,7 +6,7 @@ mod wake_limiter;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::thread::{self, JoinHandle};
+use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
@@ -125,17 +125,17 @@ pub fn start(
         log_end: watch::Sender::new(reader.get_end_cursor()),
     });
     let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
-    let disk_shared = shared.clone();
+    let event_loop = EventLoop::new(protocol, endpoint, reader, shared.clone(), clock);
+    let engine = thread::Builder::new().name("engine".into()).spawn(|| event_loop.run(job_receiver))?;
+    let (disk_shared, engine_thread) = (shared.clone(), engine.thread().clone());
     let disk = thread::Builder::new().name("disk".into()).spawn(move || {
-        if let Err(error) = flush_log(flusher, &disk_shared, clock) {
+        if let Err(error) = flush_log(flusher, &disk_shared, &engine_thread, clock) {
             let message = error.to_string();
             disk_shared.storage_failure.get_or_init(|| StorageFailure { message, time: clock.now().monotonic });
             disk_shared.waker.wake();
             tracing::error!(%error, "storage failed; the node serves only reads until it is restarted");
         }
     })?;
-    let event_loop = EventLoop::new(protocol, endpoint, reader, shared.clone(), clock);
-    let engine = thread::Builder::new().name("engine".into()).spawn(|| event_loop.run(job_receiver))?;
     Ok((Handle { jobs, shared: shared.clone() }, Threads { shared, handles: [engine, disk] }))
 }
 
@@ -155,10 +155,11 @@ struct StorageFailure {
 }
 
 /// Runs until the engine thread drops the log writer.
-fn flush_log(mut flusher: Flusher, shared: &Shared, clock: Clock) -> Result<(), StoreError> {
+fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, clock: Clock) -> Result<(), StoreError> {
     while flusher.wait_for_batch(MAINTENANCE_INTERVAL) {
         let batch = flusher.flush_batches()?;
         if shared.durable_batch.fetch_max(batch, Ordering::AcqRel) < batch {
+            engine_thread.unpark();
             shared.waker.wake();
         }
         flusher.run_maintenance(clock.now())?;

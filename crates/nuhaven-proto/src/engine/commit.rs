@@ -29,7 +29,7 @@ pub struct Commits {
     in_flight: VecDeque<(u64, Batch)>,
     pub last_committed: u64,
     pub last_durable: u64,
-    frame_pacer: Pacer,
+    pub frame_pacer: Pacer,
     record_pacer: Pacer,
     publish_pacer: Pacer,
 }

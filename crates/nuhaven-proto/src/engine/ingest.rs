@@ -27,7 +27,7 @@ pub struct Ingest {
     batch: Vec<([u8; 32], Arrival)>,
     /// Index into `batch`.
     by_id: HashMap<MessageId, usize>,
-    pacer: Pacer,
+    pub pacer: Pacer,
 }
 
 impl Ingest {

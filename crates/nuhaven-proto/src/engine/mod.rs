@@ -224,6 +224,13 @@ impl Engine {
         self.commits.last_durable = self.commits.last_durable.max(batch);
     }
 
+    /// No message is verified and no vote frame is started before this time, so a busy node loses little by reading
+    /// its input only then. It is in the past on a node with little load, and on one that is catching up.
+    pub fn next_batch_time(&self) -> Duration {
+        let batch_time = self.ingest.pacer.ready_at.min(self.commits.frame_pacer.ready_at);
+        if self.lagging_since.is_some() { self.now } else { batch_time }
+    }
+
     fn set_time(&mut self, now: Now) {
         let is_resumed = now.monotonic > self.now + PAUSE_THRESHOLD;
         (self.now, self.unix_micros) = (now.monotonic.max(self.now), now.unix_micros);
