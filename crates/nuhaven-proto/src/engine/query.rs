@@ -4,13 +4,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
+use smallvec::SmallVec;
 
 use super::Engine;
 use super::ingest::LOOKUP_WORK;
 use super::rate::Timer;
+use super::table::Table;
 use super::tally::{Handle, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
-use crate::wire::{self, GROUP_SIZE, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, Packet, Target, VoteQuery, VoteReply};
+use crate::wire::{
+    self, GROUP_SIZE, GroupHash, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, Packet, Target, VoteQuery, VoteReply,
+};
 
 /// A query goes to the whole sample, so these intervals bound its packet rate.
 const URGENT_INTERVAL: Duration = Duration::from_millis(250);
@@ -24,6 +28,8 @@ const HINT_DELAY: Duration = Duration::from_millis(50);
 struct OutstandingQuery {
     salt: Nonce,
     slots: Vec<Slot>,
+    /// For each slot, its most likely version when the query was sent.
+    handles: Vec<Option<Handle>>,
     sent_at: Duration,
     /// Sorted.
     responders: Vec<MemberId>,
@@ -38,6 +44,33 @@ pub struct Queries {
     pub urgent_timer: Timer,
     routine_timer: Timer,
     outstanding: VecDeque<OutstandingQuery>,
+}
+
+/// Counts one group of a reply without looking up its slots. Returns false, and counts nothing, if the votes are needed
+/// and may be for other versions than `handles`.
+fn try_count_group(
+    table: &mut Table,
+    handles: &[Option<Handle>],
+    votes: &[Votes],
+    (salt, hash): (Nonce, GroupHash),
+    voter: &Voter<'_>,
+) -> bool {
+    let mut voted = SmallVec::<[_; GROUP_SIZE]>::new();
+    for (handle, &votes) in handles.iter().zip(votes).filter(|(_, votes)| !votes.is_empty()) {
+        let Some(handle) = handle.filter(|&handle| table.contains(handle)) else { return false };
+        voted.push((handle, votes));
+    }
+    // Counting stops only when a slot is decided.
+    if !voted.iter().any(|&(handle, _)| table.tallies.is_counting(handle)) {
+        return true;
+    }
+    let ids: SmallVec<[_; GROUP_SIZE]> = voted.iter().map(|&(handle, _)| table.get_id(handle).0).collect();
+    if wire::hash_group(salt, &ids) != hash {
+        return false;
+    }
+    let mut batch = table.tallies.open_batch(voter);
+    voted.into_iter().for_each(|(handle, votes)| batch.add_votes(handle, votes));
+    true
 }
 
 impl Engine {
@@ -129,6 +162,7 @@ impl Engine {
         let responders = self.sample.contains(self.member_id).then_some(self.member_id).into_iter().collect();
         self.queries.outstanding.push_back(OutstandingQuery {
             salt,
+            handles: slots.iter().map(|&slot| self.table.find_by_slot(slot)).collect(),
             slots,
             responders,
             sent_at: self.now,
@@ -223,7 +257,13 @@ impl Engine {
             }
         }
         let mut unbound_slots = Vec::new();
-        for ((slots, votes), hash) in slots.chunks(GROUP_SIZE).zip(reply.votes.chunks(GROUP_SIZE)).zip(reply.hashes) {
+        let groups = slots.chunks(GROUP_SIZE).zip(reply.votes.chunks(GROUP_SIZE)).zip(reply.hashes);
+        for (group_index, ((slots, votes), hash)) in groups.enumerate() {
+            let handles = &self.queries.outstanding[index].handles[group_index * GROUP_SIZE..];
+            let voter = Voter::new(peer, &self.sample, &self.old_samples);
+            if try_count_group(&mut self.table, handles, votes, (reply.salt, hash), &voter) {
+                continue;
+            }
             let voted = || slots.iter().copied().zip(votes).filter(|(_, votes)| !votes.is_empty());
             let ids: Option<Vec<_>> = voted().map(|(slot, _)| self.get_likely_id(slot)).collect();
             let Some(ids) = ids.filter(|ids| wire::hash_group(reply.salt, ids) == hash) else {

@@ -193,7 +193,11 @@ impl Table {
 
     /// Returns the version of `slot` that is most likely to be delivered.
     pub fn find_by_slot(&self, slot: Slot) -> Option<Handle> {
-        self.get_versions(slot).iter().copied().max_by_key(|&handle| {
+        let versions = self.get_versions(slot);
+        if let &[handle] = versions {
+            return Some(handle);
+        }
+        versions.iter().copied().max_by_key(|&handle| {
             let entry = &self[handle];
             (entry.is_decided, entry.has_body(), self.tallies.get_vote_total(handle))
         })

@@ -297,6 +297,11 @@ impl Tallies {
     }
 
     #[inline]
+    pub fn is_counting(&self, handle: Handle) -> bool {
+        self.tiles[handle.tile_index()].counting & handle.tile_bit() != 0
+    }
+
+    #[inline]
     pub fn get_counts(&self, handle: Handle) -> [u16; 4] {
         self.tiles[handle.tile_index()].counters.each_ref().map(|counters| counters.get_count(handle.tile_offset()))
     }
