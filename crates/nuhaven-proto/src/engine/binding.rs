@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::announce::MAX_RETAINED_FRAMES;
@@ -29,6 +30,9 @@ const EXPLICIT_REQUEST_RATE: Rate = Rate::new(600.0, 1200.0);
 const EXPLICIT_REQUEST_RATE_PER_VOTER: Rate = Rate::new(2.0, 16.0);
 /// A larger jump in frame numbers indicates an outage rather than packet loss.
 const MAX_REPAIRED_FRAME_GAP: u64 = MAX_RETAINED_FRAMES as u64 / 4;
+const MAX_QUEUED_FRAMES: usize = 256;
+/// Groups whose state is prefetched together.
+const RETRY_BATCH_SIZE: usize = 32;
 const RETIRED_HANDLE_BATCH: usize = 1024;
 
 /// A bound cell is a [`Handle`]. An unbound one is this flag plus the [`Votes`] received so far.
@@ -85,14 +89,14 @@ pub struct Binding {
     mismatched: VecDeque<(MemberId, u64)>,
     pub new_alternatives: BTreeSet<Name>,
     request_bucket: Bucket,
-    name_buffer: Vec<Name>,
+    /// Received frames wait until the messages that arrived with them are verified, so fewer names are unknown.
+    pub frames: Vec<(MemberId, Bytes)>,
 }
 
 impl Binding {
     pub fn new(blocked: HashMap<Name, Vec<BlockedKey>>) -> Self {
-        let (blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, name_buffer) =
-            Default::default();
-        Self { blocked, blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, name_buffer }
+        let (blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, frames) = Default::default();
+        Self { blocked, blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, frames }
     }
 
     fn block_group(&mut self, name: Name, key: BlockedKey) {
@@ -199,7 +203,7 @@ fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
 }
 
 impl Engine {
-    pub(super) fn handle_frame(&mut self, peer: MemberId, bytes: &[u8]) {
+    pub(super) fn handle_frame(&mut self, peer: MemberId, bytes: Bytes) {
         // An honest voter needs about 4 bytes per message, and at most 100 frames per second.
         let bytes_per_second = f64::from(self.roster.budget.messages_per_second) * 12.0 + 32_768.0;
         let rate = Rate::new(bytes_per_second, bytes_per_second * 4.0);
@@ -210,12 +214,23 @@ impl Engine {
         {
             return;
         }
-        let mut names = std::mem::take(&mut self.binding.name_buffer);
-        match VoteFrame::decode(bytes, &mut names) {
-            Some(frame) => self.apply_frame(peer, &frame, &names),
-            None => self.counters.malformed_packets += 1,
+        state.stream.as_deref().into_iter().for_each(prefetch_value);
+        self.binding.frames.push((peer, bytes));
+        if self.binding.frames.len() == MAX_QUEUED_FRAMES {
+            self.poll_ingest();
+            self.apply_frames();
         }
-        self.binding.name_buffer = names;
+    }
+
+    pub(super) fn apply_frames(&mut self) {
+        let mut names = Vec::new();
+        for (peer, bytes) in std::mem::take(&mut self.binding.frames) {
+            match VoteFrame::decode(&bytes, &mut names) {
+                Some(frame) if self.peers[peer].is_voter => self.apply_frame(peer, &frame, &names),
+                Some(_) => {}
+                None => self.counters.malformed_packets += 1,
+            }
+        }
     }
 
     fn apply_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>, mut names: &[Name]) {
@@ -325,15 +340,33 @@ impl Engine {
     }
 
     pub(super) fn retry_resolved_groups(&mut self) {
-        while let Some(key @ BlockedKey { peer, first_entry, .. }) = self.binding.resolved.pop() {
+        let mut keys = std::mem::take(&mut self.binding.resolved);
+        keys.retain(|key| {
             let names = &key.names[..key.name_count.into()];
-            if let Some(index) = names.iter().rposition(|&name| self.table.find_by_name(name).is_none()) {
-                self.binding.block_group(names[index], BlockedKey { name_count: index as u8, ..key });
-            } else if let Some(UnboundGroup { group, names, request_at }) =
-                self.get_stream(peer).take_unbound_group(first_entry)
-            {
-                let resolution = resolve_group(&self.table, group, &names);
-                self.apply_resolution(peer, group, &names, resolution, request_at);
+            let Some(index) = names.iter().rposition(|&name| self.table.find_by_name(name).is_none()) else {
+                return true;
+            };
+            self.binding.block_group(names[index], BlockedKey { name_count: index as u8, ..*key });
+            false
+        });
+        for keys in keys.chunks(RETRY_BATCH_SIZE) {
+            for key in keys {
+                let Some(stream) = &self.peers[key.peer].stream else { continue };
+                stream.prefetch_cells(key.first_entry, GROUP_SIZE + 1);
+                stream
+                    .unbound_groups
+                    .iter()
+                    .rev()
+                    .take(8)
+                    .for_each(|unbound| prefetch_value(&unbound.group.first_entry));
+            }
+            for &BlockedKey { peer, first_entry, .. } in keys {
+                if let Some(UnboundGroup { group, names, request_at }) =
+                    self.get_stream(peer).take_unbound_group(first_entry)
+                {
+                    let resolution = resolve_group(&self.table, group, &names);
+                    self.apply_resolution(peer, group, &names, resolution, request_at);
+                }
             }
         }
     }

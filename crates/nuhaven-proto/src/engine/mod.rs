@@ -328,7 +328,7 @@ impl Protocol for Engine {
         }
         self.record_packet(peer);
         match class {
-            Class::Vote => self.handle_frame(peer, &bytes),
+            Class::Vote => self.handle_frame(peer, bytes),
             Class::Control => self.handle_control(peer, &bytes),
             Class::Inject | Class::Push | Class::Pull => self.handle_message(peer, class, bytes),
         }
@@ -339,6 +339,7 @@ impl Protocol for Engine {
         self.estimate_uplink_delay();
         self.release_durable_batches();
         self.poll_ingest();
+        self.apply_frames();
         self.apply_rules();
         if self.now >= self.get_maintenance_time() {
             self.run_maintenance();
@@ -357,7 +358,8 @@ impl Protocol for Engine {
     fn next_deadline(&self) -> Duration {
         let has_output = !self.output.transmits.is_empty() || !self.output.events.is_empty();
         let deadlines = [
-            (has_output || !self.table.tallies.changed.is_empty()).then_some(self.now),
+            (has_output || !self.binding.frames.is_empty() || !self.table.tallies.changed.is_empty())
+                .then_some(self.now),
             self.ingest.next_deadline(),
             self.commits.next_deadline(),
             self.pulls.next_deadline(),
