@@ -31,7 +31,8 @@ const EXPLICIT_REQUEST_RATE_PER_VOTER: Rate = Rate::new(2.0, 16.0);
 /// A larger jump in frame numbers indicates an outage rather than packet loss.
 const MAX_REPAIRED_FRAME_GAP: u64 = MAX_RETAINED_FRAMES as u64 / 4;
 const MAX_QUEUED_FRAMES: usize = 256;
-/// Groups whose state is prefetched together.
+/// Frames and retried groups that are prefetched and hashed together.
+const FRAME_BATCH_SIZE: usize = 16;
 const RETRY_BATCH_SIZE: usize = 32;
 const RETIRED_HANDLE_BATCH: usize = 1024;
 
@@ -161,16 +162,42 @@ impl VoteStream {
     }
 }
 
-fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
-    let mut handles = [Handle::INVALID; GROUP_SIZE];
-    let mut unknown_offsets = 0;
+fn iter_groups<'a>(frame: &VoteFrame<'_>, mut names: &'a [Name]) -> impl Iterator<Item = (Group, &'a [Name])> {
+    let end_entry = frame.first_entry + names.len() as u64;
+    frame.group_sizes.iter().zip(frame.group_hashes.as_chunks().0).map(move |(&size, &hash)| {
+        let group = Group { first_entry: end_entry - names.len() as u64, salt: frame.salt, hash };
+        (group, names.split_off(..size.into()).expect("decode checked the group sizes"))
+    })
+}
+
+fn resolve_groups(table: &Table, groups: &[(Group, &[Name])]) -> Vec<Resolution> {
+    let found: Vec<_> = groups.iter().map(|(_, names)| find_handles(table, names)).collect();
+    let inputs = groups.iter().zip(&found).filter_map(|((group, names), handles)| {
+        Some((group.salt, handles.as_ref().ok()?[..names.len()].iter().map(|&handle| &table.get_id(handle).0)))
+    });
+    let mut hashes = wire::hash_groups(&inputs.collect::<Vec<_>>()).into_iter();
+    let resolutions = groups.iter().zip(found).map(|(&(group, names), handles)| match handles {
+        Ok(handles) if hashes.next() == Some(group.hash) => Resolution::Bound(handles),
+        Ok(handles) => resolve_mismatch(table, group, names, handles),
+        Err(unknown_offsets) => Resolution::Unknown(unknown_offsets),
+    });
+    resolutions.collect()
+}
+
+/// Returns the most likely version of each name, or the set of offsets whose names are unknown.
+fn find_handles(table: &Table, names: &[Name]) -> Result<[Handle; GROUP_SIZE], u64> {
+    let (mut handles, mut unknown_offsets) = ([Handle::INVALID; GROUP_SIZE], 0);
     for (offset, (handle, &name)) in handles.iter_mut().zip(names).enumerate() {
-        *handle = table.find_by_name(name).unwrap_or(Handle::INVALID);
-        unknown_offsets |= u64::from(*handle == Handle::INVALID) << offset;
+        match table.find_by_name(name) {
+            Some(found) => *handle = found,
+            None => unknown_offsets |= 1 << offset,
+        }
     }
-    if unknown_offsets != 0 {
-        return Resolution::Unknown(unknown_offsets);
-    }
+    if unknown_offsets == 0 { Ok(handles) } else { Err(unknown_offsets) }
+}
+
+/// Tries other versions than `handles`, whose ids do not match the group's hash.
+fn resolve_mismatch(table: &Table, group: Group, names: &[Name], handles: [Handle; GROUP_SIZE]) -> Resolution {
     let is_match = |handles: &[Handle; GROUP_SIZE]| {
         let mut ids = [[0; 32]; GROUP_SIZE];
         for (id, &handle) in ids.iter_mut().zip(&handles[..names.len()]) {
@@ -178,9 +205,6 @@ fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
         }
         wire::hash_group(group.salt, &ids[..names.len()]) == group.hash
     };
-    if is_match(&handles) {
-        return Resolution::Bound(handles);
-    }
     // A voter most likely uses the same alternative, that is the same incarnation, for all names of one sender.
     let alternatives = names.iter().enumerate().map(|(index, &name)| (index, table.list_alternatives(name)));
     let ambiguous: Vec<_> = alternatives.filter(|(_, alternatives)| alternatives.len() > 1).collect();
@@ -223,31 +247,41 @@ impl Engine {
     }
 
     pub(super) fn apply_frames(&mut self) {
-        let mut names = Vec::new();
-        for (peer, bytes) in std::mem::take(&mut self.binding.frames) {
-            match VoteFrame::decode(&bytes, &mut names) {
-                Some(frame) if self.peers[peer].is_voter => self.apply_frame(peer, &frame, &names),
-                Some(_) => {}
-                None => self.counters.malformed_packets += 1,
+        for encoded_frames in std::mem::take(&mut self.binding.frames).chunks(FRAME_BATCH_SIZE) {
+            let mut frames = Vec::with_capacity(encoded_frames.len());
+            for (peer, bytes) in encoded_frames.iter().filter(|(peer, _)| self.peers[*peer].is_voter) {
+                let mut names = Vec::with_capacity(bytes.len() / 2);
+                match VoteFrame::decode(bytes, &mut names) {
+                    Some(frame) => frames.push((*peer, frame, names)),
+                    None => self.counters.malformed_packets += 1,
+                }
+            }
+            let mut groups = Vec::with_capacity(frames.iter().map(|(_, frame, _)| frame.group_sizes.len()).sum());
+            frames.iter().for_each(|(_, frame, names)| groups.extend(iter_groups(frame, names)));
+            let mut resolved = groups.iter().zip(resolve_groups(&self.table, &groups));
+            for (peer, frame, names) in &frames {
+                self.open_frame(*peer, frame, names.len());
+                for (&(group, names), resolution) in resolved.by_ref().take(frame.group_sizes.len()) {
+                    self.bind_new_group(*peer, group, names, resolution);
+                }
+                self.count_frame(*peer, frame);
             }
         }
     }
 
-    fn apply_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>, mut names: &[Name]) {
+    /// Makes room for the frame's `entry_count` new entries in the voter's stream.
+    fn open_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>, entry_count: usize) {
         self.counters.vote_frames += 1;
         self.track_frame_number(peer, frame);
-        let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
-        self.get_stream(peer).advance_window(oldest_entry, frame.first_entry + names.len() as u64);
+        let stream = self.get_stream(peer);
         for bitmap in &frame.bitmaps[READY..] {
-            self.get_stream(peer).prefetch_cells(bitmap.first_entry, bitmap.bits.len() * 8);
+            stream.prefetch_cells(bitmap.first_entry, bitmap.bits.len() * 8);
         }
-        let mut first_entry = frame.first_entry;
-        for (&size, &hash) in frame.group_sizes.iter().zip(frame.group_hashes.as_chunks().0) {
-            let group_names = names.split_off(..size.into()).expect("decode checked the group sizes");
-            self.bind_new_group(peer, Group { first_entry, salt: frame.salt, hash }, group_names);
-            first_entry += u64::from(size);
-        }
+        let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
+        stream.advance_window(oldest_entry, frame.first_entry + entry_count as u64);
+    }
 
+    fn count_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>) {
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
         let stream = self.peers[peer].stream.get_or_insert_default();
         let mut batch = self.table.tallies.open_batch(&voter);
@@ -280,8 +314,7 @@ impl Engine {
         }
     }
 
-    fn bind_new_group(&mut self, peer: MemberId, group: Group, names: &[Name]) {
-        let resolution = resolve_group(&self.table, group, names);
+    fn bind_new_group(&mut self, peer: MemberId, group: Group, names: &[Name], resolution: Resolution) {
         if let Resolution::Unknown(offsets) = resolution {
             self.counters.blocked_groups += 1;
             iter_set_bits(offsets).for_each(|offset| self.record_name_claim(peer, names[offset]));
@@ -360,13 +393,13 @@ impl Engine {
                     .take(8)
                     .for_each(|unbound| prefetch_value(&unbound.group.first_entry));
             }
+            let mut taken = Vec::with_capacity(keys.len());
             for &BlockedKey { peer, first_entry, .. } in keys {
-                if let Some(UnboundGroup { group, names, request_at }) =
-                    self.get_stream(peer).take_unbound_group(first_entry)
-                {
-                    let resolution = resolve_group(&self.table, group, &names);
-                    self.apply_resolution(peer, group, &names, resolution, request_at);
-                }
+                taken.extend(self.get_stream(peer).take_unbound_group(first_entry).map(|unbound| (peer, unbound)));
+            }
+            let groups: Vec<_> = taken.iter().map(|(_, unbound)| (unbound.group, unbound.names.as_slice())).collect();
+            for ((peer, unbound), resolution) in taken.iter().zip(resolve_groups(&self.table, &groups)) {
+                self.apply_resolution(*peer, unbound.group, &unbound.names, resolution, unbound.request_at);
             }
         }
     }

@@ -5,9 +5,11 @@
 //! carry one encoded message.
 
 mod frame;
+mod parallel_hash;
 
 use bytes::Bytes;
 pub use frame::*;
+pub use parallel_hash::hash_groups;
 use serde::{Deserialize, Serialize};
 
 use crate::roster::RosterPacket;
