@@ -24,6 +24,7 @@ mod ingest;
 mod inject;
 mod liveness;
 mod membership;
+mod name_index;
 mod outbox;
 mod parents;
 mod peers;

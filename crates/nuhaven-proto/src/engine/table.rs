@@ -7,6 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::HashMap;
+use super::name_index::NameIndex;
 use super::tally::{Handle, Tallies};
 use crate::message::{Header, Message};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
@@ -103,7 +104,7 @@ pub struct Table {
     entries: Vec<Entry>,
     /// Indexed by sender, which keeps the trees shallow.
     by_slot: Vec<BTreeMap<Slot, Versions>>,
-    by_name: HashMap<Name, Handle>,
+    by_name: NameIndex,
     /// All entries of each name that has several, in slot order.
     ambiguous: BTreeMap<Name, Versions>,
 }
@@ -111,7 +112,7 @@ pub struct Table {
 impl Table {
     pub fn new(by_name: HashMap<Name, Handle>) -> Self {
         let (tallies, ids, entries, by_slot, ambiguous) = Default::default();
-        Self { tallies, ids, entries, by_slot, by_name, ambiguous }
+        Self { tallies, ids, entries, by_slot, by_name: NameIndex::new(by_name), ambiguous }
     }
 
     pub fn len(&self) -> usize {
@@ -159,10 +160,10 @@ impl Table {
         others.retain(|other| *other != handle);
         let successor = others.first().copied();
         self.ambiguous.extend((others.len() > 1).then_some((name, others)));
-        if self.by_name.get(&name) == Some(&handle) {
+        if self.by_name.get(name) == Some(handle) {
             match successor {
                 Some(successor) => self.by_name.insert(name, successor),
-                None => self.by_name.remove(&name),
+                None => self.by_name.remove(name),
             };
         }
     }
@@ -206,7 +207,7 @@ impl Table {
     /// Returns the version that a voter most likely means by `name`.
     #[inline]
     pub fn find_by_name(&self, name: Name) -> Option<Handle> {
-        self.by_name.get(&name).copied()
+        self.by_name.get(name)
     }
 
     /// Returns the entries with this name that an honest voter may mean, if the name is ambiguous.
