@@ -1,0 +1,104 @@
+"""Records client traffic while nodes fail, and checks the record against docs/promises.md."""
+
+import argparse
+import json
+import subprocess
+import sys
+from dataclasses import asdict
+from pathlib import Path
+
+from promise_check.checker import check_history
+from promise_check.federation import load_nodes, prepare_federation, start_node
+from promise_check.history import FAULT_KINDS, Fault, load_history, parse_fault
+from promise_check.local import LOCAL_FAULT_KINDS, run_local
+from promise_check.recorder import Workload, record_history
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="promise-check", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    prepare = commands.add_parser("prepare", help="write a relocatable federation directory")
+    start = commands.add_parser("start", help="launch one host's nodes in the background")
+    record = commands.add_parser("record", help="run clients against all nodes and record their traffic")
+    check = commands.add_parser("check", help="evaluate a record; the exit status is 1 on a violation")
+    local = commands.add_parser("local", help="prepare, start, record with faults and check, on loopback")
+    for command in (prepare, start, local):
+        command.add_argument("--binary", type=Path, required=True, help="the nuhaven executable")
+    for command in (prepare, start, record):
+        command.add_argument("--federation", type=Path, required=True, help="the federation directory")
+    for command in (record, check, local):
+        command.add_argument("--record", type=Path, required=True, help="the record directory")
+    for command in (prepare, local):
+        command.add_argument("--base-port", type=int, default=9400, help="each node uses two ports from here up")
+        command.add_argument("--mtu", type=int, default=1280)
+    for command in (record, local):
+        command.add_argument("--duration", type=float, default=60, help="seconds of publishing")
+        command.add_argument("--rate", type=float, default=300, help="messages per second, over all nodes")
+        command.add_argument("--seed", type=int, default=1)
+    prepare.add_argument("--hosts", nargs="+", required=True, help="host names or IPv4 addresses")
+    prepare.add_argument("--nodes-per-host", type=int, default=3)
+    prepare.add_argument("--listen-address", default="0.0.0.0")
+    start.add_argument("--host", required=True, help="this machine's name in --hosts")
+    start.add_argument("--data-directory", type=Path, required=True)
+    start.add_argument("--log-directory", type=Path, required=True)
+    check.add_argument(
+        "--fault",
+        action="append",
+        default=[],
+        metavar="KIND:START:END:TARGETS",
+        help=f"KIND is one of {', '.join(FAULT_KINDS)}; Unix seconds; comma-separated hosts or nodes, or 'all'",
+    )
+    check.add_argument("--fault-file", type=Path, help="one --fault value per line")
+    local.add_argument("--nodes", type=int, default=10)
+    local.add_argument("--fault-kinds", nargs="*", choices=LOCAL_FAULT_KINDS, default=LOCAL_FAULT_KINDS)
+    local.add_argument("--fault-interval", type=float, default=6, help="mean seconds between faults")
+    for command in (check, local):
+        command.add_argument("--json", action="store_true", help="print every violation, as JSON")
+    return parser
+
+
+def print_verdict(record_directory: Path, faults: list[Fault] | None, as_json: bool) -> int:
+    verdict = check_history(load_history(record_directory, faults))
+    if as_json:
+        print(json.dumps(asdict(verdict)))
+    else:
+        print(verdict.format_text())
+    return int(bool(verdict.violations))
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    if arguments.command == "prepare":
+        hosts = [host for host in arguments.hosts for _ in range(arguments.nodes_per_host)]
+        prepare_federation(
+            arguments.binary, arguments.federation, hosts, arguments.base_port, arguments.mtu, arguments.listen_address
+        )
+        print(f"prepared {len(hosts)} nodes in {arguments.federation}")
+        return 0
+    if arguments.command == "start":
+        nodes = [node for node in load_nodes(arguments.federation) if node.host == arguments.host]
+        if not nodes:
+            raise ValueError(f"host {arguments.host!r} has no nodes in {arguments.federation}")
+        for node in nodes:
+            process = start_node(
+                arguments.binary, arguments.federation, node, arguments.data_directory, arguments.log_directory
+            )
+            print(f"{node.name} pid {process.pid}")
+        return 0
+    if arguments.command == "check":
+        lines = arguments.fault + (arguments.fault_file.read_text("utf-8-sig").split() if arguments.fault_file else [])
+        faults = [parse_fault(line) for line in lines] if lines or arguments.fault_file else None
+        return print_verdict(arguments.record, faults, arguments.json)
+    workload = Workload(arguments.duration, arguments.rate, arguments.seed)
+    arguments.record.mkdir(parents=True)
+    if arguments.command == "record":
+        record_history(arguments.federation, arguments.record, workload)
+        return 0
+    return print_verdict(arguments.record, run_local(arguments, workload), arguments.json)
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(run_command(create_parser().parse_args()))
+    except (OSError, ValueError, RuntimeError, subprocess.SubprocessError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2)

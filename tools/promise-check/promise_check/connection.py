@@ -1,0 +1,58 @@
+"""A persistent HTTPS connection to one node. It never retries, so every attempt is visible to the recorder."""
+
+import contextlib
+import http.client
+import json
+import socket
+import ssl
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from .federation import Node
+from .history import NO_RESPONSE, NOT_SENT
+
+TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
+SOCKET_TIMEOUT_SECONDS = 5
+
+
+@dataclass
+class Response:
+    status: int
+    body: dict[str, Any] = field(default_factory=dict)
+    has_retry_after: bool = False
+
+
+class Connection:
+    def __init__(self, federation: Path, node: Node) -> None:
+        self.node = node
+        self.token = (federation / node.name / "publish.token").read_text().strip()
+        context = ssl.create_default_context(cafile=federation / "ca.pem")
+        self.https = http.client.HTTPSConnection(
+            node.host, node.api_port, timeout=SOCKET_TIMEOUT_SECONDS, context=context
+        )
+
+    def open_response(
+        self, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+    ) -> http.client.HTTPResponse:
+        all_headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json", **(headers or {})}
+        self.https.request("GET" if body is None else "POST", path, body, all_headers)
+        return self.https.getresponse()
+
+    def send_request(self, path: str, body: bytes | None = None, headers: dict[str, str] | None = None) -> Response:
+        failure_status = NOT_SENT
+        try:
+            if self.https.sock is None:
+                self.https.connect()
+            failure_status = NO_RESPONSE
+            response = self.open_response(path, body, headers)
+            return Response(response.status, json.loads(response.read()), "Retry-After" in response.headers)
+        except TRANSPORT_ERRORS:
+            self.https.close()
+            return Response(failure_status)
+
+    def interrupt_read(self) -> None:
+        """Unblocks another thread's read. A host that loses power does not close its connections."""
+        if (tls_socket := self.https.sock) is not None:
+            with contextlib.suppress(OSError):
+                socket.socket.shutdown(tls_socket, socket.SHUT_RDWR)

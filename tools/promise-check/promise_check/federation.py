@@ -1,0 +1,116 @@
+"""Creates a test federation with the nuhaven commands, and launches its nodes."""
+
+import json
+import re
+import subprocess
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+MANIFEST_NAME = "nodes.json"
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    host: str
+    peer_port: int
+    api_port: int
+    mtu: int
+    listen_address: str
+
+
+def load_nodes(directory: Path) -> list[Node]:
+    return [Node(**fields) for fields in json.loads((directory / MANIFEST_NAME).read_text())]
+
+
+def run_program(directory: Path, program: str | Path, arguments: str) -> str:
+    """Runs `program` without a shell. `arguments` is split at white space."""
+    result = subprocess.run([program, *arguments.split()], cwd=directory, capture_output=True, text=True, check=False)
+    if result.returncode:
+        raise RuntimeError(f"{program} {arguments} exited with status {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+def create_certificates(directory: Path, hosts: list[str]) -> None:
+    names = ",".join(f"{'IP' if re.fullmatch('[0-9.]+', host) else 'DNS'}:{host}" for host in sorted(set(hosts)))
+    request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30"
+    run_program(
+        directory, "openssl", f"{request} -subj /CN=test-ca -keyout ca.key -out ca.pem -addext keyUsage=keyCertSign"
+    )
+    run_program(
+        directory,
+        "openssl",
+        f"{request} -subj /CN=test-node -keyout api.key -out api.pem -CA ca.pem -CAkey ca.key "
+        f"-addext basicConstraints=CA:FALSE -addext subjectAltName={names}",
+    )
+    (directory / "ca.key").unlink()
+
+
+def prepare_federation(
+    binary: Path, directory: Path, hosts: list[str], base_port: int, mtu: int, listen_address: str
+) -> None:
+    """Creates one node for each element of `hosts`. No file in `directory` contains an absolute path."""
+    for host in hosts:
+        if not re.fullmatch("[A-Za-z0-9][A-Za-z0-9.-]*", host):
+            raise ValueError(f"host {host!r} is not a host name or an IPv4 address")
+    binary = binary.resolve(strict=True)
+    directory.mkdir(parents=True)
+    create_certificates(directory, hosts)
+    run_program(directory, binary, "roster keygen authority.key")
+    run_program(directory, binary, "roster create roster.bin --authority authority.key.pub")
+    nodes = [
+        Node(f"member-{index:02}", host, base_port + 2 * index, base_port + 2 * index + 1, mtu, listen_address)
+        for index, host in enumerate(hosts)
+    ]
+    for node in nodes:
+        public_key = json.loads(run_program(directory, binary, f"init --json --dir {node.name}"))["public_key"]
+        (directory / node.name / "nuhaven.toml").unlink()
+        run_program(
+            directory,
+            binary,
+            f"roster add roster.bin --name {node.name} --public-key {public_key} "
+            f"--address {node.host}:{node.peer_port} --quota hub",
+        )
+    run_program(directory, binary, "roster sign roster.bin --yes --key authority.key")
+    (directory / MANIFEST_NAME).write_text(json.dumps([asdict(node) for node in nodes], indent=1))
+
+
+def start_node(
+    binary: Path, federation: Path, node: Node, data_directory: Path, log_directory: Path
+) -> subprocess.Popen[bytes]:
+    """Writes the node's configuration into `data_directory` and launches the node."""
+
+    def quote_path(path: Path) -> str:
+        return json.dumps(str(path.resolve()), ensure_ascii=False)
+
+    data_directory.mkdir(parents=True, exist_ok=True)
+    log_directory.mkdir(parents=True, exist_ok=True)
+    key_file, token_file = federation / node.name / "node.key", federation / node.name / "publish.token"
+    # Copying the federation between machines may widen file modes, which the node refuses.
+    for secret_file in (key_file, token_file, federation / "api.key"):
+        secret_file.chmod(0o600)
+    config_file = data_directory / f"{node.name}.toml"
+    config_file.write_text(f"""key_file = {quote_path(key_file)}
+roster_file = {quote_path(federation / "roster.bin")}
+data_directory = "{node.name}"
+[network]
+listen = "{node.listen_address}:{node.peer_port}"
+mtu = {node.mtu}
+[api]
+listen = "{node.listen_address}:{node.api_port}"
+url = "https://{node.host}:{node.api_port}"
+[api.tls]
+certificate_file = {quote_path(federation / "api.pem")}
+key_file = {quote_path(federation / "api.key")}
+ca_file = {quote_path(federation / "ca.pem")}
+[[api.tokens]]
+file = {quote_path(token_file)}
+scopes = ["read", "publish"]
+""")
+    with (log_directory / f"{node.name}.log").open("ab") as log_file:
+        return subprocess.Popen(
+            [binary.resolve(), "run", "--config", config_file],
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+        )

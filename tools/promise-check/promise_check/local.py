@@ -1,0 +1,130 @@
+"""Runs a federation on loopback and injects faults into its processes and data directories."""
+
+import argparse
+import itertools
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from .federation import Node, load_nodes, prepare_federation, start_node
+from .history import Fault
+from .recorder import Workload, record_history
+from .timing import get_max_absent_count
+
+LOCAL_FAULT_KINDS = (
+    "kill",
+    "pause",
+    "wipe",
+    "restore",
+    "kill-all",
+    "pause-majority",
+    "isolate-wipe",
+    "immediate-wipe",
+    "kill-all-wipe",
+)
+
+
+class FaultInjector:
+    def __init__(self, arguments: argparse.Namespace, federation: Path, data_directory: Path) -> None:
+        self.arguments = arguments
+        self.federation = federation
+        self.data_directory = data_directory
+        self.nodes = load_nodes(federation)
+        self.generator = random.Random(arguments.seed)
+        self.processes: dict[Node, subprocess.Popen[bytes]] = {}
+        self.backups: dict[Node, Path] = {}
+        self.faults: list[Fault] = []
+
+    def start_nodes(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            self.processes[node] = start_node(
+                self.arguments.binary, self.federation, node, self.data_directory, self.arguments.record
+            )
+
+    def signal_nodes(self, nodes: list[Node], signal_number: int) -> None:
+        for node in nodes:
+            self.processes[node].send_signal(signal_number)
+
+    def kill_nodes(self, nodes: list[Node]) -> None:
+        self.signal_nodes(nodes, signal.SIGKILL)
+        for node in nodes:
+            self.processes[node].wait()
+
+    def add_fault(self, kind: str, start: float, nodes: list[Node]) -> None:
+        self.faults.append(Fault(kind, start, time.time(), tuple(node.name for node in nodes)))
+
+    def restart_nodes(self, kind: str, nodes: list[Node], downtime: float) -> None:
+        """A node's first kill also takes the backup that a later restore uses."""
+        start = time.time()
+        self.kill_nodes(nodes)
+        for node in nodes:
+            directory = self.data_directory / node.name
+            if kind in ("wipe", "restore"):
+                shutil.rmtree(directory)
+                directory.mkdir()
+            if kind == "restore":
+                shutil.copytree(self.backups[node], directory, dirs_exist_ok=True)
+            if kind == "kill" and node not in self.backups and len(self.backups) < 3:
+                self.backups[node] = shutil.copytree(directory, directory.with_suffix(".backup"))
+        time.sleep(downtime)
+        self.add_fault(kind, start, nodes)
+        self.start_nodes(nodes)
+
+    def inject_fault(self, kind: str) -> None:
+        shuffled = self.generator.sample(self.nodes, len(self.nodes))
+        minority = shuffled[: self.generator.randint(1, max(1, get_max_absent_count(len(shuffled))))]
+        downtime = self.generator.uniform(0, 3)
+        if kind in ("kill", "kill-all"):
+            self.restart_nodes("kill", minority if kind == "kill" else shuffled, downtime)
+        elif kind == "wipe":
+            self.restart_nodes(kind, shuffled[:1], downtime)
+        elif kind == "immediate-wipe":
+            self.restart_nodes("wipe", shuffled[:1], 0)
+        elif kind == "kill-all-wipe":
+            # The wiped node may have confirmed messages that no other node has delivered yet.
+            start = time.time()
+            self.kill_nodes(shuffled)
+            self.restart_nodes("wipe", shuffled[:1], downtime)
+            self.add_fault("kill", start, shuffled[1:])
+            self.start_nodes(shuffled[1:])
+        elif kind == "restore":
+            if not self.backups:
+                raise ValueError("--fault-kinds needs kill before restore, because kill takes the backup")
+            self.restart_nodes(kind, [self.generator.choice(list(self.backups))], downtime)
+        else:
+            paused = minority if kind == "pause" else shuffled[: len(shuffled) // 2 + 1]
+            start = time.time()
+            self.signal_nodes(paused, signal.SIGSTOP)
+            time.sleep(1 + 2 * downtime)
+            if kind == "isolate-wipe":
+                # The wiped node has pending messages that only a minority has seen.
+                self.restart_nodes("wipe", shuffled[-1:], 0)
+            self.signal_nodes(paused, signal.SIGCONT)
+            self.add_fault("pause", start, paused)
+
+    def inject_faults(self, end_time: float) -> None:
+        for kind in itertools.cycle(self.arguments.fault_kinds):
+            delay = self.arguments.fault_interval * self.generator.uniform(0.5, 1.5)
+            if time.time() + delay > end_time:
+                return
+            time.sleep(delay)
+            self.inject_fault(kind)
+
+
+def run_local(arguments: argparse.Namespace, workload: Workload) -> list[Fault]:
+    with tempfile.TemporaryDirectory(dir=arguments.record) as temporary_directory:
+        federation = Path(temporary_directory) / "federation"
+        hosts = ["127.0.0.1"] * arguments.nodes
+        prepare_federation(arguments.binary, federation, hosts, arguments.base_port, arguments.mtu, "127.0.0.1")
+        injector = FaultInjector(arguments, federation, Path(temporary_directory) / "data")
+        try:
+            injector.start_nodes(injector.nodes)
+            record_history(federation, arguments.record, workload, injector.inject_faults)
+        finally:
+            injector.kill_nodes(list(injector.processes))
+    (arguments.record / "faults.txt").write_text("".join(fault.format_line() + "\n" for fault in injector.faults))
+    return injector.faults

@@ -1,0 +1,26 @@
+"""Counts of checks and violations for each promise."""
+
+from dataclasses import dataclass, field
+
+PRINTED_VIOLATION_COUNT = 3
+
+
+@dataclass
+class Verdict:
+    check_counts: dict[str, int] = field(default_factory=dict)
+    violations: dict[str, list[str]] = field(default_factory=dict)
+    measurements: dict[str, object] = field(default_factory=dict)
+
+    def check_condition(self, promise: str, condition: bool, template: str, *values: object) -> None:
+        self.check_counts[promise] = self.check_counts.get(promise, 0) + 1
+        if not condition:
+            self.violations.setdefault(promise, []).append(template.format(*values))
+
+    def format_text(self) -> str:
+        lines = [f"{name}: {value}" for name, value in self.measurements.items()]
+        for promise, check_count in sorted(self.check_counts.items()):
+            violations = self.violations.get(promise, [])
+            lines.append(f"{promise:<16}{check_count:>9} checks{len(violations):>7} violations")
+            lines += [f"    {violation[:400]}" for violation in violations[:PRINTED_VIOLATION_COUNT]]
+        lines.append(f"FAIL: {', '.join(sorted(self.violations))}" if self.violations else "PASS")
+        return "\n".join(lines)

@@ -1,0 +1,243 @@
+"""Each test corrupts a valid history in one way and expects the checker to name the broken promise."""
+
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+from promise_check.checker import check_history
+from promise_check.history import (
+    NO_RESPONSE,
+    NOT_SENT,
+    Delivery,
+    EventWriter,
+    Fault,
+    FinalRead,
+    History,
+    Lookup,
+    Probe,
+    Publish,
+    StreamError,
+    load_history,
+    parse_fault,
+)
+
+NODES = ["a", "b", "c", "d", "e"]
+FIRST = Delivery("final", "a", 0, 100.5, "cursor-1", "first", "a", 10, None, [], "key-1", "digest-1", 1)
+SECOND = replace(FIRST, time=110.5, cursor="cursor-2", id="second", seq=11, prev="first", key="key-2")
+REPLY = replace(FIRST, time=120.5, cursor="cursor-3", id="reply", sender="b", links=["second"], key="key-3")
+# A copy of SECOND that its sender signed after a disk loss, and SECOND as it is delivered after that copy.
+COPY = replace(SECOND, cursor="cursor-4", id="copy", seq=99)
+LATE = replace(SECOND, late=True, duplicate_of="copy")
+
+
+def create_publish(record: Delivery) -> Publish:
+    content = (record.key, record.digest, record.size, record.links)
+    return Publish(record.sender, *content, record.time - 0.5, record.time, 201, None, record.id, record.seq)
+
+
+class CheckerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.set_log([FIRST, SECOND, REPLY])
+
+    def set_log(self, log: list[Delivery]) -> None:
+        streams = [(client, node) for client in ("cursor", "final") for node in NODES] + [("checkpoint-0", "a")]
+        self.history = History(
+            nodes=NODES,
+            faults=[],
+            publishes=[create_publish(record) for record in log],
+            deliveries=[replace(record, client=client, node=node) for client, node in streams for record in log],
+            final_reads=[FinalRead(node) for node in NODES],
+        )
+
+    def set_forked_log(self, late_record: Delivery) -> None:
+        self.set_log([FIRST, COPY, late_record, REPLY])
+        self.history.publishes[2] = replace(self.history.publishes[2], start=107, end=107, status=202)
+        self.history.faults = [Fault("wipe", 108, 109, ("a",))]
+        self.history.probes = [Probe("a", 108, 109, None)]
+
+    def select_records(self, message_id: str, node: str = "", client: str = "") -> list[Delivery]:
+        records = [record for record in self.history.deliveries if record.id == message_id]
+        return [record for record in records if node in ("", record.node) and client in ("", record.client)]
+
+    def remove_records(self, message_id: str, node: str = "", client: str = "") -> None:
+        for record in self.select_records(message_id, node, client):
+            self.history.deliveries.remove(record)
+
+    def delay_reply(self, node: str, seconds: float) -> None:
+        for record in self.select_records("reply", node):
+            record.time += seconds
+
+    def assert_violations(self, *expected: str) -> None:
+        verdict = check_history(self.history)
+        self.assertEqual(set(verdict.violations), set(expected), verdict.format_text())
+
+    def test_accepts_valid_history(self) -> None:
+        self.assert_violations()
+
+    def test_rejects_empty_history(self) -> None:
+        self.set_log([])
+        self.assert_violations("coverage")
+
+    def test_rejects_altered_payload_or_links(self) -> None:
+        for publish in (replace(create_publish(REPLY), digest="other"), replace(create_publish(REPLY), links=[])):
+            self.history.publishes[2] = replace(publish, status=NO_RESPONSE)
+            self.assert_violations("authenticity")
+
+    def test_rejects_delivery_of_refused_request(self) -> None:
+        for status in (429, NOT_SENT):
+            self.history.publishes[2] = replace(create_publish(REPLY), status=status, has_retry_after=True)
+            self.assert_violations("authenticity")
+
+    def test_rejects_different_payloads_in_one_slot(self) -> None:
+        self.select_records("second", "c")[0].digest = "other"
+        self.assert_violations("consistency")
+
+    def test_rejects_reused_seq_even_after_disk_loss(self) -> None:
+        self.set_forked_log(LATE)
+        self.history.publishes.append(replace(create_publish(FIRST), key="key-9", id="lost", status=202))
+        self.assert_violations("consistency")
+
+    def test_rejects_evidence(self) -> None:
+        self.history.probes.append(Probe("a", 100, 100, "ready", 1))
+        self.assert_violations("no_equivocation")
+
+    def test_rejects_message_missing_at_one_node(self) -> None:
+        self.history.publishes[2].status = NO_RESPONSE
+        self.remove_records("reply", "c")
+        self.assert_violations("totality")
+
+    def test_rejects_unreadable_final_log(self) -> None:
+        self.history.final_reads.pop()
+        self.assert_violations("totality")
+
+    def test_rejects_lost_saved_message_even_after_disk_loss(self) -> None:
+        self.set_forked_log(LATE)
+        self.history.publishes.append(replace(create_publish(FIRST), key="key-9", id="lost", seq=12))
+        self.assert_violations("durability")
+
+    def test_accepts_lost_pending_message_only_after_disk_loss(self) -> None:
+        pending = replace(create_publish(FIRST), key="key-9", id="lost", seq=12, status=202)
+        self.history.publishes.append(pending)
+        self.assert_violations("pending_is_sent")
+        self.set_forked_log(LATE)
+        self.history.publishes.append(pending)
+        self.assert_violations()
+
+    def test_rejects_reply_before_its_link(self) -> None:
+        self.set_log([FIRST, REPLY, SECOND])
+        self.assert_violations("causal_order")
+
+    def test_rejects_message_before_its_prev(self) -> None:
+        self.set_log([SECOND, FIRST, REPLY])
+        self.assert_violations("causal_order", "sender_order")
+
+    def test_rejects_fork_without_disk_loss(self) -> None:
+        self.set_log([FIRST, replace(SECOND, prev=None), REPLY])
+        self.assert_violations("sender_order")
+
+    def test_rejects_repeated_delivery(self) -> None:
+        self.history.deliveries.append(replace(REPLY, client="checkpoint-0", node="d"))
+        self.assert_violations("no_duplicates")
+
+    def test_accepts_late_copy_only_after_disk_loss(self) -> None:
+        self.set_forked_log(LATE)
+        self.assert_violations()
+        self.history.faults = [Fault("power_loss", 108, 109, ("a",))]
+        self.assert_violations("sender_order", "idempotency")
+
+    def test_rejects_late_message_that_was_saved_before_disk_loss(self) -> None:
+        self.set_forked_log(LATE)
+        self.history.publishes[2].status = 201
+        self.assert_violations("sender_order", "idempotency")
+
+    def test_rejects_missing_markers(self) -> None:
+        self.set_forked_log(replace(LATE, late=False))
+        self.assert_violations("sender_order")
+        self.set_forked_log(replace(LATE, duplicate_of=None))
+        self.assert_violations("idempotency")
+
+    def test_rejects_false_markers(self) -> None:
+        self.set_log([FIRST, replace(SECOND, late=True, duplicate_of="first"), REPLY])
+        self.assert_violations("sender_order", "idempotency")
+
+    def test_rejects_pending_after_saved(self) -> None:
+        self.history.publishes.append(replace(create_publish(FIRST), start=130, end=131, status=202))
+        self.assert_violations("idempotency")
+
+    def test_rejects_wrong_responses(self) -> None:
+        publish = create_publish(FIRST)
+        for wrong in (
+            replace(publish, status=422, code="unknown_link"),
+            replace(publish, status=503, code="recovering"),
+            replace(publish, reuses_key=True),
+            replace(publish, key="key-9"),
+        ):
+            self.history.publishes[3:] = [wrong]
+            self.assert_violations("responses")
+
+    def test_rejects_wrong_lookups(self) -> None:
+        for status, digest in ((404, None), (202, None), (503, None), (200, "other")):
+            self.history.lookups = [Lookup("a", 130, "first", status, digest)]
+            self.assert_violations("lookups")
+
+    def test_rejects_silent_gap_in_cursor_stream(self) -> None:
+        self.remove_records("reply", "c", "cursor")
+        self.assert_violations("cursors")
+
+    def test_rejects_delivery_that_was_shown_and_then_written_again(self) -> None:
+        self.select_records("reply", "c", "final")[0].delivered_at = "later"
+        self.assert_violations("cursors")
+
+    def test_accepts_refused_cursor_only_after_disk_loss_at_that_node(self) -> None:
+        self.set_forked_log(LATE)
+        for node, expected in (("a", []), ("b", ["cursors"])):
+            self.history.stream_errors.append(StreamError("cursor", node, 109.5, 100, 409, "unknown_history"))
+            for record in self.history.deliveries:
+                record.generation += (record.client, record.node) == ("cursor", node)
+            self.assert_violations(*expected)
+
+    def test_rejects_silent_gap_in_checkpoint_stream(self) -> None:
+        self.remove_records("reply", client="checkpoint-0")
+        self.assert_violations("checkpoints")
+
+    def test_measures_totality_limit_from_end_of_outage(self) -> None:
+        self.delay_reply("c", 20)
+        self.assert_violations("totality_time", "latency")
+        self.history.faults = [Fault("partition", 119, 136, ("c",))]
+        self.assert_violations()
+        self.history.faults = [Fault("partition", 119, 135, ("c",))]
+        self.assert_violations("totality_time")
+
+    def test_accepts_stall_only_without_quorum(self) -> None:
+        self.delay_reply("", 20)
+        self.history.faults = [Fault("pause", 119, 140, ("d",))]
+        self.assert_violations("progress_time", "latency")
+        self.history.faults = [Fault("pause", 119, 140, ("d", "e"))]
+        self.assert_violations()
+
+    def test_rejects_slow_recovery(self) -> None:
+        self.history.probes = [Probe("a", second, second + 0.1, "recovering") for second in range(100, 106)]
+        self.assert_violations("recovery_time")
+
+    def test_rejects_outage_without_fault(self) -> None:
+        self.history.probes = [Probe("a", 105, 106, None)]
+        self.assert_violations("availability")
+
+    def test_rejects_fault_without_outage(self) -> None:
+        self.history.faults = [Fault("power_loss", 105, 105, ("a",))]
+        self.assert_violations("coverage")
+
+    def test_loads_record_and_resolves_fault_hosts(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (directory / "nodes.json").write_text(
+            '[{"name": "a", "host": "east", "peer_port": 1, "api_port": 2, "mtu": 1280, "listen_address": ""}]'
+        )
+        writer = EventWriter(directory / "a.jsonl")
+        writer.write_event(REPLY)
+        writer.file.close()
+        history = load_history(directory, [parse_fault("power_loss:1:2.5:east")])
+        self.assertEqual((history.deliveries, history.faults), ([REPLY], [Fault("power_loss", 1, 2.5, ("a",))]))
+        for line in ("kill:1:2:west", "kill:2:1:east", "fire:1:2:east", "kill:1:east"):
+            with self.assertRaises(ValueError):
+                load_history(directory, [parse_fault(line)])
