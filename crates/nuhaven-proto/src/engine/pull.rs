@@ -20,9 +20,10 @@ const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(150);
 /// Time that a push gets after `feedback_threshold` members have echoed the message.
 const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(30);
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
-const MAX_CLAIMED_PULLS_PER_PEER: u16 = 512;
+const MAX_CLAIMED_PULLS_PER_PEER: u16 = 256;
 /// A member whose claims lead to no header more often than this cannot start pulls.
 const FAILED_CLAIM_RATE: Rate = Rate::new(32.0, 64.0);
+const CLAIMANT_WORDS: usize = 10;
 const MAX_HOLDER_COUNT: usize = 8;
 /// Attempts for a message that may not exist. Required messages are pulled until they arrive.
 const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
@@ -36,6 +37,8 @@ pub struct Pull {
     due_at: Duration,
     /// The member whose unverified claim is the only reason for this pull.
     claimant: Option<MemberId>,
+    /// The sample positions that have claimed the message, and their number.
+    claimants: [u64; CLAIMANT_WORDS],
     claim_count: u16,
     /// The cheapest member that claimed the message, then a random selection of the others.
     holders: SmallVec<[MemberId; MAX_HOLDER_COUNT]>,
@@ -148,7 +151,7 @@ impl Engine {
         Some(handle)
     }
 
-    /// Records that `peer` claims to hold `target`, and returns the number of claims.
+    /// Records that `peer` claims to hold `target`, and returns the number of claimants, or 0 if the claim is ignored.
     pub(super) fn record_claim(&mut self, peer: MemberId, target: Target, delay: Duration) -> u16 {
         let pull = match self.pulls.by_target.get_mut(&target) {
             Some(pull) => pull,
@@ -161,7 +164,13 @@ impl Engine {
                 pull
             }
         };
-        pull.claim_count = pull.claim_count.saturating_add(1);
+        let position = usize::from(self.sample.get_position(peer));
+        let (word, bit) = (&mut pull.claimants[position / 64 % CLAIMANT_WORDS], 1 << (position % 64));
+        if *word & bit != 0 {
+            return 0;
+        }
+        *word |= bit;
+        pull.claim_count += 1;
         if !pull.holders.contains(&peer) {
             if pull.holders.len() == MAX_HOLDER_COUNT {
                 pull.holders.swap_remove(1 + usize::from(pull.claim_count) % (MAX_HOLDER_COUNT - 1));
@@ -312,8 +321,12 @@ impl Engine {
     /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
     fn start_attempt(&mut self, target: Target) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
         let pull = self.pulls.by_target.get_mut(&target)?;
-        if let Some(claimant) = pull.claimant.filter(|_| pull.attempt_count == 1 && pull.is_header_only) {
-            self.peers[claimant].failed_claims.add(1.0, FAILED_CLAIM_RATE.burst * 3.0);
+        if let Some(claimant) =
+            pull.claimant.filter(|_| pull.attempt_count == 1 && (pull.is_header_only || !pull.awaited.is_empty()))
+        {
+            self.peers[claimant]
+                .failed_claims
+                .add(1.0, FAILED_CLAIM_RATE.burst + f64::from(MAX_CLAIMED_PULLS_PER_PEER));
         }
         // While many pulls fill the link, a duplicate costs more than a late message.
         let is_bulk = pull.is_backlog && self.pulls.backlog_count > MAX_PULL_TARGETS;
