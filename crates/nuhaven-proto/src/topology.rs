@@ -5,11 +5,13 @@
 //! *leaves* of that stripe and attach to one relay. If its relays are full or faulty, a leaf attaches to another
 //! leaf. A member may attach only to its ranked candidates, so hostile members cannot take all of a relay's capacity.
 
+use crate::message::Header;
 use crate::roster::Roster;
 use crate::types::MemberId;
 use crate::wire::Name;
 
 const MAX_STRIPE_COUNT: usize = 16;
+const MIN_BALANCED_PAYLOAD_SIZE: usize = 4096;
 const MIN_RELAYS_PER_STRIPE: usize = 6;
 /// A stripe with at most this many relays has no branches.
 const MAX_SINGLE_LEVEL_RELAYS: usize = 24;
@@ -62,7 +64,23 @@ impl Topology {
         self.stripe_count() * 3 / 2
     }
 
-    pub fn get_message_stripe(&self, name: Name) -> usize {
+    /// A large message travels in the stripe that its sender selects with the lowest digits of the timestamp. A
+    /// random choice would regularly give one stripe's relays more than their uplinks carry.
+    pub fn get_message_stripe(&self, header: &Header) -> usize {
+        if header.payload_size() >= MIN_BALANCED_PAYLOAD_SIZE {
+            (header.timestamp_micros() % self.stripe_count() as u64) as usize
+        } else {
+            self.get_default_stripe(Name::from_slot(header.slot()))
+        }
+    }
+
+    /// Returns the time near `unix_micros` that selects `stripe` for a large message.
+    pub fn adjust_timestamp(&self, unix_micros: u64, stripe: usize) -> u64 {
+        unix_micros - unix_micros % self.stripe_count() as u64 + stripe as u64
+    }
+
+    /// Returns the stripe of a small message.
+    pub fn get_default_stripe(&self, name: Name) -> usize {
         mix(name.0.into()) as usize % self.stripe_count()
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Message};
+use nuhaven_proto::message::{Content, Draft, Header, Message};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit, Votes};
@@ -131,7 +131,7 @@ impl Context {
 
     /// Returns whether `member` forwards messages of `slot` to children.
     pub fn is_relay_of(&self, member: MemberId, slot: Slot) -> bool {
-        self.topology.get_relay_stripe(member) == self.topology.get_message_stripe(Name::from_slot(slot))
+        self.topology.get_relay_stripe(member) == self.topology.get_default_stripe(Name::from_slot(slot))
     }
 
     /// Returns the first slot of an incarnation of this node that is above all its earlier ones.
@@ -194,7 +194,11 @@ impl Context {
 
     /// Sends `bytes` to random honest roots of the stripe of `slot`.
     pub fn inject_bytes(&mut self, slot: Slot, bytes: &Bytes) {
-        let roots = self.topology.get_roots(self.topology.get_message_stripe(Name::from_slot(slot)));
+        let stripe = match Header::decode(bytes.clone()) {
+            Ok(header) => self.topology.get_message_stripe(&header),
+            Err(_) => self.topology.get_default_stripe(Name::from_slot(slot)),
+        };
+        let roots = self.topology.get_roots(stripe);
         let roots: Vec<_> = roots.iter().copied().filter(|root| !self.is_colluder(*root)).collect();
         for root in roots.sample(&mut self.rng, INJECTION_COUNT) {
             self.send_bytes(*root, Class::Inject, bytes.clone());

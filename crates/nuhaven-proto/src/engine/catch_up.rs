@@ -57,6 +57,7 @@ pub struct CatchUp {
     fetch_timer: Timer,
     decay_timer: Timer,
     progressed_at: Duration,
+    responded_at: Duration,
     pub is_far_behind: bool,
     /// The last round did not cover everything, so another follows when its targets are reached.
     pub needs_round: bool,
@@ -102,7 +103,8 @@ impl CatchUp {
         }
     }
 
-    pub fn adjust_window(&mut self, queue_delay: Duration) {
+    pub fn record_response(&mut self, now: Duration, queue_delay: Duration) {
+        self.responded_at = now;
         let step = (1.0 - queue_delay.div_duration_f32(TARGET_QUEUE_DELAY)).max(-1.0) / 2.0;
         self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
     }
@@ -201,7 +203,9 @@ impl Engine {
 
     pub(super) fn maintain_catch_up(&mut self) {
         let backlog = self.catch_up.backlog();
-        let is_stalled = backlog > 0 && self.now >= self.catch_up.progressed_at + STALL_TIMEOUT;
+        let CatchUp { progressed_at, responded_at, .. } = self.catch_up;
+        let is_stalled =
+            backlog > 0 && self.now >= responded_at.clamp(progressed_at, progressed_at + STALL_TIMEOUT) + STALL_TIMEOUT;
         let is_round_due = is_stalled || (self.catch_up.needs_round && backlog < CAUGHT_UP_MESSAGES);
         if is_round_due && !self.is_round_open() && self.start_round() {
             (self.catch_up.needs_round, self.catch_up.progressed_at) = (false, self.now);

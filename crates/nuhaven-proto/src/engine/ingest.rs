@@ -71,7 +71,7 @@ impl Engine {
         };
         let is_solicited = match arrival.class {
             Class::Pull => self.record_pull_response(peer, reference, arrival.message.is_some()),
-            class => self.record_push(peer, class, reference),
+            class => self.record_push(peer, class, &arrival.header),
         };
         let entry = self.table.find(reference).map(|handle| &self.table[handle]);
         let is_known = entry.is_some_and(|entry| {

@@ -24,6 +24,7 @@ struct Injection {
     handle: Handle,
     retry_at: Duration,
     attempt_count: u32,
+    stripe: usize,
     rotation: usize,
 }
 
@@ -45,7 +46,7 @@ impl Engine {
     pub(super) fn inject_message(&mut self, handle: Handle, attempt_count: u32) {
         let Some(message) = self.load_message(handle) else { return };
         let (slot, topology) = (message.header().slot(), &self.relay.topology);
-        let stripe = topology.get_message_stripe(Name::from_slot(slot));
+        let stripe = topology.get_message_stripe(message.header());
         let mut roots = topology.get_roots(stripe).to_vec();
         let is_root = topology.get_role(self.member_id, stripe) == Role::Root;
         let entry_count = if roots.len() >= 12 { 3 } else { 2 };
@@ -69,14 +70,14 @@ impl Engine {
         // A root has no parent to confirm, so it waits for echoes, which take longer.
         let timeout = CONFIRMATION_TIMEOUT.max(round_trip_time * 2) * if is_direct || is_root { 2 } else { 1 };
         let retry_at = self.now + timeout * (1 << attempt_count);
-        self.injector.unconfirmed.insert(slot.seq, Injection { handle, retry_at, attempt_count, rotation });
+        self.injector.unconfirmed.insert(slot.seq, Injection { handle, retry_at, attempt_count, stripe, rotation });
     }
 
     pub(super) fn retry_injections(&mut self) {
         let now = self.now;
         let overdue: Vec<_> =
             self.injector.unconfirmed.extract_if(.., |_, injection| injection.retry_at <= now).collect();
-        for (_, Injection { handle, attempt_count, rotation, .. }) in overdue {
+        for (_, Injection { handle, attempt_count, stripe, rotation, .. }) in overdue {
             let Some(entry) = self.table.get(handle) else { continue };
             if entry.is_decided || entry.is_closed || self.is_popular(handle) || attempt_count + 1 >= MAX_ATTEMPT_COUNT
             {
@@ -86,7 +87,6 @@ impl Engine {
             if !self.expects_push(name) && self.liveness.is_network_busy {
                 continue;
             }
-            let stripe = self.relay.topology.get_message_stripe(name);
             let current_rotation = self.injector.rotations.entry(stripe).or_default();
             *current_rotation = (rotation + 1).max(*current_rotation);
             self.inject_message(handle, attempt_count + 1);

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::Engine;
 use super::tally::Handle;
+use crate::message::Header;
 use crate::topology::{Role, Topology};
-use crate::types::{Class, MemberId, MessageRef};
+use crate::types::{Class, MemberId};
 use crate::wire::{Name, Packet};
 
 const ATTACH_TIMEOUT_MARGIN: Duration = Duration::from_millis(60);
@@ -79,18 +80,18 @@ impl Attachment {
 
 impl Engine {
     pub(super) fn expects_push(&self, name: Name) -> bool {
-        let attachment = &self.relay.attachments[self.relay.topology.get_message_stripe(name)];
+        let attachment = &self.relay.attachments[self.relay.topology.get_default_stripe(name)];
         attachment.role == Role::Root || !attachment.parents.is_empty()
     }
 
     /// Records a pushed or injected message before it is verified. Returns whether `peer` may send it.
-    pub(super) fn record_push(&mut self, peer: MemberId, class: Class, reference: MessageRef) -> bool {
-        let name = Name::from_slot(reference.slot);
-        let stripe = self.relay.topology.get_message_stripe(name);
+    pub(super) fn record_push(&mut self, peer: MemberId, class: Class, header: &Header) -> bool {
+        let (slot, stripe) = (header.slot(), self.relay.topology.get_message_stripe(header));
+        let name = Name::from_slot(slot);
         let attachment = &mut self.relay.attachments[stripe];
         if attachment.role == Role::Root {
             let is_from_root = class == Class::Push && self.relay.topology.get_roots(stripe).contains(&peer);
-            return (peer == reference.slot.sender || is_from_root) && !self.catch_up.is_far_behind;
+            return (peer == slot.sender || is_from_root) && !self.catch_up.is_far_behind;
         }
         let Some(parent) = attachment.find_parent(peer).filter(|_| class == Class::Push) else {
             // Pushes may overtake an acceptance, or still be in transit after a change of parent.
@@ -99,8 +100,8 @@ impl Engine {
         parent.expected_pushes.retain(|&(_, expected)| expected != name);
         parent.recent_pushes.truncate(MAX_TRACKED_NAMES - 1);
         parent.recent_pushes.push_front(name);
-        if reference.slot.sender == self.member_id {
-            self.injector.confirm(reference.slot.seq);
+        if slot.sender == self.member_id {
+            self.injector.confirm(slot.seq);
         }
         true
     }
@@ -108,12 +109,10 @@ impl Engine {
     /// Judges the stripe's parents by the route of a message's first verified copy.
     pub(super) fn score_parents(&mut self, handle: Handle, class: Class) {
         let (entry, is_pulled) = (&self.table[handle], class == Class::Pull);
-        if entry.is_backlog || entry.is_rare {
-            return;
-        }
+        let Some(header) = entry.header.as_ref().filter(|_| !entry.is_backlog && !entry.is_rare) else { return };
         let name = Name::from_slot(entry.slot());
         let due_at = self.now + self.get_overload_delay() + if is_pulled { MISS_DELAY } else { SECOND_COPY_DELAY };
-        let parents = &mut self.relay.attachments[self.relay.topology.get_message_stripe(name)].parents;
+        let parents = &mut self.relay.attachments[self.relay.topology.get_message_stripe(header)].parents;
         for parent in parents.iter_mut().filter(|parent| self.now >= parent.judged_from) {
             parent.fault_score =
                 if is_pulled { parent.fault_score + LATE_SCORE } else { parent.fault_score * HIT_DECAY };

@@ -137,8 +137,13 @@ impl Engine {
             Some(tail) => (tail.slot.with_index(tail.slot.index() + 1), Some(tail)),
             None => self.open_incarnation()?,
         };
-        let draft =
-            Draft { federation: self.roster.federation, slot, prev, timestamp_micros: self.unix_micros, content };
+        let draft = Draft {
+            federation: self.roster.federation,
+            slot,
+            prev,
+            timestamp_micros: self.choose_timestamp(),
+            content,
+        };
         let message = draft.sign(&self.key)?;
         let header = message.header().to_detached();
         let reference = header.reference();

@@ -248,7 +248,7 @@ impl Engine {
             let sample = queue_delay.min(self.pulls.queue_delay * 2 + TIMEOUT_MARGIN);
             self.pulls.queue_delay = (self.pulls.queue_delay * 15 + sample) / 16;
             if is_backlog {
-                self.catch_up.adjust_window(queue_delay);
+                self.catch_up.record_response(self.now, queue_delay);
             }
         }
         is_solicited

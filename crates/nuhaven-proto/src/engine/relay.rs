@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::RngExt;
 
 use super::Engine;
 use super::parents::Attachment;
@@ -10,10 +11,11 @@ use super::rate::Timer;
 use super::tally::Handle;
 use crate::topology::{Role, Topology};
 use crate::types::{Class, MemberId};
-use crate::wire::{Name, Packet};
+use crate::wire::Packet;
 
 const CHILD_LIFETIME: Duration = Duration::from_secs(25);
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
+const STRIPE_CHOICE_COUNT: usize = 3;
 const LOAD_DECAY: f64 = 0.8;
 /// A node whose uplink is slower than this and than the network-wide budget stays a leaf.
 const MIN_RELAY_UPLINK: u64 = 10_000_000;
@@ -32,8 +34,8 @@ pub struct Relay {
     /// In ascending order of rank.
     pub children: Vec<Child>,
     pub attachments: Vec<Attachment>,
-    /// Decaying sums of all traffic, and of what this node sent to roots.
-    traffic_bytes: f64,
+    /// Decaying sums of each stripe's traffic, and of what this node sent to roots.
+    stripe_bytes: Vec<f64>,
     pub injected_bytes: f64,
     /// The upload to roots, in children.
     injection_load: usize,
@@ -44,8 +46,9 @@ impl Relay {
     pub fn new(topology: Topology, member: MemberId) -> Self {
         let attachments =
             (0..topology.stripe_count()).map(|stripe| Attachment::new(&topology, member, stripe)).collect();
-        let (children, traffic_bytes, injected_bytes, injection_load, load_timer) = Default::default();
-        Self { topology, children, attachments, traffic_bytes, injected_bytes, injection_load, load_timer }
+        let stripe_bytes = vec![0.0; topology.stripe_count()];
+        let (children, injected_bytes, injection_load, load_timer) = Default::default();
+        Self { topology, children, attachments, stripe_bytes, injected_bytes, injection_load, load_timer }
     }
 
     pub fn list_parents(&self) -> Vec<MemberId> {
@@ -70,12 +73,13 @@ impl Engine {
         if !entry.has_body() || std::mem::replace(&mut entry.is_relayed, true) {
             return;
         }
-        let (slot, is_injected) = (entry.slot(), entry.is_injected);
-        self.relay.traffic_bytes += entry.header.as_ref().map_or(0, |header| header.message_size()) as f64;
+        let header = entry.header.as_ref().expect("an entry with a body has a header");
+        let (slot, is_injected, stripe) =
+            (entry.slot(), entry.is_injected, self.relay.topology.get_message_stripe(header));
+        self.relay.stripe_bytes[stripe] += header.message_size() as f64;
         if slot.sender == self.member_id {
             self.inject_message(handle, 0);
         }
-        let stripe = self.relay.topology.get_message_stripe(Name::from_slot(slot));
         let roots = if is_injected && self.is_relay() { self.relay.topology.get_roots(stripe) } else { &[] };
         let children = self.relay.children.iter().filter(|child| usize::from(child.stripe) == stripe);
         let peers: Vec<_> = roots.iter().copied().chain(children.map(|child| child.member)).collect();
@@ -86,6 +90,15 @@ impl Engine {
             self.relay.injected_bytes += (other_root_count * message.bytes().len()) as f64;
             self.send_to_all(peers, Class::Push, message.bytes());
         }
+    }
+
+    /// Returns the timestamp for a new message, which selects the least loaded of a few stripes. All senders see the
+    /// same loads, so the very least loaded stripe would get all of their messages at once.
+    pub(super) fn choose_timestamp(&mut self) -> u64 {
+        let loads = &self.relay.stripe_bytes;
+        let stripes = (0..STRIPE_CHOICE_COUNT).map(|_| self.rng.random_range(0..loads.len()));
+        let stripe = stripes.min_by(|&a, &b| loads[a].total_cmp(&loads[b])).unwrap_or_default();
+        self.relay.topology.adjust_timestamp(self.unix_micros, stripe)
     }
 
     pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = MemberId>, class: Class, bytes: &Bytes) {
@@ -152,10 +165,13 @@ impl Engine {
             return;
         }
         // With little traffic the ratio is noisy, and the uplink has room anyway.
-        let traffic_bytes =
-            relay.traffic_bytes.max(self.settings.uplink_bytes_per_second.min(MIN_RELAY_UPLINK) as f64 / 2.0);
+        let traffic_bytes = relay
+            .stripe_bytes
+            .iter()
+            .sum::<f64>()
+            .max(self.settings.uplink_bytes_per_second.min(MIN_RELAY_UPLINK) as f64 / 2.0);
         relay.injection_load = (relay.injected_bytes / traffic_bytes * relay.attachments.len() as f64) as usize;
-        relay.traffic_bytes *= LOAD_DECAY;
+        relay.stripe_bytes.iter_mut().for_each(|bytes| *bytes *= LOAD_DECAY);
         relay.injected_bytes *= LOAD_DECAY;
         relay.children.retain(|child| child.expires_at > self.now);
         let kept_count = (relay.child_capacity() + 1).max(relay.children.len().saturating_sub(2));

@@ -110,7 +110,7 @@ impl Traffic {
             tails[sender] = Some(message.header().reference());
             self.by_slot.insert(slot, index);
             self.by_name.insert(name, index);
-            let stripe = self.topology.get_message_stripe(name);
+            let stripe = self.topology.get_message_stripe(message.header());
             self.messages.push(ScheduledMessage { message, name, stripe, published_at: publication.at });
         }
         Ok(())
