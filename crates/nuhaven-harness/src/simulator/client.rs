@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nuhaven_proto::engine::{Engine, Event, PublishError, Published};
-use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::{Content, Header};
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
@@ -38,8 +37,6 @@ pub struct Client {
     /// Requests that were answered as pending. They must be delivered without a retry unless the disk fails.
     accepted: Vec<Request>,
     is_disk_damaged: bool,
-    /// The bytes that the store had written when this client last reached the end of the log.
-    written_bytes: u64,
     cursor: Option<Cursor>,
     /// The cursor at the time of the data directory's snapshot.
     snapshot_cursor: Option<Cursor>,
@@ -71,7 +68,6 @@ impl Client {
             if is_accepted { &mut self.accepted } else { &mut self.waiting }.push(request);
         }
         self.waiting.sort_by_key(|request| request.publication);
-        self.written_bytes = 0;
     }
 
     pub fn handle_disk_damage(&mut self) {
@@ -157,17 +153,10 @@ impl Client {
     pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
         let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;
         let mut cursor = self.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
-        let written_bytes = reader.get_statistics().written_bytes;
-        let retention_bytes = environment.scenario.arguments.retention_bytes.unwrap_or(u64::MAX);
         while cursor != reader.get_end_cursor() {
             let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
                 Ok(entries) if !entries.is_empty() => entries,
                 Ok(_) | Err(ReadError::Damaged(_)) => return,
-                // A catch-up burst of about the log's size limit prunes records before any client can read them.
-                Err(ReadError::Pruned { .. }) if written_bytes - self.written_bytes > retention_bytes / 4 => {
-                    cursor = self.skip_pruned_entries(environment, reader);
-                    continue;
-                }
                 Err(error) => {
                     let node = self.history.node;
                     violations.add(
@@ -190,19 +179,6 @@ impl Client {
             }
             self.cursor = Some(cursor);
         }
-        (self.cursor, self.written_bytes) = (Some(cursor), written_bytes);
-    }
-
-    /// Records the pruned entries that this client has not read as gaps, and returns the oldest cursor.
-    fn skip_pruned_entries(&mut self, environment: &Environment, reader: &Reader) -> Cursor {
-        let (catalog, log, mut frontier) = (environment.catalog.read(), &self.history.log, Frontier::default());
-        let delivered = log.deliveries.iter().map(|delivery| catalog.versions()[delivery.version as usize].slot);
-        delivered.chain(log.gaps.iter().map(|(_, gap)| gap.last)).for_each(|slot| frontier.advance(slot, None, None));
-        let (cursor, pruned) = reader.get_pruned_frontier();
-        for last in pruned.into_iter().filter(|last| !frontier.contains(*last)) {
-            self.history.record_gap(Gap { first_index: frontier.get_next_index(last), last, last_id: None });
-        }
-        *self.cursor.insert(cursor)
     }
 
     /// Whether every request is delivered here, and the log holds every message that any client has read.

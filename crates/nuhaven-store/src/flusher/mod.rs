@@ -43,6 +43,7 @@ pub struct Flusher {
     last_maintenance: Option<Duration>,
     /// The time of the last cache eviction, and the log's end offset at that time.
     last_eviction: (Duration, u64),
+    open_peak: retention::OpenPeak,
 }
 
 impl Flusher {
@@ -58,6 +59,7 @@ impl Flusher {
             scrub: scrub::Scrub::default(),
             last_maintenance: None,
             last_eviction: (Duration::ZERO, 0),
+            open_peak: retention::OpenPeak::default(),
         };
         // A lowered limit takes effect before any index is rebuilt, so that deleting the indexes unblocks a full disk.
         if flusher.shared.state.read().get_disk_bytes() > flusher.config.max_bytes {
@@ -117,6 +119,7 @@ impl Flusher {
             }
             flusher.last_maintenance = Some(now.monotonic);
             flusher.release_memory(now.monotonic);
+            flusher.open_peak.advance_time(now.monotonic);
             flusher.enforce_max_age(now.unix_micros)?;
             flusher.enforce_max_bytes(&VecDeque::new())?;
             flusher.advance_merge()?;

@@ -4,6 +4,7 @@
 //! file, the open messages are copied to the end of the log and the file is deleted.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::{Flusher, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
@@ -14,6 +15,35 @@ use crate::{FileId, StoreError};
 
 /// The active segment is closed when its first delivery has reached this fraction of `max_age`.
 const SEGMENTS_PER_MAX_AGE: u64 = 8;
+
+/// Open messages count as exempt for one to two times this long after their delivery.
+const OPEN_PEAK_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The recent maximum of the bytes in open messages. A backlog near `max_bytes` can be delivered in one batch, and
+/// would otherwise be pruned before any client has read it.
+#[derive(Default)]
+pub(super) struct OpenPeak {
+    /// `None` before the first maintenance call: without a clock, a maximum would never expire.
+    interval_start: Option<Duration>,
+    previous_bytes: u64,
+    current_bytes: u64,
+}
+
+impl OpenPeak {
+    pub(super) fn advance_time(&mut self, now: Duration) {
+        if self.interval_start.is_none_or(|start| now >= start + OPEN_PEAK_INTERVAL) {
+            *self = Self { interval_start: Some(now), previous_bytes: self.current_bytes, current_bytes: 0 };
+        }
+    }
+
+    /// Records the present `open_bytes` and returns the recent maximum.
+    fn update_maximum(&mut self, open_bytes: u64) -> u64 {
+        if self.interval_start.is_some() {
+            self.current_bytes = self.current_bytes.max(open_bytes);
+        }
+        open_bytes.max(self.current_bytes).max(self.previous_bytes)
+    }
+}
 
 impl Flusher {
     /// Frees the space for the next block of `operations`.
@@ -56,7 +86,7 @@ impl Flusher {
         Ok(())
     }
 
-    fn is_over_limit(&self, operations: &VecDeque<Operation>) -> bool {
+    fn is_over_limit(&mut self, operations: &VecDeque<Operation>) -> bool {
         let block_size = self.plan_block(operations).size;
         let state = self.shared.state.read();
         let unarchived_size = 2 * state.unarchived.iter().map(PermanentRecord::size).sum::<u64>();
@@ -69,7 +99,8 @@ impl Flusher {
         let reserved_size = 2 * (block_size + closing_size) + relocation_size + self.get_max_run_size();
         // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
         let body_size = self.config.segment_size.max(state.checkpoint_size);
-        let exempt_segment_count = (state.log.open_versions.message_bytes() + version_bytes) / body_size + 1;
+        let open_bytes = self.open_peak.update_maximum(state.log.open_versions.message_bytes());
+        let exempt_segment_count = (open_bytes + version_bytes) / body_size + 1;
         let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
         state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
     }
