@@ -45,15 +45,22 @@ impl Endpoint {
         Ok(Self { socket, table, plaintext: vec![0; Config::MAX_MTU] })
     }
 
-    /// Replaces the roster, and closes the sessions of revoked members and of replaced keys.
+    /// Replaces the roster, and closes the sessions of replaced keys. Those of revoked members carry only control
+    /// packets, and close after `REVOCATION_GRACE_PERIOD`.
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         for (index, entry) in self.table.peers.iter_mut().enumerate() {
             let member = roster.members.get(index);
-            if let Some(peer) = entry.take_if(|peer| !member.is_some_and(|member| peer.update_member(member))) {
+            if let Some(peer) =
+                entry.take_if(|peer| !member.is_some_and(|member| peer.update_member(&mut self.table.context, member)))
+            {
                 peer.close(&mut self.table.context);
             }
         }
-        self.table.roster = roster;
+        self.table.roster = roster.clone();
+        for (id, _) in (0..).map(MemberId).zip(&roster.members).filter(|(_, member)| member.is_revoked) {
+            // Schedules `close_time`.
+            self.table.update_peer(id, |_, _| ());
+        }
     }
 
     /// Queues a packet until the next [`Self::flush`], and opens a session if there is none.
@@ -196,6 +203,10 @@ impl PeerTable {
             && self.context.key_exchange_count < key_exchange_limit
         {
             self.timers.pop_first();
+            let is_expired = |peer: &mut Box<Peer>| peer.close_time.is_some_and(|time| time <= self.context.now);
+            if let Some(peer) = self.peers[id.index()].take_if(is_expired) {
+                peer.close(&mut self.context);
+            }
             self.update_peer(id, |peer, context| {
                 peer.scheduled_deadline.take_if(|scheduled| *scheduled == deadline);
                 peer.handle_timeout(context);

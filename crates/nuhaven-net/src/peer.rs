@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_proto::roster::Member;
-use nuhaven_proto::types::{Class, MemberId};
+use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
 
 use crate::PeerInfo;
 use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
@@ -34,6 +34,8 @@ pub struct Peer {
     last_probe_time: Duration,
     /// False if the session's address is the only one that the roster can yield.
     has_alternative_address: bool,
+    /// Set once the member is revoked. Until then its existing sessions carry control packets, and no handshake runs.
+    pub close_time: Option<Duration>,
     /// The classes under which the scheduler lists this peer.
     pub scheduled_classes: ClassSet,
     /// The deadline of this peer's entry in the endpoint's timers.
@@ -52,15 +54,21 @@ impl Peer {
             last_received: Duration::ZERO,
             last_probe_time: Duration::ZERO,
             has_alternative_address: false,
+            close_time: None,
             scheduled_classes: ClassSet::default(),
             scheduled_deadline: None,
         }
     }
 
     /// Applies a new roster entry. Returns false if the entry invalidates the sessions.
-    pub fn update_member(&mut self, member: &Arc<Member>) -> bool {
-        if member.is_revoked || member.keys.transport != self.member.keys.transport {
+    pub fn update_member(&mut self, context: &mut Context, member: &Arc<Member>) -> bool {
+        if member.keys.transport != self.member.keys.transport || (self.member.is_revoked && !member.is_revoked) {
             return false;
+        }
+        if member.is_revoked && self.close_time.is_none() {
+            self.close_time = Some(context.now + REVOCATION_GRACE_PERIOD);
+            self.connector = Connector::default();
+            self.queues.drop_expired(context, Duration::MAX);
         }
         self.member = member.clone();
         self.update_address_state();
@@ -84,6 +92,10 @@ impl Peer {
     }
 
     pub fn push_packet(&mut self, context: &mut Context, class: Class, packet: Bytes) {
+        if self.close_time.is_some() && class != Class::Control {
+            context.counters.dropped_packets += 1;
+            return;
+        }
         self.demand_until = self.demand_until.max(context.now + get_max_age(class));
         self.queues.push_packet(context, class, packet);
         if self.has_alternative_address {
@@ -114,7 +126,7 @@ impl Peer {
         handler: &mut impl FnMut(Class, Bytes),
     ) -> Option<()> {
         match *datagram.first()? {
-            wire::INITIATION => {
+            wire::INITIATION if self.close_time.is_none() => {
                 let datagram = datagram.try_into().ok()?;
                 self.connector.prepare_key(context, self.id, &self.member);
                 return self.connector.handle_initiation(context, source, datagram);
@@ -133,6 +145,11 @@ impl Peer {
                     return None;
                 };
                 let session = self.sessions[index].as_mut()?;
+                let handler = &mut |class, packet| {
+                    if self.close_time.is_none() || class == Class::Control {
+                        handler(class, packet);
+                    }
+                };
                 session.handle_plaintext(context, decrypted.nonce, &plaintext[..decrypted.plaintext_size], handler);
                 if decrypted.is_newest && session.address != source {
                     self.set_address(source);
@@ -146,7 +163,7 @@ impl Peer {
 
     pub fn next_deadline(&self) -> Option<Duration> {
         let sessions = self.sessions.iter().flatten().map(|session| session.next_deadline());
-        find_earliest(sessions.chain([self.queues.next_deadline(), self.get_handshake_deadline()]))
+        find_earliest(sessions.chain([self.queues.next_deadline(), self.get_handshake_deadline(), self.close_time]))
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
@@ -163,7 +180,8 @@ impl Peer {
 
     fn get_handshake_deadline(&self) -> Option<Duration> {
         let start = self.sessions[0].as_ref().map_or(Some(Duration::ZERO), |session| session.get_replacement_time())?;
-        Some(start.max(self.connector.next_attempt_time)).filter(|deadline| *deadline < self.demand_until)
+        Some(start.max(self.connector.next_attempt_time))
+            .filter(|deadline| *deadline < self.demand_until && self.close_time.is_none())
     }
 
     /// Returns the index of the session that authenticates `datagram`.

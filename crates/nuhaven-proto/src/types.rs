@@ -186,6 +186,9 @@ pub struct Now {
     pub unix_micros: u64,
 }
 
+/// How long a revoked member's existing sessions carry the control packets that fetch the roster that revokes it.
+pub const REVOCATION_GRACE_PERIOD: Duration = Duration::from_secs(15);
+
 /// Upper bound of [`Transmit::bytes`].
 pub const MAX_PACKET_SIZE: usize = 96 * 1024;
 

@@ -122,14 +122,15 @@ impl Transport {
     /// Queues `transmit` on the uplink, if `roster` admits its peer and a session exists or can be opened.
     pub fn send_packet(&mut self, now: Nanos, network: &Network, roster: &Roster, transmit: Transmit) {
         let Transmit { peer, class, bytes } = transmit;
-        let Some(member) = roster.get_active(peer).filter(|_| peer != self.member && bytes.len() <= MAX_PACKET_SIZE)
+        let Some(member) =
+            roster.members.get(peer.index()).filter(|_| peer != self.member && bytes.len() <= MAX_PACKET_SIZE)
         else {
             return;
         };
         let (host, session) = (&network.hosts[peer.index()], &mut self.sessions[peer.index()]);
         let round_trip_time = 2 * network.get_delay(self.member, peer);
         if session.generation != host.identity.generation {
-            if !host.is_responsive || !network.is_connected(self.member, peer) {
+            if member.is_revoked || !host.is_responsive || !network.is_connected(self.member, peer) {
                 return;
             }
             // Detecting a peer's restart takes one round trip before the handshake.
@@ -159,11 +160,12 @@ impl Transport {
         self.counters.queue_drops += u64::from(!self.uplink.push(now, peer, class, wire_size as u64, envelope));
     }
 
-    /// Takes the received packets whose senders `roster` admits.
+    /// Takes the received packets whose keys `roster` lists. The engine restricts those of revoked members.
     pub fn take_packets(&mut self, roster: &Roster) -> impl Iterator<Item = Packet> {
         self.socket_bytes = 0;
         self.socket_buffer.drain(..).filter_map(|Envelope { packet, sender_identity, .. }| {
-            (get_key_prefix(&roster.get_active(packet.sender)?.keys) == sender_identity.key_prefix).then_some(packet)
+            (get_key_prefix(&roster.members.get(packet.sender.index())?.keys) == sender_identity.key_prefix)
+                .then_some(packet)
         })
     }
 

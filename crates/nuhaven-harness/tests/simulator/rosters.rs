@@ -2,6 +2,8 @@
 
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::Action;
+use nuhaven_proto::types::Class;
+use nuhaven_proto::wire::{Packet, ProbeReply};
 
 use crate::support::{BYZANTINE, HONEST, NODE_COUNT, Script, SimulationExt};
 
@@ -50,4 +52,26 @@ fn node_that_was_offline_learns_every_roster_change() {
     simulation.wait_for_convergence();
     assert_eq!(simulation.get_engine(0).rosters().current_version(), 3);
     simulation.assert_all_delivered();
+}
+
+#[test]
+fn revoked_node_obtains_the_revoking_roster_and_nothing_else() {
+    const REVOKED: usize = 9;
+    let mut simulation = Script::new().with_load(0..6000, 0..4).start();
+    simulation.apply_at(0, Action::Revoke { node: BYZANTINE.start });
+    simulation.apply_at(1000, Action::Revoke { node: REVOKED });
+    // Packets that were queued before the revocation leave the uplinks.
+    simulation.run_for(std::time::Duration::from_millis(10));
+    simulation.set_packet_filter(Some(Box::new(|packet| {
+        let is_roster_packet = matches!(
+            Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control),
+            Some(Packet::Roster(_) | Packet::ProbeReply(ProbeReply { frontier_digest: None, latest_header: None, .. }))
+        );
+        assert!(is_roster_packet || packet.receiver.index() != REVOKED, "{packet:?}");
+        true
+    })));
+    simulation.apply_action(&Action::Revoke { node: BYZANTINE.start + 1 });
+    simulation.wait_for_convergence();
+    assert_eq!(simulation.get_engine(REVOKED).rosters().current_version(), 3);
+    simulation.assert_promises();
 }

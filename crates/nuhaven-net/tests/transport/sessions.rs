@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use nuhaven_net::{Config, create_initiation};
-use nuhaven_proto::types::{Class, MemberId};
+use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
 use rand::RngExt;
 
 use crate::network::{Datagram, Network, ROUND_TRIP_MILLIS, create_key, get_address};
@@ -127,11 +127,29 @@ fn wrong_key_or_federation_gets_no_session() {
 }
 
 #[test]
-fn revocation_closes_only_that_session() {
+fn revoked_member_opens_no_session_during_the_grace_period() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.restart_node(1);
+    network.edit_member(1, |member| member.is_revoked = true);
+    network.apply_roster(0);
+    assert!(!network.try_delivery(1, 0, 4000) && !network.try_delivery(0, 1, 4000));
+    assert_eq!(network.get_counters(0).handshakes, 1);
+}
+
+#[test]
+fn revocation_restricts_and_then_closes_only_that_session() {
     let mut network = Network::new_connected(3, Config::default());
     network.send_packet(0, 2, Class::Push, 50_000);
     network.edit_member(2, |member| member.is_revoked = true);
     network.apply_roster(0);
+    for (sender, receiver) in [(0, 2), (2, 0)] {
+        for class in [Class::Vote, Class::Inject, Class::Push, Class::Pull] {
+            network.send_packet(sender, receiver, class, 100);
+        }
+        network.assert_delivery(sender, receiver, ROUND_TRIP_MILLIS);
+    }
+    network.run_for(REVOCATION_GRACE_PERIOD.as_millis() as u64);
+    assert_eq!(std::mem::take(&mut network.delivered).len(), 2);
     assert!(!network.try_delivery(2, 0, 4000) && !network.try_delivery(0, 2, 4000));
     assert_eq!((network.delivered.len(), network.get_counters(0).session_count), (0, 1));
     network.assert_idle();

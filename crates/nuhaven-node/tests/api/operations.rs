@@ -77,11 +77,13 @@ fn applied_roster_spreads_and_revokes() {
     let apply = |index: usize, body| network.nodes[index].request(Method::PUT, "/v1/roster").body(body);
     apply(0, bytes::Bytes::from("{}")).expect_problem(400, "malformed");
     apply(0, unsigned.encode()).expect_problem(422, "under-signed");
-    for index in [0, 0, 5] {
-        assert!(apply(index, second.encode()).expect_json::<Roster>(200).members[5].revoked);
+    for _ in 0..2 {
+        assert!(apply(0, second.encode()).expect_json::<Roster>(200).members[5].revoked);
     }
     apply(0, first.encode()).expect_problem(409, "stale");
-    wait_until("roster version 2", || network.nodes[3].get("/v1/roster").expect_json::<Roster>(200).version == 2);
+    for node in &network.nodes {
+        wait_until("roster version 2", || node.get("/v1/roster").expect_json::<Roster>(200).version == 2);
+    }
     network.nodes[5].post("/v1/messages").expect_problem(403, "revoked");
     network.nodes[3].wait_for_delivery(&node.publish("after the revocation"));
 }

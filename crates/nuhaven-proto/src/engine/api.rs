@@ -40,7 +40,7 @@ pub enum Event {
     Delivered(Header),
     /// A pending message of this node can no longer be echoed, and `new` carries its content and idempotency key.
     Replaced { old: MessageId, new: Published },
-    /// The current roster changed. The transport must admit exactly its active members.
+    /// The current roster changed. The transport must open sessions with its active members only.
     RosterChanged(Arc<Roster>),
 }
 

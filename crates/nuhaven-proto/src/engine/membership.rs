@@ -109,7 +109,7 @@ impl Engine {
 
     pub(super) fn poll_roster_sync(&mut self) {
         for (peer, packet) in self.roster_sync.poll_packets(self.now, &self.rosters) {
-            self.send_packet(peer, &Packet::Roster(packet));
+            self.send_roster_packet(peer, &Packet::Roster(packet));
         }
     }
 
@@ -131,7 +131,8 @@ impl Engine {
         let previous = std::mem::replace(&mut self.sample, Sample::new(&self.key, &roster));
         self.old_samples.insert(previous.roster_version, previous);
         self.table.tallies.reset_delivery_reports(roster.thresholds.sample_size);
-        self.roster = roster.clone();
+        let previous_roster = std::mem::replace(&mut self.roster, roster.clone());
+        self.notify_revoked_members(&previous_roster);
         self.output.events.push(Event::RosterChanged(roster.clone()));
         self.grow_member_tables();
         self.update_voters();

@@ -8,7 +8,7 @@
 //! | Own messages | `publish`, `outbox` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `liveness` |
 //! | Bounds | `budget`, `cache`, `peers`, `rate` |
-//! | Rosters | `membership` |
+//! | Rosters | `membership`, `revocation` |
 
 mod announce;
 mod api;
@@ -34,6 +34,7 @@ mod query;
 mod rate;
 mod recovery;
 mod relay;
+mod revocation;
 mod rules;
 mod serve;
 mod stall;
@@ -103,6 +104,7 @@ pub struct Engine {
     rosters: RosterHistory,
     roster_sync: RosterSync,
     roster: Arc<Roster>,
+    revocations: revocation::Revocations,
     sample: Sample,
     /// The samples of older rosters that table entries use.
     old_samples: BTreeMap<u16, Sample>,
@@ -182,6 +184,7 @@ impl Engine {
             output: Default::default(),
             counters: Default::default(),
             roster_sync: Default::default(),
+            revocations: Default::default(),
             old_samples: Default::default(),
             voters: Default::default(),
             peers: Default::default(),
@@ -242,6 +245,9 @@ impl Engine {
     }
 
     fn send_bytes(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
+        if self.revocations.contains_key(&peer) {
+            return;
+        }
         self.peers.record_upload(bytes.len());
         self.output.transmits.push(Transmit { peer, class, bytes });
     }
@@ -324,8 +330,11 @@ impl Engine {
 impl Protocol for Engine {
     fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes) {
         self.set_time(now);
-        if peer == self.member_id || self.roster.get_active(peer).is_none() || self.commits.is_backlogged() {
+        if peer == self.member_id || self.commits.is_backlogged() {
             return;
+        }
+        if self.roster.get_active(peer).is_none() {
+            return self.handle_revoked_packet(peer, class, &bytes);
         }
         self.record_packet(peer);
         match class {
