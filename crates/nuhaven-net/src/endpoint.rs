@@ -9,6 +9,7 @@ use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
 
 use crate::context::{Context, find_earliest};
 use crate::peer::Peer;
+use crate::reassembly::EVICTION_THRESHOLD_BYTES;
 use crate::resolver::Resolver;
 use crate::scheduler::Scheduler;
 use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, Waker, wire};
@@ -233,5 +234,21 @@ impl PeerTable {
         counters.received.datagrams += datagrams.iter().len() as u64;
         counters.received.wire_bytes += datagrams.wire_size() as u64;
         counters.rejected_datagrams += (datagrams.iter().len() - accepted_count.unwrap_or(0)) as u64;
+        if self.context.memory.reassembly > EVICTION_THRESHOLD_BYTES {
+            self.evict_partial_packets();
+        }
+    }
+
+    fn evict_partial_packets(&mut self) {
+        let reassemblies = self.peers.iter_mut().flatten().flat_map(|peer| peer.iter_reassemblies());
+        let mut by_fill_rate: Vec<_> = reassemblies
+            .filter_map(|reassembly| Some((reassembly.get_fill_rate(self.context.now)?, reassembly)))
+            .collect();
+        by_fill_rate.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
+        while self.context.memory.reassembly > EVICTION_THRESHOLD_BYTES / 4 * 3
+            && let Some((_, reassembly)) = by_fill_rate.pop()
+        {
+            reassembly.drop_expired(&mut self.context, Duration::MAX);
+        }
     }
 }

@@ -11,6 +11,7 @@ use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
 use crate::connector::Connector;
 use crate::context::{Context, find_earliest};
 use crate::queue::{ClassSet, SendQueues, get_max_age};
+use crate::reassembly::Reassembly;
 use crate::scheduler::Turn;
 use crate::session::Session;
 use crate::wire;
@@ -80,6 +81,10 @@ impl Peer {
         context.counters.session_count -= u64::from(self.sessions[0].is_some());
         self.queues.drop_expired(context, Duration::MAX);
         self.sessions.iter_mut().flatten().for_each(|session| session.drop_expired(context, Duration::MAX));
+    }
+
+    pub fn iter_reassemblies(&mut self) -> impl Iterator<Item = &mut Reassembly> {
+        self.sessions.iter_mut().flatten().map(|session| &mut session.reassembly)
     }
 
     pub fn get_info(&self) -> Option<PeerInfo> {

@@ -14,12 +14,18 @@ const MIN_SESSION_BYTES: usize = 2 * MAX_PACKET_SIZE;
 const MAX_SESSION_BYTES: usize = 4 << 20;
 const MAX_TOTAL_BYTES: usize = 32 << 20;
 const MAX_PARTIAL_COUNT: usize = 256;
+/// Above this total, the endpoint clears the sessions with the lowest [`Reassembly::get_fill_rate`].
+pub const EVICTION_THRESHOLD_BYTES: usize = 48 << 20;
+/// Added to the age of a buffer, so that a new one with few bytes has a low fill rate.
+const AGE_OFFSET: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Reassembly {
     /// Oldest first.
     partials: VecDeque<PartialPacket>,
     byte_count: usize,
+    /// The part of `byte_count` that has arrived.
+    received_bytes: usize,
 }
 
 struct PartialPacket {
@@ -54,11 +60,19 @@ impl Reassembly {
             buffer[frame.offset..end].copy_from_slice(frame.bytes);
         }
         *received_size += frame.bytes.len();
+        self.received_bytes += frame.bytes.len();
         (*received_size >= frame.packet_size).then(|| self.remove_partial(context, index).into())
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
         self.partials.front().map(|partial| partial.expiry)
+    }
+
+    /// Returns the fraction of the reserved bytes that has arrived per second, or `None` if none is reserved. To
+    /// displace a session, other peers must fill [`EVICTION_THRESHOLD_BYTES`] at a higher rate, which the link limits.
+    pub fn get_fill_rate(&self, now: Duration) -> Option<f32> {
+        let age = (now + get_max_age(Class::Pull)).saturating_sub(self.next_deadline()?) + AGE_OFFSET;
+        Some(self.received_bytes as f32 / self.byte_count as f32 / age.as_secs_f32())
     }
 
     /// Drops the partial packets that expire by `time`.
@@ -84,9 +98,10 @@ impl Reassembly {
     }
 
     fn remove_partial(&mut self, context: &mut Context, index: usize) -> Vec<u8> {
-        let PartialPacket { key: (_, _, size), buffer, .. } =
+        let PartialPacket { key: (_, _, size), buffer, received_size, .. } =
             self.partials.remove(index).expect("the index is in range");
         self.byte_count -= size;
+        self.received_bytes -= received_size;
         context.memory.reassembly -= size;
         if self.partials.is_empty() {
             self.partials.shrink_to(IDLE_CAPACITY);

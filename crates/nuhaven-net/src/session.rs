@@ -24,7 +24,7 @@ pub struct Session {
     sender: Sender,
     receiver: Receiver,
     parity_decoder: ParityDecoder,
-    reassembly: Reassembly,
+    pub reassembly: Reassembly,
     /// The source of the newest authenticated datagram.
     pub address: SocketAddr,
 }

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 pub const ROUND_TRIP_MILLIS: u64 = 80;
 
 pub fn create_key(index: usize) -> NodeKey {
-    NodeKey::from_seed([index as u8 + 1; 32])
+    NodeKey::from_seed(std::array::from_fn(|offset| (index as u16 + 1).to_le_bytes()[offset % 2]))
 }
 
 pub fn get_address(index: usize) -> SocketAddr {

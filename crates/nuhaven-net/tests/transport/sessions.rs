@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use nuhaven_net::{Config, create_initiation};
-use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, REVOCATION_GRACE_PERIOD};
 use rand::RngExt;
 
 use crate::network::{Datagram, Network, ROUND_TRIP_MILLIS, create_key, get_address};
@@ -190,4 +190,28 @@ fn sender_fails_over_to_another_roster_address() {
     network.start_node(1, &create_key(1), get_address(9));
     assert!((0..12).any(|_| network.try_delivery(0, 1, 500)));
     network.assert_connected();
+}
+
+#[test]
+fn incomplete_packets_of_600_peers_are_bounded_and_displace_no_complete_one() {
+    let mut network = Network::new(602, Config::default(), 0);
+    (1..602).for_each(|index| drop(network.send_packet(index, 0, Class::Control, 1)));
+    network.run_for(3 * ROUND_TRIP_MILLIS);
+    let mut send_large_packet = |index, lost_offsets: std::ops::Range<usize>| {
+        network.lock_medium().lost_indexes.clear();
+        lost_offsets.for_each(|offset| network.lose_datagram(offset));
+        let packet = network.send_packet(index, 0, Class::Push, MAX_PACKET_SIZE);
+        network.endpoints.get_mut(&index).unwrap().flush(network.now);
+        packet
+    };
+    // This packet waits for a repair while the others arrive.
+    let expected = send_large_packet(1, 3..4);
+    (2..602).for_each(|index| drop(send_large_packet(index, 1..100)));
+    network.lock_medium().lost_indexes.clear();
+    network.endpoints.retain(|index, _| *index < 2);
+    network.run_for(ROUND_TRIP_MILLIS);
+    let buffered_bytes = network.get_counters(0).buffered_bytes;
+    assert!((32 << 20..=48 << 20).contains(&buffered_bytes), "buffered_bytes is {buffered_bytes}");
+    network.run_for(3 * ROUND_TRIP_MILLIS);
+    assert!(network.delivered.contains(&expected));
 }
