@@ -90,7 +90,11 @@ impl Frontier {
 
     /// The incarnations of `sender` in ascending order.
     pub fn chains_of(&self, sender: MemberId) -> impl DoubleEndedIterator<Item = &Chain> {
-        self.senders.get(sender.index()).map_or(&[][..], SmallVec::as_slice).iter()
+        self.get_chains(sender).iter()
+    }
+
+    pub fn get_chains(&self, sender: MemberId) -> &[Chain] {
+        self.senders.get(sender.index()).map_or(&[], SmallVec::as_slice)
     }
 
     /// All incarnations in ascending order.

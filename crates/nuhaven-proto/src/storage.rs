@@ -38,7 +38,9 @@ pub trait Storage: Send {
 pub enum Record<'a> {
     /// An undelivered message. It is open, and exempt from retention, until its slot is delivered or it is discarded.
     Message(&'a Message),
-    /// Releases an open message's payload. Its votes stay.
+    /// A second copy of an open message, which replaces the first if that is damaged.
+    Mirror(&'a Message),
+    /// Releases an open message and the echo vote for it. Ready and commit votes stay.
     Discard(MessageRef),
     /// Adds to this node's votes for a version. Votes are exempt from retention until the slot is delivered.
     Votes(MessageRef, Votes),

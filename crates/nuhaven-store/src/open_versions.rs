@@ -78,10 +78,14 @@ impl OpenVersions {
         self.release_location(replaced);
     }
 
-    pub fn discard_message(&mut self, reference: MessageRef) {
+    /// Removes the message of a version, and `votes` from its votes.
+    pub fn discard_message(&mut self, reference: MessageRef, votes: Votes) {
         let Entry::Occupied(mut entry) = self.slots.entry(reference.slot) else { return };
         let version = entry.get_mut().iter_mut().find(|version| version.id == reference.id);
-        let location = version.and_then(|version| version.location.take());
+        let location = version.and_then(|version| {
+            version.votes = version.votes.without(votes);
+            version.location.take()
+        });
         entry.get_mut().retain(|version| version.location.is_some() || !version.votes.is_empty());
         if entry.get().is_empty() {
             entry.swap_remove();

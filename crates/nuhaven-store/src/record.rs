@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message};
 use nuhaven_proto::storage::{DeliveryNotes, Gap};
-use nuhaven_proto::types::{KeyHash, MessageRef, Seq, Slot, Votes};
+use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
 pub const CHECKSUMS_SIZE: usize = 8;
@@ -110,6 +110,12 @@ impl Location {
         let size = if with_payload { CHECKSUMS_SIZE } else { CHECKSUMS_SIZE / 2 };
         compute_part_checksums(bytes, self.header_size.into())[..size] == checksums[..size]
     }
+}
+
+/// The second copy of an open message is stored as a version of its slot with the inverted id. It is therefore
+/// relocated and closed like the first.
+pub fn to_mirror_reference(reference: MessageRef) -> MessageRef {
+    MessageRef { id: MessageId(reference.id.0.map(|byte| !byte)), ..reference }
 }
 
 pub fn compute_checksums(message: &Message) -> [u8; CHECKSUMS_SIZE] {

@@ -5,6 +5,7 @@ use std::{cmp::Reverse, ops::Range};
 
 use nuhaven_proto::message::{Evidence, Header};
 use nuhaven_proto::storage::Recovered;
+use nuhaven_proto::types::Votes;
 
 use crate::block::{BlockReader, Patch, write_block};
 use crate::index::{run::Run, table};
@@ -101,11 +102,12 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
                 recovered.messages.push(loaded.header().to_detached());
             } else {
                 tracing::warn!(id = %reference.id, "discarding a damaged undelivered message");
-                shared.state.write().log.open_versions.discard_message(*reference);
+                shared.state.write().log.open_versions.discard_message(*reference, Votes::NONE);
             }
         }
     }
     recovered.messages.sort_by_cached_key(Header::reference);
+    recovered.messages.dedup_by_key(|header| header.id());
 
     let state = shared.state.read();
     recovered.frontier = state.log.frontier.clone();

@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::block::BlockReader;
 use crate::index::{Key, page::PageFile, table};
-use crate::record::{Location, LogRecord, StoredDelivery, StoredEntry};
+use crate::record::{Location, LogRecord, StoredDelivery, StoredEntry, to_mirror_reference};
 use crate::state::{Segment, State};
 use crate::writer::Queue;
 use crate::{FileId, FileSystem, StoreError};
@@ -226,8 +226,9 @@ impl Shared {
             };
             for (&(_, location, index), [checksums, bytes]) in group.iter().zip(parts.as_chunks::<2>().0) {
                 if location.is_intact(checksums, bytes, with_payload) {
+                    let references = [requests[index].0, to_mirror_reference(requests[index].0)];
                     results[index] = decode_message(bytes.clone(), with_payload)
-                        .filter(|loaded| loaded.header().reference() == requests[index].0);
+                        .filter(|loaded| references.contains(&loaded.header().reference()));
                 }
             }
         }

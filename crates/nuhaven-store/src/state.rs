@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
 use crate::open_versions::OpenVersions;
-use crate::record::{LogRecord, PermanentRecord, StoredEntry};
+use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
 use crate::{Cursor, FileId};
 
 /// Covers the time between the write and the delivery of a message at peak load.
@@ -207,7 +207,10 @@ impl State {
                 open_versions.update_version(frontier, reference, Some(location), Votes::NONE)
             }
             LogRecord::Votes(reference, votes) => open_versions.update_version(frontier, reference, None, votes),
-            LogRecord::Discard(reference) => open_versions.discard_message(reference),
+            LogRecord::Discard(reference) => {
+                open_versions.discard_message(reference, Votes::ECHO);
+                open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
+            }
             LogRecord::Entry(..) if self.active_segment().entry_count == MAX_SEGMENT_ENTRY_COUNT => return false,
             LogRecord::Entry(entry, prev) => self.apply_entry(entry, prev),
             LogRecord::Permanent(record) => self.unarchived.push(record),

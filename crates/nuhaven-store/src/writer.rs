@@ -10,7 +10,7 @@ use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
 use crate::index::Key;
-use crate::record::{Location, LogRecord, PermanentRecord, StoredDelivery, StoredEntry};
+use crate::record::{Location, LogRecord, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference};
 use crate::shared::Shared;
 
 /// Queues and maps that a burst has grown shrink back to this capacity.
@@ -18,7 +18,7 @@ pub(crate) const RETAINED_CAPACITY: usize = 2048;
 
 /// A record that has no log offset yet.
 pub(crate) enum Operation {
-    Message(Message),
+    Message(MessageRef, Message),
     /// The flusher sets the offset of the location.
     Delivery(StoredDelivery, Option<Slot>),
     /// Copies an open message to the end of the log.
@@ -105,6 +105,13 @@ impl Writer {
         }
     }
 
+    fn restore_from_mirror(&mut self, reference: MessageRef) -> Option<Message> {
+        let message = self.read_open_message(to_mirror_reference(reference))?;
+        tracing::warn!(id = %reference.id, "restoring a damaged undelivered message from its second copy");
+        self.append(Record::Message(&message));
+        Some(message)
+    }
+
     fn read_delivered_message(&self, reference: MessageRef) -> Option<Message> {
         let (position, delivery) = self
             .find_durable_delivery(Key::Slot(reference.slot))
@@ -128,7 +135,10 @@ impl Storage for Writer {
             overlay.messages.insert(message.header().reference(), (batch, Some(message.clone())));
         }
         self.operations.push_back(match record {
-            Record::Message(message) => Operation::Message(message.clone()),
+            Record::Message(message) => Operation::Message(message.header().reference(), message.clone()),
+            Record::Mirror(message) => {
+                Operation::Message(to_mirror_reference(message.header().reference()), message.clone())
+            }
             Record::Repair(message) => Operation::Repair(message.clone()),
             Record::Discard(reference) if overlay.deliveries.contains_key(&reference.slot) => return,
             Record::Discard(reference) => {
@@ -183,7 +193,7 @@ impl Storage for Writer {
         let message = match self.overlay.messages.get(&reference) {
             _ if is_closed => None,
             Some((_, message)) => message.clone(),
-            None => self.read_open_message(reference),
+            None => self.read_open_message(reference).or_else(|| self.restore_from_mirror(reference)),
         };
         message.or_else(|| self.read_delivered_message(reference))
     }

@@ -43,7 +43,7 @@ pub enum Action {
     SetLoss(Option<f64>),
     /// Signs a roster that adds the next node, and starts it.
     Join,
-    /// Waits for the first delivery of one of the node's messages, then applies its revocation at every other node.
+    /// Waits for the first delivery of one of the node's messages, then applies its revocation at every active member.
     Revoke {
         node: usize,
     },
@@ -124,7 +124,7 @@ impl Simulation {
             Action::Revoke { node } => {
                 self.wait_for_delivery(node);
                 self.sign_roster(|draft| draft.members[node].is_revoked = true);
-                (0..self.nodes.len()).filter(|other| *other != node).for_each(|other| self.apply_rosters(other));
+                self.roster().roster().clone().active_ids().for_each(|member| self.apply_rosters(member.index()));
             }
             Action::RotateKey { node } => {
                 let key = NodeKey::from_seed(derive_seed(

@@ -20,12 +20,15 @@ struct LogContent {
     frontier: Frontier,
     headers: FxHashMap<MessageRef, Header>,
     votes: BTreeMap<MessageRef, Votes>,
+    /// Versions whose echo vote the log may omit.
+    discarded: Vec<MessageRef>,
 }
 
 enum Change {
     Message(Header),
     Votes(MessageRef, Votes),
     Frontier(Slot),
+    Discard(MessageRef),
 }
 
 impl LogContent {
@@ -33,6 +36,7 @@ impl LogContent {
         match change {
             Change::Message(header) => drop(self.headers.insert(header.reference(), header.clone())),
             Change::Votes(reference, votes) => *self.votes.entry(*reference).or_default() |= *votes,
+            Change::Discard(reference) => self.discarded.push(*reference),
             Change::Frontier(slot) => self.frontier.advance(*slot, None, None),
         }
     }
@@ -91,6 +95,13 @@ impl Monitor {
         recovered.frontier.chains().for_each(|chain| self.add_change(Change::Frontier(chain.last)));
         recovered.messages.iter().for_each(|header| self.add_change(Change::Message(header.clone())));
         recovered.votes.iter().for_each(|(reference, votes)| self.add_change(Change::Votes(*reference, *votes)));
+        // The monitor remembers a discarded echo, so that an echo of another version is still a violation.
+        for &reference in &previous.appended.discarded {
+            if previous.durable.has_votes(reference, Votes::ECHO) {
+                self.add_change(Change::Votes(reference, Votes::ECHO));
+                self.add_change(Change::Discard(reference));
+            }
+        }
         self.handle_durable(1);
         let deliveries = previous.durable.frontier.chains();
         let deliveries =
@@ -113,6 +124,7 @@ impl Monitor {
                 Change::Votes(reference, votes)
             }
             Record::Delivery(header, _) => Change::Frontier(header.slot()),
+            Record::Discard(reference) => Change::Discard(reference),
             Record::Gap(gap) => Change::Frontier(gap.last),
             Record::Incarnation(seq) => return self.own_chains.push(Slot { sender: self.member, seq }),
             _ => return,

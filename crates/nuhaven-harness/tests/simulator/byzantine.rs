@@ -181,7 +181,7 @@ impl Attack {
         self.simulation.assert_promises();
     }
 
-    fn run_step(&mut self) {
+    pub fn run_step(&mut self) {
         self.simulation.run_for(STEP_TIME);
         let inbox = std::mem::take(&mut self.state.lock().inbox);
         for (node, member, packet) in inbox {

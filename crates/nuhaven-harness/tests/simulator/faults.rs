@@ -195,9 +195,10 @@ fn second_disk_loss_with_a_slow_clock_does_not_reuse_an_unseen_incarnation() {
     assert_eq!(simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
 }
 
-/// Node 0 publishes a large message on a partition with `witnesses`, and then that message is damaged on its disk.
-fn damage_pending_message(witnesses: &[usize]) -> Simulation {
-    let mut script = Script::new().with_load(100..200, 0..1);
+/// Node 0 publishes a large message `age_ms` before 6 s, on a partition with `witnesses`. At 6 s that message is
+/// damaged on its disk.
+fn damage_pending_message(witnesses: &[usize], age_ms: u64) -> Simulation {
+    let mut script = Script::new().with_load(6000 - age_ms..6100 - age_ms, 0..1);
     script.publications[0].size = 65_536;
     let mut simulation = script.start();
     simulation.apply_operation_at(0, Partition, [&[0], witnesses].concat());
@@ -206,9 +207,22 @@ fn damage_pending_message(witnesses: &[usize]) -> Simulation {
 }
 
 #[test]
+fn damaged_pending_message_is_restored_from_its_second_copy() {
+    for operations in [&[Heal][..], &[Kill, Heal, Restart]] {
+        let mut simulation = damage_pending_message(&[], 5900);
+        operations.iter().for_each(|operation| simulation.apply_operation_at(6000, *operation, [0]));
+        assert_eq!(count_incarnations(&mut simulation, 0), 1);
+        assert_eq!(simulation.get_reader(0).get_statistics().open_message_count, 0);
+        assert_eq!(simulation.assert_all_delivered().engine_counters.get("published_messages"), 2);
+    }
+}
+
+#[test]
 fn damaged_pending_message_does_not_block_its_sender() {
-    let mut simulation = damage_pending_message(&[]);
-    simulation.apply_operation_at(6000, Heal, []);
+    let mut simulation = damage_pending_message(&[], 5900);
+    // These hit the second copy, which then leaves the cache.
+    (0..4).for_each(|_| simulation.apply_action(&Action::FlipBit { node: 0 }));
+    simulation.apply_operation_at(7500, Heal, []);
     // The restart makes the client publish the lost message again.
     simulation.apply_operation_at(12_000, Kill, [0]);
     assert_eq!(simulation.list_deliveries(1).iter().map(|version| version.publication).collect::<Vec<_>>(), [Some(1)]);
@@ -218,7 +232,7 @@ fn damaged_pending_message_does_not_block_its_sender() {
 
 #[test]
 fn sender_repairs_its_damaged_pending_message_instead_of_forking() {
-    let mut simulation = damage_pending_message(&[1, 2, 3, 4, 5, 6, 7]);
+    let mut simulation = damage_pending_message(&[1, 2, 3, 4, 5, 6, 7], 1900);
     for operation in [Kill, Heal, Restart] {
         simulation.apply_operation_at(6000, operation, [0]);
     }

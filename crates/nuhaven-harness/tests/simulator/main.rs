@@ -1,5 +1,6 @@
 //! Tests of the engine and the log on the simulated network.
 
+mod bounds;
 mod byzantine;
 mod faults;
 mod model;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::cache::ENTRY_OVERHEAD;
 use super::rate::{Bucket, Rate};
 use crate::message::Header;
 use crate::roster::{Quota, Roster};
@@ -19,6 +20,13 @@ const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
 /// Incarnations that are not explained by a roster change or an exhausted index.
 const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 64.0);
 
+/// Every incarnation is remembered forever, so its rate falls with the square of a sender's count divided by this.
+const INCARNATION_COUNT_SCALE: f64 = 64.0;
+/// While the entries of admitted messages take more memory than this, each window is [`WINDOW_SECONDS`] of the quota.
+const MAX_PENDING_MEMORY: f64 = (48 << 20) as f64;
+/// Above [`MAX_PENDING_MEMORY`], a sender's limit of admitted messages that open an incarnation.
+const MAX_PENDING_INCARNATIONS: f64 = 2.0;
+
 /// A value for messages and a value for bytes.
 type Pair = [f64; 2];
 
@@ -26,6 +34,7 @@ type Pair = [f64; 2];
 struct Account {
     delivered: [Bucket; 2],
     pending: Pair,
+    pending_incarnation_count: f64,
     /// Admissions, decaying with a time constant of one second.
     demand: Pair,
     throttled_until: Duration,
@@ -42,6 +51,8 @@ pub struct Standing {
     pub predecessor_count: u32,
     /// An honest member has echoed it, so it is within the fair share there.
     pub is_popular: bool,
+    /// The incarnations that the sender has delivered from.
+    pub incarnation_count: u32,
 }
 
 pub struct Admission {
@@ -54,6 +65,7 @@ pub struct Admission {
     overdraft: Bucket,
     /// All admissions, draining at the budget's rate. Bursts are admitted only while it is nearly empty.
     total: [Bucket; 2],
+    pending_memory: f64,
 }
 
 pub fn get_quota_rates(quota: &Quota) -> [Rate; 2] {
@@ -71,6 +83,11 @@ fn get_cost(header: &Header) -> Pair {
     [1.0, header.message_size() as f64]
 }
 
+fn get_incarnation_rate(incarnation_count: u32) -> Rate {
+    let divisor = 1.0 + (f64::from(incarnation_count) / INCARNATION_COUNT_SCALE).powi(2);
+    Rate::new(INCARNATION_RATE.per_second / divisor, INCARNATION_RATE.burst)
+}
+
 fn is_restart(header: &Header) -> bool {
     let seq = header.slot().seq;
     seq.index() == 0
@@ -82,7 +99,15 @@ fn is_restart(header: &Header) -> bool {
 impl Admission {
     pub fn new() -> Self {
         let (accounts, admitted_since_update, updated_at, overdraft, total) = Default::default();
-        Self { accounts, fair_level: [f64::INFINITY; 2], admitted_since_update, updated_at, overdraft, total }
+        Self {
+            accounts,
+            fair_level: [f64::INFINITY; 2],
+            admitted_since_update,
+            updated_at,
+            overdraft,
+            total,
+            pending_memory: 0.0,
+        }
     }
 
     pub fn grow(&mut self, member_count: usize) {
@@ -99,6 +124,11 @@ impl Admission {
             0 => [0.0; 2],
             count => [account.pending[0].max(count.into()), account.pending[1]],
         };
+        let is_above_reduced_window = pending[0] >= quota[0].per_second * WINDOW_SECONDS
+            || (header.slot().index() == 0 && account.pending_incarnation_count >= MAX_PENDING_INCARNATIONS);
+        if self.pending_memory > MAX_PENDING_MEMORY && is_above_reduced_window && !standing.is_popular {
+            return false;
+        }
         let has_room = (0..2).all(|unit| {
             let fair_rate = self.fair_level[unit] * quota[unit].per_second;
             let level = account.delivered[unit].drain(now, fair_rate.min(quota[unit].per_second));
@@ -141,7 +171,8 @@ impl Admission {
             return false;
         }
         let account = &mut self.accounts[sender];
-        if (is_fork || is_restart(header)) && !account.incarnations.try_take(now, INCARNATION_RATE, 1.0) {
+        let incarnation_rate = get_incarnation_rate(standing.incarnation_count.saturating_sub(roster.version.into()));
+        if (is_fork || is_restart(header)) && !account.incarnations.try_take(now, incarnation_rate, 1.0) {
             return false;
         }
         for (unit, cost) in cost.iter().enumerate() {
@@ -172,7 +203,9 @@ impl Admission {
     }
 
     fn add_pending(&mut self, header: &Header, sign: f64) {
-        let pending = &mut self.accounts[header.slot().sender.index()].pending;
+        let Account { pending, pending_incarnation_count, .. } = &mut self.accounts[header.slot().sender.index()];
+        *pending_incarnation_count += sign * f64::from(header.slot().index() == 0);
+        self.pending_memory += sign * (ENTRY_OVERHEAD + header.bytes().len()) as f64;
         pending.iter_mut().zip(get_cost(header)).for_each(|(pending, cost)| *pending += sign * cost);
     }
 
@@ -237,6 +270,41 @@ fn compute_fair_level(mut senders: Vec<(f64, f64)>, mut budget: f64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::keys::NodeKey;
+    use crate::message::Draft;
+    use crate::roster::{Budget, Member, SignedRoster};
+    use crate::types::{MemberId, MessageRef};
+
+    #[test]
+    fn windows_shrink_while_admitted_messages_exceed_the_memory_limit() {
+        let key = NodeKey::from_seed([1; 32]);
+        let member = Member::new("first".to_owned(), key.public_keys(), vec!["127.0.0.1:1".to_owned()], Quota::DEFAULT);
+        let roster = SignedRoster::create_single_authority([0; 32], vec![member], Budget::DEFAULT).unwrap();
+        let sign_header = |sender, index: u32| {
+            let slot = Slot { sender: MemberId(sender), seq: Seq::new(1, 1, index) };
+            let prev =
+                index.checked_sub(1).map(|index| MessageRef { slot: slot.with_index(index), ..MessageRef::default() });
+            Draft { slot, prev, ..Draft::default() }.sign(&key).unwrap().header().clone()
+        };
+        let count_admitted = |other_count, index| {
+            let (mut admission, header, other) = (Admission::new(), sign_header(0, index), sign_header(1, 1));
+            admission.grow(2);
+            (0..other_count).for_each(|_| admission.reserve(&other));
+            let standing = Standing { predecessor_count: index, is_popular: false, incarnation_count: 0 };
+            let times = (0..300).map(Duration::from_secs);
+            times.filter(|&now| admission.try_admit(now, roster.roster(), &header, standing, false)).count()
+        };
+        assert_eq!([count_admitted(0, 1), count_admitted(50_000, 1), count_admitted(50_000, 0)], [256, 15, 2]);
+    }
+
+    #[test]
+    fn sender_opens_fewer_than_2000_incarnations_in_a_year() {
+        let (mut bucket, mut incarnation_count) = (Bucket::default(), 0);
+        for now in (0..365 * 24 * 60).map(Duration::from_mins) {
+            incarnation_count += u32::from(bucket.try_take(now, get_incarnation_rate(incarnation_count), 1.0));
+        }
+        assert!((1500..2000).contains(&incarnation_count), "incarnation_count is {incarnation_count}");
+    }
 
     #[test]
     fn flooders_share_what_modest_senders_leave_by_weight() {

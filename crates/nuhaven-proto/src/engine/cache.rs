@@ -16,7 +16,7 @@ use crate::wire::{Name, Target};
 
 const MAX_CACHE_BYTES: usize = 48 << 20;
 /// Approximate memory of an entry without its header and payload.
-const ENTRY_OVERHEAD: usize = 1024;
+pub const ENTRY_OVERHEAD: usize = 1024;
 /// Closed entries stay so that the names in late vote frames still resolve.
 const CLOSED_ENTRY_LIFETIME: Duration = Duration::from_secs(4);
 const MAX_CLOSED_ENTRIES: usize = 32_768;
@@ -87,9 +87,9 @@ impl Engine {
         let entry = &mut self.table[handle];
         if let Body::Cached(message) = &entry.body {
             self.storage.append(Record::Message(message));
+            self.commits.record_message(message);
             entry.header = Some(message.header().to_detached());
             entry.body = Body::Stored;
-            self.commits.has_records = true;
         }
     }
 

@@ -6,8 +6,12 @@ use std::time::Duration;
 use super::rate::Pacer;
 use super::tally::{Handle, Voter};
 use super::{Engine, Event};
-use crate::message::Header;
+use crate::message::{Header, Message};
 use crate::types::Votes;
+
+const MAX_BATCHES_IN_FLIGHT: usize = 128;
+/// Received messages that wait for the disk. The outbox limit bounds this node's own.
+const MAX_UNSYNCED_BYTES: usize = 48 << 20;
 
 /// What must not leave the node before a batch is durable.
 #[derive(Default)]
@@ -17,6 +21,7 @@ pub struct Batch {
     pub own_messages: Vec<Handle>,
     /// A vote frame is sent when this batch is durable.
     ends_frame: bool,
+    message_bytes: usize,
 }
 
 #[derive(Default)]
@@ -27,6 +32,8 @@ pub struct Commits {
     /// A committed batch has votes that no frame is scheduled for.
     has_unframed_votes: bool,
     in_flight: VecDeque<(u64, Batch)>,
+    /// The `message_bytes` of `open` and `in_flight`.
+    unsynced_bytes: usize,
     pub last_committed: u64,
     pub last_durable: u64,
     pub frame_pacer: Pacer,
@@ -70,8 +77,19 @@ impl Commits {
     /// True while the disk is failed or several seconds behind. The node then takes no new input, which bounds the
     /// memory that waits for the disk.
     pub fn is_backlogged(&self) -> bool {
-        const MAX_BATCHES_IN_FLIGHT: usize = 128;
-        self.in_flight.len() > MAX_BATCHES_IN_FLIGHT
+        self.in_flight.len() > MAX_BATCHES_IN_FLIGHT || self.unsynced_bytes > MAX_UNSYNCED_BYTES
+    }
+
+    /// True while writes that can be postponed must wait, so that they do not cause [`Self::is_backlogged`].
+    pub fn is_congested(&self) -> bool {
+        self.is_backlogged() || self.unsynced_bytes > MAX_UNSYNCED_BYTES / 3
+    }
+
+    /// Records that `message` was appended to the open batch.
+    pub fn record_message(&mut self, message: &Message) {
+        self.has_records = true;
+        self.open.message_bytes += message.bytes().len();
+        self.unsynced_bytes += message.bytes().len();
     }
 }
 
@@ -102,6 +120,7 @@ impl Engine {
     pub(super) fn release_durable_batches(&mut self) {
         let last_durable = self.commits.last_durable;
         while let Some((_, batch)) = self.commits.in_flight.pop_front_if(|(number, _)| *number <= last_durable) {
+            self.commits.unsynced_bytes -= batch.message_bytes;
             for handle in batch.own_messages {
                 if let Some(entry) = self.table.get_mut(handle) {
                     entry.is_unsynced = false;
@@ -124,6 +143,25 @@ impl Engine {
                 self.schedule_removal(handle);
                 self.output.events.push(Event::Delivered(header));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::NodeKey;
+    use crate::message::{Content, Draft};
+    use crate::types::{Seq, Slot};
+
+    #[test]
+    fn input_stops_when_48_mib_wait_for_the_disk() {
+        let content = Content { payload: vec![0; 64 << 10].into(), ..Content::default() };
+        let draft = Draft { slot: Slot { seq: Seq::new(1, 1, 0), ..Slot::default() }, content, ..Draft::default() };
+        let (message, mut commits) = (draft.sign(&NodeKey::from_seed([1; 32])).unwrap(), Commits::default());
+        for expected in [(false, false), (true, false), (true, false), (true, true)] {
+            (0..200).for_each(|_| commits.record_message(&message));
+            assert_eq!((commits.is_congested(), commits.is_backlogged()), expected);
         }
     }
 }

@@ -33,8 +33,9 @@ impl Engine {
         let slot = header.slot();
         let unverified_links = self.check_links(handle, &header).unverified_links;
         self.frontier.advance(slot, Some(header.id()), header.prev().map(|prev| prev.slot));
+        self.summaries.record_advance(&self.frontier, slot);
         // An honest sender repeats an idempotency key only across a fork.
-        let is_forked = self.frontier.chains_of(slot.sender).filter(|chain| chain.is_tip).nth(1).is_some();
+        let is_forked = self.summaries.get_summary(slot.sender).is_forked;
         let original = is_forked.then(|| self.storage.find_by_key(slot.sender, header.key_hash())).flatten();
         let notes = DeliveryNotes {
             delivered_at_micros: self.unix_micros,
@@ -66,6 +67,7 @@ impl Engine {
         tracing::warn!(?first, last = ?gap.last, "skipping history that no peer retains");
         self.storage.append(Record::Gap(gap));
         self.frontier.advance(gap.last, gap.last_id, None);
+        self.summaries.record_advance(&self.frontier, gap.last);
         for handle in self.table.range(first..=gap.last).collect::<Vec<_>>() {
             self.remove_entry(handle);
         }

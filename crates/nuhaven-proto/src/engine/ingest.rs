@@ -13,6 +13,8 @@ use crate::wire::Name;
 
 const MAX_BATCH_SIZE: usize = 256;
 const FORGERY_BAN: Duration = Duration::from_secs(300);
+/// A name with this many signed versions gets another only if a voter states its id, or if catch-up needs its slot.
+const MAX_UNCLAIMED_VERSIONS: usize = 16;
 const SIGNATURE_WORK: usize = 25;
 pub const LOOKUP_WORK: usize = 2;
 
@@ -170,6 +172,12 @@ impl Engine {
     fn accept_arrival(&mut self, Arrival { class, header, message, .. }: Arrival) {
         let reference = header.reference();
         self.detect_equivocation(&header);
+        if self.table.list_alternatives(Name::from_slot(reference.slot)).len() >= MAX_UNCLAIMED_VERSIONS
+            && self.table.find(reference).is_none()
+            && !(class == Class::Pull && self.catch_up.is_target(reference.slot))
+        {
+            return;
+        }
         let Some(handle) = self.find_or_insert(reference, reference.slot.sender) else { return };
         let entry = &mut self.table[handle];
         if entry.has_body() {

@@ -37,6 +37,16 @@ impl Engine {
         roster.get_active(slot.sender).map(|member| member.keys.signing)
     }
 
+    /// Returns whether a later roster has retired the key that signs `slot`. The echo votes for such a slot are
+    /// discarded, so it must get no echo even if the authorities list the key again.
+    pub(super) fn was_key_retired(&self, slot: Slot) -> bool {
+        let mut later =
+            (slot.seq.roster_version() + 1..self.roster.version).filter_map(|version| self.rosters.get(version));
+        later.any(|roster| {
+            roster.get_active(slot.sender).map(|member| member.keys.signing) != self.get_signing_key(slot)
+        })
+    }
+
     /// Returns the sample of a slot that has a table entry.
     pub(super) fn get_slot_sample(&self, slot: Slot) -> &Sample {
         let version = slot.seq.roster_version();

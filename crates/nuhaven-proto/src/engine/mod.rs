@@ -113,6 +113,7 @@ pub struct Engine {
     peers: peers::Peers,
 
     frontier: Frontier,
+    summaries: compare::Summaries,
     table: table::Table,
     /// Entries by the slot that they wait for.
     dependents: BTreeSet<(Slot, Handle)>,
@@ -166,6 +167,7 @@ impl Engine {
             ingest: ingest::Ingest::new(HashMap::with_hasher(hash_state.clone())),
             pulls: pull::Pulls::new(HashMap::with_hasher(hash_state)),
             admission: budget::Admission::new(),
+            summaries: compare::Summaries::new(&recovered.frontier),
             frontier: recovered.frontier,
             now: now.monotonic,
             unix_micros: now.unix_micros,
@@ -316,6 +318,7 @@ impl Engine {
         self.request_overdue_groups();
         self.check_stalls();
         self.check_outbox();
+        self.mirror_pending_messages();
         self.poll_damaged();
         self.expire_closed_entries();
         self.update_lag();

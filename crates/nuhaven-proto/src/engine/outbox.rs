@@ -5,11 +5,16 @@ use std::time::Duration;
 
 use super::{Engine, Event, Published};
 use crate::message::Header;
+use crate::storage::Record;
 use crate::types::{KeyHash, MessageId, MessageRef, Seq};
 
 /// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
 /// log record is damaged.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A message that is pending for this long may have reached no peer, so the log gets a second copy of it.
+const MIRROR_DELAY: Duration = Duration::from_secs(2);
+const MAX_MIRRORS_PER_PASS: usize = 64;
 
 pub struct Pending {
     pub header: Header,
@@ -23,6 +28,8 @@ pub struct Outbox {
     by_key: BTreeMap<KeyHash, Seq>,
     by_id: BTreeMap<MessageId, Seq>,
     pub byte_count: usize,
+    /// The messages below this have a second copy.
+    next_mirror_seq: Seq,
 }
 
 impl Outbox {
@@ -77,6 +84,25 @@ impl Engine {
         }
     }
 
+    pub(super) fn mirror_pending_messages(&mut self) {
+        for _ in 0..MAX_MIRRORS_PER_PASS {
+            let Some((&seq, pending)) = self.outbox.messages.range(self.outbox.next_mirror_seq..).next() else {
+                return;
+            };
+            let handle = self.table.find(pending.header.reference());
+            if self.commits.is_congested()
+                || handle.is_some_and(|handle| self.now < self.table[handle].created_at + MIRROR_DELAY)
+            {
+                return;
+            }
+            self.outbox.next_mirror_seq = Seq(seq.0.saturating_add(1));
+            if let Some(message) = handle.and_then(|handle| self.load_message(handle)) {
+                self.storage.append(Record::Mirror(&message));
+                self.commits.record_message(&message);
+            }
+        }
+    }
+
     /// Runs [`Self::repair_outbox`] if the first pending message is stuck.
     pub(super) fn check_outbox(&mut self) {
         let first = self.outbox.headers().next().cloned();
@@ -114,8 +140,11 @@ impl Engine {
             return Some(published);
         }
         let handle = self.table.find(reference).filter(|&handle| !self.table[handle].is_decided)?;
-        let content = self.load_message(handle)?.to_content();
-        self.sign_message(content)
+        let Some(message) = self.load_message(handle) else {
+            tracing::error!(id = %reference.id, "every copy of a pending message is damaged; publish it again");
+            return None;
+        };
+        self.sign_message(message.to_content())
             .inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again"))
             .ok()
     }

@@ -24,6 +24,8 @@ const MAX_CLAIMED_PULLS_PER_PEER: u16 = 256;
 /// A member whose claims lead to no header more often than this cannot start pulls.
 const FAILED_CLAIM_RATE: Rate = Rate::new(32.0, 64.0);
 const CLAIMANT_WORDS: usize = 10;
+/// Entries with one name that a member can create without a signature. Lookups are linear in their total number.
+const MAX_CLAIMED_VERSIONS_PER_PEER: usize = 3;
 const MAX_HOLDER_COUNT: usize = 8;
 /// Attempts for a message that may not exist. Required messages are pulled until they arrive.
 const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
@@ -139,7 +141,7 @@ impl Engine {
 
     /// Returns the entry of a version that `peer` stated explicitly, and pulls its header if that is unknown.
     pub(super) fn record_id_claim(&mut self, peer: MemberId, reference: MessageRef) -> Option<Handle> {
-        let handle = self.find_or_insert(reference, peer)?;
+        let handle = self.table.find(reference).or_else(|| self.insert_claimed_entry(peer, reference))?;
         self.table[handle].is_contested = self.has_evidence(reference.slot);
         let entry = &self.table[handle];
         if entry.header.is_none()
@@ -149,6 +151,17 @@ impl Engine {
             self.record_claim(peer, Target::Exact(reference), Duration::ZERO);
         }
         Some(handle)
+    }
+
+    fn insert_claimed_entry(&mut self, peer: MemberId, reference: MessageRef) -> Option<Handle> {
+        let others = self.table.get_ambiguous(Name::from_slot(reference.slot));
+        if others.iter().filter(|&&other| self.table[other].claimant == Some(peer)).count()
+            >= MAX_CLAIMED_VERSIONS_PER_PEER
+        {
+            self.try_charge_work(peer, others.len() / 32);
+            return None;
+        }
+        self.find_or_insert(reference, peer).inspect(|&handle| self.table[handle].claimant = Some(peer))
     }
 
     /// Records that `peer` claims to hold `target`, and returns the number of claimants, or 0 if the claim is ignored.
@@ -370,7 +383,7 @@ impl Engine {
                 entry if entry.has_body() => None,
                 entry if entry.is_decided => Some(Need::Required),
                 entry if entry.header.is_none() => Some(Need::Header),
-                entry => entry.is_admitted.then_some(Need::Optional),
+                entry => (entry.is_admitted || !entry.votes.is_empty()).then_some(Need::Optional),
             },
         }
     }

@@ -80,7 +80,10 @@ impl Engine {
             _ => self.find_undelivered_link(&header),
         };
         self.set_dependency(handle, dependency);
-        if dependency.is_none() && !self.check_links(handle, &header).has_mismatch {
+        if dependency.is_none()
+            && !self.check_links(handle, &header).has_mismatch
+            && !self.was_key_retired(header.slot())
+        {
             self.cast_votes(handle, Votes::ECHO);
             self.wake_dependents(header.slot(), header.slot());
         } else if dependency.is_some()
@@ -211,7 +214,11 @@ impl Engine {
     }
 
     fn get_standing(&self, slot: Slot, is_popular: bool) -> Standing {
-        Standing { predecessor_count: slot.index().saturating_sub(self.frontier.get_next_index(slot)), is_popular }
+        Standing {
+            predecessor_count: slot.index().saturating_sub(self.frontier.get_next_index(slot)),
+            is_popular,
+            incarnation_count: self.summaries.get_summary(slot.sender).incarnation_count,
+        }
     }
 
     pub(super) fn has_room(&mut self, header: &Header) -> bool {

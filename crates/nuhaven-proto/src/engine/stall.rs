@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Engine;
-use super::table::Body;
 use super::tally::{Handle, READY};
 use crate::storage::Record;
 use crate::types::Votes;
@@ -52,8 +51,9 @@ impl Engine {
         if entry.cache_charge.is_none() && !is_abandoned {
             return false;
         }
-        if matches!(entry.body, Body::Stored) && self.is_superseded(reference.slot) {
+        if entry.cache_charge.is_none() {
             self.storage.append(Record::Discard(reference));
+            self.commits.has_records = true;
         }
         self.counters.evicted_messages += 1;
         self.remove_entry(handle);
@@ -103,12 +103,18 @@ impl Engine {
         if !is_due || !(entry.is_admitted || !entry.votes.is_empty() || ready_count > 0 || is_popular || is_target) {
             return;
         }
+        let needs_body = !entry.has_body() && !entry.votes.is_empty();
         // A query makes no member pull a slot that it cannot echo, so a subscriber that was offline learns of such a
         // slot only from a frame. Its ready vote by feedback may be the one that is missing.
         let votes = entry.durable_votes;
-        if is_ready && votes.contains(Votes::READY) && !self.is_echo_allowed(slot) {
+        if is_ready && votes.contains(Votes::READY) && !self.is_echo_allowed(slot) && !self.commits.is_backlogged() {
             self.table[handle].stream_entry = None;
             self.commits.open.votes.push((handle, votes));
+        }
+        // The record may be damaged. Also, members that only echoed an abandoned message discard it, so those that are
+        // ready for it must hold it.
+        if needs_body {
+            self.pull_entry(handle);
         }
         self.queue_query(handle, is_ready || is_target || !self.liveness.is_network_busy);
     }

@@ -38,6 +38,8 @@ pub struct Entry {
     pub stream_entry: Option<u64>,
     /// The member that is charged for this entry while it is evictable, and the charge in bytes.
     pub cache_charge: Option<(MemberId, u32)>,
+    /// The member whose explicit vote created this entry.
+    pub claimant: Option<MemberId>,
     /// The slot whose echo or delivery this entry waits for.
     pub dependency: Option<Slot>,
     /// Set when the link ids have been compared with the delivered ones.
@@ -210,9 +212,14 @@ impl Table {
         self.by_name.get(name)
     }
 
+    /// Returns all entries with this name, if there are several.
+    pub fn get_ambiguous(&self, name: Name) -> &[Handle] {
+        self.ambiguous.get(&name).map_or(&[], Versions::as_slice)
+    }
+
     /// Returns the entries with this name that an honest voter may mean, if the name is ambiguous.
     pub fn list_alternatives(&self, name: Name) -> Versions {
-        let handles = self.ambiguous.get(&name).into_iter().flatten().copied();
+        let handles = self.get_ambiguous(name).iter().copied();
         handles.filter(|&handle| self[handle].header.is_some() || self[handle].is_contested).collect()
     }
 

@@ -66,7 +66,7 @@ impl Flusher {
             plan.entry_count += u64::from(is_entry);
             plan.size += if is_entry { 2 * RECORD_SIZE + INDEX_BYTES_PER_ENTRY } else { RECORD_SIZE };
             plan.size += match operation {
-                Operation::Message(message) => message.bytes().len() as u64,
+                Operation::Message(_, message) => message.bytes().len() as u64,
                 Operation::Relocation(_, location) => location.get_size(true),
                 Operation::Delivery(delivery, _) if min_offset > 0 => {
                     let copied = state
@@ -90,7 +90,7 @@ impl Flusher {
         let segment = self.shared.state.read().active_segment();
         let message_count = operations
             .range(..plan.operation_count)
-            .filter(|operation| matches!(operation, Operation::Message(_)))
+            .filter(|operation| matches!(operation, Operation::Message(..)))
             .count();
         let mut block = BlockBuilder {
             next_offset: segment.end_offset(),
@@ -179,8 +179,8 @@ impl Flusher {
 
     fn add_operation(&self, block: &mut BlockBuilder, operation: Operation) {
         let record = match operation {
-            Operation::Message(message) => {
-                let (reference, mut location) = (message.header().reference(), Location::new(0, message.header()));
+            Operation::Message(reference, message) => {
+                let mut location = Location::new(0, message.header());
                 block.checksums.put_slice(&compute_checksums(&message));
                 let checksums = block.checksums.split().freeze();
                 block.push_data(&mut location, [checksums, message.bytes().clone()]);

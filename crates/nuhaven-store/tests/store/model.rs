@@ -210,7 +210,11 @@ impl Model {
                 self.open_messages.insert(message.header().reference(), message.clone());
                 self.all_messages.push(message.clone());
             }
-            Event::Discard(reference) => _ = self.open_messages.remove(reference),
+            Event::Discard(reference) => {
+                self.open_messages.remove(reference);
+                let votes = self.votes.remove(reference).unwrap_or_default().without(Votes::ECHO);
+                self.votes.extend((!votes.is_empty()).then_some((*reference, votes)));
+            }
             Event::Votes(reference, votes) => *self.votes.entry(*reference).or_default() |= *votes,
             Event::Delivery(message, notes) => {
                 let header = message.header().clone();
