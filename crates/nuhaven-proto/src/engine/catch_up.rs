@@ -29,6 +29,8 @@ const FETCH_INTERVAL: Duration = Duration::from_millis(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Failed attempts at a pruned message before it becomes part of a gap.
 const GAP_ATTEMPT_COUNT: u32 = 6;
+/// Gaps per chain in one check. A pruned range has many if this node holds scattered messages of it.
+const MAX_GAP_PASS_COUNT: usize = 64;
 
 #[derive(Default)]
 struct ChainTarget {
@@ -220,8 +222,15 @@ impl Engine {
         }
         if self.catch_up.decay_timer.try_fire(self.now, Duration::from_millis(500)) {
             self.catch_up.targets.values_mut().for_each(|target| target.recent_progress /= 2);
-            for chain in self.catch_up.targets.keys().copied().collect::<Vec<_>>() {
-                self.check_chain_head(chain);
+            for _ in 0..MAX_GAP_PASS_COUNT {
+                let skipped_count = self.counters.skipped_messages;
+                for chain in self.catch_up.targets.keys().copied().collect::<Vec<_>>() {
+                    self.check_chain_head(chain);
+                }
+                if self.counters.skipped_messages == skipped_count {
+                    break;
+                }
+                self.apply_rules();
             }
         }
     }
