@@ -36,6 +36,8 @@ pub struct Commits {
     unsynced_bytes: usize,
     pub last_committed: u64,
     pub last_durable: u64,
+    /// The batch of the latest gap record.
+    pub last_gap: u64,
     pub frame_pacer: Pacer,
     record_pacer: Pacer,
     publish_pacer: Pacer,

@@ -72,7 +72,7 @@ impl Engine {
             self.remove_entry(handle);
         }
         self.counters.skipped_messages += u64::from(gap.last.index() - gap.first_index + 1);
-        self.commits.has_records = true;
+        self.commits.last_gap = self.commits.request_batch();
         self.handle_frontier_advance(first, gap.last);
     }
 

@@ -218,6 +218,9 @@ impl Engine {
     }
 
     fn list_durable_votes(&mut self, slot: Slot) -> Vec<(MessageRef, Votes)> {
+        if self.commits.last_gap > self.commits.last_durable && slot.index() < self.storage.get_retention_floor(slot) {
+            return Vec::new();
+        }
         let entries = self.table.get_versions(slot).iter().map(|&handle| &self.table[handle]);
         if self.frontier.contains(slot)
             && !entries.clone().any(|entry| entry.is_delivered && !entry.is_delivery_durable)
