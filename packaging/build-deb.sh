@@ -5,8 +5,8 @@ umask 022
 cd "$(dirname "$0")/.."
 
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-cargo build --release --locked --package nuhaven --target-dir "$target_directory"
-binary=$target_directory/release/nuhaven
+cargo build --profile dist --locked --package nuhaven --target-dir "$target_directory"
+binary=$target_directory/dist/nuhaven
 version=$("$binary" --version | cut -d ' ' -f 2)
 architecture=$(dpkg --print-architecture)
 package_file=$target_directory/nuhaven_${version}_$architecture.deb

@@ -35,6 +35,10 @@ enum Command {
     Simulate(Box<nuhaven_harness::simulator::Arguments>),
 }
 
+/// The allocator of the `nuhaven` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let Arguments { command, json } = Arguments::parse();
     let result = match command {

@@ -66,6 +66,10 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+/// Saves 8% of a busy node's CPU, half of it through huge pages, for 40 MB of memory. See `journal/cpu.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
     let result = match command {

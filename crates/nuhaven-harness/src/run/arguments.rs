@@ -15,6 +15,9 @@ pub struct RunArguments {
     /// Largest IP packet between nodes
     #[arg(long, default_value_t = 1500, value_name = "BYTES", help_heading = "Nodes")]
     pub mtu: usize,
+    /// Let the logs bypass the page cache
+    #[arg(long, help_heading = "Nodes")]
+    pub direct_writes: bool,
     /// Offset each honest node's wall clock by a random time of up to this much, in either direction
     #[arg(long, value_name = "MS", conflicts_with = "node_binary", help_heading = "Nodes")]
     pub clock_skew_ms: Option<u32>,

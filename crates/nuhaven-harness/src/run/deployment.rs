@@ -44,7 +44,12 @@ impl Deployment {
     }
 
     /// Writes the roster, and the keys and configurations of this host's nodes.
-    pub fn create_federation(&self, mtu: usize, scenario: &Scenario, directory: &Path) -> Result<Federation> {
+    pub fn create_federation(
+        &self,
+        arguments: &RunArguments,
+        scenario: &Scenario,
+        directory: &Path,
+    ) -> Result<Federation> {
         let loopback = self.hosts[self.host_index].parse().ok().filter(Ipv4Addr::is_loopback);
         let nodes = self.placements.iter().enumerate().map(|(node, &(host_index, port))| {
             let peer_address = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port).into();
@@ -52,9 +57,10 @@ impl Deployment {
             spec.addresses = vec![format!("{}:{port}", self.hosts[host_index])];
             spec.quota = scenario.roles[node].quota;
             spec.is_local = host_index == self.host_index;
+            spec.config.direct_writes = arguments.direct_writes;
             let network = &mut spec.config.network;
             let uplink = scenario.get_link_speeds(node).map_or(0, |(_, uplink)| uplink);
-            network.mtu = mtu;
+            network.mtu = arguments.mtu;
             network.uplink_mbit = uplink as f64 * 8e-6 * PACING_FRACTION;
             network.relay = scenario.get_settings(node).is_relay;
             network.vote_interval_ms = scenario.arguments.vote_interval_ms;

@@ -18,6 +18,7 @@ pub(super) struct NodeProcess {
     pub files: FederationNode,
     /// Program and arguments.
     command_line: Vec<OsString>,
+    has_huge_pages: bool,
     child: Mutex<Option<Child>>,
     /// The current partition, if the process reads partitions from stdin.
     partition: Option<Mutex<Vec<usize>>>,
@@ -25,7 +26,17 @@ pub(super) struct NodeProcess {
 
 impl NodeProcess {
     pub fn new(files: FederationNode, command_line: Vec<OsString>, has_partitions: bool) -> Self {
-        Self { files, command_line, child: Mutex::new(None), partition: has_partitions.then(Mutex::default) }
+        Self {
+            files,
+            command_line,
+            has_huge_pages: true,
+            child: Mutex::new(None),
+            partition: has_partitions.then(Mutex::default),
+        }
+    }
+
+    pub fn with_huge_pages(self, has_huge_pages: bool) -> Self {
+        Self { has_huge_pages, ..self }
     }
 
     /// Must be called on the main thread, because the kernel kills the child when the calling thread ends.
@@ -34,6 +45,7 @@ impl NodeProcess {
         let mut command = Command::new(&self.command_line[0]);
         command.args(&self.command_line[1..]).stdout(log.try_clone()?).stderr(log).process_group(0);
         command.stdin(if self.partition.is_some() { Stdio::piped() } else { Stdio::null() });
+        command.envs((!self.has_huge_pages).then_some(("MIMALLOC_ALLOW_THP", "0")));
         // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let child = command.spawn().with_context(|| format!("cannot start {:?}", self.command_line[0]))?;

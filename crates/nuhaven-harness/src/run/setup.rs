@@ -17,6 +17,9 @@ use crate::adversary::{Coalition, is_on_all_sides};
 use crate::emulation::LinkProfile;
 use crate::scenario::{Network, Operation, Scenario};
 
+/// Huge pages add about 13 MB to an idle node, which thousands of nodes on one host cannot afford.
+const MAX_NODES_WITH_HUGE_PAGES: usize = 300;
+
 pub(super) fn create_host(
     arguments: &RunArguments,
     scenario: Scenario,
@@ -51,10 +54,11 @@ pub(super) fn create_host(
     let environment_file = directory.join("environment.json");
     std::fs::write(&environment_file, serde_json::to_vec(&environment)?)?;
 
-    let federation = deployment.create_federation(arguments.mtu, &scenario, directory)?;
+    let federation = deployment.create_federation(arguments, &scenario, directory)?;
     let mut publication_counts = vec![0.0; scenario.node_count()];
     scenario.publications.iter().for_each(|publication| publication_counts[publication.node] += 1.0);
     let local_count: f64 = federation.nodes.iter().map(|node| publication_counts[usize::from(node.member_id)]).sum();
+    let has_huge_pages = federation.nodes.len() <= MAX_NODES_WITH_HUGE_PAGES;
     let nodes = federation.nodes.into_iter().map(|files| {
         let (index, config) = (usize::from(files.member_id), OsString::from(&files.config));
         let is_honest = scenario.is_honest(index);
@@ -73,7 +77,7 @@ pub(super) fn create_host(
             index,
             is_honest,
             client: Client::new(&files.api, &files.token)?,
-            process: NodeProcess::new(files, command_line, has_partitions),
+            process: NodeProcess::new(files, command_line, has_partitions).with_huge_pages(has_huge_pages),
             limits: ConnectionLimits::new(publication_counts[index] / local_count.max(1.0)),
             is_running: tokio::sync::watch::Sender::new(true),
             observation: Mutex::new(Observation::new(index)),

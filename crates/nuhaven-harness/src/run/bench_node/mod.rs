@@ -57,6 +57,9 @@ pub struct BenchNodeArguments {
     /// Pacing rate of the node; 0 turns pacing off
     #[arg(long, default_value_t = 0.0, value_name = "M")]
     uplink_mbit: f64,
+    /// Let the log bypass the page cache
+    #[arg(long)]
+    direct_writes: bool,
     /// Let the HTTP subscriber read payloads too
     #[arg(long)]
     payloads: bool,
@@ -120,6 +123,7 @@ fn create_process(
     let nodes = traffic.scenario.roles.iter().enumerate().map(|(index, role)| {
         let mut spec = NodeSpec::new(index, get_address(index), get_address(index));
         (spec.quota, spec.is_local) = (role.quota, index == traffic.node.index());
+        spec.config.direct_writes = arguments.direct_writes;
         let network = &mut spec.config.network;
         (network.mtu, network.uplink_mbit) = (arguments.mtu, arguments.uplink_mbit);
         (network.vote_interval_ms, network.batch_interval_ms) =
