@@ -32,7 +32,7 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--base-port", type=int, default=9400, help="each node uses two ports from here up")
         command.add_argument("--mtu", type=int, default=1280)
     for command in (record, local):
-        command.add_argument("--duration", type=float, default=60, help="seconds of publishing")
+        command.add_argument("--duration", type=float, default=90, help="seconds of publishing")
         command.add_argument("--rate", type=float, default=300, help="messages per second, over all nodes")
         command.add_argument("--seed", type=int, default=1)
     prepare.add_argument("--hosts", nargs="+", required=True, help="host names or IPv4 addresses")

@@ -175,6 +175,12 @@ class Checker:
         counts = {"saved": statuses[201], "replies": reply_count, "checkpoint clients": checkpoint_client_count}
         self.check_condition("coverage", all(counts.values()), "a count is zero in {}", counts)
         final_records = [record for log in self.final_logs.values() for record in log]
+        # `duplicate_of` describes one node's log, so a client that fails over can receive two unmarked copies.
+        unmarked_copies = Counter(
+            (record.client, record.sender, record.key)
+            for record in self.history.deliveries
+            if record.client.startswith("checkpoint") and record.duplicate_of is None
+        )
         self.verdict.measurements |= {
             "counts": {
                 "nodes": len(self.history.nodes),
@@ -183,6 +189,7 @@ class Checker:
                 "records": len(self.history.deliveries),
                 "late": sum(record.late for record in final_records),
                 "duplicate_of": sum(record.duplicate_of is not None for record in final_records),
+                "unmarked_failover_copies": unmarked_copies.total() - len(unmarked_copies),
                 "stream_errors": len(self.history.stream_errors),
             },
             "publish statuses (-1 not sent, 0 no response)": dict(sorted(statuses.items())),

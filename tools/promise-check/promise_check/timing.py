@@ -14,7 +14,9 @@ Interval = tuple[float, float]
 
 
 def get_max_absent_count(node_count: int) -> int:
-    return node_count // 5 + node_count // 10
+    """20% Byzantine plus 10% offline members, rounded as in docs/bounds.md."""
+    offline_count = 0 if node_count in (1, 2, 3, 5, 6) else max(1, node_count // 10)
+    return node_count // 5 + offline_count
 
 
 def merge_intervals(intervals: list[Interval]) -> list[Interval]:

@@ -1,0 +1,58 @@
+# An independent check of the promises
+
+## Problem
+
+The harness shares types and assumptions with the product, and its checker was changed after failures. `tools/promise-check`
+was written from the documents and the HTTP API, before reading the harness or the engine. All reviews here are model-labelled.
+
+## Decisions
+
+- One client process per node, because one Python interpreter would serialize all streams. Every attempt is recorded, and
+  "not sent" differs from "no response", so a refused or unsent request must never be delivered.
+- Half of the publications end at a 202. Otherwise the client's retry would hide a lost pending message.
+- Without a disk loss, the streamed log must equal the final log, including cursors and `delivered_at`. This detects a
+  delivery that was shown before its fsync, even if peers supply the message again.
+- Times come from the client's clock. They include the recorder's own delay, so they err towards failure.
+- `late` and `duplicate_of` need a disk loss between a key's first attempt and its first 201.
+
+## Results
+
+Loopback, 32 cores at a load average of 50 to 250. `kill -9` keeps the page cache, so these runs do not test fsync.
+
+| Build | Nodes | Messages | Faults | Longest totality delay | Violations |
+|---|---|---|---|---|---|
+| near ff9a7ca | 10 | 9,214 | 3 kills, 3 pauses, 2 wipes, 1 restore | 1.13 s | none |
+| ff9a7ca | 10 | 7,548 | 10 wipes, 5 while all nodes were killed | 1.48 s | 1 of finding 3 |
+| ff9a7ca | 10 | 11,703 | 17 wipes while all nodes were killed | 1.89 s | 5 of finding 2, 1 of finding 4 |
+| ff9a7ca | 15 | 18,396 | 4 kills, 3 pauses, 4 wipes, 1 restore | 2.97 s | 2 of finding 3 |
+| 22c8545 | 12 | 18,079 | 5 kills, 6 pauses, 2 wipes, 5 restores | 3.13 s | 3 of finding 3 |
+
+No saved message was lost, and no log broke consistency or causal order. All findings follow a disk loss. Their causes come
+from reading the code.
+
+1. **404 for a delivered message.** Recovery ends on the in-memory frontier, before the deliveries are readable. The prober, at
+   100 ms, never hit the window. A loop without a delay did in 1 of 4 wipes with a backlog of 4,000 messages.
+2. **422 `unknown_link` for a message that all nodes had delivered 7 s earlier.** The same window; also, the API resolves links
+   before the engine decides whether it is recovering.
+3. **202 `pending` for a saved message**, while its repeated delivery waits for the fsync.
+4. **Two 201 responses with different ids for one key.** The waiting request got the second copy, and a later retry the first.
+5. **Two unmarked copies after a failover.** Nodes disagreed about which copy was first for 24 keys in the third run, and
+   checkpoint clients received both copies without `duplicate_of` in 6 of 81 cases. Each log is valid, so the verdict counts
+   this and does not fail. A key hash in the record would let clients detect it.
+
+A wrong guess: that a sender that is wiped directly after its 201 would easily become ready before its peers deliver the message.
+39 attempts with exactly a quorum online, 14 of them with a 500 ms vote interval at the sender, did not show it. The recovery
+rule permits it, so the manual lists it as a limit.
+
+## Review of changed checks
+
+| Change | Verdict |
+|---|---|
+| ccdc2cb, several signatures for one id | Justified. The id excludes the signature, each variant is verified, and an honest sender may have only one. |
+| 7843d92, `late` on a confirmed message | Justified in principle: a retry can get 201 for a message that is already late. Too wide: it exempts every sender's requests that span any roster change, whether or not they were signed again, and counts from the scheduled time. No negative test came with it. |
+| 7843d92, `duplicate_of` with pruning | Justified: the mark must still name an earlier copy. But, as before, any run with retention accepts a missing mark even if the first copy is retained. |
+| 7843d92, minimum voter count | Hides a small miss of the stated 70%. At 14, 17, 18, 19, 24 members and so on the thresholds need one more voter; 3,000 is exact. The checker now calls the product's `FaultModel`, so it would follow a regression there. |
+| a671c1f, pruned links | The 422 is a real limit that the design did not state, now documented. The check is too wide: with retention it accepts a message without any links, so it would miss dropped links. It should compare with the links that were sent. |
+| Harness publisher, retry of 422 `unknown_link` after a disk loss | Hides finding 2. |
+| 8e8a230, timing of two damaged-message tests | Justified. The new second copy would bypass the paths under test. The assertions are unchanged, and a new test covers the old timing without witnesses. |
+| 7425775, roster fault test | Justified; it restores a case. |
