@@ -5,6 +5,7 @@ use nuhaven_harness::simulator::{Action, Simulation};
 use nuhaven_proto::engine::NodeState;
 use nuhaven_store::ReadError;
 
+use crate::byzantine::is_vote_packet;
 use crate::support::{HONEST, Script, SimulationExt};
 
 const HOUR_MICROS: i64 = 3_600_000_000;
@@ -238,4 +239,16 @@ fn sender_repairs_its_damaged_pending_message_instead_of_forking() {
     }
     assert_eq!(count_incarnations(&mut simulation, 0), 1);
     simulation.assert_all_delivered();
+}
+
+#[test]
+fn wiped_sender_continues_the_pending_chain_that_its_peers_hold() {
+    let mut simulation = Script::new().with_load(100..200, 0..1).start();
+    simulation.set_packet_filter(Some(Box::new(|packet| !is_vote_packet(packet))));
+    simulation.apply_operation_at(2000, Wipe, [0]);
+    simulation.apply_operation_at(2000, Restart, [0]);
+    simulation.run_until_ms(4000);
+    simulation.set_packet_filter(None);
+    assert_eq!(simulation.get_engine(0).get_status().outbox_messages, 2);
+    assert_eq!(simulation.assert_all_delivered().engine_counters.get("published_messages"), 2);
 }

@@ -197,11 +197,12 @@ impl Engine {
     pub(super) fn handle_own_header(&mut self, peer: MemberId, bytes: Bytes) {
         if let Ok(header) = Header::decode(bytes)
             && header.slot().sender == self.member_id
-            && header.slot().seq.incarnation() > self.signer.highest_incarnation
+            && (header.slot().seq.incarnation() > self.signer.highest_incarnation || self.is_new_own_tip(header.slot()))
             && self.get_signing_key(header.slot()) == Some(self.public_keys.signing)
             && self.verify_header(peer, &header)
         {
-            self.signer.highest_incarnation = header.slot().seq.incarnation();
+            self.signer.highest_incarnation = self.signer.highest_incarnation.max(header.slot().seq.incarnation());
+            self.record_own_tip(header.slot(), Some(peer));
         }
     }
 }

@@ -1,17 +1,19 @@
 //! Start-up: restores the log's state, and ends the `recovering` state once the node has caught up.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
 use super::Engine;
 use super::table::Body;
+use super::tally::Handle;
 use crate::message::Header;
-use crate::types::{MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageRef, Slot, Votes};
 
 /// Bounds the walk from a blocked message to the cause.
 const MAX_DEPENDENCY_DEPTH: usize = 256;
-/// How long a sender asks peers for its own damaged pending messages before it forks its chain without them.
+/// How long a sender asks peers for its own lost pending messages before it forks its chain without them.
 const OWN_REPAIR_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub struct Recovery {
@@ -19,11 +21,13 @@ pub struct Recovery {
     targets: Option<Vec<Slot>>,
     ends_after: Duration,
     repair_deadline: Option<Duration>,
+    /// For each incarnation of this node, its highest known undelivered slot and a member that holds it.
+    own_tips: BTreeMap<Slot, (Slot, Option<MemberId>)>,
 }
 
 impl Recovery {
     pub fn new(ends_after: Duration) -> Self {
-        Self { targets: None, ends_after, repair_deadline: None }
+        Self { targets: None, ends_after, repair_deadline: None, own_tips: BTreeMap::new() }
     }
 }
 
@@ -44,6 +48,7 @@ impl Engine {
             self.store_entry(handle);
         }
         for (reference, votes) in votes {
+            self.record_own_tip(reference.slot, None);
             let Some(handle) = self.find_or_insert(reference, reference.slot.sender) else { continue };
             self.store_entry(handle);
             let entry = &mut self.table[handle];
@@ -62,18 +67,16 @@ impl Engine {
         self.catch_up.needs_round |= is_truncated;
         if let Some(recovery) = self.recovery.as_mut().filter(|_| !is_truncated) {
             recovery.targets.get_or_insert_with(|| self.catch_up.list_targets());
-            recovery.repair_deadline.get_or_insert(self.now + OWN_REPAIR_TIMEOUT);
         }
     }
 
     pub(super) fn maintain_recovery(&mut self) {
-        let repair_deadline = self.recovery.as_ref().and_then(|recovery| recovery.repair_deadline);
-        if repair_deadline.is_some_and(|deadline| self.now < deadline) && self.pull_own_damaged_messages() {
-            return;
-        }
         let Some(Recovery { targets: Some(targets), ends_after, .. }) = &mut self.recovery else { return };
         targets.retain(|&slot| !self.frontier.contains(slot));
         if self.now < *ends_after || !targets.clone().into_iter().all(|slot| self.is_blocked_by_unconfirmed(slot)) {
+            return;
+        }
+        if !self.try_restore_outbox() {
             return;
         }
         tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");
@@ -84,26 +87,57 @@ impl Engine {
         self.reinject_outbox();
     }
 
-    /// Pulls the own messages whose echo is in the log without the message, and returns those that have arrived to
-    /// the outbox. Returns whether any is still missing.
-    fn pull_own_damaged_messages(&mut self) -> bool {
-        let mut is_any_missing = false;
-        for handle in self.table.range(Slot::range_of(self.member_id)).collect::<Vec<_>>() {
-            let entry = &self.table[handle];
-            if entry.is_closed
-                || !entry.votes.contains(Votes::ECHO)
-                || self.outbox.find_by_id(entry.reference.id).is_some()
-            {
+    /// Returns whether `slot` is above all known pending messages of its incarnation of this node.
+    pub(super) fn is_new_own_tip(&self, slot: Slot) -> bool {
+        let is_higher = |recovery: &Recovery| recovery.own_tips.get(&slot.chain()).is_none_or(|(tip, _)| *tip < slot);
+        slot.sender == self.member_id && !self.frontier.contains(slot) && self.recovery.as_ref().is_some_and(is_higher)
+    }
+
+    /// Records that an earlier process of this node signed `slot`, as the log or `holder` has shown.
+    pub(super) fn record_own_tip(&mut self, slot: Slot, holder: Option<MemberId>) {
+        if self.is_new_own_tip(slot)
+            && let Some(recovery) = &mut self.recovery
+        {
+            recovery.own_tips.insert(slot.chain(), (slot, holder));
+        }
+    }
+
+    /// Pulls the own pending messages that the log has lost, and returns them to the outbox. One of them may have
+    /// been confirmed as saved, and a fork would reorder it. Returns false while it waits for any.
+    fn try_restore_outbox(&mut self) -> bool {
+        let Some(recovery) = &mut self.recovery else { return true };
+        let deadline = *recovery.repair_deadline.get_or_insert(self.now + OWN_REPAIR_TIMEOUT);
+        let mut is_complete = true;
+        for (tip, holder) in recovery.own_tips.clone().into_values() {
+            if !self.is_echo_allowed(tip) {
                 continue;
             }
-            if let Some(header) = entry.header.clone().filter(|_| entry.has_body()) {
-                self.outbox.insert(header, self.commits.request_batch());
-            } else if let Some(&voter) = self.voters.choose(&mut self.rng) {
-                is_any_missing = true;
-                self.record_slot_hint(voter, entry.slot(), Duration::ZERO);
+            let mut is_contiguous = true;
+            for slot in (self.frontier.get_next_index(tip)..=tip.index()).map(|index| tip.with_index(index)) {
+                match self.table.find_by_slot(slot).filter(|&handle| self.table[handle].has_body()) {
+                    Some(handle) if is_contiguous => is_complete &= self.restore_own_message(handle, holder),
+                    Some(_) => {}
+                    None => {
+                        (is_contiguous, is_complete) = (false, false);
+                        for member in holder.into_iter().chain(self.voters.choose(&mut self.rng).copied()) {
+                            self.record_slot_hint(member, slot, Duration::ZERO);
+                        }
+                    }
+                }
             }
         }
-        is_any_missing
+        is_complete || self.now >= deadline
+    }
+
+    /// Returns false if the message's `prev` reveals more pending messages, in an earlier incarnation.
+    fn restore_own_message(&mut self, handle: Handle, holder: Option<MemberId>) -> bool {
+        let header = self.table[handle].header.clone().expect("an entry with a body has a header");
+        let earlier_tip = header.prev().map(|prev| prev.slot).filter(|&slot| self.is_new_own_tip(slot));
+        if self.outbox.find_by_id(header.id()).is_none() {
+            self.store_entry(handle);
+            self.outbox.insert(header, self.commits.request_batch());
+        }
+        earlier_tip.inspect(|&slot| self.record_own_tip(slot, holder)).is_none()
     }
 
     /// A target counts only if the sample confirms the ids up to it. Otherwise liars that claim an index and then
