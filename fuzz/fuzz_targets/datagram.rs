@@ -11,6 +11,9 @@ mod handshake;
 #[allow(dead_code)]
 #[path = "../../crates/nuhaven-net/src/wire.rs"]
 mod wire;
+#[allow(dead_code)]
+#[path = "../../crates/nuhaven-net/src/x25519.rs"]
+mod x25519;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::BorrowedFd;

@@ -1,0 +1,64 @@
+# Deterministic simulation
+
+## Problem
+
+Recovery, incarnations and pruning fail only when several rare events coincide, and 3,000 nodes at 2,000 messages/s do not fit
+on one machine as processes. Both need the product's code in virtual time, repeatable from a seed.
+
+## Design
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Model the transport at the level of packets | Run the real transport on an in-memory socket | Not built. Its handshake draws system randomness, and every node would hold its own copy of each payload: 3,000 x 43 MB = 130 GB |
+| Conservative steps of the smallest delay, one locked inbox per node, arrivals ordered by (time, sender, number) | One global event queue | A global queue is sequential. The order key makes the result independent of thread timing |
+| A vote monitor on packets and log records | Client histories only | A vote sent before its fsync needs a power loss, an equivocator and a split at the threshold to become visible |
+| Random episodes on small networks, with publications just before each fault | Uniform load | The flaws below all need a message in flight, or at the retention boundary, at the moment of a fault |
+
+## Flaws found in the product
+
+Seeds are those of the commit that found the flaw; any change of the engine or the generator changes what a seed does.
+
+| Found by | Flaw | Fix |
+|---|---|---|
+| Reading, then a scripted test | With a slow clock, the next incarnation was the highest known one plus 1. A node that lost its disk again, after only unreachable members had seen that incarnation, reused it. All 16 honest nodes then held evidence against it | A random step of up to 16,384 while the clock is behind. That sequence still collides with probability 1/16,384 |
+| Seed 1126 | A message was delivered at one node, then its sender was revoked. A member that had been offline never learned of the slot, because queries cause pulls only for slots that can be echoed. Its ready vote was the missing one, so no other node ever delivered | A stalled node announces its ready vote again for such a slot, and one ready vote is a reason to query |
+| Seed 269 | Byzantine senders filled the routine query queue. A throttled message was delivered 6.8 s after its first delivery | An entry that is 2 s old and that a peer has delivered is queried at once |
+| Seeds 729, 857 | Peers pruned a message after the round that reported their floors. The next round came 2 s after all progress had stopped: 5.0 and 5.1 s | Three failed pulls near a floor start a round |
+| Seeds 441, 2618 | A bit flipped in a sender's own pending message. It forked at the restart although peers held the message, which was then confirmed and delivered late | Recovery pulls such messages first |
+| Reading | Without a restart, that unreadable message blocked all its successors | It is given up after 3 s, and they are signed again |
+| Seeds 322, 1347, 1819, 3305, 3422 | A backlog near the log's size limit was delivered in one batch and pruned before a connected client read it | A backlog stays exempt from the limit for 3 to 6 s |
+| Seed 84 (monitor) | A gap's last id was reported as delivered before the gap record was synced | No report from a gap until it is durable |
+| Seeds 524, 1711 | A resumed node held scattered messages of a pruned range, and adopted one gap per chain every 500 ms: 7 s | Gaps are adopted in a loop |
+
+Seed 1795 (catch-up stalled for 17 s under `withhold-parent`) passed after the rework of pulls and admission. Its cause was not
+isolated. The node had pulled 6,400 messages that could never be echoed, which probably used up its reply budget at its peers.
+
+## Errors in the tests
+
+- The first run failed 60 of 100 schedules: the monitor reported votes for entries whose frame had had no subscriber.
+- About 1.8% of the schedules failed because the client forgot the ids of its links together with its node's disk.
+- I first took the pruned backlog for the specified 410 response, and made the client accept it. That was wrong: real processes
+  lost records in the same way. The store is fixed, and the strict check is back.
+- With pruning, the third copy of a message may name the second in `duplicate_of`. The checker demanded the first.
+
+## Limits that the schedules exposed
+
+These two changed the checker, not the product, and are limits of the promises.
+
+- "70% of the members vote" is not exact. The thresholds tolerate 20% plus 10% absent members, each rounded down. That is one
+  member fewer than 30% when the count ends in 4, 7, 8 or 9: 17 members stalled with 12 voters, and 1.5% of the first 1,000
+  schedules failed in this way. Other rounding would change the thresholds that the reference calculator gives for those sizes.
+- A request that spans a disk loss or a roster change can be confirmed by its retry although the sender has already forked.
+  Other nodes may then mark that confirmed message `late`.
+
+## Mutations
+
+Failed tests of 49. The random schedules (60 of them) catch every mutation too.
+
+| Removed rule | Failed tests |
+|---|---|
+| Fsync before a vote | 39 |
+| Ready by feedback | 3 |
+| Ids in the group hash | 5 |
+| Check of link ids | 3 |
+| Wait for links | 18 |
