@@ -1,7 +1,8 @@
 //! Hands this node's own messages to the roots of their stripes.
 //!
-//! A sender with little traffic pushes to every root. A busy sender injects at a few roots, which forward to the
-//! others, and moves on to other roots when a message does not come back through its own parent.
+//! A sender with little traffic pushes to every root. A busy sender injects at a few *entry* roots, which forward to
+//! the others. Only the first message of its chain that lacks echoes shows that an injection failed, because all later
+//! ones wait for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,26 +12,33 @@ use super::rate::{Bucket, Rate};
 use super::tally::Handle;
 use crate::topology::Role;
 use crate::types::{Class, Seq};
-use crate::wire::Name;
 
 /// Pushing to every root may use this share of the uplink, up to [`MAX_DIRECT_RATE`].
-const DIRECT_UPLINK_SHARE: f64 = 0.01;
-const MAX_DIRECT_RATE: f64 = 250_000.0;
-const DIRECT_BURST_SECONDS: f64 = 4.0;
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(450);
-const MAX_ATTEMPT_COUNT: u32 = 4;
+const DIRECT_UPLINK_SHARE: f64 = 0.02;
+const MAX_DIRECT_RATE: f64 = 500_000.0;
+const DIRECT_BURST_SECONDS: f64 = 2.0;
+/// Stripes with this many roots get a third entry.
+const MANY_ROOTS: usize = 12;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_BACKOFF_EXPONENT: u32 = 6;
+const MAX_RETRIES_PER_PASS: usize = 32;
+const MAX_RETRY_UPLINK_DELAY: Duration = Duration::from_millis(100);
 
 struct Injection {
     handle: Handle,
-    retry_at: Duration,
+    sent_at: Duration,
     attempt_count: u32,
     stripe: usize,
-    rotation: usize,
+    /// The stripe's rotation when it was sent, or `None` if it went to every root.
+    rotation: Option<usize>,
+    /// It has come back through this node's parent.
+    is_confirmed: bool,
 }
 
 #[derive(Default)]
 pub struct Injector {
-    unconfirmed: BTreeMap<Seq, Injection>,
+    /// The injected messages that few members have echoed.
+    pending: BTreeMap<Seq, Injection>,
     /// How often the entry roots of each stripe were replaced.
     rotations: BTreeMap<usize, usize>,
     direct_bucket: Bucket,
@@ -38,58 +46,85 @@ pub struct Injector {
 
 impl Injector {
     pub fn confirm(&mut self, seq: Seq) {
-        self.unconfirmed.remove(&seq);
+        if let Some(injection) = self.pending.get_mut(&seq) {
+            injection.is_confirmed = true;
+        }
     }
 }
 
 impl Engine {
-    pub(super) fn inject_message(&mut self, handle: Handle, attempt_count: u32) {
+    pub(super) fn inject_message(&mut self, handle: Handle) {
+        self.send_to_roots(handle, 0, false);
+    }
+
+    fn send_to_roots(&mut self, handle: Handle, attempt_count: u32, is_blocking: bool) {
         let Some(message) = self.load_message(handle) else { return };
         let (slot, topology) = (message.header().slot(), &self.relay.topology);
         let stripe = topology.get_message_stripe(message.header());
         let mut roots = topology.get_roots(stripe).to_vec();
-        let is_root = topology.get_role(self.member_id, stripe) == Role::Root;
-        let entry_count = if roots.len() >= 12 { 3 } else { 2 };
+        roots.retain(|&root| root != self.member_id);
+        let entry_count = if roots.len() + 1 >= MANY_ROOTS { 3 } else { 2 };
         let direct_rate = (self.settings.uplink_bytes_per_second as f64 * DIRECT_UPLINK_SHARE).min(MAX_DIRECT_RATE);
         let direct_rate = Rate::new(direct_rate, direct_rate * DIRECT_BURST_SECONDS);
         let direct_cost = (roots.len() * message.bytes().len()) as f64;
-        let is_direct = roots.len() <= entry_count
-            || (is_root && self.is_relay())
+        let is_direct = is_blocking
+            || roots.len() <= entry_count
+            || (topology.get_role(self.member_id, stripe) == Role::Root && self.is_relay())
             || (direct_cost < 2.0 * direct_rate.burst
                 && self.injector.direct_bucket.try_take(self.now, direct_rate, direct_cost));
-        let rotation = self.injector.rotations.get(&stripe).copied().unwrap_or_default();
-        if !is_direct {
+        let rotation = (!is_direct).then(|| self.injector.rotations.get(&stripe).copied().unwrap_or_default());
+        if let Some(rotation) = rotation {
             let offset = (self.member_id.index() + rotation * entry_count) % roots.len();
             roots.rotate_left(offset);
-            roots.retain(|&root| root != self.member_id);
-            roots.sort_by_key(|&root| !self.peers[root].is_responsive(self.now));
+            roots.sort_by_key(|&root| !self.peers[root].is_responsive(self.now) || self.peers[root].was_faulty_parent);
             roots.truncate(entry_count);
         }
-        let round_trip_time = roots.iter().map(|&root| self.peers[root].round_trip_time()).min().unwrap_or_default();
+        self.relay.injected_bytes += (roots.len() * message.bytes().len()) as f64;
         self.send_to_all(roots, if is_direct { Class::Push } else { Class::Inject }, message.bytes());
-        // A root has no parent to confirm, so it waits for echoes, which take longer.
-        let timeout = CONFIRMATION_TIMEOUT.max(round_trip_time * 2) * if is_direct || is_root { 2 } else { 1 };
-        let retry_at = self.now + timeout * (1 << attempt_count);
-        self.injector.unconfirmed.insert(slot.seq, Injection { handle, retry_at, attempt_count, stripe, rotation });
+        let injection = Injection { handle, sent_at: self.now, attempt_count, stripe, rotation, is_confirmed: false };
+        self.injector.pending.insert(slot.seq, injection);
+    }
+
+    fn is_spreading(&self, handle: Handle) -> bool {
+        self.table.get(handle).is_none_or(|entry| {
+            entry.is_decided
+                || entry.is_closed
+                || self.is_popular(handle)
+                || self.outbox.find_by_id(entry.reference.id).is_none()
+        })
     }
 
     pub(super) fn retry_injections(&mut self) {
-        let now = self.now;
-        let overdue: Vec<_> =
-            self.injector.unconfirmed.extract_if(.., |_, injection| injection.retry_at <= now).collect();
-        for (_, Injection { handle, attempt_count, stripe, rotation, .. }) in overdue {
-            let Some(entry) = self.table.get(handle) else { continue };
-            if entry.is_decided || entry.is_closed || self.is_popular(handle) || attempt_count + 1 >= MAX_ATTEMPT_COUNT
-            {
-                continue;
-            }
-            let name = Name::from_slot(entry.slot());
-            if !self.expects_push(name) && self.liveness.is_network_busy {
-                continue;
-            }
+        while self.injector.pending.first_key_value().is_some_and(|(_, injection)| self.is_spreading(injection.handle))
+        {
+            self.injector.pending.pop_first();
+        }
+        let (now, timeout) =
+            (self.now, CONFIRMATION_TIMEOUT + self.estimate_uplink_delay() + self.get_overload_delay());
+        let is_overdue = |injection: &Injection| {
+            let exponent = (injection.attempt_count + 2 * u32::from(injection.is_confirmed)).min(MAX_BACKOFF_EXPONENT);
+            now >= injection.sent_at + timeout * (1 << exponent)
+        };
+        let Some((_, blocker)) = self.injector.pending.first_key_value().filter(|(_, first)| is_overdue(first)) else {
+            return;
+        };
+        let failed_route = (blocker.stripe, blocker.rotation);
+        if let (stripe, Some(rotation)) = failed_route {
             let current_rotation = self.injector.rotations.entry(stripe).or_default();
             *current_rotation = (rotation + 1).max(*current_rotation);
-            self.inject_message(handle, attempt_count + 1);
+        }
+        let is_lost = |injection: &&Injection| {
+            let has_failed_route =
+                injection.rotation.is_some() && (injection.stripe, injection.rotation) == failed_route;
+            is_overdue(injection) || (has_failed_route && !injection.is_confirmed)
+        };
+        let lost = self.injector.pending.values().filter(is_lost).take(MAX_RETRIES_PER_PASS);
+        let retries: Vec<_> = lost.map(|injection| (injection.handle, injection.attempt_count + 1)).collect();
+        self.injector.pending.pop_first();
+        for (index, (handle, attempt_count)) in retries.into_iter().enumerate() {
+            if !self.is_spreading(handle) && (index == 0 || self.estimate_uplink_delay() < MAX_RETRY_UPLINK_DELAY) {
+                self.send_to_roots(handle, attempt_count, index == 0);
+            }
         }
     }
 }

@@ -79,7 +79,7 @@ impl Engine {
         let handles: Vec<_> = self.outbox.headers().filter_map(|header| self.table.find(header.reference())).collect();
         for handle in handles {
             if self.table[handle].is_relayed && !self.table[handle].is_decided && !self.is_popular(handle) {
-                self.inject_message(handle, 0);
+                self.inject_message(handle);
             }
         }
     }

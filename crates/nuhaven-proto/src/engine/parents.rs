@@ -218,6 +218,7 @@ impl Engine {
                 }
                 let is_faulty =
                     parent.fault_score >= MAX_FAULT_SCORE || parent.unanswered_count > MAX_UNANSWERED_REFRESHES;
+                self.peers[parent.member].was_faulty_parent = is_faulty;
                 if is_faulty || self.catch_up.is_far_behind {
                     faulty.push(parent.member);
                 } else if now >= parent.refresh_at {

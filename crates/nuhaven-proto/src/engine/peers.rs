@@ -72,6 +72,7 @@ pub struct Peer {
     pub stream: Option<Box<VoteStream>>,
     /// The stripes in which this node has asked to become its child, as a bit set.
     pub pending_attach_stripes: u16,
+    pub was_faulty_parent: bool,
     pub may_push_until: Duration,
     /// Its last probe declined votes, so its queries do not subscribe.
     pub has_unsubscribed: bool,

@@ -354,7 +354,11 @@ impl Engine {
         let need = self.get_need(target, claim_count)?;
         if need != Need::Required
             && attempt_count
-                >= MAX_OPTIONAL_ATTEMPTS.min(if need == Need::Header { 1 + u32::from(claim_count) } else { u32::MAX })
+                >= MAX_OPTIONAL_ATTEMPTS.min(if need == Need::Header || matches!(target, Target::Slot(_)) {
+                    1 + u32::from(claim_count)
+                } else {
+                    u32::MAX
+                })
         {
             return None;
         }

@@ -16,6 +16,8 @@ use crate::wire::Packet;
 const CHILD_LIFETIME: Duration = Duration::from_secs(25);
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
 const STRIPE_CHOICE_COUNT: usize = 3;
+const MAX_UPLINK_DELAY: Duration = Duration::from_millis(200);
+const CHILD_RECOVERY_STEP: f64 = 0.2;
 const LOAD_DECAY: f64 = 0.8;
 /// A node whose uplink is slower than this and than the network-wide budget stays a leaf.
 const MIN_RELAY_UPLINK: u64 = 10_000_000;
@@ -39,6 +41,7 @@ pub struct Relay {
     pub injected_bytes: f64,
     /// The upload to roots, in children.
     injection_load: usize,
+    congestion_limit: f64,
     load_timer: Timer,
 }
 
@@ -48,7 +51,16 @@ impl Relay {
             (0..topology.stripe_count()).map(|stripe| Attachment::new(&topology, member, stripe)).collect();
         let stripe_bytes = vec![0.0; topology.stripe_count()];
         let (children, injected_bytes, injection_load, load_timer) = Default::default();
-        Self { topology, children, attachments, stripe_bytes, injected_bytes, injection_load, load_timer }
+        Self {
+            topology,
+            children,
+            attachments,
+            stripe_bytes,
+            injected_bytes,
+            injection_load,
+            congestion_limit: f64::INFINITY,
+            load_timer,
+        }
     }
 
     pub fn list_parents(&self) -> Vec<MemberId> {
@@ -56,7 +68,7 @@ impl Relay {
     }
 
     fn child_capacity(&self) -> usize {
-        self.topology.max_child_count().saturating_sub(self.injection_load)
+        self.topology.max_child_count().saturating_sub(self.injection_load).min(self.congestion_limit as usize)
     }
 
     /// A leaf may forward a stripe only if its own parent is a relay, which rules out cycles.
@@ -78,7 +90,7 @@ impl Engine {
             (entry.slot(), entry.is_injected, self.relay.topology.get_message_stripe(header));
         self.relay.stripe_bytes[stripe] += header.message_size() as f64;
         if slot.sender == self.member_id {
-            self.inject_message(handle, 0);
+            self.inject_message(handle);
         }
         let roots = if is_injected && self.is_relay() { self.relay.topology.get_roots(stripe) } else { &[] };
         let children = self.relay.children.iter().filter(|child| usize::from(child.stripe) == stripe);
@@ -160,6 +172,7 @@ impl Engine {
     }
 
     pub(super) fn maintain_children(&mut self) {
+        let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY;
         let (is_relay, relay) = (self.is_relay(), &mut self.relay);
         if !relay.load_timer.try_fire(self.now, LOAD_INTERVAL) {
             return;
@@ -174,6 +187,13 @@ impl Engine {
         relay.stripe_bytes.iter_mut().for_each(|bytes| *bytes *= LOAD_DECAY);
         relay.injected_bytes *= LOAD_DECAY;
         relay.children.retain(|child| child.expires_at > self.now);
+        // A congested relay gives up the children above an even share, and takes them back slowly.
+        let even_count = relay.attachments.len();
+        relay.congestion_limit = if is_congested {
+            even_count.max(relay.children.len().saturating_sub(3)) as f64
+        } else {
+            relay.congestion_limit + CHILD_RECOVERY_STEP
+        };
         let kept_count = (relay.child_capacity() + 1).max(relay.children.len().saturating_sub(2));
         let forwardable: Vec<_> =
             (0..relay.attachments.len()).map(|stripe| is_relay && relay.can_forward(self.member_id, stripe)).collect();
