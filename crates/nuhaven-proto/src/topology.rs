@@ -12,7 +12,7 @@ use crate::wire::Name;
 
 const MAX_STRIPE_COUNT: usize = 16;
 const MIN_BALANCED_PAYLOAD_SIZE: usize = 4096;
-const MIN_RELAYS_PER_STRIPE: usize = 6;
+const MIN_RELAYS_PER_STRIPE: usize = 10;
 /// A stripe with at most this many relays has no branches.
 const MAX_SINGLE_LEVEL_RELAYS: usize = 24;
 const MIN_ROOT_COUNT: usize = 12;

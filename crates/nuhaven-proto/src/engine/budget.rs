@@ -2,6 +2,7 @@
 //!
 //! A sender's usage is its admitted, undelivered messages plus a leaky bucket that is charged at delivery. All honest
 //! nodes deliver the same messages, so they compute nearly the same usage and admit the same prefix of a chain.
+//! While the network is contended, a sender is also held to its fair rate, which is at most its quota's rate.
 
 use std::time::Duration;
 
@@ -9,12 +10,14 @@ use super::cache::ENTRY_OVERHEAD;
 use super::rate::{Bucket, Rate};
 use crate::message::Header;
 use crate::roster::{Quota, Roster};
-use crate::types::{Seq, Slot};
+use crate::types::{MemberId, Seq};
 
-/// A sender's window under contention, in seconds of its fair rate.
-const WINDOW_SECONDS: f64 = 1.5;
-/// The backlog, in seconds of the budget, up to which senders may exceed their fair rate.
-const BURST_BACKLOG_SECONDS: f64 = 0.05;
+/// The network is contended while admissions are this many seconds of the budget ahead of this share of it. Bursts
+/// need the remainder, because they do not spread evenly over the stripes.
+const CONTENTION_SECONDS: f64 = 0.1;
+const UNCONTENDED_SHARE: f64 = 0.5;
+/// The share of the budget for messages that are larger than one second of their sender's fair rate.
+const OVERDRAFT_SHARE: f64 = 0.1;
 /// A sender that was refused this recently has unlimited demand.
 const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
 /// Incarnations that are not explained by a roster change or an exhausted index.
@@ -24,6 +27,7 @@ const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 64.0);
 const INCARNATION_COUNT_SCALE: f64 = 64.0;
 /// While the entries of admitted messages take more memory than this, each window is [`WINDOW_SECONDS`] of the quota.
 const MAX_PENDING_MEMORY: f64 = (48 << 20) as f64;
+const WINDOW_SECONDS: f64 = 1.5;
 /// Above [`MAX_PENDING_MEMORY`], a sender's limit of admitted messages that open an incarnation.
 const MAX_PENDING_INCARNATIONS: f64 = 2.0;
 
@@ -39,9 +43,6 @@ struct Account {
     demand: Pair,
     throttled_until: Duration,
     incarnations: Bucket,
-    /// Until then, nothing after this slot in its incarnation is admitted.
-    blocked_until: Duration,
-    blocked_slot: Slot,
 }
 
 /// Why a message may exceed some limits.
@@ -61,9 +62,9 @@ pub struct Admission {
     fair_level: Pair,
     admitted_since_update: Pair,
     updated_at: Duration,
-    /// Bytes of messages that are larger than their sender's whole window.
+    /// Bytes of messages that are larger than one second of their sender's fair rate.
     overdraft: Bucket,
-    /// All admissions, draining at the budget's rate. Bursts are admitted only while it is nearly empty.
+    /// All admissions, draining at [`UNCONTENDED_SHARE`] of the budget.
     total: [Bucket; 2],
     pending_memory: f64,
 }
@@ -129,12 +130,8 @@ impl Admission {
         if self.pending_memory > MAX_PENDING_MEMORY && is_above_reduced_window && !standing.is_popular {
             return false;
         }
-        let has_room = (0..2).all(|unit| {
-            let fair_rate = self.fair_level[unit] * quota[unit].per_second;
-            let level = account.delivered[unit].drain(now, fair_rate.min(quota[unit].per_second));
-            let window = if standing.is_popular { f64::INFINITY } else { fair_rate * WINDOW_SECONDS };
-            level + pending[unit] < window.min(quota[unit].burst)
-        });
+        let has_room = (0..2)
+            .all(|unit| account.delivered[unit].drain(now, quota[unit].per_second) + pending[unit] < quota[unit].burst);
         if !has_room {
             account.throttled_until = now + THROTTLE_MEMORY;
         }
@@ -155,22 +152,20 @@ impl Admission {
             return false;
         }
         let (sender, cost, budget) = (header.slot().sender.index(), get_cost(header), get_budget(roster));
-        let (account, quota) = (&self.accounts[sender], get_quota_rates(&roster.members[sender].quota));
-        let is_excess_burst = (0..2).any(|unit| {
-            self.total[unit].drain(now, budget[unit]) > budget[unit] * BURST_BACKLOG_SECONDS
-                && account.demand[unit] > quota[unit].per_second * self.fair_level[unit].min(1.0)
+        let (account, quota) = (&mut self.accounts[sender], get_quota_rates(&roster.members[sender].quota));
+        let get_fair_rate = |unit: usize| quota[unit].per_second * self.fair_level[unit].min(1.0);
+        let is_contended = [0, 1].map(|unit| {
+            self.total[unit].drain(now, budget[unit] * UNCONTENDED_SHARE) > budget[unit] * CONTENTION_SECONDS
         });
-        let is_blocked = now < account.blocked_until
-            && (account.blocked_slot..=account.blocked_slot.with_index(Seq::MAX_INDEX)).contains(&header.slot());
-        if (is_excess_burst || is_blocked) && !standing.is_popular {
+        let overdraft_rate = Rate::new(budget[1] * OVERDRAFT_SHARE, budget[1] * OVERDRAFT_SHARE);
+        let is_within_share = standing.is_popular
+            || !is_contended.contains(&true)
+            || ((0..2).all(|unit| account.demand[unit] <= get_fair_rate(unit))
+                && (cost[1] <= get_fair_rate(1) || self.overdraft.try_take(now, overdraft_rate, cost[1])));
+        if !is_within_share {
+            account.throttled_until = now + THROTTLE_MEMORY;
             return false;
         }
-        let byte_window = self.fair_level[1] * roster.members[sender].quota.bytes_per_second as f64 * WINDOW_SECONDS;
-        let overdraft_rate = Rate::new(budget[1] / 4.0, budget[1] / 4.0);
-        if cost[1] > byte_window && !standing.is_popular && !self.overdraft.try_take(now, overdraft_rate, cost[1]) {
-            return false;
-        }
-        let account = &mut self.accounts[sender];
         let incarnation_rate = get_incarnation_rate(standing.incarnation_count.saturating_sub(roster.version.into()));
         if (is_fork || is_restart(header)) && !account.incarnations.try_take(now, incarnation_rate, 1.0) {
             return false;
@@ -187,10 +182,8 @@ impl Admission {
         true
     }
 
-    /// Stops admitting, and so relaying, the descendants of a message that cannot be echoed.
-    pub fn block_descendants(&mut self, slot: Slot, until: Duration) {
-        let account = &mut self.accounts[slot.sender.index()];
-        (account.blocked_slot, account.blocked_until) = (slot, until);
+    pub fn is_throttled(&self, now: Duration, sender: MemberId) -> bool {
+        now < self.accounts[sender.index()].throttled_until
     }
 
     /// Adds the message to its sender's window unconditionally.
@@ -209,11 +202,11 @@ impl Admission {
         pending.iter_mut().zip(get_cost(header)).for_each(|(pending, cost)| *pending += sign * cost);
     }
 
-    pub fn charge_delivery(&mut self, now: Duration, roster: &Roster, header: &Header) {
+    pub fn charge_quota(&mut self, now: Duration, roster: &Roster, header: &Header) {
         let (sender, cost) = (header.slot().sender.index(), get_cost(header));
         for (unit, quota) in get_quota_rates(&roster.members[sender].quota).into_iter().enumerate() {
             let bucket = &mut self.accounts[sender].delivered[unit];
-            bucket.drain(now, self.fair_level[unit].min(1.0) * quota.per_second);
+            bucket.drain(now, quota.per_second);
             bucket.add(cost[unit], quota.burst + cost[unit]);
         }
     }
@@ -273,7 +266,7 @@ mod tests {
     use crate::keys::NodeKey;
     use crate::message::Draft;
     use crate::roster::{Budget, Member, SignedRoster};
-    use crate::types::{MemberId, MessageRef};
+    use crate::types::{MessageRef, Slot};
 
     #[test]
     fn windows_shrink_while_admitted_messages_exceed_the_memory_limit() {

@@ -45,7 +45,7 @@ impl Engine {
         };
         self.storage.append(Record::Delivery(&header, &notes));
         if !self.table[handle].is_backlog && !self.is_recovering() {
-            self.admission.charge_delivery(self.now, &self.roster, &header);
+            self.admission.charge_quota(self.now, &self.roster, &header);
         }
         self.table[handle].is_delivered = true;
         for version in Versions::from_slice(self.table.get_versions(slot)) {

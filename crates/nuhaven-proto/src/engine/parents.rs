@@ -110,6 +110,10 @@ impl Engine {
     pub(super) fn score_parents(&mut self, handle: Handle, class: Class) {
         let (entry, is_pulled) = (&self.table[handle], class == Class::Pull);
         let Some(header) = entry.header.as_ref().filter(|_| !entry.is_backlog && !entry.is_rare) else { return };
+        // A parent may rightly withhold what exceeds its sender's share.
+        if self.admission.is_throttled(self.now, entry.slot().sender) {
+            return;
+        }
         let name = Name::from_slot(entry.slot());
         let due_at = self.now + self.get_overload_delay() + if is_pulled { MISS_DELAY } else { SECOND_COPY_DELAY };
         let parents = &mut self.relay.attachments[self.relay.topology.get_message_stripe(header)].parents;

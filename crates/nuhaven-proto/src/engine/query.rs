@@ -194,7 +194,10 @@ impl Engine {
                         reply.explicit.extend(versions);
                     }
                 }
-                if !self.frontier.contains(slot) && self.is_echo_allowed(slot) {
+                if !self.frontier.contains(slot)
+                    && self.is_echo_allowed(slot)
+                    && !self.admission.is_throttled(self.now, slot.sender)
+                {
                     self.record_slot_hint(peer, slot, HINT_DELAY);
                 }
             }

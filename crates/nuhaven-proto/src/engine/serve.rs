@@ -18,6 +18,8 @@ const READ_WORK: usize = 5;
 const MAX_UPLINK_DELAY: Duration = Duration::from_millis(240);
 /// The number of copies assumed for a message that many members hold.
 const COMMON_COPY_COUNT: u16 = 3;
+/// Copies of a payload up to this size count a quarter.
+const SMALL_PAYLOAD_SIZE: usize = 2048;
 const MAX_DAMAGED_COUNT: usize = 4096;
 
 impl Engine {
@@ -74,7 +76,9 @@ impl Engine {
 
     fn try_count_copy(&mut self, handle: Handle) -> bool {
         let copy_count = if self.is_popular(handle) { COMMON_COPY_COUNT } else { self.table[handle].served_count };
-        let has_room = self.has_uplink_room(copy_count);
+        let is_small =
+            self.table[handle].header.as_ref().is_some_and(|header| header.payload_size() <= SMALL_PAYLOAD_SIZE);
+        let has_room = self.has_uplink_room(if is_small { copy_count / 4 } else { copy_count });
         self.table[handle].served_count = copy_count.saturating_add(has_room.into());
         has_room
     }

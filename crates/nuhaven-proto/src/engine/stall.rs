@@ -13,8 +13,6 @@ const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
 /// Queries of an entry are this far apart, or an eighth of its age if that is more.
 const MIN_QUERY_BACKOFF: Duration = Duration::from_millis(600);
 const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);
-/// A message whose ancestor is unknown for this long blocks its descendants.
-const ORPHAN_TIMEOUT: Duration = Duration::from_secs(1);
 const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
 /// An entry that can never be echoed again, and has no ready vote of this node, is dropped at this age.
 const ABANDONED_LIFETIME: Duration = Duration::from_secs(30);
@@ -55,6 +53,10 @@ impl Engine {
             self.storage.append(Record::Discard(reference));
             self.commits.has_records = true;
         }
+        // It was relayed, so it has used its sender's quota.
+        if let Some(header) = self.table[handle].header.as_ref().filter(|_| self.table[handle].is_admitted) {
+            self.admission.charge_quota(self.now, &self.roster, header);
+        }
         self.counters.evicted_messages += 1;
         self.remove_entry(handle);
         true
@@ -70,17 +72,6 @@ impl Engine {
                 self.pull_entry(handle);
             }
             return self.raise_target(dependency);
-        }
-        let is_orphan = entry
-            .dependency
-            .is_some_and(|slot| self.table.get_versions(slot).is_empty() || self.frontier.contains(slot));
-        let is_unechoable = is_orphan || entry.link_check.is_some_and(|check| check.has_mismatch);
-        if is_unechoable
-            && self.now >= entry.created_at + ORPHAN_TIMEOUT
-            && self.lagging_since.is_none()
-            && !self.is_popular(handle)
-        {
-            self.admission.block_descendants(slot, self.now + self.get_check_interval() * 3 / 2);
         }
         if !entry.has_body() && entry.header.is_some() {
             self.table.mark_changed(handle);
