@@ -24,8 +24,8 @@ pub struct History {
     pub violations: Violations,
     /// When the observation ended.
     pub end: Duration,
-    /// The rosters after the scenario's first, each with the time at which it was signed.
-    pub rosters: Vec<(Duration, std::sync::Arc<nuhaven_proto::roster::Roster>)>,
+    /// The rosters after the scenario's first.
+    pub rosters: Vec<std::sync::Arc<nuhaven_proto::roster::Roster>>,
 }
 
 /// The fields of a delivery record that are equal at every node, and the signature.
@@ -159,6 +159,8 @@ pub struct NodeHistory {
     pub confirmations: Vec<Confirmation>,
     /// Members against which this node reported equivocation evidence.
     pub accused: Vec<MemberId>,
+    /// When this node signed pending messages again. Only the simulator observes that.
+    pub resign_times: Vec<Duration>,
     snapshot: Log,
 }
 

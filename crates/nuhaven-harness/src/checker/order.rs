@@ -55,13 +55,13 @@ pub(super) fn check_order(scenario: &Scenario, history: &History, violations: &m
     }
 }
 
-/// Returns the saved messages that must never be late. A request that spans a disk loss or a roster change is exempt,
+/// Returns the saved messages that must never be late. A request that spans a disk loss or a second signing is exempt,
 /// because its retry can find the message delivered after the sender has already forked.
 fn list_confirmed_ids(scenario: &Scenario, history: &History) -> HashSet<MessageId> {
     let mut ids = HashSet::new();
     for node in &history.nodes {
         let disk_losses = node.logs().skip(1).map(|log| log.opened_at);
-        let fork_times: Vec<_> = disk_losses.chain(history.rosters.iter().map(|(signed_at, _)| *signed_at)).collect();
+        let fork_times: Vec<_> = disk_losses.chain(node.resign_times.iter().copied()).collect();
         for saved in &node.confirmations {
             let requested_at = scenario.publications.get(saved.publication as usize).map_or(saved.at, |item| item.at);
             if !fork_times.iter().any(|time| (requested_at..saved.at).contains(time)) {

@@ -101,9 +101,8 @@ fn check_signatures(scenario: &Scenario, history: &History, violations: &mut Vio
     for (sender, versions) in by_sender {
         let first_keys = scenario.derive_key(sender).public_keys();
         let to_item = |version: &Version| {
-            let roster = history.rosters.iter().find(|(_, roster)| roster.version == version.slot.seq.roster_version());
-            let keys =
-                roster.and_then(|(_, roster)| roster.members.get(sender)).map_or(first_keys, |member| member.keys);
+            let roster = history.rosters.iter().find(|roster| roster.version == version.slot.seq.roster_version());
+            let keys = roster.and_then(|roster| roster.members.get(sender)).map_or(first_keys, |member| member.keys);
             batch::Item::from((
                 VerificationKeyBytes::from(keys.signing),
                 Signature::from(version.signature),

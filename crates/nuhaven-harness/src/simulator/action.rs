@@ -232,7 +232,6 @@ impl Simulation {
 
     fn sign_roster(&mut self, edit: impl FnOnce(&mut RosterDraft)) {
         let roster = self.roster().create_successor(self.scenario().derive_authority_seed(), edit);
-        self.roster_times.push(self.now());
         self.rosters.push(roster.expect("actions make only valid roster changes"));
     }
 

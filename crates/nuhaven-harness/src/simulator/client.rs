@@ -133,6 +133,7 @@ impl Client {
                 }
             }
             Event::Replaced { old, new } => {
+                self.history.resign_times.push(at);
                 if let Some((request, _)) = self.pending.remove(old) {
                     self.pending.insert(new.reference.id, (request, *new));
                 }

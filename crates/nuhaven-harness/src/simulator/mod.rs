@@ -65,8 +65,6 @@ pub struct Simulation {
     actions: VecDeque<(Duration, Action)>,
     /// Every roster that the authority has signed, in version order.
     rosters: Vec<SignedRoster>,
-    /// When each roster after the first was signed.
-    roster_times: Vec<Duration>,
     availability: action::Availability,
     /// The mean number of datagrams that an honest node received in each second of the schedule, cumulatively.
     datagram_totals: Vec<f64>,
@@ -100,7 +98,6 @@ impl Simulation {
             time: 0,
             actions: faults.into_iter().map(|fault| (fault.at, Action::Trace(fault.operation, fault.nodes))).collect(),
             rosters: vec![roster],
-            roster_times: Vec::new(),
             datagram_totals: Vec::new(),
         };
         (0..member_count).for_each(|index| simulation.register_process(index));

@@ -62,8 +62,7 @@ impl Simulation {
             self.nodes.into_par_iter().for_each(drop);
         }
         history.catalog = self.environment.catalog.into_inner();
-        history.rosters =
-            self.roster_times.into_iter().zip(self.rosters[1..].iter().map(|roster| roster.roster().clone())).collect();
+        history.rosters = self.rosters[1..].iter().map(|roster| roster.roster().clone()).collect();
 
         let scenario = &self.environment.scenario;
         let mut summary = check_history(scenario, &history);
