@@ -233,7 +233,12 @@ impl Context {
     }
 
     pub fn send_votes(&mut self, peer: MemberId, batch: &Arc<VoteBatch>) {
-        let frame = self.votes.encode_frame(self.now, peer, batch);
+        let frame = self.votes.encode_frame(
+            self.now,
+            peer,
+            batch,
+            nuhaven_proto::wire::get_tag_size(self.roster.members.len()),
+        );
         self.send_bytes(peer, Class::Vote, frame);
     }
 

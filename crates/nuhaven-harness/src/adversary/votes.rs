@@ -1,13 +1,13 @@
 //! Crafted vote frames. Each peer has its own stream, so different peers can get different votes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use nuhaven_proto::types::{MemberId, MessageRef, Now, Votes};
 use nuhaven_proto::wire::{
-    Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame, VoteQuery, VoteReply,
-    build_bitmap, encode_names, hash_group,
+    Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, TagKey, VoteFrame, VoteQuery,
+    VoteReply, build_bitmap, encode_names, hash_group,
 };
 
 pub const ALL_VOTES: Votes = Votes(Votes::ECHO.0 | Votes::READY.0 | Votes::COMMIT.0);
@@ -20,8 +20,7 @@ pub struct VoteBatch {
     entries: Vec<MessageRef>,
     votes: Votes,
     names: Vec<u8>,
-    group_sizes: Vec<u8>,
-    group_hashes: Vec<u8>,
+    tags: OnceLock<Vec<u8>>,
     bits: Vec<u8>,
 }
 
@@ -30,12 +29,10 @@ impl VoteBatch {
         entries.sort_unstable();
         entries.dedup();
         entries.truncate(MAX_FRAME_ENTRIES);
-        let ids: Vec<_> = entries.iter().map(|entry| entry.id.0).collect();
         Arc::new(Self {
             votes,
             names: encode_names(entries.iter().map(|entry| Name::from_slot(entry.slot))),
-            group_sizes: ids.chunks(GROUP_SIZE).map(|group| group.len() as u8).collect(),
-            group_hashes: ids.chunks(GROUP_SIZE).flat_map(|group| hash_group(SALT, group)).collect(),
+            tags: OnceLock::new(),
             bits: build_bitmap(&Vec::from_iter(0..entries.len() as u64)).1,
             entries,
         })
@@ -75,7 +72,7 @@ impl VoteStreams {
         self.streams.clear();
     }
 
-    pub fn encode_frame(&mut self, now: Now, peer: MemberId, batch: &Arc<VoteBatch>) -> Bytes {
+    pub fn encode_frame(&mut self, now: Now, peer: MemberId, batch: &Arc<VoteBatch>, tag_size: usize) -> Bytes {
         let create_stream = || Stream { id: now.unix_micros.to_le_bytes(), ..Stream::default() };
         let stream = self.streams.entry(peer).or_insert_with(create_stream);
         let (number, first_entry) = (stream.next_number, stream.next_entry);
@@ -87,13 +84,15 @@ impl VoteStreams {
         let frame = VoteFrame {
             stream: stream.id,
             number,
-            salt: SALT,
+            tag_seed: SALT,
             first_entry,
             // The maximum makes the receiver hold as much state as the format allows.
             retained_entries: first_entry.min((MAX_RETAINED_ENTRIES - batch.entries.len()) as u64) as u16,
             names: &batch.names,
-            group_sizes: &batch.group_sizes,
-            group_hashes: &batch.group_hashes,
+            tags: batch.tags.get_or_init(|| {
+                TagKey::from_seed(SALT)
+                    .encode_tags(&Vec::from_iter(batch.entries.iter().map(|entry| entry.id)), tag_size)
+            }),
             bitmaps: [Votes::ECHO, Votes::READY, Votes::COMMIT]
                 .map(|kind| if batch.votes.contains(kind) { bitmap } else { Bitmap::default() }),
         };

@@ -8,12 +8,11 @@ use rand::RngExt;
 
 use super::Engine;
 use super::tally::Handle;
-use crate::types::{Class, MemberId, MessageRef, Transmit, Votes};
-use crate::wire::{self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
+use crate::types::{Class, MemberId, MessageId, MessageRef, Transmit, Votes};
+use crate::wire::{
+    self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, TagKey, VoteFrame,
+};
 
-/// Entries of similar age are sorted by name in runs of this size. Longer runs encode shorter, but make more groups
-/// wait for a message that is still in transit.
-const AGE_CLASS_SIZE: usize = 3 * GROUP_SIZE;
 /// A later vote for an entry older than this introduces it again, which bounds every subscriber's memory.
 const MIN_ENTRY_LIFETIME: Duration = Duration::from_millis(1500);
 pub const MAX_RETAINED_FRAMES: usize = 32;
@@ -26,8 +25,20 @@ const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
 /// Approximate IP, UDP and transport bytes per packet.
 const PACKET_OVERHEAD: usize = 64;
 
+/// The part of a frame that is equal for all subscribers.
+struct SharedFrame {
+    number: u64,
+    first_entry: u64,
+    retained_entries: u16,
+    names: Vec<u8>,
+    ids: Vec<MessageId>,
+    bitmaps: [(u64, Vec<u8>); 3],
+}
+
 #[derive(Default)]
 pub struct Announcer {
+    /// At most one per member.
+    tag_keys: BTreeMap<MemberId, TagKey>,
     pub stream: Nonce,
     /// Expiry time by subscriber.
     pub subscribers: BTreeMap<MemberId, Duration>,
@@ -37,7 +48,7 @@ pub struct Announcer {
     entries: VecDeque<MessageRef>,
     next_frame: u64,
     /// The most recent frames, ending at `next_frame`: send time, first entry and encoding.
-    frames: VecDeque<(Duration, u64, Bytes)>,
+    frames: VecDeque<(Duration, u64, SharedFrame)>,
     /// The time that the last frame needed on two thirds of the uplink.
     transmission_time: Duration,
 }
@@ -67,17 +78,34 @@ impl Engine {
         self.liveness.sent_frame_count += 1;
         let mut byte_count = 0;
         for votes in votes.chunks(MAX_FRAME_ENTRIES) {
-            let bytes = self.build_frame(votes);
-            byte_count += (bytes.len() + PACKET_OVERHEAD) * self.announcer.subscribers.len();
-            let subscribers = self.announcer.subscribers.keys();
-            let transmits = subscribers.map(|&peer| Transmit { peer, class: Class::Vote, bytes: bytes.clone() });
-            self.output.transmits.extend(transmits);
+            self.build_frame(votes);
+            for peer in self.announcer.subscribers.keys().copied().collect::<Vec<_>>() {
+                let bytes = self.encode_frame(peer, self.announcer.frames.len() - 1);
+                byte_count += bytes.len() + PACKET_OVERHEAD;
+                self.output.transmits.push(Transmit { peer, class: Class::Vote, bytes });
+            }
         }
         let seconds = 1.5 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64;
         self.announcer.transmission_time = Duration::from_secs_f64(seconds);
     }
 
-    fn build_frame(&mut self, votes: &[(Handle, Votes)]) -> Bytes {
+    fn encode_frame(&mut self, peer: MemberId, frame_index: usize) -> Bytes {
+        let frame = &self.announcer.frames[frame_index].2;
+        let key = self.announcer.tag_keys.entry(peer).or_insert_with(|| TagKey::from_seed(self.rng.random()));
+        VoteFrame {
+            stream: self.announcer.stream,
+            number: frame.number,
+            tag_seed: key.seed,
+            first_entry: frame.first_entry,
+            retained_entries: frame.retained_entries,
+            names: &frame.names,
+            tags: &key.encode_tags(&frame.ids, wire::get_tag_size(self.roster.members.len())),
+            bitmaps: frame.bitmaps.each_ref().map(|(first_entry, bits)| Bitmap { first_entry: *first_entry, bits }),
+        }
+        .encode()
+    }
+
+    fn build_frame(&mut self, votes: &[(Handle, Votes)]) {
         let first_entry = self.announcer.next_entry;
         let lifetime = MIN_ENTRY_LIFETIME.max(self.vote_interval() * 8);
         let oldest_frame = self.announcer.frames.iter().find(|(sent_at, ..)| *sent_at + lifetime > self.now);
@@ -85,76 +113,46 @@ impl Engine {
             .map_or(first_entry, |&(_, entry, _)| entry)
             .max(first_entry.saturating_sub((MAX_RETAINED_ENTRIES - MAX_FRAME_ENTRIES) as u64));
 
-        let salt = self.rng.random();
-        let (mut names, mut group_sizes, mut group_hashes) = (Vec::new(), Vec::new(), Vec::new());
-        for group in self.group_new_entries(votes, oldest_entry) {
-            let ids: Vec<_> = group.iter().map(|&(_, handle)| self.table.get_id(handle).0).collect();
-            group_sizes.push(ids.len() as u8);
-            group_hashes.extend(wire::hash_group(salt, &ids));
-            for (name, handle) in group {
-                names.push(name);
-                self.table[handle].stream_entry = Some(self.announcer.next_entry);
-                self.announcer.next_entry += 1;
-                if self.announcer.entries.len() == MAX_RETAINED_ENTRIES {
-                    self.announcer.entries.pop_front();
-                }
-                self.announcer.entries.push_back(self.table[handle].reference);
+        let mut new_entries: Vec<_> = votes
+            .iter()
+            .filter(|&&(handle, _)| self.table[handle].stream_entry.is_none_or(|number| number < oldest_entry))
+            .map(|&(handle, _)| (Name::from_slot(self.table[handle].slot()), handle))
+            .collect();
+        new_entries.sort_unstable();
+        new_entries.dedup();
+        for &(_, handle) in &new_entries {
+            self.table[handle].stream_entry = Some(self.announcer.next_entry);
+            self.announcer.next_entry += 1;
+            if self.announcer.entries.len() == MAX_RETAINED_ENTRIES {
+                self.announcer.entries.pop_front();
             }
+            self.announcer.entries.push_back(self.table[handle].reference);
         }
         let bitmaps = [Votes::ECHO, Votes::READY, Votes::COMMIT].map(|kind| {
             let voted = votes.iter().filter(|(_, votes)| votes.contains(kind));
             wire::build_bitmap(&voted.filter_map(|&(handle, _)| self.table[handle].stream_entry).collect::<Vec<_>>())
         });
         let announcer = &mut self.announcer;
-        let bytes = VoteFrame {
-            stream: announcer.stream,
+        let frame = SharedFrame {
             number: announcer.next_frame,
-            salt,
             first_entry,
             retained_entries: (first_entry - oldest_entry) as u16,
-            names: &wire::encode_names(names),
-            group_sizes: &group_sizes,
-            group_hashes: &group_hashes,
-            bitmaps: bitmaps.each_ref().map(|(first_entry, bits)| Bitmap { first_entry: *first_entry, bits }),
-        }
-        .encode();
+            names: wire::encode_names(new_entries.iter().map(|&(name, _)| name)),
+            ids: new_entries.iter().map(|&(_, handle)| *self.table.get_id(handle)).collect(),
+            bitmaps,
+        };
         announcer.next_frame += 1;
         if announcer.frames.len() == MAX_RETAINED_FRAMES {
             announcer.frames.pop_front();
         }
-        announcer.frames.push_back((self.now, first_entry, bytes.clone()));
-        bytes
-    }
-
-    /// Groups the versions that subscribers have no entry for. A subscriber can check a group only when it knows all
-    /// of its ids, so rare messages get separate groups and the others are grouped by age.
-    fn group_new_entries(&self, votes: &[(Handle, Votes)], oldest_entry: u64) -> Vec<Vec<(Name, Handle)>> {
-        let mut new_entries: Vec<_> = votes
-            .iter()
-            .map(|&(handle, _)| (handle, &self.table[handle]))
-            .filter(|(_, entry)| entry.stream_entry.is_none_or(|number| number < oldest_entry))
-            .map(|(handle, entry)| {
-                let is_rare = entry.is_rare || self.has_evidence(entry.slot());
-                let timestamp = entry.header.as_ref().map(|header| header.timestamp_micros());
-                (is_rare, timestamp, Name::from_slot(entry.slot()), handle)
-            })
-            .collect();
-        new_entries.sort_unstable();
-        new_entries.dedup();
-        let mut groups = Vec::new();
-        for age_class in new_entries.chunk_by(|a, b| a.0 == b.0).flat_map(|entries| entries.chunks(AGE_CLASS_SIZE)) {
-            let mut entries: Vec<_> = age_class.iter().map(|&(_, _, name, handle)| (name, handle)).collect();
-            entries.sort_unstable();
-            groups.extend(entries.chunks(GROUP_SIZE).map(<[_]>::to_vec));
-        }
-        groups
+        announcer.frames.push_back((self.now, first_entry, frame));
     }
 
     pub(super) fn handle_frame_request(&mut self, peer: MemberId, first_number: u64, count: u8) {
         let oldest_number = self.announcer.next_frame - self.announcer.frames.len() as u64;
         let end_number = first_number.saturating_add(count.into()).min(self.announcer.next_frame);
         for number in first_number.max(oldest_number)..end_number {
-            let bytes = self.announcer.frames[(number - oldest_number) as usize].2.clone();
+            let bytes = self.encode_frame(peer, (number - oldest_number) as usize);
             if self.try_charge_bytes(peer, bytes.len() + PACKET_OVERHEAD) {
                 self.output.transmits.push(Transmit { peer, class: Class::Vote, bytes });
             }

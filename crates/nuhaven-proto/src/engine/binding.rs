@@ -1,6 +1,6 @@
 //! Receives vote frames, and binds each entry to a message id before any of its votes is counted.
 //!
-//! An entry is bound when its group's hash matches the ids that this node associates with the names, or when the
+//! An entry is bound when its tag matches an id that this node associates with its name, or when the
 //! voter states the id explicitly. Votes for an unbound entry wait in its cell.
 
 use std::collections::VecDeque;
@@ -14,13 +14,13 @@ use super::table::Table;
 use super::tally::{COMMIT, ECHO, Handle, READY, Tallies, Voter};
 use super::{Engine, HashMap};
 use crate::types::{MemberId, MessageRef, Votes};
-use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
+use crate::wire::{self, GROUP_SIZE, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, TagKey, VoteFrame};
 
 const MAX_UNBOUND_GROUPS_PER_VOTER: usize = 256;
 /// Bounds the index from unknown names to groups, which may hold keys of groups that no longer exist.
 const MAX_BLOCKED_KEYS: usize = 262_144;
-/// Combinations of known versions to try on a mismatch.
-const MAX_ALTERNATIVE_COUNT: usize = 8;
+/// Ids that one tag may be tested against. The failure bounds depend on this value.
+const MAX_TEST_COUNT: u8 = 2;
 /// A group that is unbound for this long is resolved by asking its voter for the ids.
 const EXPLICIT_REQUEST_DELAY: Duration = Duration::from_millis(600);
 const EXPLICIT_REQUEST_RATE: Rate = Rate::new(600.0, 1200.0);
@@ -42,32 +42,56 @@ pub struct VoteStream {
     cells: VecDeque<u32>,
     unbound_groups: Vec<UnboundGroup>,
     request_bucket: Bucket,
+    tag_key: Option<TagKey>,
 }
 
-#[derive(Clone, Copy)]
-struct Group {
-    first_entry: u64,
-    salt: Nonce,
-    hash: GroupHash,
+struct UnboundEntry {
+    tag: u64,
+    name: Name,
+    /// Index within the group.
+    offset: u8,
+    test_count: u8,
 }
 
+/// The unbound ones of up to [`GROUP_SIZE`] consecutive entries, which one request for explicit ids covers.
 struct UnboundGroup {
-    group: Group,
-    names: SmallVec<[Name; GROUP_SIZE]>,
+    first_entry: u64,
+    entries: SmallVec<[UnboundEntry; 4]>,
     request_at: Duration,
 }
 
-enum Resolution {
-    Bound([Handle; GROUP_SIZE]),
-    Unknown(Name),
-    Mismatch,
+impl UnboundGroup {
+    /// Returns the first entry and the size of the shortest range that covers `entries`.
+    fn get_request_range(&self) -> (u64, usize) {
+        let (first, last) = (self.entries[0].offset, self.entries[self.entries.len() - 1].offset);
+        (self.first_entry + u64::from(first), usize::from(last - first) + 1)
+    }
+}
+
+impl UnboundEntry {
+    #[inline]
+    fn test_version(&mut self, table: &Table, key: &TagKey, tag_size: usize, handle: Handle) -> bool {
+        let is_allowed = self.test_count < MAX_TEST_COUNT;
+        self.test_count += u8::from(is_allowed);
+        is_allowed && key.compute_tag(table.get_id(handle), tag_size) == self.tag
+    }
+
+    #[inline]
+    fn find_version(&mut self, table: &Table, key: &TagKey, tag_size: usize) -> Option<Handle> {
+        let preferred = table.find_by_name(self.name)?;
+        if self.test_version(table, key, tag_size, preferred) {
+            return Some(preferred);
+        }
+        let mut versions = table.get_versions(table[preferred].slot()).iter().copied();
+        versions.find(|&handle| handle != preferred && self.test_version(table, key, tag_size, handle))
+    }
 }
 
 pub struct Binding {
     /// The voter and first entry of the groups that wait for each unknown name.
     blocked: HashMap<Name, Vec<(MemberId, u64)>>,
     blocked_key_count: usize,
-    resolved: Vec<(MemberId, u64)>,
+    resolved: Vec<(Name, Handle, Vec<(MemberId, u64)>)>,
     request_bucket: Bucket,
     name_buffer: Vec<Name>,
 }
@@ -78,10 +102,10 @@ impl Binding {
         Self { blocked, blocked_key_count, resolved, request_bucket, name_buffer }
     }
 
-    pub fn mark_resolved(&mut self, name: Name) {
+    pub fn mark_resolved(&mut self, name: Name, handle: Handle) {
         let keys = self.blocked.remove(&name).unwrap_or_default();
         self.blocked_key_count -= keys.len();
-        self.resolved.extend(keys);
+        self.resolved.extend((!keys.is_empty()).then_some((name, handle, keys)));
     }
 }
 
@@ -91,7 +115,7 @@ impl VoteStream {
         if first_entry > self.first_entry {
             self.cells.drain(..self.cells.len().min((first_entry - self.first_entry) as usize));
             self.first_entry = first_entry;
-            self.unbound_groups.retain(|unbound| unbound.group.first_entry >= first_entry);
+            self.unbound_groups.retain(|unbound| unbound.first_entry >= first_entry);
         }
         let cell_count = end_entry.saturating_sub(self.first_entry) as usize;
         debug_assert!(cell_count <= MAX_RETAINED_ENTRIES);
@@ -121,52 +145,12 @@ impl VoteStream {
             }
         }
     }
-
-    fn take_unbound_group(&mut self, first_entry: u64) -> Option<UnboundGroup> {
-        let index = self.unbound_groups.iter().rposition(|unbound| unbound.group.first_entry == first_entry)?;
-        Some(self.unbound_groups.swap_remove(index))
-    }
-}
-
-fn resolve_group(table: &Table, group: Group, names: &[Name]) -> Resolution {
-    let mut handles = [Handle::INVALID; GROUP_SIZE];
-    for (handle, &name) in handles.iter_mut().zip(names) {
-        match table.find_by_name(name) {
-            Some(found) => *handle = found,
-            None => return Resolution::Unknown(name),
-        }
-    }
-    let is_match = |handles: &[Handle; GROUP_SIZE]| {
-        let mut ids = [[0; 32]; GROUP_SIZE];
-        for (id, &handle) in ids.iter_mut().zip(&handles[..names.len()]) {
-            *id = table.get_id(handle).0;
-        }
-        wire::hash_group(group.salt, &ids[..names.len()]) == group.hash
-    };
-    if is_match(&handles) {
-        return Resolution::Bound(handles);
-    }
-    let versions: Vec<_> =
-        handles[..names.len()].iter().map(|&handle| table.get_versions(table[handle].slot())).collect();
-    let combination_count = versions.iter().fold(1usize, |count, versions| count.saturating_mul(versions.len()));
-    let alternatives = (0..combination_count.min(MAX_ALTERNATIVE_COUNT)).map(|mut combination| {
-        let mut alternative = handles;
-        for (handle, versions) in alternative.iter_mut().zip(&versions) {
-            *handle = versions[combination % versions.len()];
-            combination /= versions.len();
-        }
-        alternative
-    });
-    alternatives
-        .filter(|alternative| *alternative != handles)
-        .find(is_match)
-        .map_or(Resolution::Mismatch, Resolution::Bound)
 }
 
 impl Engine {
     pub(super) fn handle_frame(&mut self, peer: MemberId, bytes: &[u8]) {
-        // An honest voter needs about 4 bytes per message, and at most 100 frames per second.
-        let bytes_per_second = f64::from(self.roster.budget.messages_per_second) * 12.0 + 32_768.0;
+        // An honest voter needs up to 12 bytes per message, and at most 100 frames per second.
+        let bytes_per_second = f64::from(self.roster.budget.messages_per_second) * 24.0 + 32_768.0;
         let rate = Rate::new(bytes_per_second, bytes_per_second * 4.0);
         let state = &mut self.peers[peer];
         if !state.is_voter
@@ -177,22 +161,25 @@ impl Engine {
         }
         let mut names = std::mem::take(&mut self.binding.name_buffer);
         match VoteFrame::decode(bytes, &mut names) {
-            Some(frame) => self.apply_frame(peer, &frame, &names),
-            None => self.counters.malformed_packets += 1,
+            Some(frame) if frame.tags.len() == names.len() * self.get_tag_size() => {
+                self.apply_frame(peer, &frame, &names)
+            }
+            _ => self.counters.malformed_packets += 1,
         }
         self.binding.name_buffer = names;
     }
 
-    fn apply_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>, mut names: &[Name]) {
+    fn apply_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>, names: &[Name]) {
         self.counters.vote_frames += 1;
         self.track_frame_number(peer, frame);
         let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
         self.get_stream(peer).advance_window(oldest_entry, frame.first_entry + names.len() as u64);
-        let mut first_entry = frame.first_entry;
-        for (&size, &hash) in frame.group_sizes.iter().zip(frame.group_hashes.as_chunks().0) {
-            let group_names = names.split_off(..size.into()).expect("decode checked the group sizes");
-            self.bind_new_group(peer, Group { first_entry, salt: frame.salt, hash }, group_names);
-            first_entry += u64::from(size);
+        let stream = self.get_stream(peer);
+        let key = stream.tag_key.filter(|key| key.seed == frame.tag_seed);
+        let key = *stream.tag_key.insert(key.unwrap_or_else(|| TagKey::from_seed(frame.tag_seed)));
+        for (offset, names) in (0..).step_by(GROUP_SIZE).zip(names.chunks(GROUP_SIZE)) {
+            let tags = &frame.tags[offset * self.get_tag_size()..];
+            self.bind_new_group(peer, &key, frame.first_entry + offset as u64, names, tags);
         }
 
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
@@ -226,45 +213,46 @@ impl Engine {
         }
     }
 
-    fn bind_new_group(&mut self, peer: MemberId, group: Group, names: &[Name]) {
-        let resolution = resolve_group(&self.table, group, names);
-        if let Resolution::Unknown(_) = resolution {
-            self.counters.blocked_groups += 1;
-            for &name in names {
-                if self.table.find_by_name(name).is_none() {
-                    self.record_name_claim(peer, name);
-                }
-            }
-        }
-        self.apply_resolution(peer, group, names, resolution, self.now + EXPLICIT_REQUEST_DELAY);
+    fn get_tag_size(&self) -> usize {
+        wire::get_tag_size(self.roster.members.len())
     }
 
-    fn apply_resolution(
-        &mut self,
-        peer: MemberId,
-        group: Group,
-        names: &[Name],
-        resolution: Resolution,
-        mut request_at: Duration,
-    ) {
-        match resolution {
-            Resolution::Bound(handles) => return self.bind_entries(peer, group.first_entry, &handles[..names.len()]),
-            _ if self.get_stream(peer).unbound_groups.len() >= MAX_UNBOUND_GROUPS_PER_VOTER => return,
-            Resolution::Unknown(name) => {
-                self.binding.blocked.entry(name).or_default().push((peer, group.first_entry));
-                self.binding.blocked_key_count += 1;
-            }
-            Resolution::Mismatch => {
-                self.counters.mismatched_groups += 1;
-                let is_requested = self.try_request_entries(peer, group.first_entry, names.len());
-                request_at = self.now + if is_requested { EXPLICIT_REQUEST_DELAY } else { Duration::ZERO };
+    fn bind_new_group(&mut self, peer: MemberId, key: &TagKey, first_entry: u64, names: &[Name], tags: &[u8]) {
+        let (tag_size, mut handles) = (self.get_tag_size(), [Handle::INVALID; GROUP_SIZE]);
+        let mut group =
+            UnboundGroup { first_entry, entries: SmallVec::new(), request_at: self.now + EXPLICIT_REQUEST_DELAY };
+        for (offset, &name) in names.iter().enumerate() {
+            let tag = wire::read_tag(&tags[offset * tag_size..], tag_size);
+            let mut entry = UnboundEntry { tag, name, offset: offset as u8, test_count: 0 };
+            match entry.find_version(&self.table, key, tag_size) {
+                Some(handle) => handles[offset] = handle,
+                None => group.entries.push(entry),
             }
         }
-        self.get_stream(peer).unbound_groups.push(UnboundGroup {
-            group,
-            names: SmallVec::from_slice(names),
-            request_at,
-        });
+        self.bind_entries(peer, first_entry, &handles[..names.len()]);
+        if group.entries.is_empty() {
+            return;
+        }
+        for entry in group.entries.iter().filter(|entry| entry.test_count == 0) {
+            self.record_name_claim(peer, entry.name);
+        }
+        if self.get_stream(peer).unbound_groups.len() >= MAX_UNBOUND_GROUPS_PER_VOTER {
+            return;
+        }
+        for entry in group.entries.iter().filter(|entry| entry.test_count < MAX_TEST_COUNT) {
+            self.binding.blocked.entry(entry.name).or_default().push((peer, first_entry));
+            self.binding.blocked_key_count += 1;
+        }
+        if group.entries.iter().any(|entry| entry.test_count > 0) {
+            self.counters.mismatched_groups += 1;
+            let (first_entry, count) = group.get_request_range();
+            if !self.try_request_entries(peer, first_entry, count) {
+                group.request_at = self.now;
+            }
+        } else {
+            self.counters.blocked_groups += 1;
+        }
+        self.get_stream(peer).unbound_groups.push(group);
         if self.binding.blocked_key_count > MAX_BLOCKED_KEYS {
             self.prune_blocked_keys();
         }
@@ -274,7 +262,7 @@ impl Engine {
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
         let stream = self.peers[peer].stream.get_or_insert_default();
         for (entry, &handle) in (first_entry..).zip(handles) {
-            if let Some(cell) = stream.get_cell(entry).filter(|cell| **cell >= UNBOUND) {
+            if let Some(cell) = stream.get_cell(entry).filter(|cell| **cell >= UNBOUND && handle != Handle::INVALID) {
                 let votes = Votes(std::mem::replace(cell, handle.0) as u8);
                 if !votes.is_empty() {
                     self.table.tallies.count_votes(handle, votes, &voter);
@@ -284,12 +272,31 @@ impl Engine {
     }
 
     pub(super) fn retry_resolved_groups(&mut self) {
-        while let Some((peer, first_entry)) = self.binding.resolved.pop() {
-            if let Some(UnboundGroup { group, names, request_at }) =
-                self.get_stream(peer).take_unbound_group(first_entry)
-            {
-                let resolution = resolve_group(&self.table, group, &names);
-                self.apply_resolution(peer, group, &names, resolution, request_at);
+        let tag_size = self.get_tag_size();
+        while let Some((name, handle, keys)) = self.binding.resolved.pop() {
+            if !self.table.contains(handle) {
+                continue;
+            }
+            for (peer, first_entry) in keys {
+                let Some(VoteStream { tag_key: Some(key), unbound_groups: groups, .. }) =
+                    self.peers[peer].stream.as_deref_mut()
+                else {
+                    continue;
+                };
+                let Some(index) = groups.iter().rposition(|group| group.first_entry == first_entry) else { continue };
+                let entries = &mut groups[index].entries;
+                let is_match = |entry: &mut UnboundEntry| {
+                    entry.name == name && entry.test_version(&self.table, key, tag_size, handle)
+                };
+                let Some(entry_index) = entries.iter_mut().position(is_match) else {
+                    groups[index].request_at = self.now;
+                    continue;
+                };
+                let offset = entries.remove(entry_index).offset;
+                if entries.is_empty() {
+                    groups.swap_remove(index);
+                }
+                self.bind_entries(peer, first_entry + u64::from(offset), &[handle]);
             }
         }
     }
@@ -312,8 +319,15 @@ impl Engine {
         entries: &[MessageRef],
     ) {
         let stream = self.peers[peer].stream.as_mut().filter(|stream| stream.id == stream_id);
-        let Some(unbound) = stream.and_then(|stream| stream.take_unbound_group(first_entry)) else { return };
-        for ((entry, &reference), name) in (first_entry..).zip(entries).zip(unbound.names) {
+        let Some(groups) = stream.map(|stream| &mut stream.unbound_groups) else { return };
+        let is_requested = |group: &UnboundGroup| {
+            let (first_unbound, count) = group.get_request_range();
+            (group.first_entry..first_unbound + count as u64).contains(&first_entry)
+        };
+        let Some(group) = groups.iter().rposition(is_requested).map(|index| groups.swap_remove(index)) else { return };
+        for UnboundEntry { name, offset, .. } in group.entries {
+            let entry = group.first_entry + u64::from(offset);
+            let Some(&reference) = entries.get(entry.wrapping_sub(first_entry) as usize) else { continue };
             if Name::from_slot(reference.slot) == name
                 && let Some(handle) = self.record_id_claim(peer, reference)
             {
@@ -330,7 +344,7 @@ impl Engine {
             let group_count = self.peers[peer].stream.as_ref().map_or(0, |stream| stream.unbound_groups.len());
             for group_index in 0..group_count {
                 let unbound = &self.get_stream(peer).unbound_groups[group_index];
-                let (first_entry, count) = (unbound.group.first_entry, unbound.names.len());
+                let (first_entry, count) = unbound.get_request_range();
                 if unbound.request_at > now {
                     continue;
                 }
@@ -350,7 +364,7 @@ impl Engine {
             keys.dedup();
             keys.retain(|&(peer, first_entry)| {
                 let mut groups = peers[peer].stream.iter().flat_map(|stream| &stream.unbound_groups);
-                groups.any(|unbound| unbound.group.first_entry == first_entry)
+                groups.any(|unbound| unbound.first_entry == first_entry)
             });
             !keys.is_empty()
         });

@@ -52,7 +52,7 @@ impl Engine {
             self.charge_entry(handle, owner);
             self.schedule_stall_check(handle);
         }
-        self.binding.mark_resolved(Name::from_slot(reference.slot));
+        self.binding.mark_resolved(Name::from_slot(reference.slot), handle);
         Some(handle)
     }
 

@@ -19,6 +19,8 @@ pub struct Bounds {
     honest_count: usize,
     byzantine_count: usize,
     double_echo_count: usize,
+    /// Honest votes that tag collisions may add to a count.
+    false_vote_count: usize,
 }
 
 pub struct SafetyBound {
@@ -38,6 +40,7 @@ impl Bounds {
             reliable_count: honest_count - offline_count.min((node_count * LOST_READY_PERCENT).div_ceil(100)),
             honest_count,
             byzantine_count,
+            false_vote_count: crate::wire::get_false_vote_allowance(node_count),
             double_echo_count: (node_count * DOUBLE_ECHO_PERCENT).div_ceil(100),
         }
     }
@@ -74,6 +77,7 @@ impl Bounds {
 
     /// Bound 1: a version echoed by a minority of honest nodes gets `ready_count` honest readies.
     fn bound_minority_spread(&self, echo: usize, feedback: usize, ready_count: usize) -> f64 {
+        let [echo, feedback] = [echo, feedback].map(|threshold| self.subtract_false_votes(threshold));
         let echo_count = (self.honest_count + self.double_echo_count) / 2;
         let by_echo = self.sample.log_at_least(echo_count + self.byzantine_count, echo);
         let by_feedback = self.sample.tabulate_at_least(feedback);
@@ -86,6 +90,7 @@ impl Bounds {
 
     /// Bound 2: a node decides while fewer than `ready_count` honest nodes are ready.
     fn bound_early_decision(&self, ready: usize, commit: usize, ready_count: usize) -> f64 {
+        let [ready, commit] = [ready, commit].map(|threshold| self.subtract_false_votes(threshold));
         let ready_sets = self.sample.log_choose(self.honest_count, ready_count - 1);
         let per_node = self.sample.log_at_least(ready_count - 1 + self.byzantine_count, ready);
         let terms = (0..=self.sample_size).map(|byzantine_hits| {
@@ -125,7 +130,12 @@ impl Bounds {
 
     /// Bound 5: the Byzantine members of some sample reach `feedback` on their own.
     pub fn bound_false_frontier(&self, feedback: usize) -> f64 {
-        (self.honest_count as f64).ln() + self.sample.log_at_least(self.byzantine_count, feedback)
+        (self.honest_count as f64).ln()
+            + self.sample.log_at_least(self.byzantine_count, self.subtract_false_votes(feedback))
+    }
+
+    fn subtract_false_votes(&self, threshold: usize) -> usize {
+        threshold.saturating_sub(self.false_vote_count).max(1)
     }
 }
 

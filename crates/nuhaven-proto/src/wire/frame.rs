@@ -1,7 +1,7 @@
 //! Vote frames.
 //!
 //! A voter numbers the message versions that it votes for consecutively within a stream, which lasts for one process.
-//! A frame introduces new entries by [`Name`], binds their ids with one salted hash per group, and casts votes as
+//! A frame introduces new entries by [`Name`], binds their ids with one keyed tag each, and casts votes as
 //! bitmaps over entry numbers.
 
 use bytes::Bytes;
@@ -43,17 +43,16 @@ impl Name {
 pub struct VoteFrame<'a> {
     pub stream: Nonce,
     pub number: u64,
-    pub salt: Nonce,
+    /// The seed of this link's [`TagKey`](super::TagKey). The transport encrypts it.
+    pub tag_seed: Nonce,
     /// Number of the first entry that this frame introduces.
     pub first_entry: u64,
     /// How many entries before `first_entry` this and later frames may refer to.
     pub retained_entries: u16,
     /// See [`encode_names`].
     pub names: &'a [u8],
-    /// The entry count of each group, from 1 to [`GROUP_SIZE`].
-    pub group_sizes: &'a [u8],
-    /// The concatenated [`GroupHash`] of each group.
-    pub group_hashes: &'a [u8],
+    /// The concatenated tags of the new entries.
+    pub tags: &'a [u8],
     /// Echo, ready and commit votes.
     #[serde(borrow)]
     pub bitmaps: [Bitmap<'a>; 3],
@@ -77,9 +76,6 @@ impl<'a> VoteFrame<'a> {
         let frame: Self = postcard::from_bytes(bytes).ok()?;
         decode_names(frame.names, names)?;
         let is_valid = frame.number.max(frame.first_entry) < MAX_NUMBER
-            && frame.group_hashes.len() == frame.group_sizes.len() * size_of::<GroupHash>()
-            && frame.group_sizes.iter().all(|&size| (1..=GROUP_SIZE).contains(&size.into()))
-            && frame.group_sizes.iter().map(|&size| usize::from(size)).sum::<usize>() == names.len()
             && usize::from(frame.retained_entries) + names.len() <= MAX_RETAINED_ENTRIES
             && frame
                 .bitmaps
@@ -157,17 +153,6 @@ mod tests {
         let mut names = Vec::new();
         decode_names(&encode_names(expected), &mut names).unwrap();
         assert_eq!(names, expected);
-    }
-
-    #[test]
-    fn decode_rejects_groups_that_do_not_cover_the_names() {
-        let names = encode_names([Name(1), Name(2)]);
-        let decode = |group_sizes| {
-            let bytes = VoteFrame { names: &names, group_sizes, group_hashes: &[0; 16], ..Default::default() }.encode();
-            VoteFrame::decode(&bytes, &mut Vec::new()).is_some()
-        };
-        assert!(decode(&[2]));
-        assert!(!decode(&[1]) && !decode(&[3]) && !decode(&[1, 1]));
     }
 
     #[test]
