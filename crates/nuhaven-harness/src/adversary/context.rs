@@ -11,7 +11,7 @@ use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit, Votes};
-use nuhaven_proto::wire::{Name, Packet, Target, VoteQuery};
+use nuhaven_proto::wire::{self, Name, Packet, Target, VoteQuery};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -194,6 +194,14 @@ impl Context {
 
     /// Sends `bytes` to random honest roots of the stripe of `slot`.
     pub fn inject_bytes(&mut self, slot: Slot, bytes: &Bytes) {
+        if bytes.len() >= *wire::MIN_CODED_SIZE {
+            let data_count = wire::get_data_count(bytes.len(), self.roster.members.len());
+            for shard in wire::encode_shards(bytes, data_count, data_count + 1) {
+                let relay = self.choose_honest_member();
+                self.send_bytes(relay, Class::Inject, shard);
+            }
+            return;
+        }
         let roots = self.topology.get_roots(self.topology.get_message_stripe(Name::from_slot(slot)));
         let roots: Vec<_> = roots.iter().copied().filter(|root| !self.is_colluder(*root)).collect();
         for root in roots.sample(&mut self.rng, INJECTION_COUNT) {

@@ -144,6 +144,16 @@ impl Protocol for ByzantineNode {
                     return;
                 }
             }
+            Class::Inject | Class::Push if nuhaven_proto::wire::is_shard(&bytes) => {
+                self.engine.handle_packet(now, peer, class, bytes);
+                if let Some(Ok(message)) = self.engine.take_restored_message().map(Message::decode)
+                    && !context.is_colluder(message.header().slot().sender)
+                {
+                    attack.handle_message(context, &message);
+                    context.record_message(message);
+                }
+                return;
+            }
             Class::Inject | Class::Push | Class::Pull => {
                 let Ok(message) = Message::decode(bytes.clone()) else { return };
                 if !context.is_colluder(peer) && !context.is_colluder(message.header().slot().sender) {

@@ -70,6 +70,7 @@ impl Engine {
         };
         let is_solicited = match arrival.class {
             Class::Pull => self.record_pull_response(peer, reference, arrival.message.is_some()),
+            _ if peer == self.member_id => true,
             class => self.record_push(peer, class, reference),
         };
         let entry = self.table.find(reference).map(|handle| &self.table[handle]);
@@ -158,6 +159,9 @@ impl Engine {
     /// Honest members relay only what they have verified.
     fn ban_forger(&mut self, peer: MemberId) {
         self.counters.invalid_signatures += 1;
+        if peer == self.member_id {
+            return;
+        }
         self.peers[peer].banned_until = self.now + FORGERY_BAN;
         self.drop_parent(peer);
     }

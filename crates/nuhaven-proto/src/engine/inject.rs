@@ -43,6 +43,9 @@ impl Injector {
 
 impl Engine {
     pub(super) fn inject_message(&mut self, handle: Handle, attempt_count: u32) {
+        if self.is_coded(handle) {
+            return self.disperse_message(handle, attempt_count);
+        }
         let Some(message) = self.load_message(handle) else { return };
         let (slot, topology) = (message.header().slot(), &self.relay.topology);
         let stripe = topology.get_message_stripe(Name::from_slot(slot));

@@ -16,6 +16,7 @@ mod binding;
 mod budget;
 mod cache;
 mod catch_up;
+mod coding;
 mod commit;
 mod compare;
 mod delivery;
@@ -124,6 +125,7 @@ pub struct Engine {
     binding: binding::Binding,
     cache: cache::Cache,
     catch_up: catch_up::CatchUp,
+    coding: coding::Coding,
     commits: commit::Commits,
     ingest: ingest::Ingest,
     injector: inject::Injector,
@@ -191,6 +193,7 @@ impl Engine {
             announcer: Default::default(),
             cache: Default::default(),
             catch_up: Default::default(),
+            coding: Default::default(),
             commits: Default::default(),
             injector: Default::default(),
             liveness: Default::default(),
@@ -291,6 +294,7 @@ impl Engine {
         self.admission.update_fair_level(self.now, &self.roster);
         self.retry_throttled();
         self.retry_injections();
+        self.maintain_coding();
         self.request_overdue_groups();
         self.check_stalls();
         self.check_outbox();
@@ -315,6 +319,7 @@ impl Protocol for Engine {
         match class {
             Class::Vote => self.handle_frame(peer, &bytes),
             Class::Control => self.handle_control(peer, &bytes),
+            Class::Inject | Class::Push if crate::wire::is_shard(&bytes) => self.handle_shard(peer, class, &bytes),
             Class::Inject | Class::Push | Class::Pull => self.handle_message(peer, class, bytes),
         }
     }

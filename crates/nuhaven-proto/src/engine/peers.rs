@@ -47,6 +47,7 @@ pub struct Peer {
     pub banned_until: Duration,
     /// Pulls that exist only because of this member's claims.
     pub claimed_pull_count: u16,
+    pub relay: super::coding::RelayRecord,
     pub frame_bucket: Bucket,
     work_bucket: Bucket,
     byte_bucket: Bucket,

@@ -9,7 +9,7 @@ use super::Engine;
 use super::tally::Handle;
 use crate::topology::{Role, Topology};
 use crate::types::{Class, MemberId, MessageRef, Transmit};
-use crate::wire::{Name, Packet};
+use crate::wire::{MIN_CODED_SIZE, Name, Packet};
 
 const ATTACH_TIMEOUT: Duration = Duration::from_millis(400);
 const ATTACH_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -94,7 +94,7 @@ impl Relay {
 impl Engine {
     pub(super) fn expects_push(&self, name: Name) -> bool {
         let attachment = &self.relay.attachments[self.relay.topology.get_message_stripe(name)];
-        attachment.role == Role::Root || !attachment.parents.is_empty()
+        *MIN_CODED_SIZE == 0 || attachment.role == Role::Root || !attachment.parents.is_empty()
     }
 
     /// Records a pushed or injected message before it is verified. Returns whether `peer` may send it.
@@ -124,6 +124,11 @@ impl Engine {
 
     /// Handles the first verified copy of a message.
     pub(super) fn handle_new_body(&mut self, handle: Handle, class: Class) {
+        if self.is_coded(handle) {
+            self.counters.pulled_messages += u64::from(class == Class::Pull);
+            self.counters.pushed_messages += u64::from(class != Class::Pull);
+            return;
+        }
         let (entry, miss_delay) = (&self.table[handle], MISS_DELAY + self.get_overload_delay());
         let name = Name::from_slot(entry.slot());
         let stripe = self.relay.topology.get_message_stripe(name);
@@ -154,6 +159,9 @@ impl Engine {
         let (slot, is_injected) = (entry.slot(), entry.is_injected);
         if slot.sender == self.member_id {
             self.inject_message(handle, 0);
+        }
+        if self.is_coded(handle) {
+            return;
         }
         let topology = &self.relay.topology;
         let stripe = topology.get_message_stripe(Name::from_slot(slot));
@@ -247,6 +255,9 @@ impl Engine {
     }
 
     pub(super) fn maintain_relay(&mut self) {
+        if *MIN_CODED_SIZE == 0 {
+            return;
+        }
         let now = self.now;
         self.relay.children.retain(|child| child.expires_at > now);
         let retry_delay = if self.liveness.is_network_busy { BUSY_RETRY_DELAY } else { IDLE_RETRY_DELAY };

@@ -5,10 +5,12 @@
 //! carry one encoded message.
 
 mod frame;
+mod shard;
 
 use bytes::Bytes;
 pub use frame::*;
 use serde::{Deserialize, Serialize};
+pub use shard::*;
 
 use crate::roster::RosterPacket;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
