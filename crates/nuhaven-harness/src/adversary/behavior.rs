@@ -103,6 +103,8 @@ pub enum Behavior {
     FloodSnapshot,
     /// Send full vote frames for unknown messages
     FloodVotes,
+    /// Return each shard to its sender only, so that the relay appears to work
+    Reflect,
 }
 
 impl Behavior {
@@ -159,7 +161,7 @@ mod tests {
     #[test]
     fn mixed_assigns_every_attack_in_a_large_coalition_and_over_the_seeds_of_a_small_one() {
         let expected = BTreeSet::from_iter(Behavior::Mixed.list_attacks());
-        assert_eq!(expected.len(), Behavior::value_variants().len() - Behavior::FAMILIES.len());
+        assert_eq!(expected.len(), Behavior::value_variants().len() - Behavior::FAMILIES.len() - 1);
         assert_eq!(BTreeSet::from_iter(Behavior::Mixed.assign_attacks(70, 5)), expected);
         assert_eq!(BTreeSet::from_iter((0..32).flat_map(|seed| Behavior::Mixed.assign_attacks(2, seed))), expected);
     }

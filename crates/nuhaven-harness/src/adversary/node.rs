@@ -47,6 +47,7 @@ pub(super) trait Attack: Send {
 fn create_attack(attack: Behavior) -> Box<dyn Attack> {
     match attack {
         Behavior::Silent => Box::new(relay::Silent),
+        Behavior::Reflect => Box::new(relay::Reflect),
         Behavior::DropLate => Box::new(relay::DropLate),
         Behavior::DropSome => Box::new(relay::DropSome),
         Behavior::DropRepeat => Box::new(relay::DropAndRepeat::default()),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuhaven_proto::types::{Class, Transmit};
+use nuhaven_proto::types::{Class, MemberId, Transmit};
 
 use super::context::Context;
 use super::node::Attack;
@@ -22,6 +22,19 @@ impl Attack for Silent {
 pub struct DropAll;
 
 impl Attack for DropAll {}
+
+/// Returns each shard to its sender and forwards it to no other member.
+pub struct Reflect;
+
+impl Attack for Reflect {
+    fn admit_packet(&mut self, context: &mut Context, peer: MemberId, class: Class, bytes: &Bytes) -> bool {
+        if class == Class::Inject && nuhaven_proto::wire::is_shard(bytes) {
+            context.counters.increment("reflected_shards");
+            context.send_bytes(peer, Class::Push, bytes.clone());
+        }
+        true
+    }
+}
 
 /// Gains children and a good record as a pull source before it drops.
 pub struct DropLate;

@@ -4,6 +4,7 @@
 //! relays require. Pull remains as the fallback.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +27,10 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 const ASSEMBLY_LIFETIME: Duration = Duration::from_secs(2);
 /// Relays are chosen at random, so each accepts this multiple of its mean share.
 const SHARE_MARGIN: f64 = 8.0;
+
+/// `NUHAVEN_FIXED_REDUNDANCY` trusts no relay. It costs bandwidth, and withstands relays that return a shard only to
+/// its sender; see `journal/dissemination-erasure-coding.md`.
+static IS_REDUNDANCY_FIXED: LazyLock<bool> = LazyLock::new(|| std::env::var_os("NUHAVEN_FIXED_REDUNDANCY").is_some());
 
 thread_local! {
     /// The decoder is not `Send`, so it cannot be a field of the engine.
@@ -100,7 +105,7 @@ impl Engine {
         probabilities[0] = 1.0;
         let mut relays = Vec::new();
         for &relay in candidates.iter().cycle().take(MAX_SHARD_COUNT) {
-            let is_trusted = self.peers[relay].relay.is_proven && attempt_count == 0;
+            let is_trusted = self.peers[relay].relay.is_proven && attempt_count == 0 && !*IS_REDUNDANCY_FIXED;
             let loss = if is_trusted { PROVEN_RELAY_LOSS } else { UNKNOWN_RELAY_LOSS };
             let mut previous = 0.0;
             for probability in &mut probabilities {
@@ -189,7 +194,14 @@ impl Engine {
         let overdue: Vec<_> = self.coding.dispersals.extract_if(.., |_, dispersal| dispersal.deadline <= now).collect();
         for (code, Dispersal { handle, attempt_count, awaited, returned_count, .. }) in overdue {
             awaited.into_iter().for_each(|relay| self.peers[relay].relay.suspected_until = now + SUSPICION_DURATION);
-            if returned_count < code.data_count
+            if *IS_REDUNDANCY_FIXED && returned_count >= code.data_count {
+                // Only echoes prove that other members received the shards.
+                let deadline = now + RETURN_TIMEOUT / 2;
+                self.coding.dispersals.insert(
+                    code,
+                    Dispersal { handle, deadline, attempt_count, awaited: Vec::new(), returned_count: 0 },
+                );
+            } else if returned_count < code.data_count
                 && attempt_count + 1 < MAX_ATTEMPT_COUNT
                 && self.table.get(handle).is_some_and(|entry| !entry.is_decided && !entry.is_closed)
                 && !self.is_popular(handle)
