@@ -1,6 +1,6 @@
 //! Erasure-coded two-hop relay: a sender gives each shard to a random relay, which forwards it to every member.
 //!
-//! The sender learns which relays work from the shards that come back, and adds only the redundancy that the chosen
+//! The sender learns which relays work from the shards that they forward to it, and adds only the redundancy that the chosen
 //! relays require. Pull remains as the fallback.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -40,7 +40,8 @@ thread_local! {
 /// Per-member state.
 #[derive(Default)]
 pub struct RelayRecord {
-    is_proven: bool,
+    /// Other senders' shards that this member has forwarded to this node.
+    forwarded_count: u64,
     suspected_until: Duration,
     inject_bucket: Bucket,
     push_bucket: Bucket,
@@ -61,6 +62,7 @@ pub struct Coding {
     assemblies: BTreeMap<Code, Option<Vec<(u8, Bytes)>>>,
     expirations: VecDeque<(Duration, Code)>,
     last_restored: Option<Bytes>,
+    forwarded_total: u64,
 }
 
 impl Engine {
@@ -92,9 +94,12 @@ impl Engine {
 
     /// Adds random relays until `data_count` of them are likely to work. In a small network a relay may repeat.
     fn choose_relays(&mut self, data_count: usize, attempt_count: u32) -> Vec<MemberId> {
+        let mean_count = self.coding.forwarded_total / self.peers.len() as u64;
         let (mut candidates, suspected): (Vec<_>, Vec<_>) =
             self.roster.active_ids().filter(|&member| member != self.member_id).partition(|&member| {
-                self.peers[member].is_responsive(self.now) && self.peers[member].relay.suspected_until <= self.now
+                self.peers[member].is_responsive(self.now)
+                    && self.peers[member].relay.suspected_until <= self.now
+                    && self.peers[member].relay.forwarded_count >= mean_count / 4
             });
         if candidates.len() < suspected.len() {
             candidates.extend(suspected);
@@ -105,7 +110,7 @@ impl Engine {
         probabilities[0] = 1.0;
         let mut relays = Vec::new();
         for &relay in candidates.iter().cycle().take(MAX_SHARD_COUNT) {
-            let is_trusted = self.peers[relay].relay.is_proven && attempt_count == 0 && !*IS_REDUNDANCY_FIXED;
+            let is_trusted = self.peers[relay].relay.forwarded_count > 0 && attempt_count == 0 && !*IS_REDUNDANCY_FIXED;
             let loss = if is_trusted { PROVEN_RELAY_LOSS } else { UNKNOWN_RELAY_LOSS };
             let mut previous = 0.0;
             for probability in &mut probabilities {
@@ -141,7 +146,6 @@ impl Engine {
                 if let Some(index) = dispersal.awaited.iter().position(|&relay| relay == peer) {
                     dispersal.awaited.swap_remove(index);
                     dispersal.returned_count += 1;
-                    self.peers[peer].relay.is_proven = true;
                 }
             }
             None => self.add_shard(peer, class, &shard, bytes),
@@ -160,11 +164,10 @@ impl Engine {
     }
 
     fn add_shard(&mut self, peer: MemberId, class: Class, shard: &Shard<'_>, bytes: &Bytes) {
-        let Coding { assemblies, expirations, .. } = &mut self.coding;
-        let is_corroborated = assemblies.contains_key(&shard.code);
-        // Forwarding other senders' shards also proves a relay, so a sender with little traffic learns quickly.
-        self.peers[peer].relay.is_proven |= is_corroborated && class == Class::Push;
-        if !is_corroborated {
+        let Coding { assemblies, expirations, forwarded_total, .. } = &mut self.coding;
+        self.peers[peer].relay.forwarded_count += u64::from(class == Class::Push);
+        *forwarded_total += u64::from(class == Class::Push);
+        if !assemblies.contains_key(&shard.code) {
             expirations.push_back((self.now + ASSEMBLY_LIFETIME, shard.code));
         }
         let assembly = assemblies.entry(shard.code).or_insert(Some(Vec::new()));
