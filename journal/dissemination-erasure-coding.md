@@ -1,7 +1,7 @@
 # Dissemination: striped trees or erasure-coded two-hop relay
 
 **Decision: trees with pull stay**, because the target is 3,000 nodes. Up to 400 nodes, coding every message has clearly lower
-latency under attack. It costs about 40% more ingress and 55% more CPU, and by calculation it needs 90% of a 200 Mbit/s uplink at 3,000.
+latency under attack. It costs 27 to 45% more ingress and 55% more CPU, and by calculation it needs 90% of a 200 Mbit/s uplink at 3,000.
 
 **Problem.** A Byzantine parent costs its children a timeout and a pull. An honest relay needs 52 ms to send one 64 KiB message to
 20 children. Coding spreads each message over many relays, so neither should matter.
@@ -40,7 +40,7 @@ No run in the table had a violation. Columns other than p99 are means over the s
 | 400 | mixed | large coded | 843 | 1,197 | 1.79 | 3.12 | 6.1 |
 | 400 | mixed | all coded | 620 | 907 | 2.09 | 3.99 | 8.2 |
 
-Runs this short are dominated by the time in which the trees replace Byzantine parents, so they show the trees at their worst.
+Runs this short include the time in which the trees replace Byzantine parents. Longer runs may favor the trees more; none was made.
 
 ## Choosing the redundancy
 
@@ -85,8 +85,8 @@ scales the simulated 1.2 copies. Votes add 34 Mbit/s and 4,100 datagrams/s in ea
 | Uplink time for one forwarded item | 52 ms for 64 KiB, 1 ms for 1 KiB | 180 ms per shard | 180 ms per shard |
 
 A relay handles four shards per second, so shards share no datagram or system call, and each occupies its uplink for 180 ms.
-At 90% utilization these bursts queue behind each other, which would cancel the gain measured at 100 nodes.
+At 90% utilization these bursts queue behind each other, which would probably cancel the gain measured at 100 nodes.
 
-**Large messages only.** With silent members this lowers p99 by 50 to 145 ms at 100 nodes, which confirms that store-and-forward
+**Large messages only.** With silent members this lowers p99 by 50 to 145 ms at 100 nodes, which suggests that store-and-forward
 is part of the trees' tail. Under `withhold` it gains nothing, since 97% of the messages still pass through Byzantine parents, and
 at 400 nodes it gains nothing under `mixed`. That does not pay for a second mechanism and 14% more CPU.

@@ -60,5 +60,5 @@ Tags save the SHA-256, but a voter computes one per subscriber and entry, and en
 
 - The wrong guess was that blocked groups cause the tail under `withhold`. With tags that p99 is no lower. The tail is
   late payloads: [other dissemination](dissemination-erasure-coding.md) removes it with the hashes unchanged.
-- Blocked groups do cost median latency: 15 to 70 ms at 100 nodes and 86 ms at 400.
+- Blocked groups do cost median latency: 19 to 70 ms (against 32-bit tags) at 100 nodes and 86 ms at 400.
 - Tags also weaken the guarantee, from 1e-12 for all messages together to below 1e-9 for each.
