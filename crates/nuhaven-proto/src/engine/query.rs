@@ -18,6 +18,8 @@ use crate::wire::{
 
 /// A query goes to the whole sample, so these intervals bound its packet rate.
 const URGENT_INTERVAL: Duration = Duration::from_millis(250);
+/// On a busy network frames carry nearly all votes, and queries may add 500 packets per second.
+const BUSY_INTERVAL_PER_VOTER: Duration = Duration::from_millis(2);
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(2);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OUTSTANDING_QUERIES: usize = 64;
@@ -109,7 +111,10 @@ impl Engine {
             let byte_count = self.send_query(slots);
             transmission_time +=
                 Duration::from_secs_f64(2.0 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64);
-            let interval = URGENT_INTERVAL.min(self.vote_interval() * 2);
+            let mut interval = URGENT_INTERVAL.min(self.vote_interval() * 2);
+            if self.liveness.is_network_busy && !self.is_catching_up() {
+                interval = interval.max(BUSY_INTERVAL_PER_VOTER * self.voters.len() as u32);
+            }
             self.queries.urgent_timer.due_at = self.now + interval.max(transmission_time);
             if transmission_time >= interval {
                 break;

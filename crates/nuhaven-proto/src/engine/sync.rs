@@ -115,6 +115,12 @@ impl Engine {
         Duration::from_secs_f64(byte_count as f64 / self.settings.uplink_bytes_per_second as f64)
     }
 
+    /// Returns whether this node is fetching what it missed in an outage, rather than a few late messages.
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.is_recovering()
+            || self.lagging_since.is_some_and(|since| since <= self.sync.round_timer.due_at + ROUND_LIFETIME)
+    }
+
     pub(super) fn is_round_open(&self) -> bool {
         self.sync.round.as_ref().is_some_and(|round| !round.is_complete)
     }
