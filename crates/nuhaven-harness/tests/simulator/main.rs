@@ -2,6 +2,7 @@
 
 mod bounds;
 mod byzantine;
+mod catch_up;
 mod faults;
 mod model;
 mod rosters;

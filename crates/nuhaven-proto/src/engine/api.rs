@@ -53,6 +53,8 @@ pub struct Settings {
     pub uplink_bytes_per_second: u64,
     /// Whether this node accepts children in a relay tree.
     pub is_relay: bool,
+    /// The byte limit of the log. Catch-up holds about a quarter of it in undelivered messages at most.
+    pub retention_bytes: u64,
 }
 
 impl Default for Settings {
@@ -62,6 +64,7 @@ impl Default for Settings {
             batch_interval: Duration::from_millis(20),
             uplink_bytes_per_second: 25_000_000,
             is_relay: true,
+            retention_bytes: u64::MAX,
         }
     }
 }

@@ -88,6 +88,10 @@ impl Engine {
         if let Body::Cached(message) = &entry.body {
             self.storage.append(Record::Message(message));
             self.commits.record_message(message);
+            if entry.is_backlog && entry.backlog_size == 0 {
+                entry.backlog_size = message.bytes().len() as u32;
+                self.catch_up.record_stored_message(entry.backlog_size);
+            }
             entry.header = Some(message.header().to_detached());
             entry.body = Body::Stored;
         }
@@ -113,6 +117,7 @@ impl Engine {
         self.table.tallies.stop_counting(handle);
         let entry = &mut self.table[handle];
         entry.is_closed = true;
+        self.catch_up.held_bytes -= u64::from(std::mem::take(&mut entry.backlog_size));
         if let Some(header) = &mut entry.header {
             if std::mem::take(&mut entry.is_admitted) {
                 self.admission.release(header);

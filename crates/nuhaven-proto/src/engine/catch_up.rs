@@ -8,21 +8,24 @@ use rand::seq::IndexedRandom;
 use super::Engine;
 use super::rate::Timer;
 use super::tally::{Handle, MAX_ENTRY_COUNT};
+use crate::message::MAX_PAYLOAD_SIZE;
 use crate::storage::Gap;
 use crate::types::{MemberId, MessageId, Slot};
 use crate::wire::Target;
 
 /// Undelivered backlog messages to hold, divided among incarnations in proportion to their backlog. As many again
 /// are divided in proportion to recent progress, which favors an incarnation that the others wait for.
-const LOOKAHEAD_MESSAGES: u64 = 16_384;
-/// With a larger backlog the node stops receiving live traffic, and uses its whole link to catch up.
-const FAR_BEHIND_MESSAGES: u64 = 32_768;
-const CAUGHT_UP_MESSAGES: u64 = 4096;
+const MAX_LOOKAHEAD_MESSAGES: u64 = 16_384;
+/// Undelivered messages are exempt from retention and displace delivered ones that clients have not read yet, so the
+/// lookahead is also limited to `retention_bytes` divided by this.
+const RETENTION_DIVISOR: u64 = 8;
+/// The mean message size covers about this many messages.
+const SIZE_SAMPLE_COUNT: u64 = 256;
 /// Bounds of the number of outstanding pulls.
 const MIN_WINDOW: f32 = 32.0;
 const INITIAL_WINDOW: f32 = 256.0;
 const MAX_WINDOW: f32 = 4096.0;
-/// The window shrinks while responses queue for longer than this.
+/// The window shrinks while responses queue for longer than this and than half of the round trip.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const SLOTS_PER_REQUEST: usize = 12;
 const FETCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -31,6 +34,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const GAP_ATTEMPT_COUNT: u32 = 6;
 /// Gaps per chain in one check. A pruned range has many if this node holds scattered messages of it.
 const MAX_GAP_PASS_COUNT: usize = 64;
+/// The same once this catch-up has found a gap. Peers keep pruning, so further waiting would lose more history.
+const REPEATED_GAP_ATTEMPT_COUNT: u32 = 3;
 
 #[derive(Default)]
 struct ChainTarget {
@@ -40,11 +45,18 @@ struct ChainTarget {
     recent_progress: u32,
     /// The last index that `feedback_threshold` members have pruned, and its id if they agree on one.
     floor: Option<(u32, Option<MessageId>)>,
+    /// Of the messages up to `floor`, only the first is pulled. The lookahead starts above it, so that those messages
+    /// arrive before peers prune them too.
+    is_probing: bool,
 }
 
 impl ChainTarget {
     fn backlog(&self) -> u64 {
         (self.last_index + 1 - self.next_index).into()
+    }
+
+    fn first_fetch_index(&self) -> u32 {
+        self.floor.filter(|_| self.is_probing).map_or(0, |(index, _)| index + 1).max(self.next_index)
     }
 }
 
@@ -56,6 +68,11 @@ pub struct CatchUp {
     has_unfetched: bool,
     /// Part of the present backlog is pruned at peers.
     has_floor: bool,
+    has_gap: bool,
+    /// Size of the undelivered backlog messages in the log.
+    pub held_bytes: u64,
+    /// Number and total size of recent backlog messages.
+    size_sample: (u64, u64),
     fetch_timer: Timer,
     decay_timer: Timer,
     progressed_at: Duration,
@@ -63,6 +80,8 @@ pub struct CatchUp {
     pub is_far_behind: bool,
     /// The last round did not cover everything, so another follows when its targets are reached.
     pub needs_round: bool,
+    /// A message that no peer serves may have been pruned since the last round.
+    needs_floors: bool,
 }
 
 impl CatchUp {
@@ -73,6 +92,11 @@ impl CatchUp {
     /// Returns whether `feedback_threshold` members have pruned `slot`.
     pub fn is_pruned(&self, slot: Slot) -> bool {
         self.targets.get(&slot.chain()).and_then(|target| target.floor).is_some_and(|(index, _)| slot.index() <= index)
+    }
+
+    /// Returns whether `slot` is pruned and the next to deliver in its incarnation.
+    pub fn is_pruned_head(&self, slot: Slot) -> bool {
+        self.is_pruned(slot) && self.targets[&slot.chain()].next_index == slot.index()
     }
 
     pub fn list_targets(&self) -> Vec<Slot> {
@@ -90,24 +114,47 @@ impl CatchUp {
     pub fn set_floor(&mut self, last_pruned: Slot, last_id: Option<MessageId>) {
         if let Some(target) = self.targets.get_mut(&last_pruned.chain()) {
             self.has_floor = true;
+            target.is_probing |= target.next_fetch_index == target.next_index;
             target.floor = target.floor.max(Some((last_pruned.index(), last_id)));
         }
+    }
+
+    pub fn record_stored_message(&mut self, size: u32) {
+        self.held_bytes += u64::from(size);
+        let (count, bytes) = (self.size_sample.0 + 1, self.size_sample.1 + u64::from(size));
+        self.size_sample = if count < 2 * SIZE_SAMPLE_COUNT { (count, bytes) } else { (count / 2, bytes / 2) };
+    }
+
+    /// Returns the number of messages that are expected to fit in `max_bytes`.
+    fn get_lookahead(&self, max_bytes: u64) -> u64 {
+        let mean_size = (self.size_sample.1 + MAX_PAYLOAD_SIZE as u64) / (self.size_sample.0 + 1);
+        (max_bytes / mean_size).clamp(MIN_WINDOW as u64, MAX_LOOKAHEAD_MESSAGES)
     }
 
     pub fn record_progress(&mut self, now: Duration, last: Slot) {
         let Some(target) = self.targets.get_mut(&last.chain()) else { return };
         self.progressed_at = now;
         target.next_index = last.index() + 1;
-        target.next_fetch_index = target.next_fetch_index.max(target.next_index);
+        if target.next_fetch_index < target.next_index || target.next_index < target.first_fetch_index() {
+            (target.next_fetch_index, self.has_unfetched) = (target.next_index, true);
+        }
+        target.is_probing = false;
         target.recent_progress += 1;
         if last.index() >= target.last_index {
             self.targets.remove(&last.chain());
         }
     }
 
-    pub fn record_response(&mut self, now: Duration, queue_delay: Duration) {
+    pub fn record_refusal(&mut self) {
+        // Refusals of pruned messages do not indicate busy peers.
+        if !self.has_floor {
+            self.window = (self.window - 0.5).max(MIN_WINDOW);
+        }
+    }
+
+    pub fn record_response(&mut self, now: Duration, queue_delay: Duration, round_trip_time: Duration) {
         self.responded_at = now;
-        let step = (1.0 - queue_delay.div_duration_f32(TARGET_QUEUE_DELAY)).max(-1.0) / 2.0;
+        let step = (1.0 - queue_delay.div_duration_f32(TARGET_QUEUE_DELAY.max(round_trip_time / 2))).max(-1.0) / 2.0;
         self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
     }
 }
@@ -122,6 +169,7 @@ impl Engine {
         }
         if catch_up.targets.is_empty() {
             (catch_up.window, catch_up.progressed_at, catch_up.has_floor) = (INITIAL_WINDOW, self.now, false);
+            catch_up.has_gap = false;
         }
         let new_target = ChainTarget { next_index, next_fetch_index: next_index, ..ChainTarget::default() };
         catch_up.targets.entry(slot.chain()).or_insert(new_target).last_index = slot.index();
@@ -162,11 +210,15 @@ impl Engine {
     fn take_slots_to_fetch(&mut self) -> Vec<Slot> {
         let catch_up = &mut self.catch_up;
         let room = (catch_up.window as usize).saturating_sub(self.pulls.backlog_count);
-        if room < SLOTS_PER_REQUEST {
+        if room < SLOTS_PER_REQUEST || self.commits.is_congested() {
             return Vec::new();
         }
         let total_backlog = catch_up.backlog().max(1);
         let total_progress = catch_up.targets.values().map(|target| u64::from(target.recent_progress)).sum::<u64>();
+        let lookahead_bytes = self.settings.retention_bytes / RETENTION_DIVISOR;
+        let total_lookahead = catch_up.get_lookahead(lookahead_bytes);
+        // Without room, only the message that unblocks each chain is fetched.
+        let is_full = self.table.len() > MAX_ENTRY_COUNT / 2 || catch_up.held_bytes > 3 * lookahead_bytes;
         let mut candidates = Vec::new();
         catch_up.has_unfetched = false;
         for (chain, target) in
@@ -174,13 +226,13 @@ impl Engine {
         {
             catch_up.has_unfetched = true;
             let lookahead = 2
-                + LOOKAHEAD_MESSAGES * target.backlog() / total_backlog
-                + LOOKAHEAD_MESSAGES * u64::from(target.recent_progress) / total_progress.max(LOOKAHEAD_MESSAGES / 4);
-            // With a nearly full table only the message that unblocks each chain is fetched.
-            let lookahead = if self.table.len() > MAX_ENTRY_COUNT / 2 { 1 } else { lookahead as u32 };
-            let end_index = (target.last_index + 1).min(target.next_index + lookahead);
-            candidates.extend((target.next_fetch_index..end_index).take(room).map(|index| {
-                ((u64::from(2 * (index - target.next_index) + 1) << 20) / u64::from(lookahead), chain.with_index(index))
+                + total_lookahead * target.backlog() / total_backlog
+                + total_lookahead * u64::from(target.recent_progress) / total_progress.max(total_lookahead / 4);
+            let lookahead = if is_full { 1 } else { lookahead as u32 };
+            let first_index = target.first_fetch_index();
+            let end_index = (target.last_index + 1).min(first_index + lookahead);
+            candidates.extend((target.next_fetch_index.max(first_index)..end_index).take(room).map(|index| {
+                ((u64::from(2 * (index - first_index) + 1) << 20) / u64::from(lookahead), chain.with_index(index))
             }));
         }
         if candidates.len() > room {
@@ -196,7 +248,7 @@ impl Engine {
         slots
     }
 
-    fn choose_backlog_holder(&mut self) -> Option<MemberId> {
+    pub(super) fn choose_backlog_holder(&mut self) -> Option<MemberId> {
         let candidates = self.voters.sample(&mut self.rng, 3).copied();
         candidates.min_by_key(|&member| {
             (self.peers[member].unanswered_since.is_some(), self.peers[member].get_pull_cost(self.now))
@@ -204,34 +256,54 @@ impl Engine {
     }
 
     pub(super) fn maintain_catch_up(&mut self) {
+        self.shorten_bulk_timeouts();
         let backlog = self.catch_up.backlog();
         let CatchUp { progressed_at, responded_at, .. } = self.catch_up;
         let is_stalled =
             backlog > 0 && self.now >= responded_at.clamp(progressed_at, progressed_at + STALL_TIMEOUT) + STALL_TIMEOUT;
-        let is_round_due = is_stalled || (self.catch_up.needs_round && backlog < CAUGHT_UP_MESSAGES);
+        let lookahead = self.catch_up.get_lookahead(self.settings.retention_bytes / RETENTION_DIVISOR);
+        let is_nearly_caught_up = backlog < lookahead.min(MAX_LOOKAHEAD_MESSAGES / 4);
+        let is_round_due =
+            is_stalled || self.catch_up.needs_floors || (self.catch_up.needs_round && is_nearly_caught_up);
         if is_round_due && !self.is_round_open() && self.start_round() {
-            (self.catch_up.needs_round, self.catch_up.progressed_at) = (false, self.now);
+            self.catch_up.needs_round &= !is_nearly_caught_up;
+            (self.catch_up.needs_floors, self.catch_up.progressed_at) = (false, self.now);
         }
-        let is_far_behind =
-            if self.catch_up.is_far_behind { backlog >= CAUGHT_UP_MESSAGES } else { backlog > FAR_BEHIND_MESSAGES };
+        // With a larger backlog the node stops receiving live traffic, and uses its whole link to catch up.
+        let is_far_behind = if self.catch_up.is_far_behind { !is_nearly_caught_up } else { backlog > 2 * lookahead };
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, backlog, "switching between live traffic and bulk catch-up");
             self.catch_up.needs_round |= is_far_behind;
             self.send_probes(self.voters.clone(), None);
             self.refresh_parents();
         }
-        if self.catch_up.decay_timer.try_fire(self.now, Duration::from_millis(500)) {
+        let is_decay_due = self.catch_up.decay_timer.try_fire(self.now, Duration::from_millis(500));
+        if is_decay_due {
             self.catch_up.targets.values_mut().for_each(|target| target.recent_progress /= 2);
-            for _ in 0..MAX_GAP_PASS_COUNT {
-                let skipped_count = self.counters.skipped_messages;
-                for chain in self.catch_up.targets.keys().copied().collect::<Vec<_>>() {
-                    self.check_chain_head(chain);
-                }
-                if self.counters.skipped_messages == skipped_count {
-                    break;
-                }
-                self.apply_rules();
+        }
+        if is_decay_due || self.catch_up.has_floor {
+            self.check_chain_heads();
+        }
+    }
+
+    fn check_chain_heads(&mut self) {
+        for _ in 0..MAX_GAP_PASS_COUNT {
+            let skipped_count = self.counters.skipped_messages;
+            for chain in self.catch_up.targets.keys().copied().collect::<Vec<_>>() {
+                self.check_chain_head(chain);
             }
+            if self.counters.skipped_messages == skipped_count {
+                break;
+            }
+            self.cancel_skipped_pulls();
+            self.apply_rules();
+        }
+    }
+
+    fn cancel_skipped_pulls(&mut self) {
+        let is_skipped = |target: &Target| matches!(*target, Target::Slot(slot) if self.frontier.contains(slot));
+        for target in self.pulls.by_target.keys().copied().filter(is_skipped).collect::<Vec<_>>() {
+            self.remove_pull(target);
         }
     }
 
@@ -240,20 +312,26 @@ impl Engine {
         let Some(target) = self.catch_up.targets.get_mut(&chain) else { return };
         let head = chain.with_index(target.next_index);
         let entry = self.table.find_by_slot(head).map(|handle| &self.table[handle]).filter(|entry| entry.has_body());
+        let floor = target.floor.filter(|&(index, _)| index >= head.index());
         let attempt_count = match (entry, self.pulls.by_target.get(&Target::Slot(head))) {
             (Some(entry), _) => GAP_ATTEMPT_COUNT * u32::from(entry.is_unconfirmed()),
             (None, Some(pull)) if pull.is_backlog => pull.attempt_count,
+            // This bypasses the window, which pulls of other pruned messages may fill.
+            (None, _) if floor.is_some() => return self.pull_backlog_slot(head, None),
             (None, _) => {
                 (target.next_fetch_index, self.catch_up.has_unfetched) = (target.next_index, true);
                 0
             }
         };
-        let Some((floor_index, floor_id)) = target.floor.filter(|&(index, _)| index >= head.index()) else {
-            // Peers may have pruned it since the last round.
-            self.catch_up.needs_round |= self.catch_up.has_floor && attempt_count >= GAP_ATTEMPT_COUNT / 2;
+        if attempt_count < REPEATED_GAP_ATTEMPT_COUNT || self.liveness.is_cut_off {
+            return;
+        }
+        let Some((floor_index, floor_id)) = floor else {
+            self.catch_up.needs_floors |= self.catch_up.has_floor;
             return;
         };
-        if attempt_count < GAP_ATTEMPT_COUNT || self.liveness.is_cut_off {
+        target.is_probing = true;
+        if attempt_count < GAP_ATTEMPT_COUNT && !(self.catch_up.has_gap && attempt_count > REPEATED_GAP_ATTEMPT_COUNT) {
             return;
         }
         let floor = chain.with_index(floor_index);
@@ -269,6 +347,7 @@ impl Engine {
             },
             None => (floor, floor_id),
         };
+        self.catch_up.has_gap = true;
         self.skip_history(Gap { first_index: head.index(), last, last_id });
     }
 }

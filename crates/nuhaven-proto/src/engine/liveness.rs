@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::Engine;
+use super::peers::{INITIAL_ROUND_TRIP_TIME, ProbeSeries, RESPONSE_TIMEOUT};
 use super::rate::Timer;
 use crate::types::{Class, MemberId};
 use crate::wire::{Nonce, Packet, Probe, ProbeReply};
@@ -31,6 +32,8 @@ pub struct Liveness {
     /// When an unresponsive voter last answered again.
     pub revived_at: Duration,
     pub sent_frame_count: u32,
+    /// The shortest time from a first probe to a reply, over all members.
+    min_reply_time: Option<Duration>,
     is_sweep_needed: bool,
     unanswered_probe_count: u32,
     last_probed: Option<MemberId>,
@@ -65,8 +68,13 @@ impl Engine {
             let is_recovering = self.is_recovering() && salt.is_some();
             let probe = Probe { roster_version: self.roster.version, is_subscribed, is_recovering, salt };
             let state = &mut self.peers[peer];
-            // A reply to a repeated probe cannot be timed.
-            state.is_probe_timed = state.unanswered_since.is_none();
+            let series = &mut state.probe_series;
+            if series.reply_count >= series.sent_count
+                || state.probed_at.is_none_or(|at| self.now >= at + RESPONSE_TIMEOUT)
+            {
+                *series = ProbeSeries { started_at: self.now, ..ProbeSeries::default() };
+            }
+            series.sent_count += 1;
             state.probed_at = Some(self.now);
             self.send_requests(vec![peer], &Packet::Probe(probe).encode());
         }
@@ -91,9 +99,21 @@ impl Engine {
     pub(super) fn handle_probe_reply(&mut self, peer: MemberId, reply: ProbeReply) {
         self.handle_roster_version(peer, reply.roster_version);
         let state = &mut self.peers[peer];
-        let Some(probed_at) = state.probed_at else { return };
-        if std::mem::take(&mut state.is_probe_timed) {
-            state.record_round_trip(self.now - probed_at);
+        if state.probed_at.is_none() {
+            return;
+        }
+        let series = state.probe_series;
+        state.probe_series.reply_count = series.reply_count.saturating_add(1);
+        if series.reply_count == 0 {
+            let elapsed = self.now - series.started_at;
+            let minimum = self.liveness.min_reply_time.map_or(elapsed, |minimum| minimum.min(elapsed));
+            self.liveness.min_reply_time = Some(minimum);
+            // A reply to a repeated probe cannot be timed, but on a slow link no member answers the first in time.
+            if series.sent_count == 1 {
+                state.record_round_trip(elapsed);
+            } else if (INITIAL_ROUND_TRIP_TIME..RESPONSE_TIMEOUT).contains(&minimum) {
+                state.min_round_trip_time.get_or_insert(minimum);
+            }
         }
         if let Some(bytes) = reply.latest_header {
             self.handle_own_header(peer, bytes);

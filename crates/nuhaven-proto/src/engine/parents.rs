@@ -91,7 +91,8 @@ impl Engine {
         let attachment = &mut self.relay.attachments[stripe];
         if attachment.role == Role::Root {
             let is_from_root = class == Class::Push && self.relay.topology.get_roots(stripe).contains(&peer);
-            return (peer == slot.sender || is_from_root) && !self.catch_up.is_far_behind;
+            return (peer == slot.sender || is_from_root)
+                && !(self.catch_up.is_far_behind && self.catch_up.is_target(slot));
         }
         let Some(parent) = attachment.find_parent(peer).filter(|_| class == Class::Push) else {
             // Pushes may overtake an acceptance, or still be in transit after a change of parent.

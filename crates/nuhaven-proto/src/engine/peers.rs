@@ -10,7 +10,7 @@ use crate::types::MemberId;
 
 /// A member that leaves a request unanswered for this long is unresponsive.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
-const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
+pub const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 
 /// Work is measured in estimated microseconds of CPU. Members share this rate equally, and any member that has used
 /// its share may draw on a pool.
@@ -56,13 +56,21 @@ impl Reputation {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct ProbeSeries {
+    pub started_at: Duration,
+    pub sent_count: u32,
+    pub reply_count: u32,
+}
+
 #[derive(Default)]
 pub struct Peer {
     pub heard_at: Option<Duration>,
     /// When the oldest request that was followed by no packet was sent.
     pub unanswered_since: Option<Duration>,
     pub probed_at: Option<Duration>,
-    pub is_probe_timed: bool,
+    /// The probes since the last time at which none was outstanding.
+    pub probe_series: ProbeSeries,
     pub is_periodic_probe_pending: bool,
     /// Probes sent since the last vote frame because this member's frames are missing.
     pub silent_probe_count: u8,

@@ -53,6 +53,8 @@ pub struct Pull {
     sent_at: Duration,
     /// The first request that timed out. A late answer to it is the clearest sign of a full downlink.
     expired: Option<(MemberId, Duration)>,
+    /// The last attempt has the long timeout of a full link.
+    is_bulk: bool,
     /// Counted in the catch-up window.
     pub is_backlog: bool,
 }
@@ -225,6 +227,22 @@ impl Engine {
         }
     }
 
+    /// Shortens the timeouts of the last pulls of a backlog, which no longer queue behind others.
+    pub(super) fn shorten_bulk_timeouts(&mut self) {
+        if !(1..=MAX_PULL_TARGETS).contains(&self.pulls.backlog_count) {
+            return;
+        }
+        for (&target, pull) in &mut self.pulls.by_target {
+            if std::mem::take(&mut pull.is_bulk)
+                && let Some(&peer) = pull.awaited.first()
+            {
+                let due_at = (pull.sent_at + self.peers[peer].round_trip_time() + self.pulls.queue_delay).max(self.now)
+                    + TIMEOUT_MARGIN;
+                reschedule(&mut self.pulls.schedule, target, pull, due_at.min(pull.due_at));
+            }
+        }
+    }
+
     pub(super) fn pull_damaged(&mut self, reference: MessageRef) {
         self.pulls.ensure_due(Target::Exact(reference), self.now);
     }
@@ -251,17 +269,21 @@ impl Engine {
             // If the response turns out to be useless, the next attempt follows its verification.
             reschedule(&mut self.pulls.schedule, target, pull, self.now + self.settings.batch_interval * 2);
             let (elapsed, is_backlog, is_header_only) = (self.now - sent_at, pull.is_backlog, pull.is_header_only);
-            self.peers[peer].record_round_trip(elapsed);
+            // After a repeated request, the response may belong to an earlier one.
+            let is_first_request = pull.attempt_count == 1 && pull.expired.is_none();
+            if (is_first_request || expired.is_some()) && has_payload != is_header_only {
+                self.peers[peer].record_round_trip(elapsed);
+            }
             self.peers[peer].get_reputation(!has_payload).record_success();
             if !has_payload && !is_header_only {
                 self.peers[peer].payload_reputation.record_timeout(self.now);
             }
-            let queue_delay = elapsed - self.peers[peer].round_trip_time();
+            let queue_delay = elapsed.saturating_sub(self.peers[peer].round_trip_time());
             // One slow member must not lengthen the timeouts of all.
             let sample = queue_delay.min(self.pulls.queue_delay * 2 + TIMEOUT_MARGIN);
             self.pulls.queue_delay = (self.pulls.queue_delay * 15 + sample) / 16;
             if is_backlog {
-                self.catch_up.record_response(self.now, queue_delay);
+                self.catch_up.record_response(self.now, queue_delay, self.peers[peer].round_trip_time());
             }
         }
         is_solicited
@@ -299,7 +321,11 @@ impl Engine {
                 pull.holders.retain(|member| *member != peer);
             }
             if pull.awaited.is_empty() {
-                let backoff = Duration::from_millis(10 << pull.attempt_count.min(7));
+                // The window limits the request rate of a backlog, in which one late message delays thousands.
+                if pull.is_backlog {
+                    self.catch_up.record_refusal();
+                }
+                let backoff = Duration::from_millis(10 << (pull.attempt_count >> u32::from(pull.is_backlog)).min(7));
                 reschedule(&mut self.pulls.schedule, target, pull, (pull.sent_at + backoff).max(self.now));
             }
         }
@@ -342,8 +368,11 @@ impl Engine {
                 .add(1.0, FAILED_CLAIM_RATE.burst + f64::from(MAX_CLAIMED_PULLS_PER_PEER));
         }
         // While many pulls fill the link, a duplicate costs more than a late message.
-        let is_bulk = pull.is_backlog && self.pulls.backlog_count > MAX_PULL_TARGETS;
-        pull.failure_weight += if pull.awaited.is_empty() { u32::from(pull.attempt_count > 1) } else { 2 };
+        let is_gap_probe = matches!(target, Target::Slot(slot) if self.catch_up.is_pruned_head(slot));
+        let is_bulk = pull.is_backlog && self.pulls.backlog_count > MAX_PULL_TARGETS && !is_gap_probe;
+        pull.is_bulk = is_bulk;
+        let is_repeated_refusal = pull.attempt_count > if is_bulk { MAX_OPTIONAL_ATTEMPTS } else { 1 };
+        pull.failure_weight += if pull.awaited.is_empty() && !is_gap_probe { is_repeated_refusal.into() } else { 2 };
         let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).saturating_sub(is_bulk.into()).min(2));
         for peer in std::mem::take(&mut pull.awaited) {
             self.counters.pull_timeouts += 1;
@@ -362,11 +391,15 @@ impl Engine {
         {
             return None;
         }
-        let peers = self.choose_holders(target, holders, need, attempt_count, width);
+        let peers = if is_bulk && attempt_count > 0 && width == 1 {
+            self.choose_backlog_holder().into_iter().collect()
+        } else {
+            self.choose_holders(target, holders, need, attempt_count, width)
+        };
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
         let timeout = (round_trip_time * 3 / 2
             + (self.pulls.queue_delay + self.get_overload_delay()) * 2
-            + TIMEOUT_MARGIN * if is_bulk { 3 } else { 1 })
+            + if is_bulk { TIMEOUT_MARGIN * 3 + round_trip_time } else { TIMEOUT_MARGIN })
             * (1 + attempt_count.min(12) / 3);
         let pull = self.pulls.by_target.get_mut(&target)?;
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);

@@ -53,6 +53,8 @@ pub struct Entry {
     pub is_rare: bool,
     /// Already delivered by an honest member, so it needs neither this node's votes nor relaying.
     pub is_backlog: bool,
+    /// Its share of `CatchUp::held_bytes`.
+    pub backlog_size: u32,
     /// Signed by this node and not durable yet, so it must not leave the node.
     pub is_unsynced: bool,
     /// Its key has equivocated, so honest members may have voted for it although no header is held.

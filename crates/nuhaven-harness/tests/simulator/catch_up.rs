@@ -1,0 +1,56 @@
+//! Catch-up on slow links and at the retention limit.
+
+use std::time::Duration;
+
+use clap::Parser;
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
+use nuhaven_harness::simulator::{Options, Simulation};
+use nuhaven_proto::engine::NodeState;
+use nuhaven_proto::wire::MAX_FLOORS;
+
+use crate::support::{HONEST, Script, SimulationExt};
+
+/// One of 20 nodes crashes at 2 s.
+fn create_scenario(options: &str) -> Scenario {
+    let command = format!("simulate --nodes 20 --byzantine 0.2 --network wan --faults crash --fault-at 2 {options}");
+    Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap()
+}
+
+#[test]
+fn connected_client_reads_every_delivery_of_a_backlog_as_large_as_the_log() {
+    let scenario = create_scenario("--duration 25 --fault-duration 15 --payload-size 65536 --retention-bytes 64000000");
+    let report = Simulation::new(scenario, Options::default()).unwrap().assert_promises();
+    let [published_count, skipped_count] =
+        ["published_messages", "skipped_messages"].map(|name| report.engine_counters.get(name));
+    assert!(skipped_count > 0);
+    assert_eq!(report.history_counters.get("deliveries") + skipped_count, published_count * HONEST.len() as u64);
+}
+
+#[test]
+fn satellite_node_catches_up_at_link_speed() {
+    let mut scenario = create_scenario("--duration 65 --fault-duration 60");
+    scenario.roles[scenario.faults[0].nodes[0]].is_satellite = true;
+    Simulation::new(scenario, Options::default()).unwrap().assert_all_delivered();
+}
+
+#[test]
+fn node_skips_more_pruned_incarnations_than_one_reply_lists() {
+    const RESTART_COUNT: u64 = 60;
+    let (senders, restart_times_ms) = (1..HONEST.end, (0..RESTART_COUNT).map(|index| index * 3000));
+    let add_load = |script: Script, at_ms| script.with_load(at_ms..at_ms + 750, senders.clone());
+    let mut simulation = restart_times_ms.clone().fold(Script::new().with_retention(6000), add_load).start();
+    simulation.apply_operation_at(0, Kill, [0]);
+    for at_ms in restart_times_ms {
+        simulation.apply_operation_at(at_ms, Kill, senders.clone());
+        simulation.apply_operation_at(at_ms, Restart, senders.clone());
+    }
+    simulation.apply_operation_at(RESTART_COUNT * 3000 + 10_000, Restart, [0]);
+    simulation.run_for(Duration::from_secs(15));
+    let status = simulation.get_engine(0).get_status();
+    assert_eq!(
+        (status.state, status.counters.skipped_messages),
+        (NodeState::Ready, RESTART_COUNT * senders.len() as u64)
+    );
+    assert!(simulation.assert_promises().history_counters.get("gaps") > MAX_FLOORS as u64);
+}
