@@ -213,6 +213,10 @@ impl Client {
             let (node, id) = (self.history.node, header.id());
             violations.add(Promise::Authenticity, format_args!("node {node} served {id} with another payload"));
         }
+        if notes.duplicate_of.is_some() && self.pending.contains_key(&header.id()) {
+            let (node, id) = (self.history.node, header.id());
+            violations.add(Promise::NoDuplicates, format_args!("node {node} confirms {id} instead of its first copy"));
+        }
         let version = Self::intern_header(environment, &header);
         self.history.record_delivery(at, version, Marks::from_notes(&header, &notes));
         if !environment.scenario.is_honest(header.slot().sender.index()) {

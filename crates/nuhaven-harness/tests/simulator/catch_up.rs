@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::engine::NodeState;
@@ -53,4 +53,23 @@ fn node_skips_more_pruned_incarnations_than_one_reply_lists() {
         (NodeState::Ready, RESTART_COUNT * senders.len() as u64)
     );
     assert!(simulation.assert_promises().history_counters.get("gaps") > MAX_FLOORS as u64);
+}
+
+#[test]
+fn recovery_after_a_disk_loss_ends_only_when_saved_messages_are_readable() {
+    let mut script = Script::new().with_load(0..500, 0..1);
+    script.options.fsync_ms = 150;
+    let mut simulation = script.start();
+    simulation.wait_for_convergence();
+    let saved = simulation.list_deliveries(0);
+    [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(5000, operation, [0]));
+    for at_ms in 5000..8000 {
+        simulation.run_until_ms(at_ms);
+        let is_ready = simulation.get_engine(0).state() == NodeState::Ready;
+        for version in &saved {
+            assert_eq!(simulation.get_engine(0).find_pending(version.id), None);
+            assert!(!is_ready || simulation.get_reader(0).find_by_id(version.id).unwrap().is_some());
+        }
+    }
+    assert_eq!((simulation.get_engine(0).state(), saved.len()), (NodeState::Ready, 10));
 }

@@ -3,6 +3,7 @@
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::{Action, Simulation};
 use nuhaven_proto::engine::NodeState;
+use nuhaven_proto::types::Class;
 use nuhaven_store::ReadError;
 
 use crate::byzantine::is_vote_packet;
@@ -251,4 +252,21 @@ fn wiped_sender_continues_the_pending_chain_that_its_peers_hold() {
     simulation.set_packet_filter(None);
     assert_eq!(simulation.get_engine(0).get_status().outbox_messages, 2);
     assert_eq!(simulation.assert_all_delivered().engine_counters.get("published_messages"), 2);
+}
+
+#[test]
+fn retry_after_a_disk_loss_is_confirmed_as_the_copy_that_is_delivered_first() {
+    let mut simulation = Script::new().with_load(0..50, 0..1).start();
+    simulation.set_packet_filter(Some(Box::new(|packet| {
+        !is_vote_packet(packet) && (packet.receiver.index() != 0 || packet.class == Class::Control)
+    })));
+    [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(500, operation, [0]));
+    while simulation.get_engine(0).get_status().outbox_messages == 0 {
+        simulation.run_for(std::time::Duration::from_millis(1));
+    }
+    // The second copy is signed. It leaves the node only after the others have delivered the first.
+    simulation.set_packet_filter(Some(Box::new(|packet| packet.sender.index() != 0)));
+    simulation.run_until_ms(4500);
+    simulation.set_packet_filter(None);
+    assert_eq!(simulation.assert_all_delivered().history_counters.get("duplicate_of_records"), HONEST.len() as u64);
 }

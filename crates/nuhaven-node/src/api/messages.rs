@@ -8,6 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use nuhaven_client::types::{self, MessageState, NodeState, Receipt};
+use nuhaven_proto::engine::PublishError;
 use nuhaven_proto::message::{Content, MAX_PAYLOAD_SIZE};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_store::{Cursor, Delivery};
@@ -57,6 +58,7 @@ pub async fn publish_message(State(api): State<Arc<Api>>, mut query: Query, requ
         payload: read_body(request.into_body(), "payload", MAX_PAYLOAD_SIZE).await?,
     };
     content.check_limits()?;
+    let was_recovering = api.handle.get_heartbeat().state == NodeState::Recovering;
     for link in &mut content.links {
         *link = api.reader.find_by_id(link.id)?.unwrap_or(*link);
     }
@@ -67,6 +69,8 @@ pub async fn publish_message(State(api): State<Arc<Api>>, mut query: Query, requ
             api.metrics.record_publish(start.elapsed());
             Ok(create_receipt(&api, reference, state))
         }
+        // Recovery may have delivered the link, and ended, after the lookup.
+        PublishOutcome::Refused(PublishError::UnknownLink(_)) if was_recovering => Err(PublishError::Recovering.into()),
         PublishOutcome::Refused(error) => Err(error.into()),
         PublishOutcome::StorageFailed => {
             Err(ApiError::from_storage_error(api.handle.get_storage_error().unwrap_or_default()))

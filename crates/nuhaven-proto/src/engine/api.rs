@@ -38,7 +38,7 @@ pub struct Output {
 pub enum Event {
     /// The delivery record of this message is durable. Events are in log order.
     Delivered(Header),
-    /// A pending message of this node can no longer be echoed, and `new` carries its content and idempotency key.
+    /// A pending message of this node can no longer be echoed or is a duplicate, and `new` carries its idempotency key.
     Replaced { old: MessageId, new: Published },
     /// The current roster changed. The transport must open sessions with its active members only.
     RosterChanged(Arc<Roster>),

@@ -50,6 +50,11 @@ impl Commits {
         self.last_committed + 1
     }
 
+    /// The number of the last batch that may hold a record other than a vote.
+    pub fn last_used_batch(&self) -> u64 {
+        self.last_committed + u64::from(self.has_records)
+    }
+
     pub fn unsynced_deliveries(&self) -> impl Iterator<Item = &Header> {
         let batches = self.in_flight.iter().map(|(_, batch)| batch).chain([&self.open]);
         batches.flat_map(|batch| &batch.deliveries).map(|(_, header)| header)

@@ -1,8 +1,8 @@
 //! Delivers decided messages in causal order.
 
-use super::Engine;
 use super::table::Versions;
 use super::tally::Handle;
+use super::{Engine, Event, Published};
 use crate::message::Header;
 use crate::storage::{DeliveryNotes, Gap, Record};
 use crate::types::{Slot, Votes};
@@ -44,6 +44,10 @@ impl Engine {
             unverified_links,
         };
         self.storage.append(Record::Delivery(&header, &notes));
+        if let Some(reference) = original.filter(|_| slot.sender == self.member_id) {
+            let new = Published { reference, batch: self.commits.request_batch(), is_delivered: true };
+            self.output.events.push(Event::Replaced { old: header.id(), new });
+        }
         if !self.table[handle].is_backlog && !self.is_recovering() {
             self.admission.charge_quota(self.now, &self.roster, &header);
         }

@@ -23,11 +23,13 @@ pub struct Recovery {
     repair_deadline: Option<Duration>,
     /// For each incarnation of this node, its highest known undelivered slot and a member that holds it.
     own_tips: BTreeMap<Slot, (Slot, Option<MemberId>)>,
+    /// The batch that makes the delivered targets durable, and so readable by clients.
+    final_batch: Option<u64>,
 }
 
 impl Recovery {
     pub fn new(ends_after: Duration) -> Self {
-        Self { targets: None, ends_after, repair_deadline: None, own_tips: BTreeMap::new() }
+        Self { targets: None, ends_after, repair_deadline: None, final_batch: None, own_tips: BTreeMap::new() }
     }
 }
 
@@ -77,6 +79,11 @@ impl Engine {
             return;
         }
         if !self.try_restore_outbox() {
+            return;
+        }
+        let final_batch =
+            self.recovery.as_mut().map(|recovery| *recovery.final_batch.get_or_insert(self.commits.last_used_batch()));
+        if final_batch > Some(self.commits.last_durable) {
             return;
         }
         tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");

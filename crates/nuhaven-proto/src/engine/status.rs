@@ -26,7 +26,9 @@ impl Engine {
 
     /// Returns this node's own message with this id, unless its delivery is durable.
     pub fn find_pending(&self, id: MessageId) -> Option<MessageRef> {
-        let find_unsynced = || self.commits.unsynced_deliveries().find(|header| header.id() == id);
+        // A recovering node delivers again what it confirmed as saved before it lost its disk.
+        let find_unsynced =
+            || self.commits.unsynced_deliveries().find(|header| header.id() == id && !self.is_recovering());
         let reference = self.outbox.find_by_id(id).or_else(find_unsynced)?.reference();
         (reference.slot.sender == self.member_id).then_some(reference)
     }
