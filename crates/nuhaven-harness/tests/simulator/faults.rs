@@ -4,7 +4,7 @@ use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::{Action, Simulation};
 use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::types::Class;
-use nuhaven_store::ReadError;
+use nuhaven_store::{ReadError, ReadOptions};
 
 use crate::byzantine::is_vote_packet;
 use crate::support::{HONEST, Script, SimulationExt};
@@ -110,8 +110,9 @@ fn flipped_bit_is_repaired_from_peers() {
     (0..8).for_each(|_| simulation.apply_action(&Action::FlipBit { node: 0 }));
     simulation.apply_operation_at(3500, Restart, [0]);
     let count_damaged = |simulation: &Simulation| {
-        let reads =
-            simulation.list_deliveries(0).into_iter().map(|item| simulation.get_reader(0).read_by_id(item.id, true));
+        let (reader, options) = (simulation.get_reader(0), ReadOptions { max_count: 1, ..ReadOptions::default() });
+        let reads = (0..reader.get_statistics().entry_count)
+            .map(|position| reader.read_entries(reader.get_cursor(position), options));
         reads.filter(|result| matches!(result, Err(ReadError::Damaged(_)))).count()
     };
     let damaged_count = count_damaged(&simulation);
