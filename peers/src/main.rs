@@ -8,6 +8,10 @@ mod sweep;
 
 use clap::Parser;
 
+/// The allocator of the `nuhaven` binary, so that it does not bias the comparison.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about)]
 enum Command {
