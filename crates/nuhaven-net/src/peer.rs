@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::Member;
 use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
 
@@ -87,6 +88,12 @@ impl Peer {
         self.sessions.iter_mut().flatten().map(|session| &mut session.reassembly)
     }
 
+    /// Overlaps the cache misses of the next packet to or from this peer.
+    fn prefetch_state(&self) {
+        prefetch_value(self);
+        self.sessions.iter().flatten().for_each(|session| prefetch_value(&**session));
+    }
+
     pub fn get_info(&self) -> Option<PeerInfo> {
         let session = self.sessions[0].as_ref()?;
         Some(PeerInfo {
@@ -100,6 +107,9 @@ impl Peer {
         if self.close_time.is_some() && class != Class::Control {
             context.counters.dropped_packets += 1;
             return;
+        }
+        if class == Class::Vote {
+            self.prefetch_state();
         }
         self.demand_until = self.demand_until.max(context.now + get_max_age(class));
         self.queues.push_packet(context, class, packet);
@@ -130,6 +140,9 @@ impl Peer {
         plaintext: &mut [u8],
         handler: &mut impl FnMut(Class, Bytes),
     ) -> Option<()> {
+        if self.last_received != context.now {
+            self.prefetch_state();
+        }
         match *datagram.first()? {
             wire::INITIATION if self.close_time.is_none() => {
                 let datagram = datagram.try_into().ok()?;

@@ -1,12 +1,18 @@
 //! Cache hints. State that is kept per peer has usually left the cache between two packets of that peer.
 
-pub const CACHE_LINE_SIZE: usize = 64;
+const CACHE_LINE_SIZE: usize = 64;
 
 /// Starts loading the cache lines of `value`, so that their latencies overlap. Has no effect on other CPUs than x86-64.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    for offset in (0..size_of_val(value)).step_by(CACHE_LINE_SIZE) {
-        let _address = std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset);
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Like [`prefetch_value`]. `start` need not be valid for reads.
+#[inline(always)]
+pub fn prefetch_bytes(start: *const i8, size: usize) {
+    for offset in (0..size).step_by(CACHE_LINE_SIZE) {
+        let _address = start.wrapping_add(offset);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on the program's state.
         unsafe {

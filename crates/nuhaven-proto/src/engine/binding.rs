@@ -14,7 +14,7 @@ use super::rate::{Bucket, Rate};
 use super::table::Table;
 use super::tally::{COMMIT, ECHO, Handle, READY, VoteBatch, Voter, iter_set_bits};
 use super::{Engine, HashMap};
-use crate::prefetch::{CACHE_LINE_SIZE, prefetch_value};
+use crate::prefetch::{prefetch_bytes, prefetch_value};
 use crate::types::{MemberId, MessageRef, Votes};
 use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
 
@@ -132,9 +132,18 @@ impl VoteStream {
         self.cells.get_mut(entry.wrapping_sub(self.first_entry) as usize)
     }
 
+    /// Also covers cells that are about to be appended.
     fn prefetch_cells(&self, first_entry: u64, count: usize) {
-        let start = first_entry.saturating_sub(self.first_entry) as usize;
-        self.cells.iter().skip(start).take(count).step_by(CACHE_LINE_SIZE / size_of::<u32>()).for_each(prefetch_value);
+        const MAX_CELL_COUNT: usize = 1024;
+        let (index, (front, back)) = (first_entry.saturating_sub(self.first_entry) as usize, self.cells.as_slices());
+        let (cells, index) =
+            if index < front.len() || back.is_empty() { (front, index) } else { (back, index - front.len()) };
+        prefetch_bytes(cells.as_ptr().wrapping_add(index).cast(), count.min(MAX_CELL_COUNT) * size_of::<u32>());
+    }
+
+    /// Covers the usual number of unbound groups, or the room for them.
+    fn prefetch_groups(&self) {
+        prefetch_bytes(self.unbound_groups.as_ptr().cast(), 5 * size_of::<UnboundGroup>());
     }
 
     #[inline(never)]
@@ -257,7 +266,16 @@ impl Engine {
                 }
             }
             let mut groups = Vec::with_capacity(frames.iter().map(|(_, frame, _)| frame.group_sizes.len()).sum());
-            frames.iter().for_each(|(_, frame, names)| groups.extend(iter_groups(frame, names)));
+            for (peer, frame, names) in &frames {
+                groups.extend(iter_groups(frame, names));
+                if let Some(stream) = &self.peers[*peer].stream {
+                    frame
+                        .bitmaps
+                        .iter()
+                        .for_each(|bitmap| stream.prefetch_cells(bitmap.first_entry, bitmap.bits.len() * 8));
+                    stream.prefetch_groups();
+                }
+            }
             let mut resolved = groups.iter().zip(resolve_groups(&self.table, &groups));
             for (peer, frame, names) in &frames {
                 self.open_frame(*peer, frame, names.len());
@@ -274,9 +292,6 @@ impl Engine {
         self.counters.vote_frames += 1;
         self.track_frame_number(peer, frame);
         let stream = self.get_stream(peer);
-        for bitmap in &frame.bitmaps[READY..] {
-            stream.prefetch_cells(bitmap.first_entry, bitmap.bits.len() * 8);
-        }
         let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
         stream.advance_window(oldest_entry, frame.first_entry + entry_count as u64);
     }
@@ -386,12 +401,7 @@ impl Engine {
             for key in keys {
                 let Some(stream) = &self.peers[key.peer].stream else { continue };
                 stream.prefetch_cells(key.first_entry, GROUP_SIZE + 1);
-                stream
-                    .unbound_groups
-                    .iter()
-                    .rev()
-                    .take(8)
-                    .for_each(|unbound| prefetch_value(&unbound.group.first_entry));
+                stream.prefetch_groups();
             }
             let mut taken = Vec::with_capacity(keys.len());
             for &BlockedKey { peer, first_entry, .. } in keys {

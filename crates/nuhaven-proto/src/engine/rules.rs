@@ -17,6 +17,7 @@ impl Engine {
     pub(super) fn apply_rules(&mut self) {
         loop {
             while let Some(handle) = self.table.tallies.changed.pop_front() {
+                self.table.prefetch_changed();
                 if self.table.get(handle).is_some_and(|entry| !entry.is_closed) {
                     self.advance_entry(handle);
                 }

@@ -10,6 +10,7 @@ use super::HashMap;
 use super::name_index::NameIndex;
 use super::tally::{Handle, Tallies};
 use crate::message::{Header, Message};
+use crate::prefetch::prefetch_value;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::Name;
 
@@ -126,6 +127,13 @@ impl Table {
     /// Makes the engine apply the broadcast rules to the entry again.
     pub fn mark_changed(&mut self, handle: Handle) {
         self.tallies.changed.push_back(handle);
+    }
+
+    /// Prefetches an entry that is near the front of the changed ones.
+    pub fn prefetch_changed(&self) {
+        if let Some(handle) = self.tallies.changed.get(2) {
+            prefetch_value(&self.entries[handle.index()]);
+        }
     }
 
     /// Adds a version that counts the votes of `sample_size` members. Returns `None` if the table is full.

@@ -4,6 +4,8 @@
 //! A frame introduces new entries by [`Name`], binds their ids with one salted hash per group, and casts votes as
 //! bitmaps over entry numbers.
 
+use std::hint::select_unpredictable;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -126,12 +128,16 @@ fn decode_names(mut bytes: &[u8], names: &mut Vec<Name>) -> Option<()> {
     let mut name = Name::default();
     while let Some((&tag, rest)) = bytes.split_first() {
         (name, bytes) = match tag {
+            // The two common forms alternate at random, so they share a path without branches.
+            ..ABSOLUTE_TAG if let Some(suffix) = rest.first_chunk() => {
+                let relative = Name::new(name.sender().0.wrapping_add(tag.into()), u16::from_le_bytes(*suffix));
+                let is_successor = tag == SUCCESSOR_TAG;
+                let size = select_unpredictable(is_successor, 0, suffix.len());
+                (select_unpredictable(is_successor, Name(name.0.wrapping_add(1)), relative), &rest[size..])
+            }
             SUCCESSOR_TAG => (Name(name.0.wrapping_add(1)), rest),
             ABSOLUTE_TAG => rest.split_first_chunk().map(|(name, rest)| (Name(u32::from_le_bytes(*name)), rest))?,
-            delta => {
-                let (suffix, rest) = rest.split_first_chunk()?;
-                (Name::new(name.sender().0.wrapping_add(delta.into()), u16::from_le_bytes(*suffix)), rest)
-            }
+            _ => return None,
         };
         if names.len() == MAX_FRAME_ENTRIES {
             return None;
