@@ -17,10 +17,12 @@ use anyhow::{Context, Result, ensure};
 use nuhaven_client::types::{NodeState, StreamLine};
 use nuhaven_client::{Client, DeliveryStream, Start, StreamOptions};
 use nuhaven_node::federation::{FederationSpec, NodeSpec};
+use rustix::process::Signal;
 
 use self::report::{Reading, Report};
 use self::traffic::Traffic;
 use super::process::{NodeProcess, kill_processes};
+use super::subscriber::SILENCE_TIMEOUT;
 use crate::scenario::{Scenario, ScenarioArguments, parse_content_type};
 
 const BASE_PORT: u16 = 10_000;
@@ -60,6 +62,9 @@ pub struct BenchNodeArguments {
     /// Let the log bypass the page cache
     #[arg(long)]
     direct_writes: bool,
+    /// Stop the node for this long with SIGSTOP when the measurement starts
+    #[arg(long, value_name = "MS")]
+    pause_ms: Option<u16>,
     /// Let the HTTP subscriber read payloads too
     #[arg(long)]
     payloads: bool,
@@ -98,7 +103,7 @@ pub fn run_node_benchmark(arguments: &BenchNodeArguments, is_json: bool) -> Resu
         }
         let report = runtime.block_on(async {
             tokio::select! {
-                report = measure_node(&traffic, &process, arguments.payloads) => report,
+                report = measure_node(&traffic, &process, arguments) => report,
                 _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted by SIGINT")),
             }
         });
@@ -137,7 +142,7 @@ fn create_process(
     Ok(NodeProcess::new(files, command_line, false))
 }
 
-async fn measure_node(traffic: &Traffic, process: &NodeProcess, has_payloads: bool) -> Result<Report> {
+async fn measure_node(traffic: &Traffic, process: &NodeProcess, arguments: &BenchNodeArguments) -> Result<Report> {
     let client = Client::new(&process.files.api, &process.files.token)?;
     let startup_deadline = Instant::now() + STARTUP_TIMEOUT;
     while !client.get_status().await.is_ok_and(|status| status.state == NodeState::Ready) {
@@ -145,7 +150,8 @@ async fn measure_node(traffic: &Traffic, process: &NodeProcess, has_payloads: bo
         ensure!(Instant::now() < startup_deadline, "the node is not ready after {STARTUP_TIMEOUT:?}");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    let options = StreamOptions { payload: has_payloads, ..StreamOptions::default() };
+    let options =
+        StreamOptions { payload: arguments.payloads, silence_timeout: SILENCE_TIMEOUT, ..StreamOptions::default() };
     let stream = client.stream_deliveries(&Start::Oldest, options).await?;
     let start = *traffic.start.get_or_init(|| Instant::now() + CONNECT_TIME);
     let (duration, delivered_count) = (traffic.scenario.duration, AtomicU64::new(0));
@@ -158,8 +164,17 @@ async fn measure_node(traffic: &Traffic, process: &NodeProcess, has_payloads: bo
         let subscriber = read_deliveries(traffic, stream, &mut latencies, &delivered_count);
         tokio::time::timeout_at((start + duration + DRAIN_TIMEOUT).into(), subscriber).await.unwrap_or(Ok(()))
     };
-    let (first, last, ()) = tokio::try_join!(read_at(duration / 4), read_at(duration), subscriber)?;
-    Ok(Report::new(&first, &last, &latencies))
+    let readings = async {
+        let first = read_at(duration / 4).await?;
+        if let Some(pause_ms) = arguments.pause_ms {
+            process.send_signal(Signal::STOP)?;
+            tokio::time::sleep(Duration::from_millis(pause_ms.into())).await;
+            process.send_signal(Signal::CONT)?;
+        }
+        Ok((first, read_at(duration).await?))
+    };
+    let ((first, last), ()) = tokio::try_join!(readings, subscriber)?;
+    Ok(Report::new(&first, &last, traffic, &latencies))
 }
 
 /// Returns when every message is delivered. Fails on an unknown, repeated or causally misordered record.

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -9,7 +10,9 @@ use bytes::Bytes;
 use nuhaven_net::{Config, Endpoint, UdpSocket};
 use nuhaven_proto::sample::Sample;
 use nuhaven_proto::types::{Class, MemberId, Transmit, Votes};
-use nuhaven_proto::wire::{self, FrontierReply, GROUP_SIZE, Packet, Probe, ProbeReply, VoteQuery, VoteReply};
+use nuhaven_proto::wire::{
+    self, FrontierQuery, FrontierReply, GROUP_SIZE, Packet, Probe, ProbeReply, VoteQuery, VoteReply,
+};
 
 use super::get_address;
 use super::traffic::{Delay, Traffic};
@@ -102,7 +105,7 @@ pub fn run_puppets(traffic: &Traffic, puppets: &mut [Puppet]) {
     let origin = Instant::now();
     let mut deadlines: BinaryHeap<_> = (0..puppets.len()).map(|index| Reverse((Duration::ZERO, index))).collect();
     while let Some(Reverse((deadline, index))) = deadlines.pop()
-        && !traffic.is_stopping.load(std::sync::atomic::Ordering::Relaxed)
+        && !traffic.is_stopping.load(Relaxed)
     {
         std::thread::sleep(deadline.saturating_sub(origin.elapsed()));
         deadlines.push(Reverse((puppets[index].run_iteration(traffic, origin.elapsed()), index)));
@@ -170,14 +173,11 @@ impl Puppet {
                 self.probe_timer = Timer { due_at, interval };
             }
             Packet::FrontierQuery(ref query) => {
-                let leads = vec![0; query.latest.len()];
-                self.send_packet(&Packet::FrontierReply(FrontierReply {
-                    salt: query.salt,
-                    leads,
-                    ..Default::default()
-                }));
-                // A node answers as many comparisons as it starts.
-                self.send_packet(&packet);
+                self.send_packet(&Packet::FrontierReply(self.build_frontier_reply(traffic, query)));
+                // A busy node answers one comparison per second.
+                if traffic.comparison_second.fetch_max(now.as_secs(), Relaxed) < now.as_secs() {
+                    self.send_packet(&packet);
+                }
             }
             Packet::VoteQuery(query) => self.send_packet(&Packet::VoteReply(self.build_vote_reply(traffic, &query))),
             Packet::FrameRequest { first_number, count } => {
@@ -205,6 +205,21 @@ impl Puppet {
             Packet::Detach { .. } => self.is_parent = false,
             _ => {}
         }
+    }
+
+    fn build_frontier_reply(&self, traffic: &Traffic, query: &FrontierQuery) -> FrontierReply {
+        let time = traffic.get_time().unwrap_or_default();
+        let mut indexes = 0..traffic.count_published(time);
+        let last_delivered = indexes.rfind(|&index| traffic.get_vote_times(self.member, index)[3] <= time);
+        let mut reply = FrontierReply { salt: query.salt, leads: vec![0; query.latest.len()], ..Default::default() };
+        for (chain, indexes) in &traffic.by_chain {
+            let count = indexes.partition_point(|&index| Some(index) <= last_delivered) as u32;
+            match query.latest.binary_search_by_key(&chain.sender, |(slot, _)| slot.sender) {
+                Ok(position) => reply.leads[position] = count.saturating_sub(query.latest[position].0.index() + 1),
+                Err(_) => reply.unlisted.extend(count.checked_sub(1).map(|index| chain.with_index(index))),
+            }
+        }
+        reply
     }
 
     fn build_vote_reply(&self, traffic: &Traffic, query: &VoteQuery) -> VoteReply {

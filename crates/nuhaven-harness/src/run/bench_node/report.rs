@@ -9,6 +9,7 @@ use nuhaven_client::Client;
 use procfs::process::Process;
 use serde::Serialize;
 
+use super::traffic::Traffic;
 use crate::report::CounterMap;
 use crate::run::process::NodeProcess;
 use crate::run::sampler::{convert_ticks, parse_metrics};
@@ -53,6 +54,8 @@ pub struct Report {
     max_rss_mb: u64,
     /// Mostly the delays of the model. It rises if the node falls behind.
     p99_latency_ms: u128,
+    /// By the second of publication.
+    max_latency_ms_by_second: Vec<u128>,
     counters_per_second: BTreeMap<String, f64>,
 }
 
@@ -68,12 +71,18 @@ fn compute_ratios(counters: CounterMap, divisor: f64) -> BTreeMap<String, f64> {
 
 impl Report {
     /// `latencies` has one element per published message, which is `None` if it was not delivered.
-    pub fn new(first: &Reading, last: &Reading, latencies: &[Option<Duration>]) -> Self {
+    pub fn new(first: &Reading, last: &Reading, traffic: &Traffic, latencies: &[Option<Duration>]) -> Self {
         let counters = last.counters.subtract(&first.counters);
         let (seconds, deliveries) = ((last.time - first.time).as_secs_f64(), counters.get("deliveries") as f64);
         let mut delivered: Vec<_> = latencies.iter().flatten().collect();
         delivered.sort_unstable();
+        let mut max_latency_ms_by_second = vec![0; traffic.scenario.duration.as_secs_f64().ceil() as usize];
+        for (scheduled, latency) in traffic.messages.iter().zip(latencies) {
+            let max_latency = &mut max_latency_ms_by_second[scheduled.published_at.as_secs() as usize];
+            *max_latency = latency.unwrap_or_default().as_millis().max(*max_latency);
+        }
         Self {
+            max_latency_ms_by_second,
             published: latencies.len(),
             delivered: delivered.len(),
             cpu_us_per_delivery: compute_ratio(counters.get("user_micros") + counters.get("system_micros"), deliveries),

@@ -1,6 +1,10 @@
 //! The signed workload, and the model of when each member receives a message and votes for it.
 
-use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::collections::BTreeMap;
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU64},
+};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -53,9 +57,13 @@ pub struct Traffic {
     /// Sorted by `published_at`. A message's content type holds its index.
     pub messages: Vec<ScheduledMessage>,
     pub by_slot: FxHashMap<Slot, usize>,
+    /// The message indexes of each incarnation.
+    pub by_chain: BTreeMap<Slot, Vec<usize>>,
     by_name: FxHashMap<Name, usize>,
     /// The origin of schedule times, set once the node is ready.
     pub start: OnceLock<Instant>,
+    /// When a member last started a frontier comparison with the node.
+    pub comparison_second: AtomicU64,
     pub is_stopping: AtomicBool,
 }
 
@@ -67,7 +75,7 @@ impl Traffic {
             |&member: &MemberId| topology.get_role(member, topology.get_relay_stripe(member)) == Role::Branch;
         let node = roster.active_ids().find(is_branch).unwrap_or_default();
         let settings = scenario.get_settings(node.index());
-        let (messages, by_slot, by_name, start, is_stopping) = Default::default();
+        let (messages, by_slot, by_chain, by_name, start, comparison_second, is_stopping) = Default::default();
         let mut traffic = Self {
             vote_interval: settings.get_base_vote_interval(roster.thresholds.sample_size),
             batch_interval: settings.batch_interval,
@@ -77,8 +85,10 @@ impl Traffic {
             node,
             messages,
             by_slot,
+            by_chain,
             by_name,
             start,
+            comparison_second,
             is_stopping,
         };
         traffic.sign_messages()?;
@@ -109,6 +119,7 @@ impl Traffic {
             let (message, name) = (draft.sign(&keys[sender])?, Name::from_slot(slot));
             tails[sender] = Some(message.header().reference());
             self.by_slot.insert(slot, index);
+            self.by_chain.entry(slot.chain()).or_default().push(index);
             self.by_name.insert(name, index);
             let stripe = self.topology.get_message_stripe(message.header());
             self.messages.push(ScheduledMessage { message, name, stripe, published_at: publication.at });
