@@ -1,7 +1,7 @@
 //! Handles and vote counters, laid out so that a frame touches few cache lines.
 //!
 //! Handles are allocated in tiles of 64, so messages of similar age are adjacent. One voter's votes for a whole tile
-//! are four words, and a word of votes is counted at once.
+//! are four words, and bit-sliced counters add a word of votes at once.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -76,39 +76,28 @@ impl<'a> Voter<'a> {
     }
 }
 
-/// One counter for each index of a tile.
-type Counts = [u16; TILE_SIZE];
+/// One 16-bit counter for each index of a tile. Word `n` holds bit `n` of every counter.
+#[derive(Clone, Copy, Default)]
+struct SlicedCounters([u64; 16]);
 
-/// Increments the counters in `mask`, and returns those that now equal one of `thresholds`.
-#[inline]
-fn increment_counts(counts: &mut Counts, mask: u64, thresholds: [u16; 2]) -> u64 {
-    #[cfg(target_arch = "x86_64")]
-    if mask & mask.wrapping_sub(1) != 0 && is_x86_feature_detected!("avx512bw") {
-        // SAFETY: the CPU has the feature that the function requires.
-        return unsafe { increment_counts_avx512(counts, mask, thresholds) };
+impl SlicedCounters {
+    fn get_count(&self, offset: usize) -> u16 {
+        self.0.iter().rev().fold(0, |count, word| count << 1 | (word >> offset) as u16 & 1)
     }
-    iter_set_bits(mask).fold(0, |reached, offset| {
-        counts[offset] += 1;
-        reached | u64::from(thresholds.contains(&counts[offset])) << offset
-    })
-}
 
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512bw")]
-fn increment_counts_avx512(counts: &mut Counts, mask: u64, thresholds: [u16; 2]) -> u64 {
-    use std::arch::x86_64::{_mm512_mask_add_epi16, _mm512_mask_cmpeq_epi16_mask, _mm512_set1_epi16};
-
-    let mut reached = 0;
-    for (half, shift) in counts.as_chunks_mut::<32>().0.iter_mut().zip([0, 32]) {
-        let (vector, mask) = (bytemuck::must_cast(*half), (mask >> shift) as u32);
-        let vector = _mm512_mask_add_epi16(vector, mask, vector, _mm512_set1_epi16(1));
-        for threshold in thresholds {
-            reached |=
-                u64::from(_mm512_mask_cmpeq_epi16_mask(mask, vector, _mm512_set1_epi16(threshold as i16))) << shift;
+    /// Increments the counters in `mask`, and returns those that now equal one of `thresholds`. No counter or threshold
+    /// may exceed `max_count`.
+    #[inline]
+    fn increment(&mut self, mask: u64, thresholds: [u16; 2], max_count: u16) -> u64 {
+        let (mut carry, mut equal) = (mask, [mask; 2]);
+        for (bit, word) in self.0[..(u16::BITS - max_count.leading_zeros()) as usize].iter_mut().enumerate() {
+            (*word, carry) = (*word ^ carry, *word & carry);
+            for (equal, threshold) in equal.iter_mut().zip(thresholds) {
+                *equal &= *word ^ u64::from(threshold >> bit & 1).wrapping_sub(1);
+            }
         }
-        *half = bytemuck::must_cast(vector);
+        equal[0] | equal[1]
     }
-    reached
 }
 
 /// Each `u64` is a set of the tile's indexes.
@@ -117,7 +106,7 @@ struct Tile {
     handles: [Handle; TILE_SIZE],
     /// By sample position and vote kind, the indexes that have this vote. Empty while no index counts votes.
     votes: Vec<[u64; 4]>,
-    counts: [Counts; 4],
+    counters: [SlicedCounters; 4],
     /// The indexes of each roster version.
     roster_versions: SmallVec<[(u16, u64); 1]>,
     /// By vote kind, the votes of the open [`VoteBatch`].
@@ -134,19 +123,8 @@ struct Tile {
 impl Tile {
     fn new(tile_index: usize) -> Self {
         let handles = std::array::from_fn(|offset| Handle((tile_index * TILE_SIZE + offset) as u32));
-        let (votes, roster_versions, staged, used, counting, is_staged, is_listed) = Default::default();
-        Self {
-            handles,
-            votes,
-            counts: [[0; TILE_SIZE]; 4],
-            roster_versions,
-            staged,
-            free: u64::MAX,
-            used,
-            counting,
-            is_staged,
-            is_listed,
-        }
+        let (votes, counters, roster_versions, staged, used, counting, is_staged, is_listed) = Default::default();
+        Self { handles, votes, counters, roster_versions, staged, free: u64::MAX, used, counting, is_staged, is_listed }
     }
 
     /// Counts the staged votes once per voter and kind.
@@ -154,7 +132,7 @@ impl Tile {
     /// Votes use the sample of the slot's roster. Delivery reports use the current sample, because the members of an
     /// old one may all have left.
     fn count_staged(&mut self, voter: &Voter<'_>, changed: &mut VecDeque<Handle>) {
-        let (staged, mut reached) = (std::mem::take(&mut self.staged), 0);
+        let (staged, max_count, mut reached) = (std::mem::take(&mut self.staged), self.votes.len() as u16, 0);
         self.is_staged = false;
         for (kind, staged) in staged.into_iter().enumerate().filter(|(_, staged)| staged & self.counting != 0) {
             for &(roster_version, indexes) in &self.roster_versions {
@@ -169,7 +147,7 @@ impl Tile {
                 let Thresholds { echo_threshold, feedback_threshold, ready_threshold, commit_threshold, .. } =
                     thresholds;
                 let threshold = [echo_threshold, ready_threshold, commit_threshold, feedback_threshold][kind];
-                reached |= increment_counts(&mut self.counts[kind], new_votes, [threshold, feedback_threshold]);
+                reached |= self.counters[kind].increment(new_votes, [threshold, feedback_threshold], max_count);
             }
         }
         changed.extend(iter_set_bits(reached).map(|offset| self.handles[offset]));
@@ -275,8 +253,8 @@ impl Tallies {
         let tile = &mut self.tiles[tile_index];
         let free = std::mem::take(&mut tile.free);
         tile.is_listed = false;
-        tile.counts.iter_mut().for_each(|counts| iter_set_bits(free).for_each(|offset| counts[offset] = 0));
-        tile.votes.as_flattened_mut().iter_mut().for_each(|word| *word &= !free);
+        let counter_words = tile.counters.iter_mut().flat_map(|counters| &mut counters.0);
+        tile.votes.as_flattened_mut().iter_mut().chain(counter_words).for_each(|word| *word &= !free);
         tile.roster_versions.retain(|(_, indexes)| {
             *indexes &= !free;
             *indexes != 0
@@ -325,7 +303,7 @@ impl Tallies {
 
     #[inline]
     pub fn get_counts(&self, handle: Handle) -> [u16; 4] {
-        self.tiles[handle.tile_index()].counts.each_ref().map(|counts| counts[handle.tile_offset()])
+        self.tiles[handle.tile_index()].counters.each_ref().map(|counters| counters.get_count(handle.tile_offset()))
     }
 
     pub fn get_vote_total(&self, handle: Handle) -> u32 {
@@ -355,7 +333,7 @@ impl Tallies {
 
     /// Forgets all delivery reports, and makes room for those of a new current sample.
     pub fn reset_delivery_reports(&mut self, sample_size: u16) {
-        self.tiles.iter_mut().for_each(|tile| tile.counts[DELIVERED].fill(0));
+        self.tiles.iter_mut().for_each(|tile| tile.counters[DELIVERED] = SlicedCounters::default());
         for tile in self.tiles.iter_mut().filter(|tile| tile.counting != 0) {
             tile.votes.iter_mut().for_each(|words| words[DELIVERED] = 0);
             tile.votes.resize(tile.votes.len().max(sample_size.into()), [0; 4]);
