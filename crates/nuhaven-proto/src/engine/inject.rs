@@ -24,6 +24,9 @@ const MAX_BACKOFF_EXPONENT: u32 = 6;
 const MAX_RETRIES_PER_PASS: usize = 32;
 const MAX_RETRY_UPLINK_DELAY: Duration = Duration::from_millis(100);
 
+/// A node that relays nothing may have a slow uplink, on which a large outbox would expire in the transport's queue.
+const MAX_LEAF_UPLINK_DELAY: Duration = Duration::from_millis(300);
+
 struct Injection {
     handle: Handle,
     sent_at: Duration,
@@ -53,6 +56,10 @@ impl Injector {
 }
 
 impl Engine {
+    pub(super) fn has_injection_room(&mut self) -> bool {
+        self.is_relay() || self.estimate_uplink_delay() < MAX_LEAF_UPLINK_DELAY
+    }
+
     pub(super) fn inject_message(&mut self, handle: Handle) {
         self.send_to_roots(handle, 0, false);
     }

@@ -64,8 +64,8 @@ impl Attachment {
         self.parents.iter().map(|parent| parent.member)
     }
 
-    fn needs_parent(&self) -> bool {
-        let required_count = if self.role == Role::Branch { 2 } else { 1 };
+    fn needs_parent(&self, is_relay: bool) -> bool {
+        let required_count = if is_relay && self.role == Role::Branch { 2 } else { 1 };
         self.parents.len() < self.candidates.len().min(required_count)
     }
 
@@ -128,6 +128,7 @@ impl Engine {
     }
 
     pub(super) fn handle_attach_reply(&mut self, peer: MemberId, stripe: u8, is_accepted: bool) {
+        let is_relay = self.is_relay();
         let Some(attachment) = self.relay.attachments.get_mut(usize::from(stripe)) else { return };
         let refresh_at = self.now + REFRESH_INTERVAL;
         if !is_accepted {
@@ -137,7 +138,7 @@ impl Engine {
             }
         } else if let Some(parent) = attachment.find_parent(peer) {
             (parent.refresh_at, parent.unanswered_count) = (refresh_at, 0);
-        } else if attachment.needs_parent()
+        } else if attachment.needs_parent(is_relay)
             && attachment.candidates.contains(&peer)
             && self.peers[peer].pending_attach_stripes & (1 << stripe) != 0
         {
@@ -162,8 +163,9 @@ impl Engine {
 
     /// Asks the next candidate if a parent is missing and no request is outstanding.
     fn search_parent(&mut self, stripe: u8) {
+        let is_relay = self.is_relay();
         let (now, attachment) = (self.now, &mut self.relay.attachments[usize::from(stripe)]);
-        while attachment.needs_parent() && now >= attachment.attach_at && !self.catch_up.is_far_behind {
+        while attachment.needs_parent(is_relay) && now >= attachment.attach_at && !self.catch_up.is_far_behind {
             let Some(&candidate) = attachment.candidates.get(attachment.next_candidate) else {
                 attachment.next_candidate = 0;
                 if std::mem::replace(&mut attachment.is_retry, true) {

@@ -241,6 +241,7 @@ impl Engine {
                     other.is_admitted && other.slot().index() == 0
                 }));
         let is_admitted = (self.table.len() < MAX_ADMISSION_ENTRIES || standing.predecessor_count == 0)
+            && (slot.sender != self.member_id || self.has_injection_room())
             && self.admission.try_admit(self.now, &self.roster, header, standing, is_fork);
         self.table[handle].is_admitted = is_admitted;
         if is_admitted {
@@ -259,6 +260,10 @@ impl Engine {
             if !self.is_echo_allowed(slot) {
                 self.throttled.remove(&(slot, handle));
             } else if self.try_admit(handle, &header) {
+                if slot.sender == self.member_id {
+                    // The next admission depends on the uplink time that this message takes.
+                    self.relay_entry(handle);
+                }
                 self.table.mark_changed(handle);
             } else {
                 cursor = (*Slot::range_of(slot.sender).end(), Handle::INVALID);
