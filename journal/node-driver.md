@@ -31,7 +31,8 @@ could not separate them (85 to 96, 90 to 92 and 78 to 91 µs), so the table give
 | mimalloc | 6.0%, 5.2% | 1.3%, 1.1% | 14.9 MB |
 | jemalloc | 5.2%, 5.4% | 0.4%, 0.2% | 13.9 MB |
 
-The system allocator is kept: the others save 2 to 3% of the CPU, for 4 to 5 MB per process and another C dependency. Static linking was not tried.
+The system allocator was kept at first: the others save 2 to 3% of the CPU, for 4 to 5 MB per process and another C dependency. Static linking was not tried.
+With 512 voters mimalloc gains more, and is now used; see `cpu.md`.
 
 ## A write that fails during a publish
 
