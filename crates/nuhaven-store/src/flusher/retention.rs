@@ -19,7 +19,7 @@ const SEGMENTS_PER_MAX_AGE: u64 = 8;
 /// Open messages count as exempt for one to two times this long after their delivery.
 const OPEN_PEAK_INTERVAL: Duration = Duration::from_secs(3);
 
-/// The recent maximum of the bytes in open messages. A backlog near `max_bytes` can be delivered in one batch, and
+/// The recent maximum of the space for open messages. A backlog near `max_bytes` can be delivered in one batch, and
 /// would otherwise be pruned before any client has read it.
 #[derive(Default)]
 pub(super) struct OpenPeak {
@@ -99,9 +99,9 @@ impl Flusher {
         let reserved_size = 2 * (block_size + closing_size) + relocation_size + self.get_max_run_size();
         // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
         let body_size = self.config.segment_size.max(state.checkpoint_size);
-        let open_bytes = self.open_peak.update_maximum(state.log.open_versions.message_bytes());
-        let exempt_segment_count = (open_bytes + version_bytes) / body_size + 1;
+        let exempt_segment_count = (state.log.open_versions.message_bytes() + version_bytes) / body_size + 1;
         let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
+        let min_limit = self.open_peak.update_maximum(min_limit);
         state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
     }
 
