@@ -187,6 +187,7 @@ impl Client {
         let is_received =
             |request: &Request| self.versions.get(request.publication as usize).is_some_and(Option::is_some);
         self.iter_unconfirmed().next().is_none()
+            && self.waiting.iter().all(|request| self.create_content(environment, request.publication).is_none())
             && self.accepted.iter().all(is_received)
             && self.has_all_messages(environment)
     }
