@@ -89,6 +89,12 @@ impl Engine {
         tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");
         self.recovery = None;
         let handles: Vec<_> = self.table.range(..).collect();
+        // The votes that the previous process had counted are lost, and no frame repeats them.
+        for &handle in &handles {
+            if !self.table[handle].is_closed && !self.table[handle].votes.is_empty() {
+                self.queue_query(handle, true);
+            }
+        }
         self.table.tallies.changed.extend(handles);
         self.repair_outbox();
         self.reinject_outbox();
