@@ -7,7 +7,6 @@ use super::tally::{COMMIT, DELIVERED, ECHO, Handle, MAX_ENTRY_COUNT, READY};
 use crate::message::Header;
 use crate::storage::Record;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
-use crate::wire::Name;
 
 /// Above this table size only the first undelivered message of a chain is admitted.
 const MAX_ADMISSION_ENTRIES: usize = MAX_ENTRY_COUNT / 2;
@@ -87,11 +86,7 @@ impl Engine {
         {
             self.cast_votes(handle, Votes::ECHO);
             self.wake_dependents(header.slot(), header.slot());
-        } else if dependency.is_some()
-            && self.table[handle].is_rare
-            && self.table[handle].stream_entry.is_none()
-            && !self.expects_push(Name::from_slot(header.slot()))
-        {
+        } else if dependency.is_some() && self.table[handle].stream_entry.is_none() {
             // An entry without votes tells subscribers where to pull, so a chain's messages spread in parallel.
             self.commits.open.votes.push((handle, Votes::NONE));
         }
