@@ -14,6 +14,8 @@ use crate::wire::{self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTR
 /// Entries of similar age are sorted by name in runs of this size. Longer runs encode shorter, but make more groups
 /// wait for a message that is still in transit.
 const AGE_CLASS_SIZE: usize = 3 * GROUP_SIZE;
+/// Rare entries form this many small groups, so that few of them wait for each other.
+const RARE_GROUPS_PER_CLASS: usize = 6;
 /// A later vote for an entry older than this introduces it again, which bounds every subscriber's memory.
 const MIN_ENTRY_LIFETIME: Duration = Duration::from_millis(1500);
 pub const MAX_RETAINED_FRAMES: usize = 32;
@@ -155,8 +157,11 @@ impl Engine {
             .filter(|(_, entry)| entry.stream_entry.is_none_or(|number| number < oldest_entry))
             .map(|(handle, entry)| {
                 let name = Name::from_slot(entry.slot());
-                let is_rare =
-                    entry.is_rare || self.has_evidence(entry.slot()) || self.table.list_alternatives(name).len() > 1;
+                let sender = entry.slot().sender;
+                let is_rare = entry.is_rare
+                    || self.has_evidence(entry.slot())
+                    || self.now < self.peers[sender].ambiguous_until
+                    || self.admission.is_throttled(self.now, sender);
                 let timestamp = entry.header.as_ref().map(|header| header.timestamp_micros());
                 (is_rare, timestamp, name, handle)
             })
@@ -167,7 +172,8 @@ impl Engine {
         for age_class in new_entries.chunk_by(|a, b| a.0 == b.0).flat_map(|entries| entries.chunks(AGE_CLASS_SIZE)) {
             let mut entries: Vec<_> = age_class.iter().map(|&(_, _, name, handle)| (name, handle)).collect();
             entries.sort_unstable();
-            groups.extend(entries.chunks(GROUP_SIZE).map(<[_]>::to_vec));
+            let group_size = if age_class[0].0 { entries.len().div_ceil(RARE_GROUPS_PER_CLASS) } else { GROUP_SIZE };
+            groups.extend(entries.chunks(group_size).map(<[_]>::to_vec));
         }
         groups
     }

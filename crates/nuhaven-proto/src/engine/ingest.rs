@@ -15,6 +15,7 @@ const MAX_BATCH_SIZE: usize = 256;
 const FORGERY_BAN: Duration = Duration::from_secs(300);
 /// A name with this many signed versions gets another only if a voter states its id, or if catch-up needs its slot.
 const MAX_UNCLAIMED_VERSIONS: usize = 16;
+const AMBIGUITY_MEMORY: Duration = Duration::from_secs(60);
 const SIGNATURE_WORK: usize = 25;
 pub const LOOKUP_WORK: usize = 2;
 
@@ -199,6 +200,7 @@ impl Engine {
             let name = Name::from_slot(reference.slot);
             if self.table.list_alternatives(name).len() > 1 {
                 self.binding.new_alternatives.insert(name);
+                self.peers[reference.slot.sender].ambiguous_until = self.now + AMBIGUITY_MEMORY;
             }
             self.table.mark_changed(handle);
         }

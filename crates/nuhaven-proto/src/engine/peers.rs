@@ -81,6 +81,8 @@ pub struct Peer {
     /// The stripes in which this node has asked to become its child, as a bit set.
     pub pending_attach_stripes: u16,
     pub was_faulty_parent: bool,
+    /// Until then its messages may share a name with another one that it signed.
+    pub ambiguous_until: Duration,
     pub may_push_until: Duration,
     /// Its last probe declined votes, so its queries do not subscribe.
     pub has_unsubscribed: bool,
