@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::tally::Handle;
 use super::{Engine, Settings};
-use crate::types::{Class, MemberId, MessageRef, Votes};
+use crate::types::{Class, MemberId, MessageRef, Slot, Votes};
 use crate::wire::{self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
 
 /// Entries of similar age are sorted by name in runs of this size. Longer runs encode shorter, but make more groups
@@ -157,11 +157,7 @@ impl Engine {
             .filter(|(_, entry)| entry.stream_entry.is_none_or(|number| number < oldest_entry))
             .map(|(handle, entry)| {
                 let name = Name::from_slot(entry.slot());
-                let sender = entry.slot().sender;
-                let is_rare = entry.is_rare
-                    || self.has_evidence(entry.slot())
-                    || self.now < self.peers[sender].ambiguous_until
-                    || self.admission.is_throttled(self.now, sender);
+                let is_rare = entry.is_rare || self.is_sender_suspect(entry.slot());
                 let timestamp = entry.header.as_ref().map(|header| header.timestamp_micros());
                 (is_rare, timestamp, name, handle)
             })
@@ -176,6 +172,13 @@ impl Engine {
             groups.extend(entries.chunks(group_size).map(<[_]>::to_vec));
         }
         groups
+    }
+
+    /// Returns whether other members may lack, or misname, recent messages of the slot's sender.
+    pub(super) fn is_sender_suspect(&self, slot: Slot) -> bool {
+        self.has_evidence(slot)
+            || self.now < self.peers[slot.sender].ambiguous_until
+            || self.admission.is_throttled(self.now, slot.sender)
     }
 
     pub(super) fn handle_frame_request(&mut self, peer: MemberId, first_number: u64, count: u8) {

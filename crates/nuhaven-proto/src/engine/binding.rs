@@ -105,7 +105,7 @@ impl Binding {
         self.blocked_key_count += 1;
     }
 
-    pub fn mark_resolved(&mut self, name: Name) {
+    fn mark_resolved(&mut self, name: Name) {
         let keys = self.blocked.remove(&name).unwrap_or_default();
         self.blocked_key_count -= keys.len();
         self.resolved.extend(keys);
@@ -236,6 +236,15 @@ fn resolve_mismatch(table: &Table, group: Group, names: &[Name], handles: [Handl
 }
 
 impl Engine {
+    /// Lets the entry's name resolve to it if it is now the most likely version, and retries the groups that wait.
+    pub(super) fn update_name(&mut self, handle: Handle) {
+        self.table.prefer_by_name(handle);
+        let name = Name::from_slot(self.table[handle].slot());
+        if self.table.find_by_name(name).is_some() {
+            self.binding.mark_resolved(name);
+        }
+    }
+
     pub(super) fn handle_frame(&mut self, peer: MemberId, bytes: Bytes) {
         // An honest voter needs about 4 bytes per message, and at most 100 frames per second.
         let bytes_per_second = f64::from(self.roster.budget.messages_per_second) * 12.0 + 32_768.0;
@@ -438,7 +447,7 @@ impl Engine {
                 && let Some(handle) = self.record_id_claim(peer, reference)
             {
                 self.bind_entries(peer, entry, &[handle]);
-                self.table.prefer_by_name(handle);
+                self.update_name(handle);
                 if self.table[handle].is_contested && self.table.tallies.get_vote_total(handle) <= 3 {
                     self.binding.new_alternatives.insert(name);
                 }

@@ -12,7 +12,7 @@ use super::tally::Handle;
 use crate::message::Message;
 use crate::storage::Record;
 use crate::types::{MemberId, MessageRef, Slot};
-use crate::wire::{Name, Target};
+use crate::wire::Target;
 
 const MAX_CACHE_BYTES: usize = 48 << 20;
 /// Approximate memory of an entry without its header and payload.
@@ -52,7 +52,6 @@ impl Engine {
             self.charge_entry(handle, owner);
             self.schedule_stall_check(handle);
         }
-        self.binding.mark_resolved(Name::from_slot(reference.slot));
         Some(handle)
     }
 

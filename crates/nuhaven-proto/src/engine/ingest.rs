@@ -196,7 +196,6 @@ impl Engine {
             } else {
                 self.store_entry(handle);
             }
-            self.table.prefer_by_name(handle);
             let name = Name::from_slot(reference.slot);
             if self.table.list_alternatives(name).len() > 1 {
                 self.binding.new_alternatives.insert(name);
@@ -204,6 +203,7 @@ impl Engine {
             }
             self.table.mark_changed(handle);
         }
+        self.update_name(handle);
         let is_popular = self.complete_pulls(handle);
         if has_message && !self.table[handle].is_closed {
             self.table[handle].is_rare = class == Class::Pull && !is_popular;

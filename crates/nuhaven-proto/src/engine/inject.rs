@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::Engine;
 use super::rate::{Bucket, Rate};
+use super::stall::EVICTABLE_LIFETIME;
 use super::tally::Handle;
 use crate::topology::Role;
 use crate::types::{Class, Seq};
@@ -20,8 +21,10 @@ const DIRECT_BURST_SECONDS: f64 = 2.0;
 /// Stripes with this many roots get a third entry.
 const MANY_ROOTS: usize = 12;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
-const MAX_BACKOFF_EXPONENT: u32 = 6;
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_RETRIES_PER_PASS: usize = 32;
+/// After a stall so long that peers have evicted the chain's later messages, all of them are needed again.
+const MAX_RETRIES_AFTER_EVICTION: usize = 512;
 const MAX_RETRY_UPLINK_DELAY: Duration = Duration::from_millis(100);
 
 /// A node that relays nothing may have a slow uplink, on which a large outbox would expire in the transport's queue.
@@ -125,7 +128,9 @@ impl Engine {
                 injection.rotation.is_some() && (injection.stripe, injection.rotation) == failed_route;
             is_overdue(injection) || (has_failed_route && !injection.is_confirmed)
         };
-        let lost = self.injector.pending.values().filter(is_lost).take(MAX_RETRIES_PER_PASS);
+        let is_evicted = now >= self.table[blocker.handle].created_at + EVICTABLE_LIFETIME;
+        let retry_count = if is_evicted { MAX_RETRIES_AFTER_EVICTION } else { MAX_RETRIES_PER_PASS };
+        let lost = self.injector.pending.values().filter(is_lost).take(retry_count);
         let retries: Vec<_> = lost.map(|injection| (injection.handle, injection.attempt_count + 1)).collect();
         self.injector.pending.pop_first();
         for (index, (handle, attempt_count)) in retries.into_iter().enumerate() {

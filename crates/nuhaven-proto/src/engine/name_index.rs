@@ -5,6 +5,8 @@ use super::tally::Handle;
 use crate::wire::Name;
 
 const CACHE_BITS: u32 = 12;
+/// Set in the stored handle of an id that is only a peer's claim.
+const UNVERIFIED: u32 = Handle::INVALID.0;
 
 pub struct NameIndex {
     handles: HashMap<Name, Handle>,
@@ -23,14 +25,24 @@ impl NameIndex {
     }
 
     #[inline]
+    pub fn get_verified(&self, name: Name) -> Option<Handle> {
+        self.get_stored(name).filter(|handle| handle.0 < UNVERIFIED)
+    }
+
     pub fn get(&self, name: Name) -> Option<Handle> {
+        self.get_stored(name).map(|handle| Handle(handle.0 & !UNVERIFIED))
+    }
+
+    #[inline]
+    fn get_stored(&self, name: Name) -> Option<Handle> {
         match self.recent[get_cache_index(name)] {
             (cached, handle) if cached == name && handle != Handle::INVALID => Some(handle),
             _ => self.handles.get(&name).copied(),
         }
     }
 
-    pub fn insert(&mut self, name: Name, handle: Handle) {
+    pub fn insert(&mut self, name: Name, handle: Handle, is_verified: bool) {
+        let handle = if is_verified { handle } else { Handle(handle.0 | UNVERIFIED) };
         self.handles.insert(name, handle);
         self.recent[get_cache_index(name)] = (name, handle);
     }

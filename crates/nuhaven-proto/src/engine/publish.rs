@@ -151,7 +151,7 @@ impl Engine {
         let entry = &mut self.table[handle];
         (entry.body, entry.is_unsynced) = (Body::Cached(message), true);
         self.store_entry(handle);
-        self.table.prefer_by_name(handle);
+        self.update_name(handle);
         self.commits.open.own_messages.push(handle);
         let batch = self.commits.request_batch();
         self.outbox.insert(header, batch);

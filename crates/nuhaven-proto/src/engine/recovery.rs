@@ -48,6 +48,7 @@ impl Engine {
             let entry = &mut self.table[handle];
             (entry.header, entry.body, entry.is_relayed) = (Some(header), Body::Stored, true);
             self.store_entry(handle);
+            self.update_name(handle);
         }
         for (reference, votes) in votes {
             self.record_own_tip(reference.slot, None);

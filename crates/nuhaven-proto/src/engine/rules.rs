@@ -1,5 +1,7 @@
 //! The echo, ready, commit and decide rules.
 
+use std::time::Duration;
+
 use super::Engine;
 use super::budget::Standing;
 use super::table::LinkCheck;
@@ -10,6 +12,8 @@ use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
 /// Above this table size only the first undelivered message of a chain is admitted.
 const MAX_ADMISSION_ENTRIES: usize = MAX_ENTRY_COUNT / 2;
+/// A chain whose oldest open message has no vote at this age is not making progress.
+const MAX_UNECHOED_AGE: Duration = Duration::from_secs(3);
 
 impl Engine {
     /// Applies the rules to every changed entry until none is left.
@@ -86,10 +90,22 @@ impl Engine {
         {
             self.cast_votes(handle, Votes::ECHO);
             self.wake_dependents(header.slot(), header.slot());
-        } else if dependency.is_some() && self.table[handle].stream_entry.is_none() {
+        } else if dependency.is_some() && self.table[handle].stream_entry.is_none() && self.is_worth_announcing(&header)
+        {
             // An entry without votes tells subscribers where to pull, so a chain's messages spread in parallel.
             self.commits.open.votes.push((handle, Votes::NONE));
         }
+    }
+
+    /// Returns whether only `prev` delays the echo, in a chain that is making progress. Descendants of a withheld
+    /// message must not be pulled by others.
+    fn is_worth_announcing(&self, header: &Header) -> bool {
+        let slot = header.slot();
+        let oldest = self.table.range(slot.with_index(self.frontier.get_next_index(slot))..=slot).next();
+        oldest.is_some_and(|oldest| {
+            !self.table[oldest].votes.is_empty() || self.now < self.table[oldest].created_at + MAX_UNECHOED_AGE
+        }) && !self.is_sender_suspect(slot)
+            && self.find_undelivered_link(header).is_none()
     }
 
     /// Appends the votes that are new to the log. They are counted and sent when they are durable.
@@ -104,7 +120,7 @@ impl Engine {
         self.storage.append(Record::Votes(entry.reference, votes));
         self.commits.open.votes.push((handle, votes));
         if entry.votes == votes {
-            self.table.prefer_by_name(handle);
+            self.update_name(handle);
         }
     }
 

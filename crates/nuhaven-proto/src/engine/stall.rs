@@ -13,7 +13,7 @@ const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
 /// Queries of an entry are this far apart, or an eighth of its age if that is more.
 const MIN_QUERY_BACKOFF: Duration = Duration::from_millis(600);
 const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);
-const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
+pub const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
 /// An entry that can never be echoed again, and has no ready vote of this node, is dropped at this age.
 const ABANDONED_LIFETIME: Duration = Duration::from_secs(30);
 

@@ -97,6 +97,11 @@ impl Entry {
         !self.is_decided && self.stall.failed_query_count >= 2
     }
 
+    /// Returns whether an honest member may have voted for this version.
+    fn is_plausible(&self) -> bool {
+        self.header.is_some() || self.is_contested || self.is_decided || !self.votes.is_empty()
+    }
+
     pub fn has_body(&self) -> bool {
         !matches!(self.body, Body::Missing)
     }
@@ -150,7 +155,7 @@ impl Table {
         self.by_slot.resize_with(self.by_slot.len().max(slot.sender.index() + 1), BTreeMap::new);
         self.by_slot[slot.sender.index()].entry(slot).or_default().push(handle);
         let name = Name::from_slot(slot);
-        if let Some(present) = self.find_by_name(name) {
+        if let Some(present) = self.by_name.get(name) {
             let handles = self.ambiguous.entry(name).or_insert_with(|| Versions::from_slice(&[present]));
             handles.insert(handles.partition_point(|other| self.entries[other.index()].slot() <= slot), handle);
         }
@@ -170,14 +175,11 @@ impl Table {
         let name = Name::from_slot(slot);
         let mut others = self.ambiguous.remove(&name).unwrap_or_default();
         others.retain(|other| *other != handle);
-        let successor = others.first().copied();
-        self.ambiguous.extend((others.len() > 1).then_some((name, others)));
         if self.by_name.get(name) == Some(handle) {
-            match successor {
-                Some(successor) => self.by_name.insert(name, successor),
-                None => self.by_name.remove(name),
-            };
+            self.by_name.remove(name);
+            others.iter().for_each(|&other| self.prefer_by_name(other));
         }
+        self.ambiguous.extend((others.len() > 1).then_some((name, others)));
     }
 
     pub fn contains(&self, handle: Handle) -> bool {
@@ -216,10 +218,11 @@ impl Table {
         })
     }
 
-    /// Returns the version that a voter most likely means by `name`.
+    /// Returns the version that a voter most likely means by `name`. A liar's false id must not make a name known:
+    /// the groups of honest voters would then mismatch, instead of waiting for the message and pulling it.
     #[inline]
     pub fn find_by_name(&self, name: Name) -> Option<Handle> {
-        self.by_name.get(name)
+        self.by_name.get_verified(name)
     }
 
     /// Returns all entries with this name, if there are several.
@@ -230,7 +233,7 @@ impl Table {
     /// Returns the entries with this name that an honest voter may mean, if the name is ambiguous.
     pub fn list_alternatives(&self, name: Name) -> Versions {
         let handles = self.get_ambiguous(name).iter().copied();
-        handles.filter(|&handle| self[handle].header.is_some() || self[handle].is_contested).collect()
+        handles.filter(|&handle| self[handle].is_plausible()).collect()
     }
 
     /// Makes `handle` the result of [`Self::find_by_name`] if it is more likely than the present one.
@@ -238,12 +241,16 @@ impl Table {
         let slot = self[handle].slot();
         let get_rank = |handle: Handle| {
             let entry = &self[handle];
-            (entry.is_decided || !entry.votes.is_empty(), entry.header.is_some(), self.tallies.get_vote_total(handle))
+            (
+                entry.is_decided || !entry.votes.is_empty(),
+                entry.header.is_some(),
+                entry.is_contested,
+                self.tallies.get_vote_total(handle),
+            )
         };
         let name = Name::from_slot(slot);
-        let has_header = self[handle].header.is_some();
-        if self.find_by_name(name).is_none_or(|present| has_header && get_rank(handle) > get_rank(present)) {
-            self.by_name.insert(name, handle);
+        if self.by_name.get(name).is_none_or(|present| present == handle || get_rank(handle) > get_rank(present)) {
+            self.by_name.insert(name, handle, self[handle].is_plausible());
         }
     }
 
