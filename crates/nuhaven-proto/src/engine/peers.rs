@@ -18,6 +18,8 @@ const RESERVED_WORK: Rate = Rate::new(200_000.0, 20_000_000.0);
 const POOLED_WORK: Rate = Rate::new(50_000.0, 50_000.0);
 const MIN_WORK_BURST: f64 = 20_000.0;
 const RESERVED_BYTE_BURST: f64 = (16 << 20) as f64;
+/// A node catches up from its whole sample, so the pools of busy relays need not add up to more bytes per second.
+const MAX_SAMPLE_POOL_RATE: f64 = 1e9;
 const MAX_UPLINK_QUEUE_BYTES: f64 = (16 << 20) as f64;
 /// The part of the uplink that is left after headers, parity and retransmission.
 const USABLE_UPLINK_SHARE: f64 = 0.85;
@@ -198,8 +200,11 @@ impl Engine {
         let uplink = self.settings.uplink_bytes_per_second.min(MAX_SERVING_UPLINK) as f64;
         let member_count = self.peers.len() as f64;
         let share = Rate::new(uplink / 4.0 / member_count, (RESERVED_BYTE_BURST / member_count).max(MIN_BYTE_BURST));
-        let pooled =
-            uplink * if self.relay.children.is_empty() || !self.liveness.is_network_busy { 0.75 } else { 0.125 };
+        let pooled = if self.relay.children.is_empty() || !self.liveness.is_network_busy {
+            uplink * 0.75
+        } else {
+            (uplink / 8.0).min(MAX_SAMPLE_POOL_RATE / f64::from(self.thresholds().sample_size))
+        };
         let is_allowed = self.peers.byte_pool.try_take(self.now, Rate::new(pooled, pooled / 4.0), size as f64)
             || self.peers[peer].byte_bucket.try_take(self.now, share, size as f64);
         self.counters.refused_requests += u64::from(!is_allowed);
