@@ -107,12 +107,18 @@ impl Engine {
         if series.reply_count == 0 {
             let elapsed = self.now - series.started_at;
             let minimum = self.liveness.min_reply_time.map_or(elapsed, |minimum| minimum.min(elapsed));
-            self.liveness.min_reply_time = Some(minimum);
+            let is_lower = self.liveness.min_reply_time.replace(minimum) > Some(minimum);
             // A reply to a repeated probe cannot be timed, but on a slow link no member answers the first in time.
             if series.sent_count == 1 {
                 state.record_round_trip(elapsed);
             } else if (INITIAL_ROUND_TRIP_TIME..RESPONSE_TIMEOUT).contains(&minimum) {
-                state.min_round_trip_time.get_or_insert(minimum);
+                state.untimed_round_trip_time = minimum;
+            }
+            // The first replies after an outage include the outage, so a faster reply corrects all such estimates.
+            if is_lower {
+                self.peers
+                    .iter_mut()
+                    .for_each(|peer| peer.untimed_round_trip_time = peer.untimed_round_trip_time.min(minimum));
             }
         }
         if let Some(bytes) = reply.latest_header {

@@ -77,6 +77,8 @@ pub struct Peer {
     /// Probes sent since the last vote frame because this member's frames are missing.
     pub silent_probe_count: u8,
     pub min_round_trip_time: Option<Duration>,
+    /// An estimate from replies to repeated probes, used until a round trip is timed.
+    pub untimed_round_trip_time: Duration,
     /// Member of a sample in use.
     pub is_voter: bool,
     pub stream: Option<Box<VoteStream>>,
@@ -107,7 +109,7 @@ impl Peer {
     }
 
     pub fn round_trip_time(&self) -> Duration {
-        self.min_round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME)
+        self.min_round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME.max(self.untimed_round_trip_time))
     }
 
     pub fn record_round_trip(&mut self, sample: Duration) {
