@@ -29,9 +29,28 @@ Seeds are those of the commit that found the flaw; any change of the engine or t
 | Seeds 322, 1347, 1819, 3305, 3422 | A backlog near the log's size limit was delivered in one batch and pruned before a connected client read it | A backlog stays exempt from the limit for 3 to 6 s |
 | Seed 84 (monitor) | A gap's last id was reported as delivered before the gap record was synced | No report from a gap until it is durable |
 | Seeds 524, 1711 | A resumed node held scattered messages of a pruned range, and adopted one gap per chain every 500 ms: 7 s | Gaps are adopted in a loop |
+| Seed 8761 | A sender confirmed a message that few others had delivered yet, lost its disk and forked below it. Others delivered the saved message late | Recovery pulls the sender's pending chain from its peers and continues it, waiting up to 1.5 s |
+| Seeds 5228, 6334 | The pruned backlog again, with thousands of small messages whose checkpoints took most of the space | The checkpoint space stays exempt too. Seed 5228 passed only on a later commit, which bounds catch-up by the retention limit |
+| Seed 7658 | A restart loses the counted votes. Under a flood the restored entry waited in the routine query queue: 5.4 s | Restored entries are queried at the end of recovery |
+| Seeds 1104, 3500, 4803, 5320, 9226 | A node restarted during a partition took the outage for a round trip of up to 2 s. Each pull timeout then took 3 s: up to 6.8 s | A faster reply lowers all such estimates |
 
 Seed 1795 (catch-up stalled for 17 s under `withhold-parent`) passed after the rework of pulls and admission. Its cause was not
 isolated. The node had pulled 6,400 messages that could never be echoed, which probably used up its reply budget at its peers.
+
+## Runs of 10,000 schedules (seeds 1 to 10,000)
+
+| Run | Failed schedules | Kinds |
+|---|---|---|
+| First | 9 | 4 deliveries after 5 s, 3 pruned cursors, 2 simulations that ended too early |
+| Second, before the last fix above | 7 | 5 deliveries after 5 s, which pass with that fix; 2 pruned cursors |
+
+The table names the first violation of each schedule. The second run (930,308 messages, 17.6 million deliveries) had none of
+authenticity, consistency, causal order, duplicates or reordering. There was no third run.
+
+Seeds 4159 and 9321 still fail: under `flood-excess`, with a log limit of 1 MiB, a connected client gets an explicit 410. In seed
+4159 it happens at the first write after a resume, which suggests one batch about as large as the whole log. Exempting queued
+batches from the limit made that seed pass, but broke the store's test that disk use never exceeds the limit, so I reverted it.
+A bound on the engine's batch size in proportion to the limit is untried.
 
 ## Errors in the tests
 
@@ -39,6 +58,7 @@ isolated. The node had pulled 6,400 messages that could never be echoed, which p
 - About 1.8% of the schedules failed because the client forgot the ids of its links together with its node's disk.
 - I first took the pruned backlog for the specified 410 response, and made the client accept it. That was wrong: real processes
   lost records in the same way. The store is fixed, and the strict check is back.
+- A simulation could end in the 5 ms between a client reading a link and publishing its reply.
 - With pruning, the third copy of a message may name the second in `duplicate_of`. The checker demanded the first.
 
 ## Limits that the schedules exposed
@@ -48,12 +68,12 @@ These two changed the checker, not the product, and are limits of the promises.
 - "70% of the members vote" is not exact. The thresholds tolerate 20% plus 10% absent members, each rounded down. That is one
   member fewer than 30% when the count ends in 4, 7, 8 or 9: 17 members stalled with 12 voters, and 1.5% of the first 1,000
   schedules failed in this way. Other rounding would change the thresholds that the reference calculator gives for those sizes.
-- A request that spans a disk loss or a roster change can be confirmed by its retry although the sender has already forked.
+- A request that spans a disk loss or a second signing (seed 9286) can be confirmed although the sender has already forked.
   Other nodes may then mark that confirmed message `late`.
 
 ## Mutations
 
-Failed tests of 49. The random schedules (60 of them) catch every mutation too.
+Failed tests of the 49 at that time. The random schedules (60 of them) catch every mutation too.
 
 | Removed rule | Failed tests |
 |---|---|
@@ -62,3 +82,16 @@ Failed tests of 49. The random schedules (60 of them) catch every mutation too.
 | Ids in the group hash | 5 |
 | Check of link ids | 3 |
 | Wait for links | 18 |
+
+## Large mode
+
+One run of 3,000 nodes with 600 `mixed` members, 2,000 messages/s and 5 s, before the rework of pulls and admission, did not
+finish. I stopped it at 68 GB and 72 CPU-minutes on a shared machine. The top engine function was the handler of vote queries.
+
+## Fuzzing
+
+One minute per target on one core, with debug assertions, no sanitizer and a 64 MB allocation limit. No target failed.
+
+| Target | `vote_frame` | `message` | `control_packet` | `roster_file` | `datagram` | `log` | `engine` |
+|---|---|---|---|---|---|---|---|
+| Inputs | 30 million | 27 million | 14 million | 760,000 | 67,000 | 43,000 | 7,700 |
