@@ -23,7 +23,8 @@ pub struct ScenarioArguments {
     /// Fraction of the members that are Byzantine
     #[arg(long, default_value_t = 0.0, value_name = "FRACTION")]
     pub byzantine: f64,
-    /// Byzantine behavior: silent, drop, delay, equivocate, withhold, lie, flood, mixed, or one attack such as drop-late
+    /// Byzantine behavior: silent, drop, delay, equivocate, withhold, lie, flood, mixed, or one attack such as drop-late.
+    /// Names separated by commas share the Byzantine members equally
     #[arg(long, default_value = "silent", value_name = "NAME")]
     pub behavior: String,
     /// Emulated network profile

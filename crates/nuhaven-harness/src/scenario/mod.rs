@@ -93,7 +93,9 @@ impl Scenario {
     /// Generates the scenario, or reads it from `arguments.trace`.
     pub fn new(arguments: &ScenarioArguments) -> anyhow::Result<Self> {
         arguments.check_ranges()?;
-        arguments.behavior.parse::<crate::adversary::Behavior>()?;
+        for name in arguments.behavior.split(',') {
+            name.parse::<crate::adversary::Behavior>()?;
+        }
         let Some(path) = &arguments.trace else {
             let roles = assign_roles(arguments, Vec::new());
             let publications = workload::generate_publications(arguments, &roles);
@@ -273,7 +275,7 @@ fn select_byzantine(arguments: &ScenarioArguments, is_eligible: impl Fn(&usize) 
     // Rounded down, so that a fraction of 0.2 never exceeds the fault model.
     let count = (arguments.byzantine * arguments.node_count as f64 + 1e-9) as usize;
     let nodes = shuffle_nodes(arguments, "byzantine").into_iter().filter(is_eligible).take(count);
-    nodes.map(|node| (node, arguments.behavior.clone())).collect()
+    nodes.zip(arguments.behavior.split(',').map(str::to_owned).cycle()).collect()
 }
 
 fn get_link_speed(arguments: &ScenarioArguments) -> Option<u64> {

@@ -26,6 +26,20 @@ fn default_workload_has_documented_distribution() {
 }
 
 #[test]
+fn behavior_list_divides_byzantine_members_equally() {
+    let create_scenario = |behavior: &str| {
+        let behavior = behavior.to_owned();
+        Scenario::new(&ScenarioArguments { node_count: 50, byzantine: 0.2, behavior, ..Default::default() })
+    };
+    let roles = create_scenario("withhold,flood").unwrap().roles;
+    for name in ["withhold", "flood"] {
+        assert_eq!(roles.iter().filter(|role| role.behavior.as_deref() == Some(name)).count(), 5);
+    }
+    let error = create_scenario("withhold,unknown").unwrap_err();
+    assert!(error.to_string().contains("unknown"), "{error}");
+}
+
+#[test]
 fn generated_faults_keep_seventy_percent_voting() {
     let faults = Some(FaultKind::Mixed);
     let arguments = ScenarioArguments { node_count: 100, byzantine: 0.2, faults, ..Default::default() };
