@@ -19,6 +19,13 @@ const MAX_LOOKAHEAD_MESSAGES: u64 = 16_384;
 /// Undelivered messages are exempt from retention and displace delivered ones that clients have not read yet, so the
 /// lookahead is also limited to `retention_bytes` divided by this.
 const RETENTION_DIVISOR: u64 = 8;
+/// Live pushes and the pulls of a larger backlog together overflow the downlink. Pushes then arrive late and are pulled
+/// too, and the duplicates displace the backlog. See `journal/real-process-faults.md`.
+const MAX_LIVE_BACKLOG: u64 = 4096;
+/// Above this backlog, live messages are not deliverable soon, so their pulls can wait.
+const MAX_UNDEFERRED_BACKLOG: u64 = 512;
+/// Both limits apply only this long after an outage, so that a traffic burst takes no relay out of service.
+const RETURN_PERIOD: Duration = Duration::from_secs(10);
 /// The mean message size covers about this many messages.
 const SIZE_SAMPLE_COUNT: u64 = 256;
 /// Bounds of the number of outstanding pulls.
@@ -255,6 +262,18 @@ impl Engine {
         })
     }
 
+    fn is_returning(&self) -> bool {
+        self.now < self.degraded_at + RETURN_PERIOD
+    }
+
+    /// Returns whether pulls outside the catch-up window would take the downlink from a backlog.
+    pub(super) fn is_fetching_backlog(&self) -> bool {
+        self.catch_up.has_unfetched
+            && self.is_returning()
+            && self.is_catching_up()
+            && self.catch_up.backlog() > MAX_UNDEFERRED_BACKLOG
+    }
+
     pub(super) fn maintain_catch_up(&mut self) {
         self.shorten_bulk_timeouts();
         let backlog = self.catch_up.backlog();
@@ -262,7 +281,7 @@ impl Engine {
         let is_stalled =
             backlog > 0 && self.now >= responded_at.clamp(progressed_at, progressed_at + STALL_TIMEOUT) + STALL_TIMEOUT;
         let lookahead = self.catch_up.get_lookahead(self.settings.retention_bytes / RETENTION_DIVISOR);
-        let is_nearly_caught_up = backlog < lookahead.min(MAX_LOOKAHEAD_MESSAGES / 4);
+        let is_nearly_caught_up = backlog < lookahead.min(MAX_LIVE_BACKLOG / 2);
         let is_round_due =
             is_stalled || self.catch_up.needs_floors || (self.catch_up.needs_round && is_nearly_caught_up);
         if is_round_due && !self.is_round_open() && self.start_round() {
@@ -270,7 +289,8 @@ impl Engine {
             (self.catch_up.needs_floors, self.catch_up.progressed_at) = (false, self.now);
         }
         // With a larger backlog the node stops receiving live traffic, and uses its whole link to catch up.
-        let is_far_behind = if self.catch_up.is_far_behind { !is_nearly_caught_up } else { backlog > 2 * lookahead };
+        let is_large = backlog > 2 * lookahead || (backlog > MAX_LIVE_BACKLOG && self.is_returning());
+        let is_far_behind = if self.catch_up.is_far_behind { !is_nearly_caught_up } else { is_large };
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, backlog, "switching between live traffic and bulk catch-up");
             self.catch_up.needs_round |= is_far_behind;

@@ -144,7 +144,7 @@ pub struct Engine {
     maintained_at: Duration,
     cleanup_timer: Timer,
     lagging_since: Option<Duration>,
-    /// When this node was last recovering or cut off.
+    /// When this node was last recovering, cut off or paused.
     degraded_at: Duration,
 }
 
@@ -241,6 +241,7 @@ impl Engine {
         let is_resumed = now.monotonic > self.now + PAUSE_THRESHOLD;
         (self.now, self.unix_micros) = (now.monotonic.max(self.now), now.unix_micros);
         if is_resumed {
+            self.degraded_at = self.now;
             self.peers.iter_mut().for_each(|peer| peer.unanswered_since = None);
             self.handle_outage_end();
         }

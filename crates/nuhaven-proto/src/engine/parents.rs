@@ -29,6 +29,8 @@ const SECOND_COPY_DELAY: Duration = Duration::from_millis(400);
 const HIT_DECAY: f32 = 0.95;
 /// A new parent is not responsible for messages that were already in transit.
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// How long after [`GRACE_PERIOD`] a former parent's transport may still send the pushes that it had queued.
+const PUSH_QUEUE_TIME: Duration = Duration::from_millis(2500);
 const MAX_TRACKED_NAMES: usize = 32;
 
 struct Parent {
@@ -96,7 +98,7 @@ impl Engine {
         }
         let Some(parent) = attachment.find_parent(peer).filter(|_| class == Class::Push) else {
             // Pushes may overtake an acceptance, or still be in transit after a change of parent.
-            return class == Class::Push && self.now < self.peers[peer].may_push_until;
+            return class == Class::Push && self.record_stray_push(peer, stripe as u8);
         };
         parent.expected_pushes.retain(|&(_, expected)| expected != name);
         parent.recent_pushes.truncate(MAX_TRACKED_NAMES - 1);
@@ -105,6 +107,16 @@ impl Engine {
             self.injector.confirm(slot.seq);
         }
         true
+    }
+
+    /// Returns whether a push of `peer`, which is not a parent in `stripe`, is accepted.
+    fn record_stray_push(&mut self, peer: MemberId, stripe: u8) -> bool {
+        let may_push_until = self.peers[peer].may_push_until;
+        // After a lost `AttachReply` or `Detach`, the pushes would continue until the child expires.
+        if self.now >= may_push_until && self.peers[peer].detach_timer.try_fire(self.now, REFRESH_TIMEOUT) {
+            self.send_reply(peer, &Packet::Detach { stripe });
+        }
+        !may_push_until.is_zero() && self.now < may_push_until + PUSH_QUEUE_TIME
     }
 
     /// Judges the stripe's parents by the route of a message's first verified copy.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Engine;
 use super::binding::VoteStream;
-use super::rate::{Bucket, Rate};
+use super::rate::{Bucket, Rate, Timer};
 use crate::types::MemberId;
 
 /// A member that leaves a request unanswered for this long is unresponsive.
@@ -88,6 +88,7 @@ pub struct Peer {
     /// Until then its messages may share a name with another one that it signed.
     pub ambiguous_until: Duration,
     pub may_push_until: Duration,
+    pub detach_timer: Timer,
     /// Its last probe declined votes, so its queries do not subscribe.
     pub has_unsubscribed: bool,
     /// Kept apart, because serving headers is a cheap way for a liar to look useful.

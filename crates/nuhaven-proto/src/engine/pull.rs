@@ -32,6 +32,8 @@ const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
 const MAX_HEDGE_WIDTH: usize = 4;
 /// The part of a normal decision time that does not depend on the vote interval.
 const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
+/// Equals the time after which a parent's transport drops a queued push.
+const LIVE_PULL_DEFERRAL: Duration = Duration::from_secs(3);
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -55,6 +57,7 @@ pub struct Pull {
     expired: Option<(MemberId, Duration)>,
     /// The last attempt has the long timeout of a full link.
     is_bulk: bool,
+    was_deferred: bool,
     /// Counted in the catch-up window.
     pub is_backlog: bool,
 }
@@ -220,6 +223,10 @@ impl Engine {
     }
 
     pub(super) fn pull_backlog_slot(&mut self, slot: Slot, holder: Option<MemberId>) {
+        // A deferred retry must not delay the backlog.
+        if self.pulls.by_target.get(&Target::Slot(slot)).is_some_and(|pull| pull.was_deferred) {
+            self.remove_pull(Target::Slot(slot));
+        }
         let pull = self.pulls.ensure_due(Target::Slot(slot), self.now);
         if !std::mem::replace(&mut pull.is_backlog, true) {
             pull.holders.extend(holder.filter(|_| pull.holders.is_empty()));
@@ -339,9 +346,13 @@ impl Engine {
         if !is_due(&self.pulls, self.now) || !self.pulls.pacer.try_start(self.now, self.settings.batch_interval) {
             return;
         }
+        let is_fetching_backlog = self.is_fetching_backlog();
         let mut requests: BTreeMap<(MemberId, bool), Vec<Target>> = BTreeMap::new();
         while is_due(&self.pulls, self.now) {
             let (_, target) = self.pulls.schedule.pop_first().expect("a pull is due");
+            if is_fetching_backlog && self.try_defer_pull(target) {
+                continue;
+            }
             match self.start_attempt(target) {
                 Some((peers, need)) => peers
                     .into_iter()
@@ -355,6 +366,17 @@ impl Engine {
                 self.send_packet(peer, &Packet::Pull { targets: targets.to_vec(), is_header_only });
             }
         }
+    }
+
+    /// Defers the pull of a live message once, because its push is more likely late than lost.
+    fn try_defer_pull(&mut self, target: Target) -> bool {
+        let Some(pull) = self.pulls.by_target.get_mut(&target) else { return false };
+        let is_target = matches!(target, Target::Exact(reference) if self.catch_up.is_target(reference.slot));
+        let is_deferred = !pull.is_backlog && !is_target && !std::mem::replace(&mut pull.was_deferred, true);
+        if is_deferred {
+            reschedule(&mut self.pulls.schedule, target, pull, self.now + LIVE_PULL_DEFERRAL);
+        }
+        is_deferred
     }
 
     /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
