@@ -290,7 +290,10 @@ impl Engine {
         }
         // With a larger backlog the node stops receiving live traffic, and uses its whole link to catch up.
         let is_large = backlog > 2 * lookahead || (backlog > MAX_LIVE_BACKLOG && self.is_returning());
-        let is_far_behind = if self.catch_up.is_far_behind { !is_nearly_caught_up } else { is_large };
+        // Only a round shows how much was published meanwhile, which may be another large backlog.
+        let is_backlog_unknown = lookahead > MAX_LIVE_BACKLOG && (self.catch_up.needs_round || self.is_round_open());
+        let is_far_behind = is_large || (self.catch_up.is_far_behind && (!is_nearly_caught_up || is_backlog_unknown));
+        self.catch_up.needs_round |= is_far_behind && backlog > MAX_LIVE_BACKLOG;
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, backlog, "switching between live traffic and bulk catch-up");
             self.catch_up.needs_round |= is_far_behind;
