@@ -14,6 +14,7 @@ use crate::wire::{MissingRanges, Prefix, REPORT_REQUEST_FLAG, Report};
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Idle time after a sequenced datagram until a probe lets the receiver detect its loss.
 const TAIL_PROBE_DELAY: Duration = Duration::from_millis(20);
+const MAX_STREAM_GAP: Duration = Duration::from_millis(120);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RECORD_AGE: Duration = Duration::from_secs(3);
 /// A session's buffer may use what is left of this limit, clamped to `MIN_WINDOW..=2 * MAX_WINDOW`.
@@ -42,6 +43,9 @@ pub struct Sender {
     bytes_since_request: usize,
     probe_deadline: Option<Duration>,
     probe_count: u32,
+    last_record_time: Duration,
+    /// The time between the last two bursts of a steady stream, whose next burst exposes a loss without a probe.
+    stream_gap: Duration,
     /// Time of the first report request since the last authenticated datagram.
     pub unanswered_since: Option<Duration>,
 }
@@ -71,6 +75,8 @@ impl Sender {
             bytes_since_request: 0,
             probe_deadline: None,
             probe_count: 0,
+            last_record_time: Duration::ZERO,
+            stream_gap: Duration::ZERO,
             unanswered_since: None,
         }
     }
@@ -99,7 +105,7 @@ impl Sender {
         if let Some(request) = self.requests.iter_mut().find(is_free) {
             *request = (nonce, context.now);
         }
-        self.next_request_time = context.now + REPORT_INTERVAL;
+        self.next_request_time = context.now + REPORT_INTERVAL + self.stream_gap * 6;
         self.bytes_since_request = 0;
         self.unanswered_since.get_or_insert(context.now);
         REPORT_REQUEST_FLAG
@@ -115,7 +121,11 @@ impl Sender {
         self.in_flight_bytes += size;
         self.bytes_since_request += size;
         self.retransmit_credit = MAX_RETRANSMIT_CREDIT.min(self.retransmit_credit + size / 2);
-        self.probe_deadline = Some(context.now + TAIL_PROBE_DELAY);
+        let gap = context.now - std::mem::replace(&mut self.last_record_time, context.now);
+        if gap >= TAIL_PROBE_DELAY / 2 {
+            self.stream_gap = if gap <= MAX_STREAM_GAP { gap } else { Duration::ZERO };
+        }
+        self.probe_deadline = Some(context.now + TAIL_PROBE_DELAY + self.stream_gap * 2);
         self.probe_count = 0;
         self.window.pace_bytes(context.now, self.round_trip_time, size);
         context.paced_until = context.paced_until.max(self.window.resume_time.unwrap_or_default());

@@ -26,8 +26,10 @@ const MAX_MISMATCHED_KEYS: usize = 4096;
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 /// A group that is unbound for this long is resolved by asking its voter for the ids.
 const EXPLICIT_REQUEST_DELAY: Duration = Duration::from_millis(600);
-const EXPLICIT_REQUEST_RATE: Rate = Rate::new(600.0, 1200.0);
-const EXPLICIT_REQUEST_RATE_PER_VOTER: Rate = Rate::new(2.0, 16.0);
+const EXPLICIT_REQUEST_RATE: Rate = Rate::new(150.0, 600.0);
+const EXPLICIT_REQUEST_RATE_PER_VOTER: Rate = Rate::new(1.0, 16.0);
+/// Heavier loss is congestion, which repeated frames would deepen.
+const FRAME_REQUEST_RATE: Rate = Rate::new(100.0, 200.0);
 /// A larger jump in frame numbers indicates an outage rather than packet loss.
 const MAX_REPAIRED_FRAME_GAP: u64 = MAX_RETAINED_FRAMES as u64 / 4;
 const MAX_QUEUED_FRAMES: usize = 256;
@@ -90,6 +92,7 @@ pub struct Binding {
     mismatched: VecDeque<(MemberId, u64)>,
     pub new_alternatives: BTreeSet<Name>,
     request_bucket: Bucket,
+    frame_request_bucket: Bucket,
     /// Received frames wait until the messages that arrived with them are verified, so fewer names are unknown.
     pub frames: Vec<(MemberId, Bytes)>,
 }
@@ -97,7 +100,16 @@ pub struct Binding {
 impl Binding {
     pub fn new(blocked: HashMap<Name, Vec<BlockedKey>>) -> Self {
         let (blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, frames) = Default::default();
-        Self { blocked, blocked_key_count, resolved, mismatched, new_alternatives, request_bucket, frames }
+        Self {
+            blocked,
+            blocked_key_count,
+            resolved,
+            mismatched,
+            new_alternatives,
+            request_bucket,
+            frame_request_bucket: Bucket::default(),
+            frames,
+        }
     }
 
     fn block_group(&mut self, name: Name, key: BlockedKey) {
@@ -331,6 +343,8 @@ impl Engine {
         stream.received_at = now;
         match missing_count {
             0 => {}
+            1..=MAX_REPAIRED_FRAME_GAP if !self.binding.frame_request_bucket.try_take(now, FRAME_REQUEST_RATE, 1.0) => {
+            }
             1..=MAX_REPAIRED_FRAME_GAP => {
                 self.send_packet(peer, &Packet::FrameRequest { first_number, count: missing_count as u8 })
             }
@@ -343,7 +357,13 @@ impl Engine {
             self.counters.blocked_groups += 1;
             iter_set_bits(offsets).for_each(|offset| self.record_name_claim(peer, names[offset]));
         }
-        self.apply_resolution(peer, group, names, resolution, self.now + EXPLICIT_REQUEST_DELAY);
+        self.apply_resolution(
+            peer,
+            group,
+            names,
+            resolution,
+            self.now + EXPLICIT_REQUEST_DELAY + self.get_overload_delay() * 2,
+        );
     }
 
     fn apply_resolution(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::rate::Pacer;
+use super::rate::{Pacer, Rate};
 use super::table::Body;
 use super::{Engine, HashMap};
 use crate::message::{Header, Message};
@@ -16,6 +16,8 @@ const FORGERY_BAN: Duration = Duration::from_secs(300);
 /// A name with this many signed versions gets another only if a voter states its id, or if catch-up needs its slot.
 const MAX_UNCLAIMED_VERSIONS: usize = 16;
 const AMBIGUITY_MEMORY: Duration = Duration::from_secs(60);
+/// Bounds how much one member's duplicates can delay pulls.
+const DUPLICATE_RATE: Rate = Rate::new(10.0, 20.0);
 const SIGNATURE_WORK: usize = 25;
 pub const LOOKUP_WORK: usize = 2;
 
@@ -72,6 +74,9 @@ impl Engine {
         let Some(signing_key) = self.get_signing_key(reference.slot) else {
             return self.handle_roster_version(peer, reference.slot.seq.roster_version());
         };
+        let open_requests = &mut self.peers[peer].open_request_count;
+        let is_requested = arrival.class == Class::Pull && arrival.message.is_some() && *open_requests > 0;
+        *open_requests -= u8::from(is_requested);
         let is_solicited = match arrival.class {
             Class::Pull => self.record_pull_response(peer, reference, arrival.message.is_some()),
             class => self.record_push(peer, class, &arrival.header),
@@ -81,6 +86,18 @@ impl Engine {
             entry.has_body() || (entry.header.is_some() && (entry.is_closed || arrival.message.is_none()))
         });
         if is_known || !is_solicited {
+            let is_wasted_pull = if arrival.class == Class::Pull {
+                is_requested
+            } else {
+                is_solicited && entry.is_some_and(|entry| entry.is_pulled)
+            };
+            if is_wasted_pull
+                && arrival.message.is_some()
+                && !self.is_sender_suspect(reference.slot)
+                && self.peers[peer].duplicate_bucket.try_take(self.now, DUPLICATE_RATE, 1.0)
+            {
+                self.pulls.duplicate_level += 1.0;
+            }
             self.counters.duplicate_messages += u64::from(arrival.message.is_some());
             return;
         }
@@ -207,6 +224,7 @@ impl Engine {
         let is_popular = self.complete_pulls(handle);
         if has_message && !self.table[handle].is_closed {
             self.table[handle].is_rare = class == Class::Pull && !is_popular;
+            self.table[handle].is_pulled = class == Class::Pull;
             self.table[handle].is_injected = class == Class::Inject;
             self.counters.pulled_messages += u64::from(class == Class::Pull);
             self.counters.pushed_messages += u64::from(class != Class::Pull);

@@ -305,6 +305,7 @@ impl Engine {
     }
 
     fn run_maintenance(&mut self) {
+        self.pulls.duplicate_level /= 1.0 + (self.now - self.maintained_at).as_secs_f64();
         self.maintained_at = self.now;
         self.maintain_liveness();
         self.maintain_parents();

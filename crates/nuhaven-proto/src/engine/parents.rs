@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Engine;
+use super::rate::Rate;
 use super::tally::Handle;
 use crate::message::Header;
 use crate::topology::{Role, Topology};
@@ -31,6 +32,8 @@ const HIT_DECAY: f32 = 0.95;
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How long after [`GRACE_PERIOD`] a former parent's transport may still send the pushes that it had queued.
 const PUSH_QUEUE_TIME: Duration = Duration::from_millis(2500);
+/// If more parents than this seem faulty, the fault is more likely in this node's own link.
+const REPLACEMENT_RATE: Rate = Rate::new(0.5, 8.0);
 const MAX_TRACKED_NAMES: usize = 32;
 
 struct Parent {
@@ -100,6 +103,7 @@ impl Engine {
             // Pushes may overtake an acceptance, or still be in transit after a change of parent.
             return class == Class::Push && self.record_stray_push(peer, stripe as u8);
         };
+        parent.unanswered_count = 0;
         parent.expected_pushes.retain(|&(_, expected)| expected != name);
         parent.recent_pushes.truncate(MAX_TRACKED_NAMES - 1);
         parent.recent_pushes.push_front(name);
@@ -237,6 +241,8 @@ impl Engine {
                 }
                 let is_faulty =
                     parent.fault_score >= MAX_FAULT_SCORE || parent.unanswered_count > MAX_UNANSWERED_REFRESHES;
+                let is_faulty = is_faulty && self.relay.replacement_bucket.try_take(now, REPLACEMENT_RATE, 1.0);
+                parent.fault_score = parent.fault_score.min(MAX_FAULT_SCORE * 2.0);
                 self.peers[parent.member].was_faulty_parent = is_faulty;
                 if is_faulty || self.catch_up.is_far_behind {
                     faulty.push(parent.member);

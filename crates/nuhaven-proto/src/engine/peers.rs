@@ -99,6 +99,9 @@ pub struct Peer {
     /// Pulls that exist only because of this member's claims.
     pub claimed_pull_count: u16,
     pub failed_claims: Bucket,
+    /// Payloads requested and not received, saturating.
+    pub open_request_count: u8,
+    pub duplicate_bucket: Bucket,
     pub frame_bucket: Bucket,
     work_bucket: Bucket,
     byte_bucket: Bucket,

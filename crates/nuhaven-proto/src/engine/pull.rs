@@ -13,8 +13,8 @@ use super::{Engine, HashMap};
 use crate::types::{MemberId, MessageRef, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Name, Packet, Target};
 
-/// Time from the first claim of an unknown name until its header is pulled.
-const HEADER_DELAY: Duration = Duration::from_millis(200);
+/// Time from the first claim of an unknown name until its header is pulled, plus one batch interval per hop.
+const HEADER_DELAY: Duration = Duration::from_millis(140);
 /// Time from a header until its payload is pulled, if few members have echoed it.
 const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(150);
 /// Time that a push gets after `feedback_threshold` members have echoed the message.
@@ -34,6 +34,11 @@ const MAX_HEDGE_WIDTH: usize = 4;
 const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
 /// Equals the time after which a parent's transport drops a queued push.
 const LIVE_PULL_DEFERRAL: Duration = Duration::from_secs(3);
+const OVERLOADED_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
+/// Payloads that arrive both by pull and otherwise show that this node's own link is slow. Each one above the
+/// tolerated number in about the last second delays pulls further.
+const TOLERATED_DUPLICATES: f64 = 60.0;
+const DELAY_PER_DUPLICATE: Duration = Duration::from_millis(6);
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -71,12 +76,21 @@ pub struct Pulls {
     queue_delay: Duration,
     /// Running median of the time from a message's arrival to its decision.
     decision_time: Duration,
+    pub duplicate_level: f64,
 }
 
 impl Pulls {
     pub fn new(by_target: HashMap<Target, Pull>) -> Self {
         let (schedule, pacer, backlog_count, queue_delay) = Default::default();
-        Self { by_target, schedule, pacer, backlog_count, queue_delay, decision_time: NOMINAL_FLIGHT_TIME }
+        Self {
+            by_target,
+            schedule,
+            pacer,
+            backlog_count,
+            queue_delay,
+            decision_time: NOMINAL_FLIGHT_TIME,
+            duplicate_level: 0.0,
+        }
     }
 
     pub fn record_decision_time(&mut self, sample: Duration) {
@@ -119,19 +133,26 @@ impl Engine {
     /// Slow decisions mean that nodes or links are overloaded. Pushes and responses are then late rather than lost,
     /// and pulling them early would add to the load.
     pub(super) fn get_overload_delay(&self) -> Duration {
-        if self.lagging_since.is_some() {
-            return self.pulls.queue_delay * 2;
-        } else if !self.liveness.is_network_busy {
-            return Duration::ZERO;
-        }
-        let excess = self.pulls.decision_time.saturating_sub(NOMINAL_FLIGHT_TIME + self.vote_interval() * 3);
-        (excess / 2).min(MAX_OVERLOAD_DELAY)
+        let by_duplicates = DELAY_PER_DUPLICATE.mul_f64((self.pulls.duplicate_level - TOLERATED_DUPLICATES).max(0.0));
+        let by_latency = if self.is_catching_up() {
+            self.pulls.queue_delay * 2
+        } else if self.liveness.is_network_busy {
+            let excess = self.pulls.decision_time.saturating_sub(NOMINAL_FLIGHT_TIME + self.vote_interval() * 3);
+            (excess / 2).min(MAX_OVERLOAD_DELAY)
+        } else {
+            Duration::ZERO
+        };
+        by_latency.max(by_duplicates.min(MAX_OVERLOAD_DELAY))
     }
 
     /// Records that `peer` voted for a name that this node cannot resolve.
     pub(super) fn record_name_claim(&mut self, peer: MemberId, name: Name) {
         let target = Target::Name(name);
-        let delay = if self.expects_push(name) { HEADER_DELAY + self.get_overload_delay() } else { Duration::ZERO };
+        let delay = if self.expects_push(name) {
+            HEADER_DELAY + self.settings.batch_interval * 3 + self.get_overload_delay()
+        } else {
+            Duration::ZERO
+        };
         if self.record_claim(peer, target, delay) == self.thresholds().feedback_threshold {
             let due_at = self.now + POPULAR_PAYLOAD_DELAY + self.get_overload_delay();
             // Liars that echo a name early must not use up its attempts.
@@ -360,7 +381,17 @@ impl Engine {
                 None => drop(self.remove_pull(target)),
             }
         }
+        // Under overload, fewer and larger requests.
+        let request_interval = OVERLOADED_REQUEST_INTERVAL / if self.is_catching_up() { 4 } else { 1 };
+        let spacing = self.get_overload_delay().min(request_interval * requests.len() as u32);
+        if !spacing.is_zero() {
+            self.pulls.pacer.ready_at = self.pulls.pacer.ready_at.max(self.now + spacing);
+        }
         for ((peer, is_header_only), targets) in requests {
+            if !is_header_only {
+                let open_requests = &mut self.peers[peer].open_request_count;
+                *open_requests = open_requests.saturating_add(targets.len().min(u8::MAX.into()) as u8);
+            }
             self.counters.pull_requests += targets.len() as u64;
             for targets in targets.chunks(MAX_PULL_TARGETS) {
                 self.send_packet(peer, &Packet::Pull { targets: targets.to_vec(), is_header_only });

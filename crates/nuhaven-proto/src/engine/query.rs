@@ -18,8 +18,11 @@ use crate::wire::{
 
 /// A query goes to the whole sample, so these intervals bound its packet rate.
 const URGENT_INTERVAL: Duration = Duration::from_millis(250);
-/// On a busy network frames carry nearly all votes, and queries may add 500 packets per second.
-const BUSY_INTERVAL_PER_VOTER: Duration = Duration::from_millis(2);
+/// On a busy network frames carry nearly all votes. One query costs as many packets as two frames.
+const FRAMES_PER_BUSY_QUERY: u32 = 8;
+/// While a backlog is being fetched, replies may add 1,000 packets per second.
+const FETCHING_INTERVAL_PER_VOTER: Duration = Duration::from_millis(1);
+const MAX_BUSY_QUERY_SLOTS: usize = 128;
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(2);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OUTSTANDING_QUERIES: usize = 64;
@@ -112,22 +115,31 @@ impl Engine {
             transmission_time +=
                 Duration::from_secs_f64(2.0 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64);
             let mut interval = URGENT_INTERVAL.min(self.vote_interval() * 2);
-            if self.liveness.is_network_busy && !self.is_catching_up() {
-                interval = interval.max(BUSY_INTERVAL_PER_VOTER * self.voters.len() as u32);
+            let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
+            if is_busy {
+                interval = interval.max(self.get_busy_query_interval());
+            } else if self.pulls.backlog_count > 0 {
+                interval = interval.max(FETCHING_INTERVAL_PER_VOTER * self.voters.len() as u32);
             }
             self.queries.urgent_timer.due_at = self.now + interval.max(transmission_time);
-            if transmission_time >= interval {
+            if transmission_time >= interval || is_busy {
                 break;
             }
         }
         if is_routine_due {
-            self.queries.routine_timer.due_at = self.now + ROUTINE_INTERVAL.max(transmission_time * 10);
+            self.queries.routine_timer.due_at =
+                self.now + ROUTINE_INTERVAL.max(transmission_time * 10).max(self.get_busy_query_interval() * 3);
         }
+    }
+
+    fn get_busy_query_interval(&self) -> Duration {
+        (self.vote_interval() + self.get_overload_delay()) * FRAMES_PER_BUSY_QUERY
     }
 
     fn take_query_slots(&mut self, includes_routine: bool) -> Vec<Slot> {
         let mut slots = Vec::new();
-        while slots.len() < MAX_QUERY_SLOTS {
+        let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
+        while slots.len() < if is_busy { MAX_BUSY_QUERY_SLOTS } else { MAX_QUERY_SLOTS } {
             let includes_routine = includes_routine && slots.len() < MAX_QUERY_SLOTS / 8;
             let Queries { urgent, routine, .. } = &mut self.queries;
             let Some(handle) = urgent.pop_front().or_else(|| routine.pop_front_if(|_| includes_routine)) else { break };

@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::Engine;
 use super::parents::Attachment;
-use super::rate::Timer;
+use super::rate::{Bucket, Timer};
 use super::tally::Handle;
 use crate::topology::{Role, Topology};
 use crate::types::{Class, MemberId};
@@ -42,6 +42,7 @@ pub struct Relay {
     /// The upload to roots, in children.
     injection_load: usize,
     congestion_limit: f64,
+    pub replacement_bucket: Bucket,
     load_timer: Timer,
 }
 
@@ -59,6 +60,7 @@ impl Relay {
             injected_bytes,
             injection_load,
             congestion_limit: f64::INFINITY,
+            replacement_bucket: Bucket::default(),
             load_timer,
         }
     }

@@ -52,6 +52,7 @@ pub struct Entry {
     pub is_relayed: bool,
     /// Obtained by pull while few members had echoed it.
     pub is_rare: bool,
+    pub is_pulled: bool,
     /// Already delivered by an honest member, so it needs neither this node's votes nor relaying.
     pub is_backlog: bool,
     /// Its share of `CatchUp::held_bytes`.
