@@ -55,6 +55,9 @@ pub struct RunArguments {
     /// This host's index in the list, from 0
     #[arg(long, value_name = "I", requires = "host_list", help_heading = "Several hosts")]
     pub host_index: Option<usize>,
+    /// Put the Byzantine nodes on this many hosts of their own, so that their traffic does not fill honest nodes' links
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Several hosts")]
+    pub byzantine_hosts: usize,
     /// Start of the schedule, whether or not the nodes are ready
     #[arg(long, value_parser = parse_seconds, value_name = "UNIX_TIME", help_heading = "Several hosts")]
     pub start_at: Option<Duration>,

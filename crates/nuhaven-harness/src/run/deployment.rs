@@ -27,18 +27,29 @@ impl Deployment {
         let hosts = list_hosts(arguments)?;
         let (host_index, host_count) = (arguments.host_index.unwrap_or(0), hosts.len());
         ensure!(host_index < host_count, "--host-index {host_index} must be below the host count {host_count}");
-        let (base_port, port_count) = (usize::from(arguments.base_port), scenario.node_count().div_ceil(host_count));
+        let reserved_count = arguments.byzantine_hosts;
         ensure!(
-            base_port > 0 && base_port + port_count <= PORT_LIMIT,
-            "--base-port {base_port} must leave {port_count} ports between 1 and {PORT_LIMIT}"
+            reserved_count < host_count,
+            "--byzantine-hosts {reserved_count} must be below the host count {host_count}"
         );
+        let (reserved, shared): (Vec<_>, Vec<_>) =
+            (0..host_count).partition(|index| index * reserved_count % host_count < reserved_count);
         // Round-robin assignment in order of role spreads Byzantine and failing nodes evenly.
         let failing: HashSet<_> = scenario.faults.iter().flat_map(|fault| &fault.nodes).collect();
         let mut nodes = shuffle_nodes(&scenario.arguments, "hosts");
         nodes.sort_by_key(|node| (scenario.is_honest(*node), failing.contains(node)));
         let mut placements = vec![(0, 0); nodes.len()];
-        for (rank, node) in nodes.into_iter().enumerate() {
-            placements[node] = (rank % host_count, (base_port + rank / host_count) as u16);
+        let separate_count =
+            if reserved.is_empty() { 0 } else { nodes.partition_point(|&node| !scenario.is_honest(node)) };
+        for (nodes, hosts) in [(&nodes[..separate_count], reserved), (&nodes[separate_count..], shared)] {
+            let (base_port, port_count) = (usize::from(arguments.base_port), nodes.len().div_ceil(hosts.len().max(1)));
+            ensure!(
+                base_port > 0 && base_port + port_count <= PORT_LIMIT,
+                "--base-port {base_port} must leave {port_count} ports between 1 and {PORT_LIMIT}"
+            );
+            for (rank, &node) in nodes.iter().enumerate() {
+                placements[node] = (hosts[rank % hosts.len()], (base_port + rank / hosts.len()) as u16);
+            }
         }
         Ok(Self { hosts, host_index, placements })
     }
