@@ -48,6 +48,8 @@ pub struct Injector {
     /// How often the entry roots of each stripe were replaced.
     rotations: BTreeMap<usize, usize>,
     direct_bucket: Bucket,
+    /// The first key of `pending` in the last retry pass.
+    blocker: Option<Seq>,
 }
 
 impl Injector {
@@ -115,6 +117,12 @@ impl Engine {
             let exponent = (injection.attempt_count + 2 * u32::from(injection.is_confirmed)).min(MAX_BACKOFF_EXPONENT);
             now >= injection.sent_at + timeout * (1 << exponent)
         };
+        // Attempts that were made behind another blocker do not show that this message fails.
+        if let Some(mut first) = self.injector.pending.first_entry()
+            && self.injector.blocker.replace(*first.key()) != Some(*first.key())
+        {
+            first.get_mut().attempt_count = 0;
+        }
         let Some((_, blocker)) = self.injector.pending.first_key_value().filter(|(_, first)| is_overdue(first)) else {
             return;
         };
@@ -126,7 +134,9 @@ impl Engine {
         let is_lost = |injection: &&Injection| {
             let has_failed_route =
                 injection.rotation.is_some() && (injection.stripe, injection.rotation) == failed_route;
-            is_overdue(injection) || (has_failed_route && !injection.is_confirmed)
+            is_overdue(injection)
+                || now >= injection.sent_at + EVICTABLE_LIFETIME
+                || (has_failed_route && !injection.is_confirmed)
         };
         let is_evicted = now >= self.table[blocker.handle].created_at + EVICTABLE_LIFETIME;
         let retry_count = if is_evicted { MAX_RETRIES_AFTER_EVICTION } else { MAX_RETRIES_PER_PASS };

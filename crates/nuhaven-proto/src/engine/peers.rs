@@ -89,6 +89,8 @@ pub struct Peer {
     pub ambiguous_until: Duration,
     pub may_push_until: Duration,
     pub detach_timer: Timer,
+    /// When this node last delivered a message of this member.
+    pub delivered_at: Duration,
     /// Its last probe declined votes, so its queries do not subscribe.
     pub has_unsubscribed: bool,
     /// Kept apart, because serving headers is a cheap way for a liar to look useful.

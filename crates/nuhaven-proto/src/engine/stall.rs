@@ -42,6 +42,13 @@ impl Engine {
         if age < EVICTABLE_LIFETIME || entry.is_decided || self.catch_up.is_target(reference.slot) {
             return false;
         }
+        // A sender that works off a long outbox would otherwise have to inject every message twice.
+        if entry.is_admitted
+            && self.now < self.peers[reference.slot.sender].delivered_at + EVICTABLE_LIFETIME
+            && self.is_echo_allowed(reference.slot)
+        {
+            return false;
+        }
         let is_abandoned = age >= ABANDONED_LIFETIME
             && entry.votes.without(Votes::ECHO).is_empty()
             && !self.is_echo_allowed(reference.slot)
