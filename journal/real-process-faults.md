@@ -1,12 +1,12 @@
 # Faults and attacks on real processes
 
 The simulator models the transport, so its results needed a check with real processes. All runs here use one 32-core virtual
-machine, `--network wan --byzantine 0.2`, MTU 1,500, seed 1 and, except in the first table, `--direct-writes`. Each row is one
+machine, `--network wan --byzantine 0.2`, MTU 1,500, seed 1 and, unless stated otherwise, `--direct-writes`. Each row is one
 run. Other jobs shared the machine; "Host %" is its mean CPU load. Times are in milliseconds, CPU is per delivery, and
 "In / out" is `ingress_ratio` and `max_egress_ratio`. A number after a run's name identifies its batch.
 
-Every violation below is `totality` (late) or `liveness` (undelivered when the run ended). No run broke authenticity,
-consistency, order or durability.
+No run broke authenticity, consistency or order. `totality` means late, and `liveness` undelivered when the run ended. The 80
+`durability` violations of `50-lie-2` concern the wiped node's own messages: others had them, but it was still recovering at the end.
 
 ## 50 nodes, 2,000 messages/s, `--faults mixed --duration 15`
 
@@ -20,7 +20,7 @@ At 41e44f2, with the page cache, up to 20% steal time, and intervals in which th
 | 50-withhold | 1,612 | 5,177 | 6,445 | 2,045 | 9,610; 9,836 | 182 | 159 | 1.55 / 2.56 | 78 | 34,197 totality |
 | 50-flood | 2,212 | 6,156 | 7,884 | 3,450 | 11,322; 9,834 | 182 | 166 | 1.59 / 2.92 | 82 | 38,766 totality |
 
-At b37154b. `withhold` was starved for 7 s, twice. `silent` had idle cores throughout, so starvation was not the whole cause:
+At b37154b. `withhold` and `lie` were starved by other jobs. `silent` had idle cores throughout, so starvation was not the whole cause:
 
 | Run | p50 | p99 | max | p99 before faults | Recovery (wiped; others) | CPU µs | RSS MB | In / out | Host % | Violations |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -38,10 +38,24 @@ With the changes of the next section, next to the 10-minute run:
 | Run | p50 | p99 | max | p99 before faults | Recovery (wiped; others) | CPU µs | RSS MB | In / out | Host % | Violations |
 |---|---|---|---|---|---|---|---|---|---|---|
 | 50-silent-5 | 793 | 3,007 | 3,309 | 1,138 | 6,199; 4,582 | 122 | 164 | 1.47 / 2.15 | 64 | 0 |
+| 50-drop-5 | 775 | 3,553 | 4,088 | 1,061 | 6,057; 4,214 | 112 | 157 | 1.47 / 2.21 | 46 | 0 |
+| 50-delay-5 | 774 | 4,608 | 4,799 | 1,049 | 6,856; 4,316 | 120 | 166 | 1.50 / 2.16 | 45 | 0 |
+| 50-equivocate-5 | 876 | 3,047 | 3,621 | 1,476 | 5,932; 3,540 | 117 | 161 | 1.46 / 2.39 | 46 | 0 |
 | 50-withhold-5 | 863 | 3,287 | 3,770 | 2,120 | 6,260; 4,517 | 135 | 157 | 1.54 / 2.40 | 54 | 0 |
+| 50-lie-5 | 5,567 | 16,463 | 17,416 | 14,890 | 12,017; 7,463 | 173 | 215 | 1.90 / 2.72 | 65 | 9,130 totality |
 | 50-flood-5 | 1,186 | 6,399 | 6,639 | 5,311 | 7,567; 8,873 | 154 | 157 | 1.53 / 2.43 | 56 | 30,073 totality |
+| 50-mixed-5 | 799 | 3,540 | 3,983 | 1,182 | 6,266; 5,242 | 132 | 144 | 1.48 / 2.27 | 49 | 1,677 totality |
 
-This scenario cannot reach a p99 of 2 s on a 200 Mbit/s link. The wiped node needs 73 MB plus 9 MB/s of live traffic. Its deliveries
+`lie` was starved for 7 s, and `flood` waited for the shared disk. Both were repeated with logs on tmpfs, as was `mixed` with
+`--faults crash` (three killed nodes), which still misses the totality limit:
+
+| Run | p50 | p99 | max | p99 before faults | Recovery (wiped; others) | CPU µs | RSS MB | In / out | Host % | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 50-lie-6 | 783 | 3,093 | 3,737 | 1,412 | 6,074; 3,537 | 116 | 170 | 1.46 / 2.28 | 58 | 0 |
+| 50-flood-6 | 853 | 3,449 | 4,195 | 1,984 | 6,189; 3,777 | 127 | 153 | 1.50 / 2.46 | 61 | 0 |
+| 50-mixed-crash | 765 | 3,120 | 3,418 | 1,116 | 4,617 | 124 | 131 | 1.48 / 2.34 | 66 | 976 totality |
+
+`--faults mixed` cannot reach a p99 of 2 s on a 200 Mbit/s link. The wiped node needs 73 MB plus 9 MB/s of live traffic. Its deliveries
 count toward `latency_ms` from 5 s after its return, which is the last second of the workload, and it is still behind then.
 `simulate` has the same effect (p99 2,230 for `silent`, 2,443 `withhold`, 3,190 `flood`, 2,409 `mixed`, no violation).
 
@@ -83,3 +97,83 @@ it, but overlapped a 300-node run by mistake.
 | 50-withhold-3 | 806 | 6,188 | 6,737 | 2,255 | 6,782; 3,997 | 135 | 163 | 1.56 / 2.37 | 46 | 4,305 totality |
 | 50-silent-4 | 1,251 | 4,939 | 5,528 | 1,653 | 8,260; 9,066 | 119 | 149 | 1.55 / 2.41 | 97 | 9,282 totality |
 | 50-withhold-4 | 3,080 | 7,623 | 9,282 | 5,975 | 10,788; 10,688 | 158 | 177 | 1.75 / 3.00 | 99 | 21,501 totality |
+
+## 300 and 150 nodes, 100 messages/s, `--faults mixed --duration 15`
+
+`silent` (b37154b) alone takes 63% of the machine. `withhold` and `flood` saturate it and collapse, with 3.9 and 4.5 million pull
+timeouts; a build ran during part of `withhold`. `mixed` and `drop` overlapped other runs by mistake.
+
+| Run | p50 | p99 | max | p99 before faults | Recovery | CPU µs | RSS MB | In / out | Host % | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 300-silent | 592 | 1,068 | 1,332 | 1,213 | 1,349 | 922 | 59 | 1.96 / 3.80 | 63 | 0 |
+| 300-drop-4 | 4,998 | 12,951 | 13,420 | 12,951 | 7,041 | 963 | 70 | 4.04 / 9.96 | 90 | 2,239 totality |
+| 300-delay-4 | 701 | 1,209 | 1,284 | 1,177 | 2,002 | 975 | 85 | 2.12 / 6.54 | 79 | 0 |
+| 300-equivocate-4 | 1,559 | 2,329 | 2,776 | 1,873 | 3,391 | 1,051 | 59 | 2.68 / 5.52 | 82 | 0 |
+| 300-withhold-3 | 11,504 | inf | inf | inf | 5,828 | 1,688 | 80 | 11.60 / 23.42 | 96 | 1,993 totality, 30 liveness |
+| 300-flood-3 | 24,699 | inf | inf | inf | 9,653 | 1,664 | 107 | 8.48 / 17.66 | 96 | 25,703 totality, 272 liveness |
+| 300-mixed-3 | 37,107 | inf | inf | inf | 15,174 | 2,982 | 89 | 16.18 / 36.40 | 97 | 15,292 totality, 467 liveness |
+
+Half the size fits the machine. `150-lie` was starved from second 15 to 24; its repetition used tmpfs.
+
+| Run | p50 | p99 | max | p99 before faults | Recovery | CPU µs | RSS MB | In / out | Host % | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 150-withhold | 566 | 968 | 1,130 | 991 | 1,783 | 772 | 63 | 2.93 / 4.41 | 65 | 0 |
+| 150-flood | 584 | 755 | 942 | 870 | 1,813 | 735 | 84 | 2.34 / 9.14 | 74 | 0 |
+| 150-mixed | 586 | 1,015 | 1,272 | 1,156 | 1,220 | 765 | 72 | 2.47 / 6.85 | 79 | 0 |
+| 150-lie | 580 | 9,731 | 9,942 | 877 | 1,708 | 746 | 61 | 3.23 / 5.25 | 87 | 230 totality |
+| 150-lie-2 | 556 | 859 | 991 | 930 | 1,651 | 653 | 61 | 2.41 / 4.39 | 75 | 0 |
+
+Open: even these runs waste work. `flood` causes 4.6 million pull requests for 19,000 pulled messages, and `withhold` 740,000 timeouts.
+
+## Ten minutes under attack
+
+30 nodes, 2,000 messages/s, `--behavior withhold,flood --retention-bytes 300000000`. A first attempt on a saturated host was stopped
+after 165 s, at 392 MB of memory. The second, at 7d515e3, **failed**:
+
+| Interval | Largest RSS | Largest log | p99 per second |
+|---|---|---|---|
+| 30 to 235 s | 199 MB, then flat at 217 to 226 MB from 125 s | 292 MB | 0.7 to 3.7 s, next to the 50-node runs |
+| 235 to 245 s | CPU stall caused by another job | | |
+| 245 to 630 s | 313 MB; 373 MB after a second stall | **584 MB** | never recovered; 115,963 undelivered |
+
+Five of the 24 senders were left with outboxes of 800 to 16,384 messages, while the others worked normally. Receivers evicted admitted
+messages 10 s after their arrival (4.6 million times), before the chain reached them. The sender's backoff for them had grown to as much as
+25 s, because attempts behind another blocking message counted too. Pending messages are exempt from retention and have a second
+copy, which probably explains the log size.
+
+Now an admitted message stays while its sender makes deliveries, the backoff starts over when a message becomes the blocking one, and
+a retry includes all injections older than 10 s. These were measured together, and with 4d31873. Reproduction: the same scenario for 55 s
+on tmpfs with an 8 s drain, with all nodes restricted to 2 cores for 9 s near the start. In the first pair, other jobs saturated the host from second 27.
+
+| | Undelivered | Pending messages at 12 s, 60 s | Evictions/s | Ingress | Largest log |
+|---|---|---|---|---|---|
+| Before | 17,728 | 10,887; 18,657 | 11,000 to 38,000 | 2.70 | 352 MB |
+| After | 146 | 11,240; 1,411 | about 0 | 1.54 | 293 MB |
+
+## Other workloads
+
+50 nodes, `silent`, no faults, at b37154b. `burst-6` is at 7d515e3 on tmpfs, next to the collapsed 10-minute run and two simulations.
+
+| Run | p50 | p99 | max | CPU µs | RSS MB | In / out | Host % | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 1kib | 533 | 595 | 934 | 80 | 94 | 1.64 / 2.55 | 48 | 0 |
+| 64kib | 699 | 1,222 | 1,291 | 732 | 88 | 1.32 / 1.91 | 39 | 0 |
+| no-relay | 878 | 1,286 | 1,401 | 113 | 130 | 1.27 / 2.59 | 31 | 0 |
+| satellite-100 | 539 | 888 | 2,087 | 667 | 44 | 1.43 / 3.05 | 35 | 0 |
+| satellite-2000 | 781 | 1,063 | inf | 119 | 126 | 1.43 / 2.15 | 82 | 28,232 liveness |
+| burst | 1,043 | 3,566 | 3,787 | 88 | 214 | 1.58 / 2.14 | 46 | 0 |
+| burst-6 | 3,897 | 7,869 | 8,236 | 107 | 226 | 2.05 / 2.53 | 78 | 0 |
+
+- `1kib` and `no-relay` run at 2,000 messages/s, and `64kib` at 130.
+- The burst is 10,000 1 KiB messages/s for 5 s within 2,000/s. Nothing was lost. The p99 was under 2 s again 4 s after its end; in `burst-6`
+  it was still 2.07 s after 15 s.
+- With 5% satellite nodes at 100 messages/s, their own p99 is 1,306. At 2,000/s the traffic exceeds their 20 Mbit/s, so they cannot deliver it
+  within the 10 s drain. The table shows the other nodes, at which a few messages are missing too, probably those of satellite senders.
+
+## Thousands of processes
+
+`silent`, 10 s, page cache.
+
+| Nodes | Messages/s | Vote interval | Start-up | Largest RSS | Machine memory | Delivered | p50, max | Host % | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1,000 | 1 | 1 s | 8.2 s | 24 MB | 8 GB | 11 of 11 | 2,731; 3,426 | 42 | 0 |
