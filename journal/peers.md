@@ -66,3 +66,53 @@ one run of three in which all nodes were reached; `--active-view-size 4` gives t
 | 2, 16 KiB | 436 | 1.44 | 20% of the messages missed a node |
 
 Flood publishing was off and each node dialed 4 peers in all of these runs. The smaller mesh gained 42% by itself.
+
+## Results
+
+Commit 125a029, release profile, one otherwise idle 32-core AMD EPYC virtual machine with one disk. All systems use mimalloc.
+Nuhaven has MTU 1,500 and iroh its default QUIC packet size; gossipsub's TCP has the larger loopback MTU.
+Nuhaven ran with `-- --drain-timeout 5 --verify-timeout 1`.
+
+### CPU per delivery: the requirement of one half is missed
+
+`nuhaven-peers run --duration 6`, seeds 1 to 3, alternating the systems. Figures are µs; the ratio is of the medians.
+
+| Nodes, messages/s | Nuhaven | iroh-gossip | gossipsub | Nuhaven / iroh-gossip |
+|---|---|---|---|---|
+| 50, 1,000 | 100, 96, 90 | 183, 183, 166 | 448, 428, 439 | 0.52 |
+| 50, 2,000 | 81, 79, 73 | 149, 151, 150 | 285, 283, 289 | 0.53 |
+| 100, 500 | 146, 157, 148 | 232, 226, 215 | 494, 472, 452 | 0.65 |
+| 100, 2,000 | 85, 79, 91 | 151, 148, 142 | 255 (one run) | 0.57 |
+
+The p99 of the same runs, in ms. A percentage replaces an infinite p99: the share of messages that reached every node.
+
+| Nodes, messages/s | Nuhaven | iroh-gossip | gossipsub |
+|---|---|---|---|
+| 50, 1,000 | 280, 259, 256 | 450, 450, 461 | 20, 32, 24 |
+| 50, 2,000 | 253, 263, 260 | 486, 472, 550 | 1,038, 97%, 98% |
+| 100, 500 | 298, 282, 270 | 502, 0%, 2% | 37, 23, 24 |
+| 100, 2,000 | 319, 320, 354 | 1%, 0%, 0% | 86% |
+
+Only Nuhaven delivered every message everywhere in all of these runs. Below saturation, gossipsub has about a tenth of its
+latency. One run at 50 nodes and 2,000/s with `--direct-writes`, which is not the default, cost 67 µs (0.45), so the page
+cache accounts for about the size of the miss there.
+
+### Highest rate within a p99 of 2 s
+
+`nuhaven-peers sweep --duration 10`, one run per rate. Each entry is a rate and its p99 in ms, or a share as above.
+
+| System, nodes | Sustained | Failed |
+|---|---|---|
+| Nuhaven, 50 | 4,000: 345; **5,000**: 1,636 | 5,500: 2,692; 6,000: 3,450; 8,000: 78% |
+| Nuhaven, 100 | 2,000: 372; **2,500**: 744 | 2,750: 2,927; 3,000: 5,091; 4,000: 84% |
+| iroh-gossip, 50 | **4,000**: 553 | 4,500: 28%; 5,000: 10%; 6,000: 6%; 8,000: 1% |
+| iroh-gossip, 100 | 125: 508 | 187, 250, 500, 1,000, 2,000: under 1% |
+| gossipsub, 50 | **1,500**: 95 | 1,687: 22%; 1,875: 97%; 2,250: 5%; 3,000: 96% |
+| gossipsub, 100 | 750: 92; 937: 461; **1,031**: 512 | 1,125: 1%; 1,500: 94% |
+
+iroh-gossip's 125 is not a capacity: with an active view of 5, some of the 100 nodes miss nearly everything at almost any
+rate, probably because the overlay splits. Some of gossipsub's failures look similar; it sustained 2,000 in one run of three above.
+
+The shared disk limits Nuhaven: both sizes stop at 250,000 deliveries/s, about 1.3 GB/s of synced log writes, on a disk that
+takes 2.1 GB/s from one `dd`. **With the logs on tmpfs** (`--dir /dev/shm`, where fsync does nothing), 6 s runs sustained
+10,000/s at 50 nodes (p99 1,569 ms, 62 µs) and 5,000/s at 100 (1,070 ms, 64 µs).
