@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::Engine;
 use super::rate::Timer;
+use super::relay::MIN_RELAY_UPLINK;
 use super::tally::{Handle, MAX_ENTRY_COUNT};
 use crate::message::MAX_PAYLOAD_SIZE;
 use crate::storage::Gap;
@@ -30,11 +31,14 @@ const RETURN_PERIOD: Duration = Duration::from_secs(10);
 const SIZE_SAMPLE_COUNT: u64 = 256;
 /// Bounds of the number of outstanding pulls.
 const MIN_WINDOW: f32 = 32.0;
+/// Also the minimum on a relay's link. Liars and busy peers would otherwise shrink the window below the live rate.
 const INITIAL_WINDOW: f32 = 256.0;
 const MAX_WINDOW: f32 = 4096.0;
 /// The window shrinks while responses queue for longer than this and than half of the round trip.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const SLOTS_PER_REQUEST: usize = 12;
+/// A large sample allows a stronger preference for holders that have served, without overloading them.
+const VOTERS_PER_EXTRA_CHOICE: usize = 64;
 const FETCH_INTERVAL: Duration = Duration::from_millis(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Failed attempts at a pruned message before it becomes part of a gap.
@@ -84,6 +88,7 @@ pub struct CatchUp {
     decay_timer: Timer,
     progressed_at: Duration,
     responded_at: Duration,
+    pub has_large_backlog: bool,
     pub is_far_behind: bool,
     /// The last round did not cover everything, so another follows when its targets are reached.
     pub needs_round: bool,
@@ -216,6 +221,9 @@ impl Engine {
     /// Fills the window with the slots that are nearest to delivery, relative to their incarnation's lookahead.
     fn take_slots_to_fetch(&mut self) -> Vec<Slot> {
         let catch_up = &mut self.catch_up;
+        if self.settings.uplink_bytes_per_second >= MIN_RELAY_UPLINK {
+            catch_up.window = catch_up.window.max(INITIAL_WINDOW);
+        }
         let room = (catch_up.window as usize).saturating_sub(self.pulls.backlog_count);
         if room < SLOTS_PER_REQUEST || self.commits.is_congested() {
             return Vec::new();
@@ -256,7 +264,7 @@ impl Engine {
     }
 
     pub(super) fn choose_backlog_holder(&mut self) -> Option<MemberId> {
-        let candidates = self.voters.sample(&mut self.rng, 3).copied();
+        let candidates = self.voters.sample(&mut self.rng, 3 + self.voters.len() / VOTERS_PER_EXTRA_CHOICE).copied();
         candidates.min_by_key(|&member| {
             (self.peers[member].unanswered_since.is_some(), self.peers[member].get_pull_cost(self.now))
         })
@@ -277,6 +285,7 @@ impl Engine {
     pub(super) fn maintain_catch_up(&mut self) {
         self.shorten_bulk_timeouts();
         let backlog = self.catch_up.backlog();
+        self.catch_up.has_large_backlog = backlog > MAX_UNDEFERRED_BACKLOG;
         let CatchUp { progressed_at, responded_at, .. } = self.catch_up;
         let is_stalled =
             backlog > 0 && self.now >= responded_at.clamp(progressed_at, progressed_at + STALL_TIMEOUT) + STALL_TIMEOUT;

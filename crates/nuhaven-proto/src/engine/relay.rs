@@ -20,7 +20,7 @@ const MAX_UPLINK_DELAY: Duration = Duration::from_millis(200);
 const CHILD_RECOVERY_STEP: f64 = 0.2;
 const LOAD_DECAY: f64 = 0.8;
 /// A node whose uplink is slower than this and than the network-wide budget stays a leaf.
-const MIN_RELAY_UPLINK: u64 = 10_000_000;
+pub const MIN_RELAY_UPLINK: u64 = 10_000_000;
 
 #[derive(Clone, Copy)]
 pub struct Child {

@@ -118,6 +118,7 @@ impl Engine {
     /// Returns whether this node is fetching what it missed in an outage, rather than a few late messages.
     pub(super) fn is_catching_up(&self) -> bool {
         self.is_recovering()
+            || self.catch_up.has_large_backlog
             || self.lagging_since.is_some_and(|since| since <= self.sync.round_timer.due_at + ROUND_LIFETIME)
     }
 
