@@ -149,6 +149,9 @@ on tmpfs with an 8 s drain, with all nodes restricted to 2 cores for 9 s near th
 |---|---|---|---|---|---|
 | Before | 17,728 | 10,887; 18,657 | 11,000 to 38,000 | 2.70 | 352 MB |
 | After | 146 | 11,240; 1,411 | about 0 | 1.54 | 293 MB |
+| After, host at 46% | 3 | 11,039; 724 | about 60 | 1.52 | 294 MB |
+
+Recovery is still slow: 40 s after the stall, the p99 is 4 to 5 s.
 
 ## Other workloads
 
@@ -163,6 +166,7 @@ on tmpfs with an 8 s drain, with all nodes restricted to 2 cores for 9 s near th
 | satellite-2000 | 781 | 1,063 | inf | 119 | 126 | 1.43 / 2.15 | 82 | 28,232 liveness |
 | burst | 1,043 | 3,566 | 3,787 | 88 | 214 | 1.58 / 2.14 | 46 | 0 |
 | burst-6 | 3,897 | 7,869 | 8,236 | 107 | 226 | 2.05 / 2.53 | 78 | 0 |
+| burst-7 | 2,034 | 3,858 | 4,275 | 86 | 233 | 1.64 / 2.15 | 64 | 0 |
 
 - `1kib` and `no-relay` run at 2,000 messages/s, and `64kib` at 130.
 - The burst is 10,000 1 KiB messages/s for 5 s within 2,000/s. Nothing was lost. The p99 was under 2 s again 4 s after its end; in `burst-6`
@@ -177,3 +181,6 @@ on tmpfs with an 8 s drain, with all nodes restricted to 2 cores for 9 s near th
 | Nodes | Messages/s | Vote interval | Start-up | Largest RSS | Machine memory | Delivered | p50, max | Host % | Violations |
 |---|---|---|---|---|---|---|---|---|---|
 | 1,000 | 1 | 1 s | 8.2 s | 24 MB | 8 GB | 11 of 11 | 2,731; 3,426 | 42 | 0 |
+
+An attempt with 3,000 processes (0.5 messages/s, vote interval 3 s) shared the machine with a 100 GB simulation. It was stopped after
+108 s with 14 GB of memory left. No node was ready by then. Stopping it freed about 30 GB.
