@@ -91,7 +91,7 @@ define_simulated_tests! {
     withhold_half: half_payloads, malformed_packets, invalid_signatures;
     withhold_slow: early_echo_frames, slow_replies;
     withhold_header: early_echo_frames, slow_replies;
-    withhold_predict: predicted_echo_frames, mismatched_groups;
+    withhold_predict: predicted_echo_frames, pull_timeouts;
     withhold_parent: orphan_messages, throttled_messages;
     withhold_partial: partially_sent_messages, blocked_groups, byzantine_deliveries;
     withhold_single: single_recipient_messages, byzantine_deliveries;
@@ -120,6 +120,20 @@ fn every_attack_above_the_transport_has_a_simulated_test() {
     let mut untested = Behavior::Mixed.list_attacks();
     untested.retain(|attack| !SIMULATED_ATTACKS.contains(&attack.to_string().replace('-', "_").as_str()));
     assert_eq!(untested, [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::FloodHandshake]);
+}
+
+/// The partition alone causes some `pull_timeouts`, so the count is compared with that of a run without the attack.
+#[test]
+fn predicted_echoes_start_pulls_and_cause_no_group_mismatch() {
+    let [attack, control] = ["withhold-predict", "silent"].map(|name| simulate_behavior(name, Options::default()));
+    let get_timeout_count = |report: &Value| report["engine_counters"]["pull_timeouts"].as_u64().unwrap();
+    let (timeout_count, control_count) = (get_timeout_count(&attack), get_timeout_count(&control));
+    let frame_count = attack["attack_counters"]["predicted_echo_frames"].as_u64().unwrap();
+    assert!(
+        timeout_count > control_count + frame_count,
+        "pull_timeouts is {timeout_count} with {frame_count} predicted frames, and {control_count} without"
+    );
+    assert_eq!(attack["engine_counters"]["mismatched_groups"], 0);
 }
 
 #[test]

@@ -252,6 +252,20 @@ fn requires_late_and_duplicate_of_marks_on_lost_copy() {
 }
 
 #[test]
+fn rejects_late_confirmed_message_unless_its_sender_signed_again_during_the_request() {
+    let cases: [(_, _, &[_]); 3] = [(0, 50, &[]), (0, 150, &[NoReordering]), (1, 50, &[NoReordering])];
+    for (resigning_node, resign_ms, expected) in cases {
+        let mut fixture = Fixture::new(&[]);
+        let late_copy = sign_version(&fixture.scenario, 7, 0, Seq::new(1, 4, 0), Some(0));
+        let duplicate_of = Some(fixture.workload[0].id);
+        fixture.deliver_at(0..9, &late_copy, Marks { is_late: true, duplicate_of, ..Marks::default() });
+        fixture.nodes[0].record_confirmation(Duration::from_millis(100), 0, late_copy.id);
+        fixture.nodes[resigning_node].resign_times.push(Duration::from_millis(resign_ms));
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn accepts_gap_only_with_retention() {
     let mut fixture = Fixture::new(&[KILL, RESTART]);
     fixture.nodes[5].record_gap(Gap { first_index: 0, last: fixture.workload[0].slot, last_id: None });

@@ -87,15 +87,13 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
             }
             Err(error) => {
                 let is_link_unknown = error.problem().is_some_and(|problem| problem.code == "unknown_link");
-                // After a disk loss the node may not have delivered the links again yet.
-                let is_transient = error.is_transient() || is_link_unknown && count_disk_losses() > 0;
                 if is_link_unknown && host.scenario.arguments.retention_bytes.is_some() {
                     let link_count = request.links.len();
                     remove_pruned_links(host, node, &mut request.links).await;
                     if request.links.len() < link_count {
                         continue;
                     }
-                } else if !is_transient {
+                } else if !error.is_transient() {
                     return Err(error.into());
                 }
                 host.count_error("publish", &error);
