@@ -52,7 +52,26 @@ rule permits it, so the manual lists it as a limit.
 | 7843d92, `late` on a confirmed message | Justified in principle: a retry can get 201 for a message that is already late. Too wide: it exempts every sender's requests that span any roster change, whether or not they were signed again, and counts from the scheduled time. No negative test came with it. |
 | 7843d92, `duplicate_of` with pruning | Justified: the mark must still name an earlier copy. But, as before, any run with retention accepts a missing mark even if the first copy is retained. |
 | 7843d92, minimum voter count | Hides a small miss of the stated 70%. At 14, 17, 18, 19, 24 members and so on the thresholds need one more voter; 3,000 is exact. The checker now calls the product's `FaultModel`, so it would follow a regression there. |
-| a671c1f, pruned links | The 422 is a real limit that the design did not state, now documented. The check is too wide: with retention it accepts a message without any links, so it would miss dropped links. It should compare with the links that were sent. |
+| a671c1f, pruned links | The 422 is a real limit that the manual did not state, now documented. The check is too wide: with retention it accepts a message without any links, so it would miss dropped links. It should compare with the links that were sent. |
 | Harness publisher, retry of 422 `unknown_link` after a disk loss | Hides finding 2. |
 | 8e8a230, timing of two damaged-message tests | Justified. The new second copy would bypass the paths under test. The assertions are unchanged, and a new test covers the old timing without witnesses. |
 | 7425775, roster fault test | Justified; it restores a case. |
+
+## Second review
+
+Model-labelled, by a reviewer that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| 09d013f, `late` on a confirmed message | Justified and narrower: only the sender's own second signing exempts a request, and real-process runs have no such exemption. It still counts from the scheduled time, and covers all of that sender's open requests. It had no negative test; one is added. |
+| d2f97fb, `flipped_bit_is_repaired_from_peers` | Justified and stricter. It reads every log entry instead of those that the client saw. Timing, seed and the exact repair count are unchanged. |
+| 992a8bf, revocation in the transport | Justified by an intended change: a revoked member keeps control packets for 15 s. The old assertions hold after that period. New ones require that the other four classes stop at once and that no session opens. |
+| 8e8a230, `Discard` in the vote monitor | Justified. Only an echo may be absent after a restart, and the monitor remembers it, so a second version's echo or a lost ready vote still fails. It does not check that the slot was abandoned, so an early discard shows only through such an echo or a totality violation. |
+| e455d36, the mutation "no id binding" | Justified and more exact. Receivers now hash in `parallel_hash.rs`, so the old mutation could make all groups mismatch instead of bind. The new one accepts any hash. All five patterns match the source once. |
+
+Two changes by this reviewer, which have had no independent review:
+
+- The harness publisher no longer retries 422 `unknown_link` after a disk loss. With `--retention-bytes` it still cannot tell a false
+  422 from a pruned link.
+- `withhold_predict` required `mismatched_groups > 0`, which was the flaw that c00cee1 fixed. It now requires more than one additional
+  pull timeout per predicted frame, compared with `silent`, and no mismatched group.

@@ -67,7 +67,7 @@ These two changed the checker, not the product, and are limits of the promises.
 
 - "70% of the members vote" is not exact. The thresholds tolerate 20% plus 10% absent members, each rounded down. That is one
   member fewer than 30% when the count ends in 4, 7, 8 or 9: 17 members stalled with 12 voters, and 1.5% of the first 1,000
-  schedules failed in this way. Other rounding would change the thresholds that the reference calculator gives for those sizes.
+  schedules failed in this way. Other rounding would change the thresholds that the SciPy implementation gives for those sizes.
 - A request that spans a disk loss or a second signing (seed 9286) can be confirmed although the sender has already forked.
   Other nodes may then mark that confirmed message `late`.
 
