@@ -13,6 +13,9 @@ use crate::wire::Name;
 const MAX_STRIPE_COUNT: usize = 16;
 const MIN_BALANCED_PAYLOAD_SIZE: usize = 4096;
 const MIN_RELAYS_PER_STRIPE: usize = 10;
+/// With a single stripe every member is a root, and a busy sender must upload one copy per member.
+const SMALL_NETWORK_STRIPE_COUNT: usize = 3;
+const SMALL_NETWORK_RELAYS_PER_STRIPE: usize = 4;
 /// A stripe with at most this many relays has no branches.
 const MAX_SINGLE_LEVEL_RELAYS: usize = 24;
 const MIN_ROOT_COUNT: usize = 12;
@@ -42,7 +45,8 @@ impl Topology {
         let seed = u128::from_le_bytes(roster.federation.0) as u64;
         let mut members: Vec<_> = roster.active_ids().collect();
         members.sort_by_key(|member| mix(seed ^ u64::from(member.0)));
-        let stripe_count = (members.len() / MIN_RELAYS_PER_STRIPE).clamp(1, MAX_STRIPE_COUNT);
+        let min_stripe_count = (members.len() / SMALL_NETWORK_RELAYS_PER_STRIPE).clamp(1, SMALL_NETWORK_STRIPE_COUNT);
+        let stripe_count = (members.len() / MIN_RELAYS_PER_STRIPE).clamp(min_stripe_count, MAX_STRIPE_COUNT);
         let mut topology = Self {
             relays: vec![Vec::new(); stripe_count],
             members: members.clone(),
