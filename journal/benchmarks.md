@@ -6,6 +6,8 @@ The comparison with other libraries is in [peers.md](peers.md). `python3 tools/p
 `tools/plots/measurements.toml`.
 
 Figures marked **contended** are from 8 minutes in which the virtual cores waited 1,070 s for physical ones and ran for 3,843 s.
+Most were therefore repeated at 2798163, with 19 s of waiting in 2,970 s. The plots show only the repetition. Commit and
+contention both changed, so the difference cannot be assigned to either.
 
 ## Against the baseline
 
@@ -14,7 +16,18 @@ nuhaven-harness run --network wan --byzantine 0.2 --behavior silent --duration 1
   --nodes 50 --rate 2000 --seed 1
 ```
 
-Seeds 1 to 3, alternating the commits, MTU 1,500. CPU includes the link emulation. **Contended:**
+Seeds 1 to 3, alternating the commits, MTU 1,500. CPU includes the link emulation.
+
+| Commit | Nodes, messages/s | p50 ms | p99 ms | CPU µs per delivery | Ingress | Egress | RSS MB |
+|---|---|---|---|---|---|---|---|
+| 6cad989 | 50, 2,000 | 676, 833, 643 | 1,019, 1,591, 786 | 113, 121, 104 | 1.32 to 1.45 | 1.98 to 2.63 | 62 to 72 |
+| 2798163 | 50, 2,000 | 729, 694, 675 | 1,055, 1,012, 851 | 102, 99, 95 | 1.43 | 2.01 to 2.09 | 111 to 117 |
+| 6cad989 | 300, 100 | 589, 589, 580 | 677, 679, 658 | 788, 810, 782 | 1.88 to 1.98 | 3.69 to 4.02 | 19 |
+| 2798163 | 300, 100 | 554, 554, 555 | 635, 633, 666 | 855, 883, 886 | 1.88 to 1.98 | 3.60 to 4.44 | 44 |
+
+No run had a violation. Median CPU fell by 12% at 50 nodes and rose by 12% at 300. Memory about doubled. The p99 ranges overlap.
+
+**Contended:**
 
 | Commit | Nodes, messages/s | p50 ms | p99 ms | CPU µs per delivery | Ingress | Egress | RSS MB |
 |---|---|---|---|---|---|---|---|
@@ -27,7 +40,15 @@ In the run with an infinite p99, 78 messages had not reached every node at the d
 
 ## Latency against load
 
-The same command at 50 nodes, one run per rate. **Contended:**
+The same command at 50 nodes, one run per rate. At 2798163, without a violation:
+
+| Messages/s | 100 | 500 | 1,000 | 2,500 | 3,000 |
+|---|---|---|---|---|---|
+| p50 ms | 492 | 538 | 577 | 963 | 1,719 |
+| p99 ms | 559 | 609 | 679 | 1,538 | 3,188 |
+| CPU µs per delivery | 522 | 172 | 125 | 104 | 110 |
+
+**Contended:**
 
 | Messages/s | 100 | 500 | 1,000 | 2,500 | 3,000 | 3,500 |
 |---|---|---|---|---|---|---|
@@ -36,7 +57,7 @@ The same command at 50 nodes, one run per rate. **Contended:**
 | CPU µs per delivery | 536 | 197 | 124 | 143 | 176 | 149 |
 | Not everywhere at the drain timeout | 0 | 0 | 0 | 0 | 1 | 797 |
 
-At an egress ratio of 2.1, the busiest node's 200 Mbit/s uplink is full at about 2,750 messages/s.
+By calculation from the egress ratio of 1.93, the busiest node's 200 Mbit/s uplink is full at about 3,000 messages/s.
 
 ## Cost against member count and vote interval
 
@@ -45,7 +66,21 @@ nuhaven-harness bench-node --duration 10 --mtu 60000 --nodes 3000
 ```
 
 One real node at 2,000 messages/s; the other members follow a timing model, so the p99 is partly modeled. Every message was
-delivered. **Contended:**
+delivered. At 2798163 and MTU 60,000:
+
+| Members | Vote interval | CPU µs per delivery | Packets/s in | RSS MB | p99 ms |
+|---|---|---|---|---|---|
+| 100 | default | 60 | 1,975 | 85 | 604 |
+| 300 | default | 90 | 3,494 | 92 | 650 |
+| 1,000 | default | 107 | 4,364 | 99 | 694 |
+| 3,000 | default, about 125 ms | 116, 111, 114 | 5,030, 5,023, 5,018 | 105 to 109 | 743, 742, 742 |
+| 3,000 | 80 ms | 144 | 7,325 | 99 | 654 |
+| 3,000 | 200 ms | 109 | 3,486 | 115 | 900 |
+| 3,000 | 300 ms | 109 | 2,614 | 126 | 1,113 |
+
+The default meets the required 130 µs and misses the goal of 90. A longer interval saves only 5%.
+
+**Contended:**
 
 | Members | MTU | Vote interval | CPU µs per delivery | Packets/s in | MB/s in | RSS MB | p99 ms |
 |---|---|---|---|---|---|---|---|
@@ -59,7 +94,7 @@ delivered. **Contended:**
 | 3,000 | 60,000 | 200 ms | 157 | 3,941 | 14.0 | 116 | 903 |
 | 3,000 | 60,000 | 300 ms | 171 | 3,061 | 13.0 | 130 | 1,111 |
 
-Each millisecond of vote interval adds about 2 ms of latency; 80 ms exceeds the limit of 7,000 packets/s. These single CPU
+Each millisecond of vote interval adds about 2 ms of latency; 80 ms exceeds the limit of 7,000 packets/s. The contended CPU
 figures are too noisy to rank the intervals.
 
 ## API, CLI and restart

@@ -115,4 +115,19 @@ rate, probably because the overlay splits. Some of gossipsub's failures look sim
 
 The shared disk limits Nuhaven: both sizes stop at 250,000 deliveries/s, about 1.3 GB/s of synced log writes, on a disk that
 takes 2.1 GB/s from one `dd`. **With the logs on tmpfs** (`--dir /dev/shm`, where fsync does nothing), 6 s runs sustained
-10,000/s at 50 nodes (p99 1,569 ms, 62 µs) and 5,000/s at 100 (1,070 ms, 64 µs).
+10,000/s at 50 nodes (p99 1,569 ms, 62 µs) and 5,000/s at 100 (1,070 ms, 64 µs). Those runs were too short: at 10 s and
+commit 2798163 both rates fail. The same series gave iroh-gossip a larger active view, which reaches all 100 nodes:
+
+| System, nodes | Sustained | Failed |
+|---|---|---|
+| Nuhaven on tmpfs, 50 | **8,500**: 410 | 10,000: 89% |
+| Nuhaven on tmpfs, 100 | **4,250**: 1,137 | 5,000: 47% |
+| iroh-gossip, 100, `--active-view-size 7` | 1,750: 454; 2,000: 481 (153 µs); **2,250**: 883 (143 µs) | none tried; 2,250 takes all 32 cores |
+| iroh-gossip, 100, `--active-view-size 6` | 2,000: 511 (148 µs) | none tried |
+
+Both overloaded Nuhaven runs reported violations, as undelivered messages must; their kinds were not recorded.
+
+| Highest rate over iroh-gossip's (required 2, goal 3) | 50 nodes | 100 nodes |
+|---|---|---|
+| One shared disk | 1.25 | 1.1 |
+| tmpfs, not durable | 2.1 | 1.9 |

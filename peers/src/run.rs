@@ -31,7 +31,7 @@ pub struct Tuning {
     /// gossipsub's mesh_n (library default 6).
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(2..))]
     pub mesh_size: u8,
-    /// iroh-gossip's active_view_capacity. Below the library default, the overlay often splits.
+    /// iroh-gossip's active_view_capacity. Below the library default, the overlay often splits. Use 7 at 100 nodes.
     #[arg(long, default_value_t = 5)]
     pub active_view_size: usize,
     /// Random peers that each node dials at its start.
