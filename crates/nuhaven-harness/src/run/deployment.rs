@@ -61,11 +61,12 @@ impl Deployment {
         scenario: &Scenario,
         directory: &Path,
     ) -> Result<Federation> {
+        let addresses = self.resolve_hosts()?;
         let loopback = self.hosts[self.host_index].parse().ok().filter(Ipv4Addr::is_loopback);
         let nodes = self.placements.iter().enumerate().map(|(node, &(host_index, port))| {
             let peer_address = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port).into();
             let mut spec = NodeSpec::new(node, peer_address, (loopback.unwrap_or(Ipv4Addr::LOCALHOST), port).into());
-            spec.addresses = vec![format!("{}:{port}", self.hosts[host_index])];
+            spec.addresses = vec![format!("{}:{port}", addresses[host_index].ip())];
             spec.quota = scenario.roles[node].quota;
             spec.is_local = host_index == self.host_index;
             spec.config.direct_writes = arguments.direct_writes;
@@ -84,13 +85,17 @@ impl Deployment {
         FederationSpec { nodes: nodes.collect(), ..scenario.to_federation_spec() }.create(directory)
     }
 
-    /// Returns every node's address and emulated link.
-    pub fn list_links(&self, scenario: &Scenario) -> Result<Vec<(SocketAddr, LinkProfile)>> {
+    fn resolve_hosts(&self) -> Result<Vec<SocketAddr>> {
         let resolve_host = |host: &String| {
             let address = (host.as_str(), 0).to_socket_addrs().ok().and_then(|mut all| all.find(SocketAddr::is_ipv4));
             address.with_context(|| format!("host {host:?} has no IPv4 address"))
         };
-        let addresses = self.hosts.iter().map(resolve_host).collect::<Result<Vec<_>>>()?;
+        self.hosts.iter().map(resolve_host).collect()
+    }
+
+    /// Returns every node's address and emulated link.
+    pub fn list_links(&self, scenario: &Scenario) -> Result<Vec<(SocketAddr, LinkProfile)>> {
+        let addresses = self.resolve_hosts()?;
         let links =
             self.placements.iter().zip(&scenario.roles).enumerate().map(|(node, (&(host_index, port), role))| {
                 let mut profile = match scenario.arguments.network {
