@@ -84,6 +84,7 @@ impl Reader {
                 Err(error) => first_error = Some(error),
             }
         }
+        self.shared.max_read_position.fetch_max(after.position + entries.len() as u64, Ordering::Relaxed);
         let state = self.shared.state.read();
         for (position, entry) in (after.position + 1..).zip(&mut entries) {
             entry.cursor = state.get_cursor(position);

@@ -39,6 +39,8 @@ pub struct Shared {
     pub repair_count: AtomicU64,
     pub commit_count: AtomicU64,
     pub written_bytes: AtomicU64,
+    /// The highest position up to which any client has read.
+    pub max_read_position: AtomicU64,
 }
 
 #[derive(Default)]
@@ -86,6 +88,7 @@ impl Shared {
             repair_count: 0.into(),
             commit_count: 0.into(),
             written_bytes: 0.into(),
+            max_read_position: 0.into(),
         }
     }
 

@@ -44,6 +44,7 @@ pub struct Flusher {
     /// The time of the last cache eviction, and the log's end offset at that time.
     last_eviction: (Duration, u64),
     open_peak: retention::OpenPeak,
+    burst_pin: retention::BurstPin,
 }
 
 impl Flusher {
@@ -60,6 +61,7 @@ impl Flusher {
             last_maintenance: None,
             last_eviction: (Duration::ZERO, 0),
             open_peak: retention::OpenPeak::default(),
+            burst_pin: retention::BurstPin::default(),
         };
         // A lowered limit takes effect before any index is rebuilt, so that deleting the indexes unblocks a full disk.
         if flusher.shared.state.read().get_disk_bytes() > flusher.config.max_bytes {
@@ -92,6 +94,7 @@ impl Flusher {
             let mut operations =
                 std::mem::replace(&mut queue.operations, std::mem::take(&mut flusher.spare_operations));
             drop(queue);
+            flusher.pin_next_flush();
             while !operations.is_empty() {
                 flusher.enforce_max_bytes(&operations)?;
                 flusher.append_block(&mut operations)?;
@@ -122,6 +125,7 @@ impl Flusher {
             flusher.open_peak.advance_time(now.monotonic);
             flusher.enforce_max_age(now.unix_micros)?;
             flusher.enforce_max_bytes(&VecDeque::new())?;
+            flusher.burst_pin.count_maintenance_pass();
             flusher.advance_merge()?;
             flusher.advance_scrub(elapsed)
         })

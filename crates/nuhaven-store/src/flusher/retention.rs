@@ -4,6 +4,7 @@
 //! file, the open messages are copied to the end of the log and the file is deleted.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::{Flusher, append::RECORD_SIZE};
@@ -45,7 +46,45 @@ impl OpenPeak {
     }
 }
 
+/// The number of maintenance passes after which a [`BurstPin`] expires.
+const BURST_PIN_PASS_COUNT: u8 = 4;
+
+/// Keeps `max_bytes` from pruning the entries of a flush that is larger than the log before a client can read them.
+#[derive(Default)]
+pub(super) struct BurstPin {
+    first_position: Option<u64>,
+    /// Zero until the pin has prevented pruning. Counted in passes, because a paused process has a stale clock.
+    remaining_pass_count: u8,
+}
+
+impl BurstPin {
+    pub(super) fn count_maintenance_pass(&mut self) {
+        self.remaining_pass_count = self.remaining_pass_count.saturating_sub(1);
+        if self.remaining_pass_count == 0 {
+            self.first_position = None;
+        }
+    }
+
+    /// Returns true if an entry before `end_position` is pinned. The first such call starts the expiry.
+    fn try_retain_entries(&mut self, end_position: u64) -> bool {
+        let is_pinned = self.first_position.is_some_and(|position| position < end_position);
+        if is_pinned && self.remaining_pass_count == 0 {
+            self.remaining_pass_count = BURST_PIN_PASS_COUNT;
+        }
+        is_pinned
+    }
+}
+
 impl Flusher {
+    /// Pins the entries of the next flush if a client has read into the retained part of the log.
+    pub(super) fn pin_next_flush(&mut self) {
+        if self.burst_pin.remaining_pass_count == 0 {
+            let positions = self.shared.state.read().positions();
+            let has_reader = self.shared.max_read_position.load(Ordering::Relaxed) >= positions.start.max(1);
+            self.burst_pin.first_position = has_reader.then_some(positions.end);
+        }
+    }
+
     /// Frees the space for the next block of `operations`.
     pub(super) fn enforce_max_bytes(&mut self, operations: &VecDeque<Operation>) -> Result<(), StoreError> {
         self.close_full_segment()?;
@@ -53,6 +92,10 @@ impl Flusher {
         let end_offset = self.shared.state.read().active_segment().offset;
         while self.shared.state.read().log.segments[0].offset < end_offset && self.is_over_limit(operations) {
             if !self.delete_oldest_segment()? {
+                let end_position = self.shared.state.read().retained_segments()[0].positions().end;
+                if self.burst_pin.try_retain_entries(end_position) {
+                    break;
+                }
                 self.prune_oldest_entries()?;
             }
         }

@@ -54,6 +54,25 @@ fn open_messages_beyond_max_bytes_are_kept_with_bounded_copying() {
 }
 
 #[test]
+fn a_burst_beyond_max_bytes_is_readable_before_it_is_pruned() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
+    store.deliver_messages(&create_chain(1, 0..1, 0));
+    let cursor = store.read_all_entries().unwrap()[0].cursor;
+    for message in create_chain(0, 0..100, 3000) {
+        store.writer.append(Record::Message(&message));
+        store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
+    }
+    store.commit_records(&[]);
+    store.deliver_messages(&create_chain(2, 0..1, 0));
+    store.advance_minutes(1).unwrap();
+    assert!(!store.reader.read_entries(cursor, ReadOptions::default()).unwrap().is_empty());
+
+    (0..4).for_each(|_| store.advance_minutes(1).unwrap());
+    assert!(disk.get_used_bytes() <= MIN_MAX_BYTES);
+}
+
+#[test]
 fn max_age_counts_from_the_delivery() {
     let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..2, 20_000));
     let mut store =
