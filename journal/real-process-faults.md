@@ -153,6 +153,12 @@ on tmpfs with an 8 s drain, with all nodes restricted to 2 cores for 9 s near th
 
 Recovery is still slow: 40 s after the stall, the p99 is 4 to 5 s.
 
+A third 10-minute run, with these changes, **failed too**. Other jobs saturated the host for most of seconds 150 to 485. Memory peaked at
+396 MB and the largest log at **968 MB**, with 267,280 undelivered messages and 276,567 `totality` violations. It did not recover in its last
+135 s, although about 22 cores were idle. By then 23 of 24 senders had 3,800 to 16,384 pending messages, the receivers' 48 MiB caches were
+nearly full, and 9,000 to 21,000 messages/s were evicted. Untested remedy: limit a sender's injected bytes that have no echoes, retries included.
+No 10-minute run had an undisturbed machine.
+
 ## Other workloads
 
 50 nodes, `silent`, no faults, at b37154b. `burst-6` is at 7d515e3 on tmpfs, next to the collapsed 10-minute run and two simulations.
