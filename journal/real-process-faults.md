@@ -190,3 +190,7 @@ No 10-minute run had an undisturbed machine.
 
 An attempt with 3,000 processes (0.5 messages/s, vote interval 3 s) shared the machine with a 100 GB simulation. It was stopped after
 108 s with 14 GB of memory left. No node was ready by then. Stopping it freed about 30 GB.
+
+A second attempt, without the simulation but with other jobs running, **failed**: no node was ready after 120 s, less than the default timeout of
+330 s. Available memory fell by 44 GB, and the load average was 2,400. The cause was not established. In the one log that was read, the node alternates between cut off
+and connected, so start-up retries may use up the CPU (0.01 core per node). A staggered start was not tried.
