@@ -95,3 +95,8 @@ One minute per target on one core, with debug assertions, no sanitizer and a 64 
 | Target | `vote_frame` | `message` | `control_packet` | `roster_file` | `datagram` | `log` | `engine` |
 |---|---|---|---|---|---|---|---|
 | Inputs | 30 million | 27 million | 14 million | 760,000 | 67,000 | 43,000 | 7,700 |
+
+## Query limits in small samples
+
+The busy query limits, sized for a sample of 512, made seeds 1347, 4314 and 4747 (`flood-excess`) take 6 to 18 s for totality.
+Scaling the interval and slot count by `512 / sample_size` alone brings them within 5 s. Samples above 256 keep the old limits.

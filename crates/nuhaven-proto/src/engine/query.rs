@@ -23,6 +23,9 @@ const FRAMES_PER_BUSY_QUERY: u32 = 8;
 /// While a backlog is being fetched, replies may add 1,000 packets per second.
 const FETCHING_INTERVAL_PER_VOTER: Duration = Duration::from_millis(1);
 const MAX_BUSY_QUERY_SLOTS: usize = 128;
+/// The busy limits apply in full from this sample size. A query to a smaller sample costs proportionally fewer
+/// packets, so it may be proportionally more frequent and have proportionally more slots.
+const BUSY_LIMIT_SAMPLE_SIZE: u32 = 512;
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(2);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OUTSTANDING_QUERIES: usize = 64;
@@ -133,13 +136,18 @@ impl Engine {
     }
 
     fn get_busy_query_interval(&self) -> Duration {
-        (self.vote_interval() + self.get_overload_delay()) * FRAMES_PER_BUSY_QUERY
+        (self.vote_interval() + self.get_overload_delay()) * FRAMES_PER_BUSY_QUERY / self.get_busy_limit_factor()
+    }
+
+    fn get_busy_limit_factor(&self) -> u32 {
+        (BUSY_LIMIT_SAMPLE_SIZE / u32::from(self.thresholds().sample_size).max(1)).max(1)
     }
 
     fn take_query_slots(&mut self, includes_routine: bool) -> Vec<Slot> {
         let mut slots = Vec::new();
         let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
-        while slots.len() < if is_busy { MAX_BUSY_QUERY_SLOTS } else { MAX_QUERY_SLOTS } {
+        let max_busy_slots = MAX_QUERY_SLOTS.min(MAX_BUSY_QUERY_SLOTS * self.get_busy_limit_factor() as usize);
+        while slots.len() < if is_busy { max_busy_slots } else { MAX_QUERY_SLOTS } {
             let includes_routine = includes_routine && slots.len() < MAX_QUERY_SLOTS / 8;
             let Queries { urgent, routine, .. } = &mut self.queries;
             let Some(handle) = urgent.pop_front().or_else(|| routine.pop_front_if(|_| includes_routine)) else { break };
