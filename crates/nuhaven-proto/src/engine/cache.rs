@@ -14,7 +14,7 @@ use crate::storage::Record;
 use crate::types::{MemberId, MessageRef, Slot};
 use crate::wire::Target;
 
-const MAX_CACHE_BYTES: usize = 48 << 20;
+pub const MAX_CACHE_BYTES: usize = 48 << 20;
 /// Approximate memory of an entry without its header and payload.
 pub const ENTRY_OVERHEAD: usize = 1024;
 /// Closed entries stay so that the names in late vote frames still resolve.

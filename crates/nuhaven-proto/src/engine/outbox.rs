@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::cache::MAX_CACHE_BYTES;
 use super::{Engine, Event, Published};
 use crate::message::Header;
 use crate::storage::Record;
-use crate::types::{KeyHash, MessageId, MessageRef, Seq};
+use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq};
 
 /// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
 /// log record is damaged.
@@ -15,6 +16,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A message that is pending for this long may have reached no peer, so the log gets a second copy of it.
 const MIRROR_DELAY: Duration = Duration::from_secs(2);
 const MAX_MIRRORS_PER_PASS: usize = 64;
+const OVERDUE_AGE: Duration = Duration::from_secs(3);
+const MIN_OVERDUE_WINDOW: f64 = (1 << 20) as f64;
 
 pub struct Pending {
     pub header: Header,
@@ -75,6 +78,19 @@ impl Outbox {
 }
 
 impl Engine {
+    /// After a long stall all senders have a backlog. Sent at once, it would overflow the receivers' caches, whose
+    /// evictions then keep the chains stalled. So senders with an overdue backlog share half a cache equally.
+    pub(super) fn is_outbox_window_full(&self) -> bool {
+        let oldest = self.outbox.headers().next().and_then(|header| self.table.find(header.reference()));
+        if oldest.is_none_or(|handle| self.now < self.table[handle].created_at + OVERDUE_AGE) {
+            return false;
+        }
+        let has_backlog = |sender: &MemberId| self.admission.get_pending_size(*sender) >= MIN_OVERDUE_WINDOW / 2.0;
+        let sender_count = self.roster.active_ids().filter(has_backlog).count().max(1);
+        let window = MIN_OVERDUE_WINDOW.max((MAX_CACHE_BYTES / 2 / sender_count) as f64);
+        self.admission.get_pending_size(self.member_id) >= window
+    }
+
     pub(super) fn reinject_outbox(&mut self) {
         let handles: Vec<_> = self.outbox.headers().filter_map(|header| self.table.find(header.reference())).collect();
         for handle in handles {

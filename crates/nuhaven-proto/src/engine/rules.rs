@@ -253,6 +253,7 @@ impl Engine {
                 }));
         let is_admitted = (self.table.len() < MAX_ADMISSION_ENTRIES || standing.predecessor_count == 0)
             && (slot.sender != self.member_id || self.has_injection_room())
+            && (slot.sender != self.member_id || standing.predecessor_count == 0 || !self.is_outbox_window_full())
             && self.admission.try_admit(self.now, &self.roster, header, standing, is_fork);
         self.table[handle].is_admitted = is_admitted;
         if is_admitted {
