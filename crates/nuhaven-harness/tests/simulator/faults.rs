@@ -64,6 +64,18 @@ fn even_partition_stops_deliveries_until_it_heals() {
 }
 
 #[test]
+fn backlogs_larger_than_the_cache_are_delivered() {
+    let mut script = Script::new().with_load(0..60_000, HONEST);
+    for publication in &mut script.publications {
+        (publication.size, publication.links) = (65_536, Vec::new());
+    }
+    let mut simulation = script.start();
+    simulation.apply_operation_at(1000, Partition, [0, 1, 2]);
+    simulation.apply_operation_at(60_000, Heal, []);
+    simulation.assert_all_delivered();
+}
+
+#[test]
 fn long_partition_heals_into_an_idle_network() {
     let mut simulation = start_under_load();
     simulation.apply_operation_at(1000, Partition, [8, 9]);
