@@ -35,6 +35,19 @@ tunnels, while a quarter of its CPU was idle. Twelve full-size nodes need 65,000
 - **The catch-up window could shrink below the live rate** (run 8). That cause is inferred from a fetch rate of 600 to 1,700 messages/s. The window now has a floor of 256 on fast links. No budget
   remained to repeat the run at this size.
 
+## Smaller clusters
+
+These had a uniform round trip of 80 ms and a crash of 5% of the nodes, at about 275fd88. The 300 nodes ran on 68 hosts, with the attackers on 12 of their own.
+
+| Nodes, messages/s, attack | p99 ms before, during, after the crash | Slowest recovery | Notes |
+|---|---|---|---|
+| 300, 2,000, `mixed`, 72 s | 796, 974, 4,145 | 5.5 s | Late totality at restarted nodes; 126 µs; ratios 1.39 / 2.29; 196 MB |
+| The same for 26 s, larger fetch window | 891, 974, 3,907 | 5.5 s | No clear gain, so reverted |
+| 12, 2,000, `mixed`, MTU 1,500, 200 Mbit/s | 908, 1,271, 2,907 | 9.4 s | 146 µs; ratios 1.35 / 2.05. Failed before 275fd88, with a single stripe |
+
+At 300 nodes and 100 messages/s, no run had a violation and recovery took at most 2.05 s. The p99 was 769 ms for `drop`, 840 `delay`, 891 `equivocate`, 1,430 `withhold`,
+918 `lie`, 974 `flood` and 918 `mixed`. The `silent` run reported authenticity and liveness violations and is not counted: its slots show that the previous run's nodes, with the same keys, were still running.
+
 ## Found in the simulator beforehand
 
 A liar that stated a false id for a future slot made that name resolve. Honest voters' groups then mismatched instead of waiting, and were never retried. Fixing it (c00cee1, which also announces fewer held messages) took

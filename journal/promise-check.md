@@ -44,6 +44,8 @@ A wrong guess: that a sender that is wiped directly after its 201 would easily b
 39 attempts with exactly a quorum online, 14 of them with a 500 ms vote interval at the sender, did not show it. The recovery
 rule permits it, so the manual lists it as a limit.
 
+At 144233f, 15 nodes on five hosts passed with 23,974 messages, power loss on one host and on all, and two partitions. The longest totality time was 0.63 s.
+
 ## Review of changed checks
 
 | Change | Verdict |

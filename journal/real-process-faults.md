@@ -156,8 +156,22 @@ Recovery is still slow: 40 s after the stall, the p99 is 4 to 5 s.
 A third 10-minute run, with these changes, **failed too**. Other jobs saturated the host for most of seconds 150 to 485. Memory peaked at
 396 MB and the largest log at **968 MB**, with 267,280 undelivered messages and 276,567 `totality` violations. It did not recover in its last
 135 s, although about 22 cores were idle. By then 23 of 24 senders had 3,800 to 16,384 pending messages, the receivers' 48 MiB caches were
-nearly full, and 9,000 to 21,000 messages/s were evicted. Untested remedy: limit a sender's injected bytes that have no echoes, retries included.
-No 10-minute run had an undisturbed machine.
+nearly full, and 9,000 to 21,000 messages/s were evicted.
+
+### Sharing the cache among backlogs
+
+An even partition reproduces this: 30 honest nodes on an 8-core host, 1,500 messages/s for 45 s, split from second 2 to 32, with a 70 s drain.
+
+| Window of a sender with an overdue backlog | Delivered everywhere, of 67,758 | Evictions | Ingress |
+|---|---|---|---|
+| None | 6,921; 19,213; 18,590 | 602,000 to 896,000 | 5.1 to 10.6 |
+| Its quota's share of half a cache | 50,223 | 5,253 | 1.67 |
+| An equal share among senders with a backlog (144233f) | All, in three runs without a violation | 44,000 to 65,000 | 1.64 to 1.68 |
+
+The p99 of messages after the partition is still 42 to 49 s. One pair of runs with `--behavior mixed --faults mixed` had a p99 of 1,130 ms before the change and 1,547 after.
+
+A fourth 10-minute run used the quota variant and had no CPU stall. It **passed**: all 1,201,119 messages were delivered without a violation, with a p99 of 1,356 ms.
+Memory rose from 170 MB at 2 minutes to 191 at 7 and then stayed there (peak 202). From minute 3 on, when sampling began, the largest data directory was 278 MiB.
 
 ## Other workloads
 

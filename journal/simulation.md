@@ -45,12 +45,13 @@ isolated. The node had pulled 6,400 messages that could never be echoed, which p
 | Second, before the last fix above | 7 | 5 deliveries after 5 s, which pass with that fix; 2 pruned cursors |
 
 The table names the first violation of each schedule. The second run (930,308 messages, 17.6 million deliveries) had none of
-authenticity, consistency, causal order, duplicates or reordering. There was no third run.
+authenticity, consistency, causal order, duplicates or reordering. At 144233f, two schedules fail, each on a
+late delivery: seed 3752 after 5.4 s and seed 7607 after 5.8 s.
 
-Seeds 4159 and 9321 still fail: under `flood-excess`, with a log limit of 1 MiB, a connected client gets an explicit 410. In seed
+Seeds 4159 and 9321 failed in the second run: under `flood-excess`, with a log limit of 1 MiB, a connected client gets an explicit 410. In seed
 4159 it happens at the first write after a resume, which suggests one batch about as large as the whole log. Exempting queued
 batches from the limit made that seed pass, but broke the store's test that disk use never exceeds the limit, so I reverted it.
-A bound on the engine's batch size in proportion to the limit is untried.
+Keeping deliveries younger than 2 s fixed neither seed. Keeping such a batch for four maintenance passes (2965e22) fixed both.
 
 ## Errors in the tests
 
