@@ -169,6 +169,7 @@ An even partition reproduces this: 30 honest nodes on an 8-core host, 1,500 mess
 | An equal share among senders with a backlog (144233f) | All, in three runs without a violation | 44,000 to 65,000 | 1.64 to 1.68 |
 
 The p99 of messages after the partition is still 42 to 49 s. One pair of runs with `--behavior mixed --faults mixed` had a p99 of 1,130 ms before the change and 1,547 after.
+The build without a window also lacked 275fd88 (more stripes in small networks) and 2965e22, so these comparisons do not isolate the window.
 
 A fourth 10-minute run used the quota variant and had no CPU stall. It **passed**: all 1,201,119 messages were delivered without a violation, with a p99 of 1,356 ms.
 Memory rose from 170 MB at 2 minutes to 191 at 7 and then stayed there (peak 202). From minute 3 on, when sampling began, the largest data directory was 278 MiB.
