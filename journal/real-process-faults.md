@@ -170,6 +170,10 @@ An even partition reproduces this: 30 honest nodes on an 8-core host, 1,500 mess
 
 The p99 of messages after the partition is still 42 to 49 s. One pair of runs with `--behavior mixed --faults mixed` had a p99 of 1,130 ms before the change and 1,547 after.
 The build without a window also lacked 275fd88 (more stripes in small networks) and 2965e22, so these comparisons do not isolate the window.
+That build had a p99 of 32 s in three burst runs with 12 nodes on 8-core hosts. 144233f had 1,006 ms in one such run on the 32-core machine.
+
+The simulator test `backlogs_larger_than_the_cache_are_delivered` first also asserted zero evictions, and **failed** with the window. It asserts only delivery:
+the window reduces the overflow but does not end it. Without the window, the test was stopped unfinished after 90 s, compilation included.
 
 A fourth 10-minute run used the quota variant and had no CPU stall. It **passed**: all 1,201,119 messages were delivered without a violation, with a p99 of 1,356 ms.
 Memory rose from 170 MB at 2 minutes to 191 at 7 and then stayed there (peak 202). From minute 3 on, when sampling began, the largest data directory was 278 MiB.
