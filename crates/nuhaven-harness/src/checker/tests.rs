@@ -197,6 +197,7 @@ fn measures_totality_and_recovery_from_the_restart() {
     let report = fixture.assert_violations(&[]);
     assert_eq!((report.max_recovery_ms, report.latencies.latency_ms.max), (4000.0, 300.0));
     assert_eq!(report.latencies.returning_latency_ms.unwrap().max, 4000.0);
+    assert_eq!(report.max_totality_ms, 4000.0);
     fixture.logs[5][2].0 = 25_100;
     fixture.assert_violations(&[Totality]);
     // At this speed the 30 bytes of backlog need about 7 s.

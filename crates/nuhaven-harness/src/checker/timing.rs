@@ -155,6 +155,11 @@ impl<'a> TimingChecker<'a> {
         for (index, version) in versions.iter().enumerate() {
             let (first_time, time) = (self.first_times[index], times[index]);
             let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits);
+            let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
+            if used_ms > summary.max_totality_ms {
+                summary.max_totality_ms = used_ms;
+                tracing::debug!(node, slot = ?version.slot, ?first_time, ?time, used_ms, "slowest delivery so far");
+            }
             if time.min(closed_at) > deadline {
                 let is_lost = time == NEVER && self.is_confirmed[index] && version.slot.sender.index() == node;
                 let outcome = std::fmt::from_fn(|formatter| match time {

@@ -26,6 +26,7 @@ pub struct Report {
     pub latencies: Latencies,
     #[serde(flatten)]
     pub violations: Violations,
+    pub max_totality_ms: f64,
     pub max_recovery_ms: f64,
     pub recovery_ms: Option<Percentiles>,
     pub slowest_recoveries: Vec<Recovery>,
@@ -70,7 +71,8 @@ impl Report {
         lost_nodes.iter().for_each(|node| outages[*node].push(Outage { start: Duration::MAX, end: Duration::MAX }));
         let mut summary = merge::merge_summaries(scenario, &outages, summaries);
         let latencies = latency::compute_latencies(scenario, &outages, &mut summary);
-        let Summary { nodes, violations, mut recoveries, history_counters, measurements, .. } = summary;
+        let Summary { nodes, violations, mut recoveries, max_totality_ms, history_counters, measurements, .. } =
+            summary;
         recoveries.sort_by(|left, right| right.recovery_ms.total_cmp(&left.recovery_ms));
         let recovery_ms = Percentiles::new(recoveries.iter().map(|recovery| recovery.recovery_ms as f32).collect());
         recoveries.truncate(MAX_LISTED_RECOVERIES);
@@ -86,6 +88,7 @@ impl Report {
         Self {
             latencies,
             violations,
+            max_totality_ms,
             max_recovery_ms: recoveries.first().map_or(0.0, |recovery| recovery.recovery_ms),
             recovery_ms,
             slowest_recoveries: recoveries,

@@ -22,6 +22,8 @@ pub struct Summary {
     pub delays: [Vec<f32>; 4],
     pub digests: Vec<Digest>,
     pub recoveries: Vec<Recovery>,
+    /// The totality limit minus the smallest margin of any delivery to its deadline.
+    pub max_totality_ms: f64,
     pub history_counters: CounterMap,
     pub measurements: Measurements,
 }
@@ -148,6 +150,7 @@ impl Summary {
             *worst = worst.max(*delay);
         }
         self.recoveries.extend(other.recoveries);
+        self.max_totality_ms = self.max_totality_ms.max(other.max_totality_ms);
         self.history_counters.merge(&other.history_counters);
         let (total, other) = (&mut self.measurements, other.measurements);
         total.usage.extend(other.usage);

@@ -1,5 +1,6 @@
 //! The `simulate` command.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -14,6 +15,8 @@ use crate::report::CounterMap;
 use crate::scenario::{Scenario, ScenarioArguments};
 
 const PROGRESS_STEP_COUNT: u32 = 100;
+/// A schedule whose `max_totality_ms` exceeds this is listed in the totals.
+const SLOW_TOTALITY_MS: f64 = 2500.0;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
@@ -32,6 +35,9 @@ pub struct Arguments {
 struct ScheduleTotals {
     schedules: u64,
     failed_seeds: Vec<u64>,
+    max_totality_ms: f64,
+    /// The `max_totality_ms` of each seed above [`SLOW_TOTALITY_MS`].
+    slow_seeds: BTreeMap<u64, f64>,
     #[serde(flatten)]
     violations: Violations,
     published: u64,
@@ -87,6 +93,8 @@ fn run_schedules(first_seed: u64, count: u32, is_json: bool) -> anyhow::Result<E
             totals.failed_seeds.push(seed);
         }
         totals.schedules += 1;
+        totals.max_totality_ms = totals.max_totality_ms.max(report.max_totality_ms);
+        totals.slow_seeds.extend((report.max_totality_ms > SLOW_TOTALITY_MS).then_some((seed, report.max_totality_ms)));
         totals.violations.merge(report.violations);
         totals.published += report.latencies.published;
         totals.delivered_everywhere += report.latencies.delivered_everywhere;
@@ -97,10 +105,11 @@ fn run_schedules(first_seed: u64, count: u32, is_json: bool) -> anyhow::Result<E
     if is_json {
         writeln!(stdout, "{}", serde_json::to_string(&totals)?)?;
     } else {
-        let ScheduleTotals { schedules, failed_seeds, published, .. } = &totals;
+        let ScheduleTotals { schedules, failed_seeds, published, max_totality_ms, .. } = &totals;
         writeln!(
             stdout,
-            "{schedules} schedules, {published} messages, {} schedules with a violation",
+            "{schedules} schedules, {published} messages, totality within {max_totality_ms:.0} ms, \
+             {} schedules with a violation",
             failed_seeds.len()
         )?;
     }
