@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 
+use super::peers::PACKET_OVERHEAD;
 use super::tally::Handle;
 use super::{Engine, Settings};
 use crate::types::{Class, MemberId, MessageRef, Slot, Votes};
@@ -27,8 +28,6 @@ const FULL_SAMPLE_SIZE: u32 = 512;
 /// Above about 65 messages/s this makes the interval grow to its full length.
 const INTERVAL_PER_VOTE: Duration = Duration::from_millis(5);
 const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
-/// Approximate IP, UDP and transport bytes per packet.
-const PACKET_OVERHEAD: usize = 64;
 
 #[derive(Default)]
 pub struct Announcer {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Broadcast rules | `rules`, `delivery`, `evidence`, `table`, `tally` |
 //! | Votes on the wire | `announce`, `binding`, `query`, `stall` |
-//! | Payloads | `ingest`, `inject`, `relay`, `parents`, `pull`, `serve` |
+//! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `serve` |
 //! | Own messages | `publish`, `outbox` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `liveness` |
 //! | Bounds | `budget`, `cache`, `peers`, `rate` |
@@ -30,6 +30,7 @@ mod parents;
 mod peers;
 mod publish;
 mod pull;
+mod push_queue;
 mod query;
 mod rate;
 mod recovery;
@@ -135,6 +136,7 @@ pub struct Engine {
     liveness: liveness::Liveness,
     outbox: outbox::Outbox,
     pulls: pull::Pulls,
+    push_queue: push_queue::PushQueue,
     queries: query::Queries,
     recovery: Option<recovery::Recovery>,
     relay: relay::Relay,
@@ -202,6 +204,7 @@ impl Engine {
             injector: Default::default(),
             liveness: Default::default(),
             outbox: Default::default(),
+            push_queue: Default::default(),
             queries: Default::default(),
             sync: Default::default(),
             cleanup_timer: Default::default(),
@@ -360,6 +363,7 @@ impl Protocol for Engine {
             self.run_maintenance();
             self.apply_rules();
         }
+        self.poll_pushes();
         self.evict_excess();
         self.poll_catch_up();
         self.poll_pulls();
@@ -378,6 +382,7 @@ impl Protocol for Engine {
             self.ingest.next_deadline(),
             self.commits.next_deadline(),
             self.pulls.next_deadline(),
+            self.push_queue.next_deadline(),
             self.catch_up.next_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.get_maintenance_time(), Duration::min)

@@ -21,8 +21,10 @@ const RESERVED_BYTE_BURST: f64 = (16 << 20) as f64;
 /// A node catches up from its whole sample, so the pools of busy relays need not add up to more bytes per second.
 const MAX_SAMPLE_POOL_RATE: f64 = 1e9;
 const MAX_UPLINK_QUEUE_BYTES: f64 = (16 << 20) as f64;
-/// The part of the uplink that is left after headers, parity and retransmission.
-const USABLE_UPLINK_SHARE: f64 = 0.85;
+/// Approximate IP, UDP and transport bytes per packet.
+pub const PACKET_OVERHEAD: usize = 64;
+/// The part of the uplink that is left after fragment headers, parity and retransmission.
+const USABLE_UPLINK_SHARE: f64 = 0.93;
 const MIN_BYTE_BURST: f64 = (256 << 10) as f64;
 /// Limits reply traffic on links that are faster than the CPU can fill.
 const MAX_SERVING_UPLINK: u64 = 125_000_000;
@@ -88,6 +90,8 @@ pub struct Peer {
     /// Until then its messages may share a name with another one that it signed.
     pub ambiguous_until: Duration,
     pub may_push_until: Duration,
+    /// The virtual finish time of its last message in the push queue.
+    pub push_finish_time: Duration,
     pub detach_timer: Timer,
     /// When this node last delivered a message of this member.
     pub delivered_at: Duration,
@@ -156,7 +160,7 @@ impl Peers {
     }
 
     pub fn record_upload(&mut self, size: usize) {
-        self.uplink_queue.add(size as f64, MAX_UPLINK_QUEUE_BYTES);
+        self.uplink_queue.add((size + PACKET_OVERHEAD) as f64, MAX_UPLINK_QUEUE_BYTES);
     }
 
     pub fn grow(&mut self, member_count: usize) {
@@ -196,10 +200,20 @@ impl Engine {
         is_allowed
     }
 
+    fn get_usable_uplink(&self) -> f64 {
+        self.settings.uplink_bytes_per_second as f64 * USABLE_UPLINK_SHARE
+    }
+
     /// Returns how long the packets that this node has sent still need on its uplink.
-    pub(super) fn estimate_uplink_delay(&mut self) -> Duration {
-        let bytes_per_second = self.settings.uplink_bytes_per_second as f64 * USABLE_UPLINK_SHARE;
+    pub(super) fn estimate_transport_delay(&mut self) -> Duration {
+        let bytes_per_second = self.get_usable_uplink();
         Duration::from_secs_f64(self.peers.uplink_queue.drain(self.now, bytes_per_second) / bytes_per_second)
+    }
+
+    /// Like [`Self::estimate_transport_delay`], including the queued pushes.
+    pub(super) fn estimate_uplink_delay(&mut self) -> Duration {
+        self.estimate_transport_delay()
+            + Duration::from_secs_f64(self.push_queue.byte_count as f64 / self.get_usable_uplink())
     }
 
     /// Charges `peer` for a reply of `size` bytes. A quarter of the uplink is reserved in equal shares. An eighth is

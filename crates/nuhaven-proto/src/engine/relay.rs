@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use super::Engine;
 use super::parents::Attachment;
@@ -15,7 +15,8 @@ use crate::wire::Packet;
 
 const CHILD_LIFETIME: Duration = Duration::from_secs(25);
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
-const STRIPE_CHOICE_COUNT: usize = 3;
+/// A stripe with more than this multiple of the mean load gets no large messages.
+const MAX_RELATIVE_STRIPE_LOAD: f64 = 1.15;
 const MAX_UPLINK_DELAY: Duration = Duration::from_millis(200);
 const CHILD_RECOVERY_STEP: f64 = 0.2;
 const LOAD_DECAY: f64 = 0.8;
@@ -69,6 +70,10 @@ impl Relay {
         self.attachments.iter().flat_map(Attachment::parents).collect()
     }
 
+    fn iter_children(&self, stripe: usize) -> impl Iterator<Item = MemberId> + '_ {
+        self.children.iter().filter(move |child| usize::from(child.stripe) == stripe).map(|child| child.member)
+    }
+
     fn child_capacity(&self) -> usize {
         self.topology.max_child_count().saturating_sub(self.injection_load).min(self.congestion_limit as usize)
     }
@@ -88,30 +93,40 @@ impl Engine {
             return;
         }
         let header = entry.header.as_ref().expect("an entry with a body has a header");
-        let (slot, is_injected, stripe) =
-            (entry.slot(), entry.is_injected, self.relay.topology.get_message_stripe(header));
-        self.relay.stripe_bytes[stripe] += header.message_size() as f64;
-        if slot.sender == self.member_id {
+        let (sender, size) = (header.slot().sender, header.message_size());
+        let stripe = self.relay.topology.get_message_stripe(header);
+        self.relay.stripe_bytes[stripe] += size as f64;
+        if sender == self.member_id {
             self.inject_message(handle);
         }
-        let roots = if is_injected && self.is_relay() { self.relay.topology.get_roots(stripe) } else { &[] };
-        let children = self.relay.children.iter().filter(|child| usize::from(child.stripe) == stripe);
-        let peers: Vec<_> = roots.iter().copied().chain(children.map(|child| child.member)).collect();
-        let other_root_count = roots.len().saturating_sub(1);
-        if !peers.is_empty()
-            && let Some(message) = self.load_message(handle)
-        {
-            self.relay.injected_bytes += (other_root_count * message.bytes().len()) as f64;
-            self.send_to_all(peers, Class::Push, message.bytes());
+        let other_root_count = self.get_forwarded_roots(handle, stripe).len().saturating_sub(1);
+        self.relay.injected_bytes += (other_root_count * size) as f64;
+        let copy_count = other_root_count + self.relay.iter_children(stripe).count();
+        if copy_count > 0 {
+            self.queue_push(handle, size, copy_count);
         }
     }
 
-    /// Returns the timestamp for a new message, which selects the least loaded of a few stripes. All senders see the
-    /// same loads, so the very least loaded stripe would get all of their messages at once.
+    /// Returns the roots that get the entry from this node because its sender injected it here.
+    fn get_forwarded_roots(&self, handle: Handle, stripe: usize) -> &[MemberId] {
+        if self.table[handle].is_injected && self.is_relay() { self.relay.topology.get_roots(stripe) } else { &[] }
+    }
+
+    /// Sends a queued message, unless its entry is gone.
+    pub(super) fn push_entry(&mut self, handle: Handle) {
+        let Some(message) = self.table.contains(handle).then(|| self.load_message(handle)).flatten() else { return };
+        let stripe = self.relay.topology.get_message_stripe(message.header());
+        let roots = self.get_forwarded_roots(handle, stripe).iter().copied();
+        let peers: Vec<_> = roots.chain(self.relay.iter_children(stripe)).collect();
+        self.send_to_all(peers, Class::Push, message.bytes());
+    }
+
+    /// Returns the timestamp for a new message, which selects a random stripe that is not overloaded. All senders see
+    /// the same loads, and see them late, so a preference for the least loaded stripe would overload that one.
     pub(super) fn choose_timestamp(&mut self) -> u64 {
         let loads = &self.relay.stripe_bytes;
-        let stripes = (0..STRIPE_CHOICE_COUNT).map(|_| self.rng.random_range(0..loads.len()));
-        let stripe = stripes.min_by(|&a, &b| loads[a].total_cmp(&loads[b])).unwrap_or_default();
+        let max_load = loads.iter().sum::<f64>() / loads.len() as f64 * MAX_RELATIVE_STRIPE_LOAD;
+        let stripe = (0..loads.len()).filter(|&stripe| loads[stripe] <= max_load).choose(&mut self.rng).unwrap_or(0);
         self.relay.topology.adjust_timestamp(self.unix_micros, stripe)
     }
 
