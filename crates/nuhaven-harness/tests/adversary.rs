@@ -138,7 +138,7 @@ fn predicted_echoes_start_pulls_and_cause_no_group_mismatch() {
 
 #[test]
 fn replays_after_pruning_are_not_delivered() {
-    let options = Options { segment_size: Some(8192), max_age: Some(Duration::from_millis(500)), ..Options::default() };
+    let options = Options { segment_size: Some(8192), max_age: Some(Duration::from_millis(100)), ..Options::default() };
     assert_attack_is_tolerated(&simulate_behavior("lie-replay", options), &["replayed_packets", "gaps"]);
 }
 
