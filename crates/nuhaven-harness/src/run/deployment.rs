@@ -1,5 +1,6 @@
 //! Assigns nodes to hosts and ports, and writes this host's node files.
 
+use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
@@ -34,10 +35,13 @@ impl Deployment {
         );
         let (reserved, shared): (Vec<_>, Vec<_>) =
             (0..host_count).partition(|index| index * reserved_count % host_count < reserved_count);
-        // Round-robin assignment in order of role spreads Byzantine and failing nodes evenly.
+        // Round-robin assignment in order of role and cost spreads Byzantine, failing and busy nodes evenly.
         let failing: HashSet<_> = scenario.faults.iter().flat_map(|fault| &fault.nodes).collect();
+        let publication_counts = scenario.count_publications();
         let mut nodes = shuffle_nodes(&scenario.arguments, "hosts");
-        nodes.sort_by_key(|node| (scenario.is_honest(*node), failing.contains(node)));
+        nodes.sort_by_key(|node| {
+            (scenario.is_honest(*node), Reverse((failing.contains(node), publication_counts[*node])))
+        });
         let mut placements = vec![(0, 0); nodes.len()];
         let separate_count =
             if reserved.is_empty() { 0 } else { nodes.partition_point(|&node| !scenario.is_honest(node)) };
@@ -48,7 +52,9 @@ impl Deployment {
                 "--base-port {base_port} must leave {port_count} ports between 1 and {PORT_LIMIT}"
             );
             for (rank, &node) in nodes.iter().enumerate() {
-                placements[node] = (hosts[rank % hosts.len()], (base_port + rank / hosts.len()) as u16);
+                // The first round is reversed, so the costliest nodes get the hosts that the last round leaves out.
+                let position = if rank < hosts.len() { hosts.len() - 1 - rank } else { rank % hosts.len() };
+                placements[node] = (hosts[position], (base_port + rank / hosts.len()) as u16);
             }
         }
         Ok(Self { hosts, host_index, placements })

@@ -55,9 +55,8 @@ pub(super) fn create_host(
     std::fs::write(&environment_file, serde_json::to_vec(&environment)?)?;
 
     let federation = deployment.create_federation(arguments, &scenario, directory)?;
-    let mut publication_counts = vec![0.0; scenario.node_count()];
-    scenario.publications.iter().for_each(|publication| publication_counts[publication.node] += 1.0);
-    let local_count: f64 = federation.nodes.iter().map(|node| publication_counts[usize::from(node.member_id)]).sum();
+    let publication_counts = scenario.count_publications();
+    let local_count: u32 = federation.nodes.iter().map(|node| publication_counts[usize::from(node.member_id)]).sum();
     let has_huge_pages = federation.nodes.len() <= MAX_NODES_WITH_HUGE_PAGES;
     let nodes = federation.nodes.into_iter().map(|files| {
         let (index, config) = (usize::from(files.member_id), OsString::from(&files.config));
@@ -78,7 +77,7 @@ pub(super) fn create_host(
             is_honest,
             client: Client::new(&files.api, &files.token)?,
             process: NodeProcess::new(files, command_line, has_partitions).with_huge_pages(has_huge_pages),
-            limits: ConnectionLimits::new(publication_counts[index] / local_count.max(1.0)),
+            limits: ConnectionLimits::new(f64::from(publication_counts[index]) / f64::from(local_count.max(1))),
             is_running: tokio::sync::watch::Sender::new(true),
             observation: Mutex::new(Observation::new(index)),
             samples: Mutex::default(),

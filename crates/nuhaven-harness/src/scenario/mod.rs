@@ -134,6 +134,13 @@ impl Scenario {
         (0..self.node_count()).filter(|node| self.is_honest(*node))
     }
 
+    /// Returns the number of publications of each node.
+    pub fn count_publications(&self) -> Vec<u32> {
+        let mut counts = vec![0; self.node_count()];
+        self.publications.iter().for_each(|publication| counts[publication.node] += 1);
+        counts
+    }
+
     pub fn derive_key_seed(&self, node: usize) -> [u8; 32] {
         derive_seed(self.arguments.seed, "node key", node as u64)
     }
