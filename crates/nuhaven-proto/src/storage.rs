@@ -32,6 +32,11 @@ pub trait Storage: Send {
 
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
+
+    /// Returns the header of an appended message, in a form that does not prolong the lifetime of the payload.
+    fn detach_header(&self, message: &Message) -> Header {
+        message.header().to_detached()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -50,7 +50,10 @@ impl FromStr for MessageId {
 }
 
 /// Sequence number: roster version (14 bits), incarnation (32 bits) and index (18 bits), most significant first.
+///
+/// Its alignment of 2 makes a [`Slot`] take 10 bytes instead of 16.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(C, packed(2))]
 pub struct Seq(pub u64);
 
 impl Seq {

@@ -31,7 +31,7 @@ use nuhaven_proto::storage::Recovered;
 pub use api::*;
 pub use cursor::Cursor;
 #[cfg(feature = "simulation")]
-pub use file_system::memory::MemoryFileSystem;
+pub use file_system::memory::{MemoryFileSystem, StringPool};
 pub use file_system::{FileId, FileSystem, disk::DiskFileSystem};
 pub use flusher::Flusher;
 pub use reader::Reader;

@@ -143,7 +143,7 @@ pub mod packed_reference {
     use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot};
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
-    const SIZE: usize = 42;
+    pub const SIZE: usize = 42;
 
     pub fn serialize<S: Serializer>(reference: &MessageRef, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = [0; SIZE];

@@ -101,8 +101,8 @@ impl Shared {
             return Ok(None);
         }
         let active_match = state.active_index.find_index(key, hash).and_then(|index| {
-            let delivery = state.active_index.entries()[index].as_delivery()?;
-            Some((state.active_segment().first_position + index as u64, delivery.clone()))
+            let delivery = state.active_index.get_entry(index).as_delivery()?.clone();
+            Some((state.active_segment().first_position + index as u64, delivery))
         });
         if is_unique && active_match.is_some()
             || matches!(key, Key::Slot(slot) if state.log.pruned_floors.contains(slot))
@@ -168,7 +168,7 @@ impl Shared {
         let [start, end] =
             [positions.start, positions.end].map(|position| segment.entry_count.min(position - segment.first_position));
         if count == retained.len() {
-            return Ok(Some(state.active_index.entries()[start as usize..end as usize].to_vec()));
+            return Ok(Some(state.active_index.list_entries(start as usize..end as usize)));
         }
         drop(state);
         let table = self.get_table(&segment);

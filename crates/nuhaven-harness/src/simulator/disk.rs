@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use nuhaven_proto::message::Message;
+use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{Record, Recovered, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot};
 use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, Writer};
@@ -120,5 +120,10 @@ impl Storage for ObservedStorage {
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {
         self.writer.take_damaged()
+    }
+
+    /// The in-memory file refers to the payload anyway, so all nodes share the header's bytes.
+    fn detach_header(&self, message: &Message) -> Header {
+        message.header().clone()
     }
 }

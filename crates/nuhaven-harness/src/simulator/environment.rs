@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nuhaven_proto::roster::{Member, RosterHistory, SignedRoster};
+use nuhaven_store::StringPool;
 use parking_lot::RwLock;
 
 use super::Options;
@@ -23,6 +24,7 @@ pub struct Environment {
     pub first_rosters: RosterHistory,
     pub coalitions: Vec<Coalition>,
     pub verifier: SharedVerifier,
+    pub string_pool: StringPool,
     /// The order of its entries depends on thread timing, so no behavior may depend on an index's value.
     pub catalog: RwLock<Catalog>,
 }
@@ -45,6 +47,7 @@ impl Environment {
             first_rosters: RosterHistory::new(roster, &[])?,
             coalitions,
             verifier: SharedVerifier::default(),
+            string_pool: StringPool::default(),
             catalog: RwLock::default(),
         })
     }

@@ -82,7 +82,7 @@ impl Node {
             member,
             key: scenario.derive_key(index),
             configured_roster: environment.first_rosters.current().clone(),
-            file_system: MemoryFileSystem::default(),
+            file_system: MemoryFileSystem::with_pool(environment.string_pool.clone()),
             snapshot: None,
             is_disk_full: false,
             clock_offset_micros: 0,

@@ -21,7 +21,7 @@ pub fn write_delivery(output: &mut Vec<u8>, cursor: Cursor, delivery: &Delivery,
     json.write_raw(r#"{"cursor":""#).write_cursor(cursor);
     json.write_raw(r#"","id":"#).write_hex(&header.id().0);
     json.write_raw(r#","sender":"#).write_value(&get_member_name(roster, slot.sender));
-    json.write_raw(r#","seq":""#).write_value(&slot.seq.0);
+    json.write_raw(r#","seq":""#).write_value(&{ slot.seq.0 });
     json.write_raw(r#"","prev":"#);
     match header.prev() {
         Some(prev) => json.write_hex(&prev.id.0),

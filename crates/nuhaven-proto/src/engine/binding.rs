@@ -37,6 +37,7 @@ const MAX_QUEUED_FRAMES: usize = 256;
 const FRAME_BATCH_SIZE: usize = 16;
 const RETRY_BATCH_SIZE: usize = 32;
 const RETIRED_HANDLE_BATCH: usize = 1024;
+const CELL_CAPACITY_STEP: usize = 1024;
 
 /// A bound cell is a [`Handle`]. An unbound one is this flag plus the [`Votes`] received so far.
 const UNBOUND: u32 = Handle::INVALID.0;
@@ -134,6 +135,10 @@ impl VoteStream {
         }
         let cell_count = end_entry.saturating_sub(self.first_entry) as usize;
         debug_assert!(cell_count <= MAX_RETAINED_ENTRIES);
+        // A ring buffer cycles through its whole capacity, so doubling it would waste both memory and CPU cache.
+        if cell_count > self.cells.capacity() {
+            self.cells.reserve_exact(cell_count.next_multiple_of(CELL_CAPACITY_STEP) - self.cells.len());
+        }
         if cell_count > self.cells.len() {
             self.cells.resize(cell_count, UNBOUND);
         }

@@ -91,7 +91,7 @@ impl Engine {
                 entry.backlog_size = message.bytes().len() as u32;
                 self.catch_up.record_stored_message(entry.backlog_size);
             }
-            entry.header = Some(message.header().to_detached());
+            entry.header = Some(self.storage.detach_header(message));
             entry.body = Body::Stored;
         }
     }
@@ -101,7 +101,7 @@ impl Engine {
         let entry = &mut self.table[handle];
         match &entry.body {
             Body::Missing => None,
-            Body::Cached(message) => Some(message.clone()),
+            Body::Cached(message) => Some(Message::clone(message)),
             Body::Stored => self.storage.read_message(entry.reference).or_else(|| {
                 entry.body = Body::Missing;
                 None

@@ -206,7 +206,7 @@ impl Engine {
             entry.header = Some(header.to_detached());
         } else {
             entry.header = Some(header);
-            entry.body = message.map_or(Body::Missing, Body::Cached);
+            entry.body = message.map(Box::new).map_or(Body::Missing, Body::Cached);
             entry.is_backlog |= self.catch_up.is_target(reference.slot);
             if entry.cache_charge.is_some() {
                 self.charge_entry(handle, reference.slot.sender);

@@ -16,6 +16,7 @@ mod binding;
 mod budget;
 mod cache;
 mod catch_up;
+mod chunked_vec;
 mod commit;
 mod compare;
 mod delivery;

@@ -149,7 +149,7 @@ impl Engine {
         let reference = header.reference();
         let handle = self.find_or_insert(reference, self.member_id).ok_or_else(|| self.create_outbox_error())?;
         let entry = &mut self.table[handle];
-        (entry.body, entry.is_unsynced) = (Body::Cached(message), true);
+        (entry.body, entry.is_unsynced) = (Body::Cached(Box::new(message)), true);
         self.store_entry(handle);
         self.update_name(handle);
         self.commits.open.own_messages.push(handle);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::HashMap;
+use super::chunked_vec::ChunkedVec;
 use super::name_index::NameIndex;
 use super::tally::{Handle, Tallies};
 use crate::message::{Header, Message};
@@ -20,7 +21,7 @@ pub type Versions = SmallVec<[Handle; 2]>;
 pub enum Body {
     #[default]
     Missing,
-    Cached(Message),
+    Cached(Box<Message>),
     Stored,
 }
 
@@ -112,7 +113,7 @@ pub struct Table {
     pub tallies: Tallies,
     /// Indexed like `entries`. Binding reads only these.
     ids: Vec<MessageId>,
-    entries: Vec<Entry>,
+    entries: ChunkedVec<Entry>,
     /// Indexed by sender, which keeps the trees shallow.
     by_slot: Vec<BTreeMap<Slot, Versions>>,
     by_name: NameIndex,
@@ -146,13 +147,12 @@ impl Table {
     pub fn insert(&mut self, entry: Entry, sample_size: u16) -> Option<Handle> {
         let MessageRef { slot, id } = entry.reference;
         let handle = self.tallies.allocate(slot.seq.roster_version(), sample_size)?;
-        if handle.index() == self.entries.len() {
+        if handle.index() == self.ids.len() {
             self.ids.push(id);
-            self.entries.push(entry);
         } else {
             self.ids[handle.index()] = id;
-            self.entries[handle.index()] = entry;
         }
+        self.entries.set_item(handle.index(), entry);
         self.by_slot.resize_with(self.by_slot.len().max(slot.sender.index() + 1), BTreeMap::new);
         self.by_slot[slot.sender.index()].entry(slot).or_default().push(handle);
         let name = Name::from_slot(slot);

@@ -151,7 +151,7 @@ impl Flusher {
             self.write_block(FileId::Segment(segment.end_offset()), 0, encode_metadata(&state.log), Vec::new())?;
         self.shared.file_system.sync_directory()?;
         let run = (segment.entry_count > 0).then(|| {
-            self.write_table(&segment, state.active_index.entries())?;
+            self.write_table(&segment, &state.active_index.iter_entries().collect::<Vec<_>>())?;
             self.write_run(&segment, &state.active_index)
         });
         let run = run.transpose()?;

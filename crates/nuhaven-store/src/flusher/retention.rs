@@ -106,7 +106,7 @@ impl Flusher {
         let max_age = u64::try_from(self.config.max_age.as_micros()).unwrap_or(u64::MAX);
         let get_age = |micros: u64| now_micros.saturating_sub(micros);
         let state = self.shared.state.read();
-        let first_delivery = state.active_index.entries().iter().find_map(StoredEntry::as_delivery);
+        let first_delivery = state.active_index.iter_entries().find_map(|entry| entry.as_delivery().cloned());
         let is_due = first_delivery
             .is_some_and(|delivery| get_age(delivery.notes.delivered_at_micros) > max_age / SEGMENTS_PER_MAX_AGE);
         drop(state);

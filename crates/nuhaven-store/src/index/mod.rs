@@ -7,15 +7,16 @@ pub mod page;
 pub mod run;
 pub mod table;
 
-use std::hash::Hasher;
+use std::{hash::Hasher, ops::Range};
 
 use hashbrown::HashTable;
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId, Slot};
+use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use siphasher::sip::SipHasher13;
 
-use crate::record::{StoredDelivery, StoredEntry};
+use crate::record::{Location, StoredDelivery, StoredEntry};
 
-/// Bounds a [`MemoryIndex`] at about 6 MB. An entry's index must fit in [`INDEX_MASK`].
+/// Bounds a [`MemoryIndex`] at about 4 MB. An entry's index must fit in [`INDEX_MASK`].
 pub const MAX_SEGMENT_ENTRY_COUNT: u64 = 32_768;
 /// A run stores positions in 48 bits.
 pub const MAX_POSITION: u64 = 1 << 48;
@@ -23,6 +24,8 @@ pub const MAX_POSITION: u64 = 1 << 48;
 pub const INDEX_BYTES_PER_ENTRY: u64 = 200;
 /// The bits that are zero in a key's hash.
 const INDEX_MASK: u64 = 0xffff;
+/// The number of entries by which a [`MemoryIndex`] grows at most.
+const MAX_CAPACITY_STEP: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Key {
@@ -58,11 +61,47 @@ impl Key {
     }
 }
 
+/// A [`StoredEntry`] in 88 bytes instead of 136.
+enum CompactEntry {
+    /// A delivery whose only note is `delivered_at_micros`.
+    Delivery {
+        reference: MessageRef,
+        key_hash: KeyHash,
+        location: Location,
+        delivered_at_micros: u64,
+    },
+    Other(Box<StoredEntry>),
+}
+
+impl CompactEntry {
+    fn new(entry: StoredEntry) -> Self {
+        match entry {
+            StoredEntry::Delivery(StoredDelivery {
+                reference,
+                key_hash,
+                location,
+                notes: DeliveryNotes { delivered_at_micros, is_late: false, duplicate_of: None, unverified_links: 0 },
+            }) => Self::Delivery { reference, key_hash, location, delivered_at_micros },
+            entry => Self::Other(Box::new(entry)),
+        }
+    }
+
+    fn to_entry(&self) -> StoredEntry {
+        match *self {
+            Self::Delivery { reference, key_hash, location, delivered_at_micros } => {
+                let notes = DeliveryNotes { delivered_at_micros, ..DeliveryNotes::default() };
+                StoredEntry::Delivery(StoredDelivery { reference, key_hash, location, notes })
+            }
+            Self::Other(ref entry) => StoredEntry::clone(entry),
+        }
+    }
+}
+
 /// The entries of one segment, and the first entry with each key.
 #[derive(Default)]
 pub struct MemoryIndex {
     salt: u64,
-    entries: Vec<StoredEntry>,
+    entries: Vec<CompactEntry>,
     /// Each item is a key's hash plus the index of its entry.
     items: HashTable<u64>,
 }
@@ -75,8 +114,16 @@ impl MemoryIndex {
         self.items.clear();
     }
 
-    pub fn entries(&self) -> &[StoredEntry] {
-        &self.entries
+    pub fn iter_entries(&self) -> impl Iterator<Item = StoredEntry> {
+        self.entries.iter().map(CompactEntry::to_entry)
+    }
+
+    pub fn list_entries(&self, indexes: Range<usize>) -> Vec<StoredEntry> {
+        self.entries[indexes].iter().map(CompactEntry::to_entry).collect()
+    }
+
+    pub fn get_entry(&self, index: usize) -> StoredEntry {
+        self.entries[index].to_entry()
     }
 
     pub fn push(&mut self, entry: StoredEntry) {
@@ -86,12 +133,15 @@ impl MemoryIndex {
                 self.items.insert_unique(get_bucket_hash(&hash), hash | self.entries.len() as u64, get_bucket_hash);
             }
         }
-        self.entries.push(entry);
+        if self.entries.len() == self.entries.capacity() {
+            self.entries.reserve_exact(self.entries.len().min(MAX_CAPACITY_STEP));
+        }
+        self.entries.push(CompactEntry::new(entry));
     }
 
     pub fn find_index(&self, key: Key, hash: u64) -> Option<usize> {
         let is_match =
-            |item: &u64| item & !INDEX_MASK == hash && key.matches(&self.entries[(item & INDEX_MASK) as usize]);
+            |item: &u64| item & !INDEX_MASK == hash && key.matches(&self.get_entry((item & INDEX_MASK) as usize));
         self.items.find(get_bucket_hash(&hash), is_match).map(|item| (item & INDEX_MASK) as usize)
     }
 

@@ -1,5 +1,8 @@
 //! An in-memory directory with seeded fault injection.
 
+mod content;
+mod pool;
+
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
@@ -7,6 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::content::{Chunk, Content};
+pub use self::pool::StringPool;
 use crate::block::SECTOR_SIZE;
 use crate::{FileId, FileSystem};
 
@@ -14,9 +19,15 @@ use crate::{FileId, FileSystem};
 #[derive(Clone, Default)]
 pub struct MemoryFileSystem {
     disk: Arc<Mutex<Disk>>,
+    pool: Option<StringPool>,
 }
 
 impl MemoryFileSystem {
+    /// Creates a file system that compresses log blocks against `pool`.
+    pub fn with_pool(pool: StringPool) -> Self {
+        Self { disk: Arc::default(), pool: Some(pool) }
+    }
+
     /// Drops or tears unsynced writes and directory operations. Drop the store first.
     pub fn lose_power(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -31,7 +42,7 @@ impl MemoryFileSystem {
 
     /// An independent copy.
     pub fn take_snapshot(&self) -> Self {
-        Self { disk: Arc::new(Mutex::new(self.disk.lock().clone())) }
+        Self { disk: Arc::new(Mutex::new(self.disk.lock().clone())), pool: self.pool.clone() }
     }
 
     /// Replaces all files with those of `snapshot`. The capacity and the operation limit stay.
@@ -78,6 +89,17 @@ impl MemoryFileSystem {
         self.disk.lock().get_used_bytes()
     }
 
+    fn pack_chunks(&self, chunks: &[Bytes]) -> Vec<Chunk> {
+        match (&self.pool, chunks) {
+            (Some(pool), [frame, metadata, data @ .., metadata_copy, frame_copy]) if metadata == metadata_copy => {
+                let [frame, frame_copy] = [frame, frame_copy].map(|frame| frame.to_vec().into());
+                let metadata = Chunk::Packed(pool.pack_metadata(metadata));
+                vec![frame, metadata.clone(), Chunk::Packed(pool.pack_data(data)), metadata, frame_copy]
+            }
+            _ => chunks.iter().cloned().map(Chunk::Plain).collect(),
+        }
+    }
+
     fn start_operation(&self) -> io::Result<MutexGuard<'_, Disk>> {
         let mut disk = self.disk.lock();
         if let Some(count) = &mut disk.operation_limit {
@@ -112,13 +134,14 @@ impl FileSystem for MemoryFileSystem {
         let free_bytes = disk.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(disk.get_used_bytes()));
         let inode = disk.get_inode(file)?;
         let max_size = inode.content.size().saturating_add(free_bytes);
-        for chunk in chunks {
-            let size = max_size.saturating_sub(offset).min(chunk.len() as u64);
+        for chunk in self.pack_chunks(chunks) {
+            let size = max_size.saturating_sub(offset).min(chunk.size());
             inode.save_synced_range(offset..offset + size);
-            inode.content.write_chunk(offset, chunk.slice(..size as usize));
-            if size < chunk.len() as u64 {
+            if size < chunk.size() {
+                inode.content.write_chunk(offset, Chunk::Plain(chunk.read_overlap(0, 0..size)));
                 return Err(io::ErrorKind::StorageFull.into());
             }
+            inode.content.write_chunk(offset, chunk);
             offset += size;
         }
         Ok(())
@@ -223,7 +246,7 @@ impl Inode {
     /// Reverts some overwrites, keeps none, some or all of the appended bytes, and may zero some of their sectors.
     fn lose_power(&mut self, rng: &mut ChaCha8Rng) {
         for (offset, bytes) in self.undo_log.drain(..).rev().filter(|_| rng.random()) {
-            self.content.write_chunk(offset, bytes);
+            self.content.write_chunk(offset, Chunk::Plain(bytes));
         }
         let (mut offset, written_size) = (self.synced_size, self.content.size());
         if written_size > offset {
@@ -239,52 +262,5 @@ impl Inode {
             }
         }
         self.mark_synced();
-    }
-}
-
-/// Contiguous non-empty chunks with their offsets.
-#[derive(Clone, Default)]
-struct Content(Vec<(u64, Bytes)>);
-
-impl Content {
-    fn size(&self) -> u64 {
-        self.0.last().map_or(0, |(offset, chunk)| offset + chunk.len() as u64)
-    }
-
-    fn read_range(&self, range: Range<u64>) -> Bytes {
-        let first_index = self.0.partition_point(|(offset, chunk)| offset + chunk.len() as u64 <= range.start);
-        let overlapping = self.0[first_index..].iter().take_while(|(offset, _)| *offset < range.end);
-        let parts: Vec<_> = overlapping
-            .map(|(offset, chunk)| {
-                chunk
-                    .slice(range.start.saturating_sub(*offset) as usize..chunk.len().min((range.end - offset) as usize))
-            })
-            .collect();
-        <[Bytes; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[part]| part)
-    }
-
-    fn write_chunk(&mut self, offset: u64, chunk: Bytes) {
-        if chunk.is_empty() {
-            return;
-        }
-        let size = self.size();
-        if offset > size {
-            self.0.push((size, vec![0; (offset - size) as usize].into()));
-        }
-        let suffix = self.split_off(offset + chunk.len() as u64);
-        self.split_off(offset);
-        self.0.push((offset, chunk));
-        self.0.extend(suffix);
-    }
-
-    fn split_off(&mut self, size: u64) -> Vec<(u64, Bytes)> {
-        if size >= self.size() {
-            return Vec::new();
-        }
-        let mut suffix = self.0.split_off(self.0.partition_point(|(offset, _)| *offset < size));
-        if let Some((offset, chunk)) = self.0.last_mut().filter(|(offset, chunk)| offset + chunk.len() as u64 > size) {
-            suffix.insert(0, (size, chunk.split_off((size - *offset) as usize)));
-        }
-        suffix
     }
 }

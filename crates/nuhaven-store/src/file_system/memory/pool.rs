@@ -1,0 +1,169 @@
+//! Dictionary compression of log blocks. Every simulated node logs the same messages and message references.
+
+use std::{hash::BuildHasher, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use parking_lot::{RwLock, RwLockReadGuard};
+
+use super::content::clip_range;
+use crate::record::{CHECKSUMS_SIZE, packed_reference};
+
+/// The record tags that precede an encoded reference are at most this.
+const MAX_REFERENCE_TAG: u8 = 2;
+/// A record tag, a length prefix and a reference.
+const TAGGED_REFERENCE_SIZE: usize = 2 + packed_reference::SIZE;
+
+/// Byte strings that the file systems of one simulation share. It releases none before it is dropped.
+#[derive(Clone, Default)]
+pub struct StringPool(Arc<RwLock<Strings>>);
+
+#[derive(Default)]
+struct Strings {
+    values: Vec<Bytes>,
+    indexes: HashTable<u32>,
+}
+
+/// Both a message and a reference start with a cryptographic value.
+fn hash_prefix(bytes: &[u8]) -> u64 {
+    FixedState::default().hash_one(&bytes[..bytes.len().min(16)])
+}
+
+impl Strings {
+    fn find_index(&self, bytes: &[u8]) -> Option<u32> {
+        let is_equal = |value: &[u8]| std::ptr::eq(value, bytes) || value == bytes;
+        self.indexes.find(hash_prefix(bytes), |&index| is_equal(&self.values[index as usize])).copied()
+    }
+
+    fn intern_string(&mut self, bytes: Bytes) -> u32 {
+        self.find_index(&bytes).unwrap_or_else(|| {
+            let index = self.values.len() as u32;
+            self.indexes.insert_unique(hash_prefix(&bytes), index, |&index| hash_prefix(&self.values[index as usize]));
+            self.values.push(bytes);
+            index
+        })
+    }
+}
+
+impl StringPool {
+    /// Pools everything that looks like a reference. A false match only adds an unused string to the pool.
+    pub(super) fn pack_metadata(&self, mut metadata: &[u8]) -> Packed {
+        let is_reference = |pair: &[u8]| usize::from(pair[1]) == packed_reference::SIZE && pair[0] <= MAX_REFERENCE_TAG;
+        let mut encoder = Encoder::new(self);
+        while !metadata.is_empty() {
+            let (literal, rest) =
+                metadata.split_at(metadata.windows(2).position(is_reference).unwrap_or(metadata.len()));
+            let (string, rest) = rest.split_at_checked(TAGGED_REFERENCE_SIZE).unwrap_or((rest, &[]));
+            encoder.push_token(literal, string, || Bytes::copy_from_slice(string));
+            metadata = rest;
+        }
+        encoder.into_packed()
+    }
+
+    /// Pools every chunk except checksums.
+    pub(super) fn pack_data(&self, chunks: &[Bytes]) -> Packed {
+        let (mut encoder, mut chunks, empty) = (Encoder::new(self), chunks.iter().peekable(), Bytes::new());
+        while chunks.peek().is_some() {
+            let literal = chunks.next_if(|chunk| chunk.len() == CHECKSUMS_SIZE).unwrap_or(&empty);
+            let string = chunks.next().unwrap_or(&empty);
+            encoder.push_token(literal, string, || string.clone());
+        }
+        encoder.into_packed()
+    }
+}
+
+/// Literal bytes, and the index of the pooled string that follows them.
+type Token<'a> = (&'a [u8], u32);
+
+struct Encoder<'a> {
+    pool: &'a StringPool,
+    strings: RwLockReadGuard<'a, Strings>,
+    tokens: Vec<u8>,
+    size: usize,
+}
+
+impl<'a> Encoder<'a> {
+    fn new(pool: &'a StringPool) -> Self {
+        Self { pool, strings: pool.0.read(), tokens: Vec::new(), size: 0 }
+    }
+
+    fn push_token(&mut self, literal: &[u8], string: &[u8], to_bytes: impl FnOnce() -> Bytes) {
+        let index = self.strings.find_index(string).unwrap_or_else(|| {
+            RwLockReadGuard::unlocked(&mut self.strings, || self.pool.0.write().intern_string(to_bytes()))
+        });
+        postcard::to_io::<Token, _>(&(literal, index), &mut self.tokens).expect("a write to a Vec succeeds");
+        self.size += literal.len() + string.len();
+    }
+
+    fn into_packed(self) -> Packed {
+        Packed(Arc::new(PackedData { pool: self.pool.clone(), tokens: self.tokens[..].into(), size: self.size }))
+    }
+}
+
+/// A compressed byte string.
+#[derive(Clone)]
+pub struct Packed(Arc<PackedData>);
+
+struct PackedData {
+    pool: StringPool,
+    /// Encoded [`Token`]s.
+    tokens: Box<[u8]>,
+    size: usize,
+}
+
+impl Packed {
+    pub fn size(&self) -> usize {
+        self.0.size
+    }
+
+    /// A range inside one pooled string is returned by reference.
+    pub fn read_range(&self, range: Range<usize>) -> Bytes {
+        let (strings, mut tokens) = (self.0.pool.0.read(), &self.0.tokens[..]);
+        let (mut offset, mut buffer) = (0, Vec::new());
+        while offset < range.end {
+            let ((literal, index), rest) = postcard::take_from_bytes::<Token>(tokens).expect("range is inside size");
+            let string = &strings.values[index as usize];
+            buffer.extend_from_slice(&literal[clip_range(&range, offset, literal.len())]);
+            let overlap = clip_range(&range, offset + literal.len(), string.len());
+            if overlap.len() == range.len() {
+                return string.slice(overlap);
+            }
+            buffer.extend_from_slice(&string[overlap]);
+            (tokens, offset) = (rest, offset + literal.len() + string.len());
+        }
+        buffer.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn every_range_of_arbitrary_bytes_reads_back() {
+        let (mut rng, pool) = (ChaCha8Rng::seed_from_u64(1), StringPool::default());
+        for size in 0..100 {
+            let bytes: Bytes = (0..size).map(|_| [0, 2, 42, 7, 200][rng.random_range(0..5)]).collect();
+            let chunks: Vec<_> = bytes.chunks(rng.random_range(7..10)).map(Bytes::copy_from_slice).collect();
+            for packed in [pool.pack_metadata(&bytes), pool.pack_data(&chunks)] {
+                assert_eq!(packed.size(), size);
+                for range in (0..=size).flat_map(|start| (start..=size).map(move |end| start..end)) {
+                    assert_eq!(packed.read_range(range.clone()), bytes.slice(range));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn only_equal_messages_share_memory() {
+        let (pool, checksums) = (StringPool::default(), Bytes::from(vec![1; CHECKSUMS_SIZE]));
+        let messages = [0, 0, 1].map(|last_byte| Bytes::from_iter([7; 99].into_iter().chain([last_byte])));
+        let actual = messages.clone().map(|message| pool.pack_data(&[checksums.clone(), message]).read_range(8..108));
+        assert_eq!(actual, messages);
+        assert_eq!(actual[1].as_ptr(), messages[0].as_ptr());
+    }
+}
