@@ -113,6 +113,12 @@ impl Peer {
         }
         self.demand_until = self.demand_until.max(context.now + get_max_age(class));
         self.queues.push_packet(context, class, packet);
+        // A returning peer pulls what it has missed, and queued copies would take its downlink.
+        if matches!(class, Class::Inject | Class::Push)
+            && self.sessions[0].as_ref().is_some_and(|session| session.is_unresponsive(context.now))
+        {
+            self.queues.drop_expired_in_class(context, class, Duration::MAX);
+        }
         if self.has_alternative_address {
             self.probe_if_silent(context, FAILOVER_PROBE_INTERVAL);
         }

@@ -157,11 +157,13 @@ impl SendQueues {
 
     /// Drops the packets that expire by `time`.
     pub fn drop_expired(&mut self, context: &mut Context, time: Duration) {
-        for class in self.non_empty.iter() {
-            while self.queues[class as usize].packets.front().is_some_and(|(_, expiry)| *expiry <= time) {
-                self.pop_packet(context, class);
-                context.counters.dropped_packets += 1;
-            }
+        self.non_empty.iter().for_each(|class| self.drop_expired_in_class(context, class, time));
+    }
+
+    pub fn drop_expired_in_class(&mut self, context: &mut Context, class: Class, time: Duration) {
+        while self.queues[class as usize].packets.front().is_some_and(|(_, expiry)| *expiry <= time) {
+            self.pop_packet(context, class);
+            context.counters.dropped_packets += 1;
         }
     }
 

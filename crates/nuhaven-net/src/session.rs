@@ -60,6 +60,11 @@ impl Session {
         self.sender.unanswered_since.map(|request_time| request_time + RESPONSE_TIMEOUT)
     }
 
+    /// Returns whether the peer has left a report request unanswered for [`RESPONSE_TIMEOUT`].
+    pub fn is_unresponsive(&self, now: Duration) -> bool {
+        self.sender.unanswered_since.is_some_and(|request_time| request_time + RESPONSE_TIMEOUT <= now)
+    }
+
     /// Handles the plaintext of the authenticated datagram with `nonce`.
     pub fn handle_plaintext(
         &mut self,

@@ -53,6 +53,22 @@ fn restarted_peer_reconnects_within_two_round_trips_from_either_side() {
 }
 
 #[test]
+fn returning_peer_gets_no_pushes_from_its_outage() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.endpoints.remove(&1);
+    for _ in 0..400 {
+        network.send_packet(0, 1, Class::Push, 10_000);
+        network.run_for(10);
+    }
+    network.restart_node(1);
+    network.assert_delivery(1, 0, 1000);
+    let expected = network.send_packet(0, 1, Class::Push, 10_000);
+    network.run_for(1000);
+    network.delivered.retain(|(_, _, class, _)| *class == Class::Push);
+    assert!(network.delivered == [expected], "{} pushes were delivered", network.delivered.len());
+}
+
+#[test]
 fn retries_stop_with_demand_and_never_back_off_above_one_second() {
     let mut network = Network::new(2, Config::default(), 0);
     network.endpoints.remove(&1);
