@@ -1,17 +1,15 @@
-//! Fetches the messages up to each incarnation's target from many peers in parallel, with bounded memory.
+//! Selects the messages to fetch up to each incarnation's target, with bounded memory.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
-
 use super::Engine;
+use super::fetch::{MIN_WINDOW, SLOTS_PER_REQUEST};
 use super::rate::Timer;
-use super::relay::MIN_RELAY_UPLINK;
 use super::tally::{Handle, MAX_ENTRY_COUNT};
 use crate::message::MAX_PAYLOAD_SIZE;
 use crate::storage::Gap;
-use crate::types::{MemberId, MessageId, Slot};
+use crate::types::{MessageId, Slot};
 use crate::wire::Target;
 
 /// Undelivered backlog messages to hold, divided among incarnations in proportion to their backlog. As many again
@@ -23,22 +21,16 @@ const RETENTION_DIVISOR: u64 = 8;
 /// Live pushes and the pulls of a larger backlog together overflow the downlink. Pushes then arrive late and are pulled
 /// too, and the duplicates displace the backlog. See `journal/real-process-faults.md`.
 const MAX_LIVE_BACKLOG: u64 = 4096;
-/// Above this backlog, live messages are not deliverable soon, so their pulls can wait.
-const MAX_UNDEFERRED_BACKLOG: u64 = 512;
-/// Both limits apply only this long after an outage, so that a traffic burst takes no relay out of service.
+/// That limit applies only this long after an outage, so that a traffic burst takes no relay out of service.
 const RETURN_PERIOD: Duration = Duration::from_secs(10);
 /// The mean message size covers about this many messages.
 const SIZE_SAMPLE_COUNT: u64 = 256;
-/// Bounds of the number of outstanding pulls.
-const MIN_WINDOW: f32 = 32.0;
-/// Also the minimum on a relay's link. Liars and busy peers would otherwise shrink the window below the live rate.
-const INITIAL_WINDOW: f32 = 256.0;
-const MAX_WINDOW: f32 = 4096.0;
-/// The window shrinks while responses queue for longer than this and than half of the round trip.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(80);
-const SLOTS_PER_REQUEST: usize = 12;
-/// A large sample allows a stronger preference for holders that have served, without overloading them.
-const VOTERS_PER_EXTRA_CHOICE: usize = 64;
+/// A backlog up to this size may consist of late live messages.
+const MAX_SMALL_BACKLOG: u64 = 512;
+/// In bulk mode the next round starts when this many slots are left to request, so the downlink does not become idle.
+const ROUND_LEAD_COUNT: u64 = 2048;
+/// Rounds continue this long after bulk mode, until the sample has delivered the last messages that no parent pushed.
+const HANDOVER_PERIOD: Duration = Duration::from_millis(1200);
 const FETCH_INTERVAL: Duration = Duration::from_millis(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Failed attempts at a pruned message before it becomes part of a gap.
@@ -53,6 +45,8 @@ struct ChainTarget {
     last_index: u32,
     next_index: u32,
     next_fetch_index: u32,
+    /// The slots below this were targets before the latest round, and are fetched first.
+    older_end_index: u32,
     recent_progress: u32,
     /// The last index that `feedback_threshold` members have pruned, and its id if they agree on one.
     floor: Option<(u32, Option<MessageId>)>,
@@ -75,10 +69,9 @@ impl ChainTarget {
 pub struct CatchUp {
     /// Keyed by [`Slot::chain`].
     targets: BTreeMap<Slot, ChainTarget>,
-    window: f32,
     has_unfetched: bool,
     /// Part of the present backlog is pruned at peers.
-    has_floor: bool,
+    pub has_floor: bool,
     has_gap: bool,
     /// Size of the undelivered backlog messages in the log.
     pub held_bytes: u64,
@@ -87,7 +80,7 @@ pub struct CatchUp {
     fetch_timer: Timer,
     decay_timer: Timer,
     progressed_at: Duration,
-    responded_at: Duration,
+    handover_end: Duration,
     pub has_large_backlog: bool,
     pub is_far_behind: bool,
     /// The last round did not cover everything, so another follows when its targets are reached.
@@ -119,8 +112,11 @@ impl CatchUp {
         self.targets.values().map(ChainTarget::backlog).sum()
     }
 
-    pub fn next_deadline(&self) -> Option<Duration> {
-        self.has_unfetched.then_some(self.fetch_timer.due_at)
+    fn count_unrequested(&self) -> u64 {
+        self.targets
+            .values()
+            .map(|target| u64::from((target.last_index + 1).saturating_sub(target.next_fetch_index)))
+            .sum()
     }
 
     pub fn set_floor(&mut self, last_pruned: Slot, last_id: Option<MessageId>) {
@@ -156,19 +152,6 @@ impl CatchUp {
             self.targets.remove(&last.chain());
         }
     }
-
-    pub fn record_refusal(&mut self) {
-        // Refusals of pruned messages do not indicate busy peers.
-        if !self.has_floor {
-            self.window = (self.window - 0.5).max(MIN_WINDOW);
-        }
-    }
-
-    pub fn record_response(&mut self, now: Duration, queue_delay: Duration, round_trip_time: Duration) {
-        self.responded_at = now;
-        let step = (1.0 - queue_delay.div_duration_f32(TARGET_QUEUE_DELAY.max(round_trip_time / 2))).max(-1.0) / 2.0;
-        self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
-    }
 }
 
 impl Engine {
@@ -180,8 +163,7 @@ impl Engine {
             return;
         }
         if catch_up.targets.is_empty() {
-            (catch_up.window, catch_up.progressed_at, catch_up.has_floor) = (INITIAL_WINDOW, self.now, false);
-            catch_up.has_gap = false;
+            (catch_up.progressed_at, catch_up.has_floor, catch_up.has_gap) = (self.now, false, false);
         }
         let new_target = ChainTarget { next_index, next_fetch_index: next_index, ..ChainTarget::default() };
         catch_up.targets.entry(slot.chain()).or_insert(new_target).last_index = slot.index();
@@ -200,31 +182,35 @@ impl Engine {
         }
     }
 
+    /// Returns whether a pull of the undecided `target` would take the downlink from older messages, which this node is
+    /// fetching or about to find. Its own pending messages are exempt, because no round finds them.
+    pub(super) fn is_left_to_catch_up(&self, target: Target) -> bool {
+        (self.catch_up.is_far_behind || self.is_first_round_open())
+            && !matches!(target, Target::Slot(slot) if slot.sender == self.member_id)
+    }
+
+    pub(super) fn get_catch_up_deadline(&self) -> Option<Duration> {
+        (self.catch_up.has_unfetched || self.fetcher.len() > 0).then_some(self.catch_up.fetch_timer.due_at)
+    }
+
     pub(super) fn poll_catch_up(&mut self) {
-        if !self.catch_up.has_unfetched || !self.catch_up.fetch_timer.try_fire(self.now, FETCH_INTERVAL) {
+        if self.get_catch_up_deadline().is_none() || !self.catch_up.fetch_timer.try_fire(self.now, FETCH_INTERVAL) {
             return;
         }
-        let mut missing = self.take_slots_to_fetch();
-        missing.retain(|&slot| match self.table.find_by_slot(slot).filter(|&handle| self.table[handle].has_body()) {
-            Some(handle) if !self.table[handle].is_decided => {
-                self.queue_query(handle, true);
-                false
+        for slot in self.take_slots_to_fetch() {
+            match self.table.find_by_slot(slot).filter(|&handle| self.table[handle].has_body()) {
+                Some(handle) if !self.table[handle].is_decided => self.queue_query(handle, true),
+                Some(_) => {}
+                None => self.fetcher.insert_slot(slot),
             }
-            handle => handle.is_none(),
-        });
-        for slots in missing.chunks(SLOTS_PER_REQUEST) {
-            let holder = self.choose_backlog_holder();
-            slots.iter().for_each(|&slot| self.pull_backlog_slot(slot, holder));
         }
+        self.send_fetch_requests();
     }
 
     /// Fills the window with the slots that are nearest to delivery, relative to their incarnation's lookahead.
     fn take_slots_to_fetch(&mut self) -> Vec<Slot> {
+        let room = self.get_fetch_room();
         let catch_up = &mut self.catch_up;
-        if self.settings.uplink_bytes_per_second >= MIN_RELAY_UPLINK {
-            catch_up.window = catch_up.window.max(INITIAL_WINDOW);
-        }
-        let room = (catch_up.window as usize).saturating_sub(self.pulls.backlog_count);
         if room < SLOTS_PER_REQUEST || self.commits.is_congested() {
             return Vec::new();
         }
@@ -247,7 +233,8 @@ impl Engine {
             let first_index = target.first_fetch_index();
             let end_index = (target.last_index + 1).min(first_index + lookahead);
             candidates.extend((target.next_fetch_index.max(first_index)..end_index).take(room).map(|index| {
-                ((u64::from(2 * (index - first_index) + 1) << 20) / u64::from(lookahead), chain.with_index(index))
+                let distance = (u64::from(2 * (index - first_index) + 1) << 20) / u64::from(lookahead);
+                ((index >= target.older_end_index, distance), chain.with_index(index))
             }));
         }
         if candidates.len() > room {
@@ -263,58 +250,44 @@ impl Engine {
         slots
     }
 
-    pub(super) fn choose_backlog_holder(&mut self) -> Option<MemberId> {
-        let candidates = self.voters.sample(&mut self.rng, 3 + self.voters.len() / VOTERS_PER_EXTRA_CHOICE).copied();
-        candidates.min_by_key(|&member| {
-            (self.peers[member].unanswered_since.is_some(), self.peers[member].get_pull_cost(self.now))
-        })
-    }
-
-    fn is_returning(&self) -> bool {
-        self.now < self.degraded_at + RETURN_PERIOD
-    }
-
-    /// Returns whether pulls outside the catch-up window would take the downlink from a backlog.
-    pub(super) fn is_fetching_backlog(&self) -> bool {
-        self.catch_up.has_unfetched
-            && self.is_returning()
-            && self.is_catching_up()
-            && self.catch_up.backlog() > MAX_UNDEFERRED_BACKLOG
-    }
-
     pub(super) fn maintain_catch_up(&mut self) {
-        self.shorten_bulk_timeouts();
-        let backlog = self.catch_up.backlog();
-        self.catch_up.has_large_backlog = backlog > MAX_UNDEFERRED_BACKLOG;
-        let CatchUp { progressed_at, responded_at, .. } = self.catch_up;
-        let is_stalled =
-            backlog > 0 && self.now >= responded_at.clamp(progressed_at, progressed_at + STALL_TIMEOUT) + STALL_TIMEOUT;
-        let lookahead = self.catch_up.get_lookahead(self.settings.retention_bytes / RETENTION_DIVISOR);
-        let is_nearly_caught_up = backlog < lookahead.min(MAX_LIVE_BACKLOG / 2);
-        let is_round_due =
-            is_stalled || self.catch_up.needs_floors || (self.catch_up.needs_round && is_nearly_caught_up);
-        if is_round_due && !self.is_round_open() && self.start_round() {
-            self.catch_up.needs_round &= !is_nearly_caught_up;
-            (self.catch_up.needs_floors, self.catch_up.progressed_at) = (false, self.now);
-        }
-        // With a larger backlog the node stops receiving live traffic, and uses its whole link to catch up.
-        let is_large = backlog > 2 * lookahead || (backlog > MAX_LIVE_BACKLOG && self.is_returning());
-        // Only a round shows how much was published meanwhile, which may be another large backlog.
-        let is_backlog_unknown = lookahead > MAX_LIVE_BACKLOG && (self.catch_up.needs_round || self.is_round_open());
-        let is_far_behind = is_large || (self.catch_up.is_far_behind && (!is_nearly_caught_up || is_backlog_unknown));
-        self.catch_up.needs_round |= is_far_behind && backlog > MAX_LIVE_BACKLOG;
-        if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
-            tracing::info!(is_far_behind, backlog, "switching between live traffic and bulk catch-up");
-            self.catch_up.needs_round |= is_far_behind;
-            self.send_probes(self.voters.clone(), None);
-            self.refresh_parents();
+        let (backlog, unrequested_count) = (self.catch_up.backlog(), self.catch_up.count_unrequested());
+        self.catch_up.has_large_backlog = backlog > MAX_SMALL_BACKLOG;
+        self.update_bulk_mode(unrequested_count);
+        let progressed_at = self.catch_up.progressed_at;
+        let active_at = self.fetcher.responded_at.clamp(progressed_at, progressed_at + STALL_TIMEOUT);
+        let is_stalled = backlog > 0 && self.now >= active_at + STALL_TIMEOUT;
+        if !self.is_round_open() {
+            if self.catch_up.needs_round && unrequested_count < ROUND_LEAD_COUNT && self.start_follow_up_round() {
+                self.catch_up.needs_round = self.now < self.catch_up.handover_end;
+            } else if (is_stalled || self.catch_up.needs_floors) && self.start_round() {
+                (self.catch_up.needs_floors, self.catch_up.progressed_at) = (false, self.now);
+            }
         }
         let is_decay_due = self.catch_up.decay_timer.try_fire(self.now, Duration::from_millis(500));
         if is_decay_due {
             self.catch_up.targets.values_mut().for_each(|target| target.recent_progress /= 2);
+            self.decay_fetch_penalties();
         }
         if is_decay_due || self.catch_up.has_floor {
             self.check_chain_heads();
+        }
+    }
+
+    /// With a large backlog the node stops receiving live traffic, and uses its whole downlink for the oldest messages.
+    /// It returns when rounds no longer find enough to keep the downlink busy.
+    fn update_bulk_mode(&mut self, unrequested_count: u64) {
+        let lookahead = self.catch_up.get_lookahead(self.settings.retention_bytes / RETENTION_DIVISOR);
+        let is_far_behind = unrequested_count > 2 * lookahead
+            || (unrequested_count > MAX_LIVE_BACKLOG && self.now < self.degraded_at + RETURN_PERIOD)
+            || (unrequested_count > 0 && self.catch_up.is_far_behind);
+        if is_far_behind {
+            (self.catch_up.needs_round, self.catch_up.handover_end) = (true, self.now + HANDOVER_PERIOD);
+        }
+        if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
+            tracing::info!(is_far_behind, unrequested_count, "switching between live traffic and bulk catch-up");
+            self.send_probes(self.voters.clone(), None);
+            self.refresh_parents();
         }
     }
 
@@ -327,15 +300,7 @@ impl Engine {
             if self.counters.skipped_messages == skipped_count {
                 break;
             }
-            self.cancel_skipped_pulls();
             self.apply_rules();
-        }
-    }
-
-    fn cancel_skipped_pulls(&mut self) {
-        let is_skipped = |target: &Target| matches!(*target, Target::Slot(slot) if self.frontier.contains(slot));
-        for target in self.pulls.by_target.keys().copied().filter(is_skipped).collect::<Vec<_>>() {
-            self.remove_pull(target);
         }
     }
 
@@ -345,11 +310,11 @@ impl Engine {
         let head = chain.with_index(target.next_index);
         let entry = self.table.find_by_slot(head).map(|handle| &self.table[handle]).filter(|entry| entry.has_body());
         let floor = target.floor.filter(|&(index, _)| index >= head.index());
-        let attempt_count = match (entry, self.pulls.by_target.get(&Target::Slot(head))) {
+        let attempt_count = match (entry, self.fetcher.get_attempt_count(head)) {
             (Some(entry), _) => GAP_ATTEMPT_COUNT * u32::from(entry.is_unconfirmed()),
-            (None, Some(pull)) if pull.is_backlog => pull.attempt_count,
+            (None, Some(attempt_count)) => attempt_count,
             // This bypasses the window, which pulls of other pruned messages may fill.
-            (None, _) if floor.is_some() => return self.pull_backlog_slot(head, None),
+            (None, _) if floor.is_some() => return self.fetcher.insert_slot(head),
             (None, _) => {
                 (target.next_fetch_index, self.catch_up.has_unfetched) = (target.next_index, true);
                 0

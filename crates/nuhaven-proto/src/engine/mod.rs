@@ -6,7 +6,7 @@
 //! | Votes on the wire | `announce`, `binding`, `query`, `stall` |
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `serve` |
 //! | Own messages | `publish`, `outbox` |
-//! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `liveness` |
+//! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
 //! | Bounds | `budget`, `cache`, `peers`, `rate` |
 //! | Rosters | `membership`, `revocation` |
 
@@ -21,6 +21,7 @@ mod commit;
 mod compare;
 mod delivery;
 mod evidence;
+mod fetch;
 mod ingest;
 mod inject;
 mod liveness;
@@ -132,6 +133,7 @@ pub struct Engine {
     cache: cache::Cache,
     catch_up: catch_up::CatchUp,
     commits: commit::Commits,
+    fetcher: fetch::Fetcher,
     ingest: ingest::Ingest,
     injector: inject::Injector,
     liveness: liveness::Liveness,
@@ -202,6 +204,7 @@ impl Engine {
             cache: Default::default(),
             catch_up: Default::default(),
             commits: Default::default(),
+            fetcher: Default::default(),
             injector: Default::default(),
             liveness: Default::default(),
             outbox: Default::default(),
@@ -384,7 +387,7 @@ impl Protocol for Engine {
             self.commits.next_deadline(),
             self.pulls.next_deadline(),
             self.push_queue.next_deadline(),
-            self.catch_up.next_deadline(),
+            self.get_catch_up_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.get_maintenance_time(), Duration::min)
     }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::rate::{Pacer, Rate};
 use super::tally::{ECHO, Handle};
 use super::{Engine, HashMap};
-use crate::types::{MemberId, MessageRef, Slot};
+use crate::types::{MemberId, MessageRef};
 use crate::wire::{MAX_PULL_TARGETS, Name, Packet, Target};
 
 /// Time from the first claim of an unknown name until its header is pulled, plus one batch interval per hop.
@@ -32,8 +32,6 @@ const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
 const MAX_HEDGE_WIDTH: usize = 4;
 /// The part of a normal decision time that does not depend on the vote interval.
 const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
-/// Equals the time after which a parent's transport drops a queued push.
-const LIVE_PULL_DEFERRAL: Duration = Duration::from_secs(3);
 const OVERLOADED_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
 /// Payloads that arrive both by pull and otherwise show that this node's own link is slow. Each one above the
 /// tolerated number in about the last second delays pulls further.
@@ -51,7 +49,7 @@ pub struct Pull {
     claim_count: u16,
     /// The cheapest member that claimed the message, then a random selection of the others.
     holders: SmallVec<[MemberId; MAX_HOLDER_COUNT]>,
-    pub attempt_count: u32,
+    attempt_count: u32,
     /// Two for each timeout and one for each repeated refusal. Every two double the hedge width.
     failure_weight: u32,
     is_header_only: bool,
@@ -60,18 +58,12 @@ pub struct Pull {
     sent_at: Duration,
     /// The first request that timed out. A late answer to it is the clearest sign of a full downlink.
     expired: Option<(MemberId, Duration)>,
-    /// The last attempt has the long timeout of a full link.
-    is_bulk: bool,
-    was_deferred: bool,
-    /// Counted in the catch-up window.
-    pub is_backlog: bool,
 }
 
 pub struct Pulls {
     pub by_target: HashMap<Target, Pull>,
     schedule: BTreeSet<(Duration, Target)>,
     pacer: Pacer,
-    pub backlog_count: usize,
     /// Smoothed response time beyond the round trip, mostly queueing on this node's downlink.
     queue_delay: Duration,
     /// Running median of the time from a message's arrival to its decision.
@@ -81,16 +73,8 @@ pub struct Pulls {
 
 impl Pulls {
     pub fn new(by_target: HashMap<Target, Pull>) -> Self {
-        let (schedule, pacer, backlog_count, queue_delay) = Default::default();
-        Self {
-            by_target,
-            schedule,
-            pacer,
-            backlog_count,
-            queue_delay,
-            decision_time: NOMINAL_FLIGHT_TIME,
-            duplicate_level: 0.0,
-        }
+        let (schedule, pacer, queue_delay) = Default::default();
+        Self { by_target, schedule, pacer, queue_delay, decision_time: NOMINAL_FLIGHT_TIME, duplicate_level: 0.0 }
     }
 
     pub fn record_decision_time(&mut self, sample: Duration) {
@@ -135,7 +119,7 @@ impl Engine {
     pub(super) fn get_overload_delay(&self) -> Duration {
         let by_duplicates = DELAY_PER_DUPLICATE.mul_f64((self.pulls.duplicate_level - TOLERATED_DUPLICATES).max(0.0));
         let by_latency = if self.is_catching_up() {
-            self.pulls.queue_delay * 2
+            self.pulls.queue_delay.max(self.fetcher.get_queue_delay()) * 2
         } else if self.liveness.is_network_busy {
             let excess = self.pulls.decision_time.saturating_sub(NOMINAL_FLIGHT_TIME + self.vote_interval() * 3);
             (excess / 2).min(MAX_OVERLOAD_DELAY)
@@ -243,34 +227,6 @@ impl Engine {
         self.pulls.ensure_due(Target::Exact(entry.reference), self.now + delay);
     }
 
-    pub(super) fn pull_backlog_slot(&mut self, slot: Slot, holder: Option<MemberId>) {
-        // A deferred retry must not delay the backlog.
-        if self.pulls.by_target.get(&Target::Slot(slot)).is_some_and(|pull| pull.was_deferred) {
-            self.remove_pull(Target::Slot(slot));
-        }
-        let pull = self.pulls.ensure_due(Target::Slot(slot), self.now);
-        if !std::mem::replace(&mut pull.is_backlog, true) {
-            pull.holders.extend(holder.filter(|_| pull.holders.is_empty()));
-            self.pulls.backlog_count += 1;
-        }
-    }
-
-    /// Shortens the timeouts of the last pulls of a backlog, which no longer queue behind others.
-    pub(super) fn shorten_bulk_timeouts(&mut self) {
-        if !(1..=MAX_PULL_TARGETS).contains(&self.pulls.backlog_count) {
-            return;
-        }
-        for (&target, pull) in &mut self.pulls.by_target {
-            if std::mem::take(&mut pull.is_bulk)
-                && let Some(&peer) = pull.awaited.first()
-            {
-                let due_at = (pull.sent_at + self.peers[peer].round_trip_time() + self.pulls.queue_delay).max(self.now)
-                    + TIMEOUT_MARGIN;
-                reschedule(&mut self.pulls.schedule, target, pull, due_at.min(pull.due_at));
-            }
-        }
-    }
-
     pub(super) fn pull_damaged(&mut self, reference: MessageRef) {
         self.pulls.ensure_due(Target::Exact(reference), self.now);
     }
@@ -278,7 +234,6 @@ impl Engine {
     pub(super) fn remove_pull(&mut self, target: Target) -> Option<Pull> {
         let pull = self.pulls.by_target.remove(&target)?;
         self.pulls.schedule.remove(&(pull.due_at, target));
-        self.pulls.backlog_count -= usize::from(pull.is_backlog);
         if let Some(claimant) = pull.claimant {
             self.peers[claimant].claimed_pull_count -= 1;
         }
@@ -287,7 +242,7 @@ impl Engine {
 
     /// Records a response before it is verified. Returns whether this node pulls the message.
     pub(super) fn record_pull_response(&mut self, peer: MemberId, reference: MessageRef, has_payload: bool) -> bool {
-        let mut is_solicited = false;
+        let mut is_solicited = has_payload && self.record_fetch_response(peer, reference.slot);
         for target in list_targets(reference) {
             let Some(pull) = self.pulls.by_target.get_mut(&target) else { continue };
             is_solicited = true;
@@ -296,7 +251,7 @@ impl Engine {
             pull.awaited.clear();
             // If the response turns out to be useless, the next attempt follows its verification.
             reschedule(&mut self.pulls.schedule, target, pull, self.now + self.settings.batch_interval * 2);
-            let (elapsed, is_backlog, is_header_only) = (self.now - sent_at, pull.is_backlog, pull.is_header_only);
+            let (elapsed, is_header_only) = (self.now - sent_at, pull.is_header_only);
             // After a repeated request, the response may belong to an earlier one.
             let is_first_request = pull.attempt_count == 1 && pull.expired.is_none();
             if (is_first_request || expired.is_some()) && has_payload != is_header_only {
@@ -310,9 +265,6 @@ impl Engine {
             // One slow member must not lengthen the timeouts of all.
             let sample = queue_delay.min(self.pulls.queue_delay * 2 + TIMEOUT_MARGIN);
             self.pulls.queue_delay = (self.pulls.queue_delay * 15 + sample) / 16;
-            if is_backlog {
-                self.catch_up.record_response(self.now, queue_delay, self.peers[peer].round_trip_time());
-            }
         }
         is_solicited
     }
@@ -322,8 +274,10 @@ impl Engine {
         let entry = &self.table[handle];
         let is_complete = entry.has_body() || entry.is_closed;
         let [by_name, by_slot, exact] = list_targets(entry.reference);
-        let by_slot = is_complete.then(|| self.remove_pull(by_slot)).flatten();
-        if by_slot.is_some_and(|pull| !pull.is_backlog) {
+        if is_complete {
+            self.fetcher.remove_slot(entry.slot());
+        }
+        if is_complete && self.remove_pull(by_slot).is_some() {
             self.queue_query(handle, !self.liveness.is_network_busy);
         }
         let finished = [by_name, exact].map(|target| self.remove_pull(target));
@@ -340,6 +294,9 @@ impl Engine {
     pub(super) fn handle_unavailable(&mut self, peer: MemberId, targets: &[Target]) {
         let mut is_refusal = false;
         for &target in targets {
+            if let Target::Slot(slot) = target {
+                self.record_fetch_refusal(peer, slot);
+            }
             let Some(pull) = self.pulls.by_target.get_mut(&target).filter(|pull| pull.awaited.contains(&peer)) else {
                 continue;
             };
@@ -349,11 +306,7 @@ impl Engine {
                 pull.holders.retain(|member| *member != peer);
             }
             if pull.awaited.is_empty() {
-                // The window limits the request rate of a backlog, in which one late message delays thousands.
-                if pull.is_backlog {
-                    self.catch_up.record_refusal();
-                }
-                let backoff = Duration::from_millis(10 << (pull.attempt_count >> u32::from(pull.is_backlog)).min(7));
+                let backoff = Duration::from_millis(10 << pull.attempt_count.min(7));
                 reschedule(&mut self.pulls.schedule, target, pull, (pull.sent_at + backoff).max(self.now));
             }
         }
@@ -367,13 +320,9 @@ impl Engine {
         if !is_due(&self.pulls, self.now) || !self.pulls.pacer.try_start(self.now, self.settings.batch_interval) {
             return;
         }
-        let is_fetching_backlog = self.is_fetching_backlog();
         let mut requests: BTreeMap<(MemberId, bool), Vec<Target>> = BTreeMap::new();
         while is_due(&self.pulls, self.now) {
             let (_, target) = self.pulls.schedule.pop_first().expect("a pull is due");
-            if is_fetching_backlog && self.try_defer_pull(target) {
-                continue;
-            }
             match self.start_attempt(target) {
                 Some((peers, need)) => peers
                     .into_iter()
@@ -399,17 +348,6 @@ impl Engine {
         }
     }
 
-    /// Defers the pull of a live message once, because its push is more likely late than lost.
-    fn try_defer_pull(&mut self, target: Target) -> bool {
-        let Some(pull) = self.pulls.by_target.get_mut(&target) else { return false };
-        let is_target = matches!(target, Target::Exact(reference) if self.catch_up.is_target(reference.slot));
-        let is_deferred = !pull.is_backlog && !is_target && !std::mem::replace(&mut pull.was_deferred, true);
-        if is_deferred {
-            reschedule(&mut self.pulls.schedule, target, pull, self.now + LIVE_PULL_DEFERRAL);
-        }
-        is_deferred
-    }
-
     /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
     fn start_attempt(&mut self, target: Target) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
         let pull = self.pulls.by_target.get_mut(&target)?;
@@ -420,13 +358,8 @@ impl Engine {
                 .failed_claims
                 .add(1.0, FAILED_CLAIM_RATE.burst + f64::from(MAX_CLAIMED_PULLS_PER_PEER));
         }
-        // While many pulls fill the link, a duplicate costs more than a late message.
-        let is_gap_probe = matches!(target, Target::Slot(slot) if self.catch_up.is_pruned_head(slot));
-        let is_bulk = pull.is_backlog && self.pulls.backlog_count > MAX_PULL_TARGETS && !is_gap_probe;
-        pull.is_bulk = is_bulk;
-        let is_repeated_refusal = pull.attempt_count > if is_bulk { MAX_OPTIONAL_ATTEMPTS } else { 1 };
-        pull.failure_weight += if pull.awaited.is_empty() && !is_gap_probe { is_repeated_refusal.into() } else { 2 };
-        let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).saturating_sub(is_bulk.into()).min(2));
+        pull.failure_weight += if pull.awaited.is_empty() { (pull.attempt_count > 1).into() } else { 2 };
+        let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).min(2));
         for peer in std::mem::take(&mut pull.awaited) {
             self.counters.pull_timeouts += 1;
             pull.expired.get_or_insert((peer, pull.sent_at));
@@ -434,6 +367,9 @@ impl Engine {
         }
         let (attempt_count, claim_count, holders) = (pull.attempt_count, pull.claim_count, pull.holders.to_vec());
         let need = self.get_need(target, claim_count)?;
+        if need != Need::Required && self.is_left_to_catch_up(target) {
+            return None;
+        }
         if need != Need::Required
             && attempt_count
                 >= MAX_OPTIONAL_ATTEMPTS.min(if need == Need::Header || matches!(target, Target::Slot(_)) {
@@ -444,16 +380,11 @@ impl Engine {
         {
             return None;
         }
-        let peers = if is_bulk && attempt_count > 0 && width == 1 {
-            self.choose_backlog_holder().into_iter().collect()
-        } else {
-            self.choose_holders(target, holders, need, attempt_count, width)
-        };
+        let peers = self.choose_holders(target, holders, need, attempt_count, width);
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
-        let timeout = (round_trip_time * 3 / 2
-            + (self.pulls.queue_delay + self.get_overload_delay()) * 2
-            + if is_bulk { TIMEOUT_MARGIN * 3 + round_trip_time } else { TIMEOUT_MARGIN })
-            * (1 + attempt_count.min(12) / 3);
+        let timeout =
+            (round_trip_time * 3 / 2 + (self.pulls.queue_delay + self.get_overload_delay()) * 2 + TIMEOUT_MARGIN)
+                * (1 + attempt_count.min(12) / 3);
         let pull = self.pulls.by_target.get_mut(&target)?;
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
         reschedule(&mut self.pulls.schedule, target, pull, self.now + timeout);
@@ -466,8 +397,8 @@ impl Engine {
                 let is_overdue = claim_count >= self.thresholds().feedback_threshold || !self.expects_push(name);
                 Some(if is_overdue { Need::Optional } else { Need::Header })
             }
-            Target::Slot(slot) if self.frontier.contains(slot) => None,
-            Target::Slot(slot) => Some(if self.catch_up.is_target(slot) { Need::Required } else { Need::Optional }),
+            Target::Slot(slot) if self.frontier.contains(slot) || self.catch_up.is_target(slot) => None,
+            Target::Slot(_) => Some(Need::Optional),
             Target::Exact(reference) if self.damaged.contains(&reference) => Some(Need::Required),
             Target::Exact(reference) => match &self.table[self.table.find(reference)?] {
                 entry if entry.has_body() => None,

@@ -11,6 +11,7 @@ use super::ingest::LOOKUP_WORK;
 use super::rate::Timer;
 use super::table::Table;
 use super::tally::{Handle, Voter};
+use crate::params::Thresholds;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::{
     self, GROUP_SIZE, GroupHash, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, Packet, Target, VoteQuery, VoteReply,
@@ -99,12 +100,14 @@ impl Engine {
             return;
         }
         // Slow answers indicate overload, which more queries would deepen.
-        let commit_threshold = usize::from(self.thresholds().commit_threshold);
+        let Thresholds { commit_threshold, feedback_threshold, .. } = self.thresholds();
+        let reply_count =
+            usize::from(if self.catch_up.has_large_backlog { feedback_threshold } else { commit_threshold });
         if self
             .queries
             .outstanding
             .back()
-            .is_some_and(|query| query.responders.len() < commit_threshold && self.now < query.sent_at + QUERY_TIMEOUT)
+            .is_some_and(|query| query.responders.len() < reply_count && self.now < query.sent_at + QUERY_TIMEOUT)
         {
             return;
         }
@@ -121,7 +124,7 @@ impl Engine {
             let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
             if is_busy {
                 interval = interval.max(self.get_busy_query_interval());
-            } else if self.pulls.backlog_count > 0 {
+            } else if self.fetcher.len() > 0 {
                 interval = interval.max(FETCHING_INTERVAL_PER_VOTER * self.voters.len() as u32);
             }
             self.queries.urgent_timer.due_at = self.now + interval.max(transmission_time);

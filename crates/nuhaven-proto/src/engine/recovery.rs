@@ -10,6 +10,7 @@ use super::table::Body;
 use super::tally::Handle;
 use crate::message::Header;
 use crate::types::{MemberId, MessageRef, Slot, Votes};
+use crate::wire::Target;
 
 /// Bounds the walk from a blocked message to the cause.
 const MAX_DEPENDENCY_DEPTH: usize = 256;
@@ -36,6 +37,10 @@ impl Recovery {
 impl Engine {
     pub(super) fn is_recovering(&self) -> bool {
         self.recovery.is_some()
+    }
+
+    pub(super) fn is_first_round_open(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.targets.is_none())
     }
 
     pub(super) fn restore_entries(&mut self, messages: Vec<Header>, votes: Vec<(MessageRef, Votes)>) {
@@ -134,7 +139,7 @@ impl Engine {
                     None => {
                         (is_contiguous, is_complete) = (false, false);
                         for member in holder.into_iter().chain(self.voters.choose(&mut self.rng).copied()) {
-                            self.record_slot_hint(member, slot, Duration::ZERO);
+                            self.record_claim(member, Target::Slot(slot), Duration::ZERO);
                         }
                     }
                 }

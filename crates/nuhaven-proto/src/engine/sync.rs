@@ -17,6 +17,7 @@ use crate::types::{MemberId, MessageId, Slot};
 use crate::wire::{FrontierQuery, FrontierReply, Nonce, Packet};
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_FOLLOW_UP_INTERVAL: Duration = Duration::from_millis(250);
 const ROUND_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const ROUND_LIFETIME: Duration = Duration::from_secs(5);
 const BUSY_COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,14 +74,39 @@ fn select_supported<T: Ord + Copy>(values: &mut [T], count: usize) -> Option<T> 
 impl Engine {
     /// Starts a round unless one has just started.
     pub(super) fn start_round(&mut self) -> bool {
-        if self.now < self.sync.round_timer.due_at {
-            return false;
+        let is_due = self.now >= self.sync.round_timer.due_at;
+        if is_due {
+            self.sync.round = Some(self.create_round());
+            self.maintain_round();
         }
+        is_due
+    }
+
+    /// Starts a round of a node that knows that it is behind. It omits the comparison of digests, which takes a round trip.
+    pub(super) fn start_follow_up_round(&mut self) -> bool {
+        let is_due = self.sync.round.as_ref().is_none_or(|last| {
+            self.now >= last.started_at + MIN_FOLLOW_UP_INTERVAL + self.get_broadcast_time(&last.encoded_query) * 2
+        });
+        if is_due {
+            let mut round = self.create_round();
+            let members = self.sample.members().iter().filter(|&&member| self.peers[member].is_responsive(self.now));
+            round.queried_at = members.map(|&member| (member, self.now)).collect();
+            round.retry_timer.due_at = self.now + ROUND_RETRY_INTERVAL;
+            self.send_requests(round.queried_at.keys().copied().collect(), &round.encoded_query);
+            self.sync.round = Some(round);
+        }
+        is_due
+    }
+
+    fn create_round(&mut self) -> Round {
         let salt = self.rng.random();
         let query = self.build_frontier_query(salt);
         let encoded_query = Packet::FrontierQuery(query.clone()).encode();
         self.sync.round_timer.due_at = self.now + MIN_ROUND_INTERVAL + self.get_broadcast_time(&encoded_query);
-        self.sync.round = Some(Round {
+        self.sync.leading_members.clear();
+        self.sync.interrupted_voters.clear();
+        self.counters.sync_rounds += 1;
+        Round {
             query,
             encoded_query,
             digest: self.compute_frontier_digest(salt),
@@ -93,12 +119,7 @@ impl Engine {
             floors: BTreeMap::new(),
             has_new_answers: true,
             is_complete: false,
-        });
-        self.sync.leading_members.clear();
-        self.sync.interrupted_voters.clear();
-        self.counters.sync_rounds += 1;
-        self.maintain_round();
-        true
+        }
     }
 
     /// Answers from the samples of two rosters must not be added up.
