@@ -27,6 +27,11 @@ const MAX_ALTERNATIVE_COUNT: usize = 8;
 /// A group that is unbound for this long is resolved by asking its voter for the ids.
 const EXPLICIT_REQUEST_DELAY: Duration = Duration::from_millis(600);
 const EXPLICIT_REQUEST_RATE: Rate = Rate::new(150.0, 600.0);
+/// One equivocation makes the groups of many voters mismatch, and a few replies suffice to bind them all.
+const IMMEDIATE_REQUEST_RATE: Rate = Rate::new(20.0, 8.0);
+/// Other groups may still reveal an equivocation, or a header whose pull failed.
+const OPTIONAL_REQUEST_RATE: Rate = Rate::new(4.0, 16.0);
+const REQUEST_CHECK_INTERVAL: Duration = Duration::from_millis(150);
 const EXPLICIT_REQUEST_RATE_PER_VOTER: Rate = Rate::new(1.0, 16.0);
 /// Heavier loss is congestion, which repeated frames would deepen.
 const FRAME_REQUEST_RATE: Rate = Rate::new(100.0, 200.0);
@@ -93,6 +98,8 @@ pub struct Binding {
     mismatched: VecDeque<(MemberId, u64)>,
     pub new_alternatives: BTreeSet<Name>,
     request_bucket: Bucket,
+    immediate_request_bucket: Bucket,
+    optional_request_bucket: Bucket,
     frame_request_bucket: Bucket,
     /// Received frames wait until the messages that arrived with them are verified, so fewer names are unknown.
     pub frames: Vec<(MemberId, Bytes)>,
@@ -108,6 +115,8 @@ impl Binding {
             mismatched,
             new_alternatives,
             request_bucket,
+            immediate_request_bucket: Bucket::default(),
+            optional_request_bucket: Bucket::default(),
             frame_request_bucket: Bucket::default(),
             frames,
         }
@@ -391,8 +400,12 @@ impl Engine {
             }
             Resolution::Mismatch => {
                 self.counters.mismatched_groups += 1;
-                let is_requested = self.try_request_entries(peer, group.first_entry, names.len());
-                request_at = self.now + if is_requested { EXPLICIT_REQUEST_DELAY } else { Duration::ZERO };
+                let now = self.now;
+                let is_requested =
+                    self.get_stream(peer).request_bucket.try_take(now, EXPLICIT_REQUEST_RATE_PER_VOTER, 0.0)
+                        && self.binding.immediate_request_bucket.try_take(now, IMMEDIATE_REQUEST_RATE, 1.0)
+                        && self.try_request_entries(peer, group.first_entry, names.len());
+                request_at = now + if is_requested { EXPLICIT_REQUEST_DELAY } else { REQUEST_CHECK_INTERVAL };
                 self.binding.mismatched.truncate(MAX_MISMATCHED_KEYS - 1);
                 self.binding.mismatched.push_front((peer, group.first_entry));
             }
@@ -497,6 +510,25 @@ impl Engine {
         });
     }
 
+    /// Returns whether an unbound group has a vote that may advance a slot. Echoes of a rare message cannot.
+    fn has_needed_votes(&self, peer: MemberId, group_index: usize) -> bool {
+        let Some(stream) = &self.peers[peer].stream else { return false };
+        let UnboundGroup { group, names, .. } = &stream.unbound_groups[group_index];
+        let cells = stream.cells.iter().skip(group.first_entry.wrapping_sub(stream.first_entry) as usize);
+        names.iter().zip(cells).any(|(&name, &cell)| {
+            let is_ready = !Votes(cell as u8).without(Votes::ECHO).is_empty();
+            self.table.find_by_name(name).map_or(is_ready, |handle| match &self.table[handle] {
+                entry if entry.is_decided || entry.is_closed => false,
+                entry => {
+                    is_ready
+                        || (!entry.votes.contains(Votes::READY)
+                            && self.is_popular(handle)
+                            && !self.has_evidence(entry.slot()))
+                }
+            })
+        })
+    }
+
     /// Asks for the explicit ids of overdue groups.
     pub(super) fn request_overdue_groups(&mut self) {
         for index in 0..self.voters.len() {
@@ -506,6 +538,15 @@ impl Engine {
                 let unbound = &self.get_stream(peer).unbound_groups[group_index];
                 let (first_entry, count) = (unbound.group.first_entry, unbound.names.len());
                 if unbound.request_at > now {
+                    continue;
+                }
+                if !self.get_stream(peer).request_bucket.try_take(now, EXPLICIT_REQUEST_RATE_PER_VOTER, 0.0) {
+                    break;
+                }
+                if !self.has_needed_votes(peer, group_index)
+                    && !self.binding.optional_request_bucket.try_take(now, OPTIONAL_REQUEST_RATE, 1.0)
+                {
+                    self.get_stream(peer).unbound_groups[group_index].request_at = now + REQUEST_CHECK_INTERVAL * 2;
                     continue;
                 }
                 if !self.try_request_entries(peer, first_entry, count) {
