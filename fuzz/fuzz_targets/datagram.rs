@@ -47,8 +47,8 @@ impl Socket for MemorySocket {
         batch.iter().flat_map(Datagrams::iter).for_each(|datagram| self.outgoing.send(datagram.to_vec()).unwrap());
     }
 
-    fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {
-        self.incoming.try_iter().for_each(|datagram| handler(Datagrams::from_single(ADDRESS, &datagram)));
+    fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
+        self.incoming.try_iter().for_each(|datagram| handler(&[Datagrams::from_single(ADDRESS, &datagram)]));
         false
     }
 

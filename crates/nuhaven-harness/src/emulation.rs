@@ -211,13 +211,13 @@ impl Socket for EmulatedSocket {
         self.send_over_uplink(now, &singles.filter(|single| single.bytes.len() <= max_size).collect::<Vec<_>>());
     }
 
-    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {
+    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
         let state = self.control.lock_state();
         self.paths.partition.clone_from(&state.partition);
         let rate = state.read_limit.or(self.profile.downlink_bytes_per_second);
         drop(state);
         let loss_probability = self.profile.loss_probability;
-        let has_more = self.inner.receive(now, &mut |datagrams| {
+        let mut handle_datagrams = |datagrams: Datagrams<'_>| {
             if self.paths.is_partitioned(datagrams.address) {
                 return;
             }
@@ -225,16 +225,16 @@ impl Socket for EmulatedSocket {
             let path = self.paths.by_address.get(&datagrams.address);
             let delay = path.map_or(self.profile.access_delay * 2, |(_, delay)| *delay);
             if arrival_time + delay == now && loss_probability == 0.0 {
-                return handler(datagrams);
+                return handler(&[datagrams]);
             }
             let release_time = arrival_time + delay.mul_f64(1.0 + JITTER_FRACTION * self.random.random::<f64>());
             let delayed = DelayedDatagrams::copy_filtered(datagrams, || !self.random.random_bool(loss_probability));
             self.arrival_count += 1;
             self.incoming.insert((release_time, self.arrival_count), delayed);
-        });
-        while let Some(entry) = self.incoming.first_entry().filter(|entry| entry.key().0 <= now) {
-            handler(entry.remove().as_datagrams());
-        }
+        };
+        let has_more = self.inner.receive(now, &mut |batch| batch.iter().copied().for_each(&mut handle_datagrams));
+        let due: Vec<_> = self.incoming.extract_if(..=(now, self.arrival_count), |_, _| true).collect();
+        handler(&due.iter().map(|(_, delayed)| delayed.as_datagrams()).collect::<Vec<_>>());
         has_more
     }
 
@@ -343,8 +343,8 @@ mod tests {
             self.0.extend(batch.iter().map(|datagrams| DelayedDatagrams::copy_filtered(*datagrams, || true)));
         }
 
-        fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {
-            self.0.drain(..).for_each(|delayed| handler(delayed.as_datagrams()));
+        fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
+            self.0.drain(..).for_each(|delayed| handler(&[delayed.as_datagrams()]));
             false
         }
 
@@ -375,8 +375,9 @@ mod tests {
                 socket.send(now, &[Datagrams { address: addresses[1], bytes: &bytes, segment_size: 972 }]);
             }
             socket.flush(now);
-            socket.receive(now, &mut |datagrams| {
-                delays.extend(datagrams.iter().map(|bytes| millis - u32::from_le_bytes(*bytes.first_chunk().unwrap())));
+            socket.receive(now, &mut |batch| {
+                let datagrams = batch.iter().flat_map(Datagrams::iter);
+                delays.extend(datagrams.map(|bytes| millis - u32::from_le_bytes(*bytes.first_chunk().unwrap())));
             });
         }
         delays.sort();

@@ -67,7 +67,9 @@ fn measure_socket(peer_count: usize, size: usize, segment_size: usize) -> [f64; 
             peer.receive(now, &mut |_| {});
             peer.send(now, &[Datagrams { address: hub.local_address(), ..batch[0] }]);
         }
-        micros[1] += measure_cpu_micros(|| while hub.receive(now, &mut |group| received_bytes += group.bytes.len()) {});
+        micros[1] += measure_cpu_micros(|| {
+            while hub.receive(now, &mut |batch| batch.iter().for_each(|group| received_bytes += group.bytes.len())) {}
+        });
     }
     assert_eq!(received_bytes, ROUND_COUNT * peer_count * size, "datagrams were lost: raise net.core.rmem_max");
     micros.map(|total| total / (ROUND_COUNT * peer_count) as f64)

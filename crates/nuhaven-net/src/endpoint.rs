@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
 
@@ -18,6 +19,8 @@ use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, Waker, w
 const MAX_DATAGRAMS_PER_CALL: u64 = 2048;
 const MAX_BYTES_PER_CALL: u64 = 4 << 20;
 const MAX_KEY_EXCHANGES_PER_CALL: u64 = 128;
+/// The state of this many peers stays in the CPU cache between queueing and sending.
+const VOTE_FRAMES_PER_FLUSH: usize = 32;
 
 pub struct Endpoint {
     socket: Box<dyn Socket>,
@@ -78,6 +81,23 @@ impl Endpoint {
         }
     }
 
+    /// Empties `transmits` with [`Self::send`] and [`Self::flush`].
+    pub fn send_all(&mut self, now: Duration, transmits: &mut Vec<Transmit>) {
+        let (mut remaining, mut frame_count) = (transmits.drain(..), 0);
+        while let Some(transmit) = remaining.next() {
+            if transmit.class == Class::Vote {
+                self.table.prefetch_peers(remaining.as_slice(), |transmit| Some(transmit.peer));
+                frame_count += 1;
+            }
+            self.send(now, transmit);
+            if frame_count == VOTE_FRAMES_PER_FLUSH {
+                frame_count = 0;
+                self.flush(now);
+            }
+        }
+        self.flush(now);
+    }
+
     /// Handles timeouts and sends as much as pacing allows.
     pub fn flush(&mut self, now: Duration) {
         let Self { socket, table, .. } = self;
@@ -104,7 +124,7 @@ impl Endpoint {
         let Self { socket, table, plaintext } = self;
         table.context.now = now;
         let (start, start_key_exchange_count) = (table.context.counters.received, table.context.key_exchange_count);
-        while socket.receive(now, &mut |datagrams| table.handle_datagrams(datagrams, plaintext, &mut handler)) {
+        while socket.receive(now, &mut |batch| table.handle_batch(batch, plaintext, &mut handler)) {
             let received = &table.context.counters.received;
             if received.datagrams - start.datagrams >= MAX_DATAGRAMS_PER_CALL
                 || received.wire_bytes - start.wire_bytes >= MAX_BYTES_PER_CALL
@@ -212,6 +232,25 @@ impl PeerTable {
                 peer.scheduled_deadline.take_if(|scheduled| *scheduled == deadline);
                 peer.handle_timeout(context);
             });
+        }
+    }
+
+    /// Prefetches the state that the next `items` need, in two stages because a peer points to its sessions.
+    fn prefetch_peers<T>(&self, items: &[T], get_id: impl Fn(&T) -> Option<MemberId>) {
+        let get_peer = |index: usize| self.peers.get(get_id(items.get(index)?)?.index())?.as_deref();
+        get_peer(1).into_iter().for_each(prefetch_value);
+        get_peer(0).into_iter().for_each(Peer::prefetch_sessions);
+    }
+
+    fn handle_batch(
+        &mut self,
+        mut batch: &[Datagrams<'_>],
+        plaintext: &mut [u8],
+        handler: &mut impl FnMut(MemberId, Class, Bytes),
+    ) {
+        while let Some(&datagrams) = batch.split_off_first() {
+            self.prefetch_peers(batch, |datagrams| wire::parse_sender(datagrams.bytes));
+            self.handle_datagrams(datagrams, plaintext, handler);
         }
     }
 

@@ -88,9 +88,7 @@ impl Peer {
         self.sessions.iter_mut().flatten().map(|session| &mut session.reassembly)
     }
 
-    /// Overlaps the cache misses of the next packet to or from this peer.
-    fn prefetch_state(&self) {
-        prefetch_value(self);
+    pub fn prefetch_sessions(&self) {
         self.sessions.iter().flatten().for_each(|session| prefetch_value(&**session));
     }
 
@@ -107,9 +105,6 @@ impl Peer {
         if self.close_time.is_some() && class != Class::Control {
             context.counters.dropped_packets += 1;
             return;
-        }
-        if class == Class::Vote {
-            self.prefetch_state();
         }
         self.demand_until = self.demand_until.max(context.now + get_max_age(class));
         self.queues.push_packet(context, class, packet);
@@ -146,9 +141,6 @@ impl Peer {
         plaintext: &mut [u8],
         handler: &mut impl FnMut(Class, Bytes),
     ) -> Option<()> {
-        if self.last_received != context.now {
-            self.prefetch_state();
-        }
         match *datagram.first()? {
             wire::INITIATION if self.close_time.is_none() => {
                 let datagram = datagram.try_into().ok()?;

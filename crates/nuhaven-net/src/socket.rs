@@ -31,8 +31,8 @@ pub trait Socket: Send {
     /// Sends `batch` in order. Datagrams that cannot be sent are dropped.
     fn send(&mut self, now: Duration, batch: &[Datagrams<'_>]);
 
-    /// Passes a bounded number of received datagrams to `handler`. Returns true if more may be waiting.
-    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool;
+    /// Passes a bounded number of received datagrams to `handler`, in batches. Returns true if more may be waiting.
+    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool;
 
     fn local_address(&self) -> SocketAddr;
 

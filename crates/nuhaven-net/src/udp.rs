@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::{io, mem, ptr, time::Duration};
 
+use smallvec::SmallVec;
 use socket2::{Domain, SockAddr, SockAddrStorage, Type};
 
 use crate::{Datagrams, Socket};
@@ -131,7 +132,7 @@ impl Socket for UdpSocket {
         }
     }
 
-    fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {
+    fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
         // SAFETY: all fields are integers or raw pointers, for which zero is valid.
         let mut messages: Messages<libc::c_int> = unsafe { mem::zeroed() };
         let mut addresses: [_; BATCH_SIZE] = std::array::from_fn(|_| SockAddrStorage::zeroed());
@@ -144,6 +145,7 @@ impl Socket for UdpSocket {
         // SAFETY: the headers point into `messages`, `addresses` and `receive_buffer`, which outlive the call.
         let count = unsafe { libc::recvmmsg(self.socket.as_raw_fd(), headers, BATCH_SIZE as _, 0, ptr::null_mut()) };
         let count = usize::try_from(count).unwrap_or(0);
+        let mut batch = SmallVec::<[_; BATCH_SIZE]>::new();
         for (index, storage) in addresses.into_iter().enumerate().take(count) {
             let libc::mmsghdr { msg_hdr: header, msg_len: size } = messages.headers[index];
             // SAFETY: the kernel wrote an address of `msg_namelen` bytes to `storage`.
@@ -153,8 +155,9 @@ impl Socket for UdpSocket {
             // `UDP_GRO` is the only control message that is enabled.
             let is_coalesced = header.msg_controllen > 0;
             let segment_size = if is_coalesced { messages.controls[index].segment_size as usize } else { bytes.len() };
-            handler(Datagrams { address, bytes, segment_size });
+            batch.push(Datagrams { address, bytes, segment_size });
         }
+        handler(&batch);
         count == BATCH_SIZE
     }
 

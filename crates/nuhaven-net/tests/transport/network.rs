@@ -75,11 +75,11 @@ impl Socket for MemorySocket {
         }
     }
 
-    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(Datagrams<'_>)) -> bool {
+    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
         let mut medium = self.1.lock().unwrap();
         let due = medium.in_flight.entry(self.0).or_default().extract_if(..=now, |_, _| true);
         due.flat_map(|(_, datagrams)| datagrams)
-            .for_each(|datagram| handler(Datagrams::from_single(datagram.source, &datagram.bytes)));
+            .for_each(|datagram| handler(&[Datagrams::from_single(datagram.source, &datagram.bytes)]));
         false
     }
 

@@ -174,11 +174,7 @@ impl EventLoop {
                 self.shared.roster.send_replace(roster.clone());
             }
         }
-        let send_time = self.clock.origin.elapsed();
-        for transmit in self.output.transmits.drain(..) {
-            self.endpoint.send(send_time, transmit);
-        }
-        self.endpoint.flush(send_time);
+        self.endpoint.send_all(self.clock.origin.elapsed(), &mut self.output.transmits);
         let member_id = self.engine().member_id();
         for event in self.output.events.drain(..) {
             match event {
