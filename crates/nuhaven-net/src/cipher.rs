@@ -1,8 +1,8 @@
 //! Encryption and replay protection of one session's datagrams.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::BufMut;
 use nuhaven_proto::types::MemberId;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 use crate::wire;
 
@@ -17,6 +17,7 @@ const MAX_KEY_USAGE: u64 = 1 << 37;
 const USAGE_PER_DATAGRAM: u64 = 128;
 const REPLAY_WORD_COUNT: u32 = 32;
 
+/// `ring` stores its keys inline, so they are prefetched with the session. See `journal/cpu.md`.
 pub struct Cipher {
     sending_key: LessSafeKey,
     receiving_key: LessSafeKey,
@@ -83,8 +84,9 @@ impl Cipher {
             return None;
         }
         let output = output.get_mut(..ciphertext.len())?;
+        output.copy_from_slice(ciphertext);
         self.receiving_key
-            .open_separate_gather(expand_nonce(nonce), Aad::from(header), ciphertext, tag, output)
+            .open_in_place_separate_tag(expand_nonce(nonce), Aad::from(header), (*tag).into(), output, 0..)
             .ok()?;
         self.replay_window.insert(nonce);
         Some(Decrypted { nonce, plaintext_size: output.len(), is_newest: nonce == self.replay_window.highest })
