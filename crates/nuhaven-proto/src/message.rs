@@ -16,9 +16,11 @@
 //! | | | content type; the canonical header ends here |
 //! | | | payload |
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
+use smallvec::SmallVec;
 
 use crate::keys::NodeKey;
+use crate::prefetch::prefetch_bytes;
 use crate::types::{FederationId, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 
 pub const MAX_PAYLOAD_SIZE: usize = 65_536;
@@ -39,6 +41,8 @@ const PAYLOAD_HASH_OFFSET: usize = 119;
 const COUNTS_OFFSET: usize = 151;
 const FIXED_SIZE: usize = 154;
 const REFERENCE_SIZE: usize = 42;
+/// A detached header up to this size shares one allocation with its reference count.
+const INLINE_HEADER_SIZE: usize = 352;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MessageError {
@@ -148,7 +152,13 @@ impl Header {
 
     /// A copy that does not keep the payload's allocation alive.
     pub fn to_detached(&self) -> Self {
-        Self { bytes: Bytes::copy_from_slice(&self.bytes), id: self.id }
+        Self { bytes: Bytes::from_owner(SmallVec::<[u8; INLINE_HEADER_SIZE]>::from_slice(&self.bytes)), id: self.id }
+    }
+
+    /// Prefetches the fields up to `prev`, and the reference count that precedes a detached header.
+    pub fn prefetch(&self) {
+        const PREFIX_SIZE: usize = 32;
+        prefetch_bytes(self.bytes.as_ptr().wrapping_sub(PREFIX_SIZE).cast(), PREFIX_SIZE + FIXED_SIZE + REFERENCE_SIZE);
     }
 
     /// The signature and the canonical header.
@@ -168,8 +178,9 @@ impl Header {
         FederationId(self.read_array(FEDERATION_OFFSET))
     }
 
+    #[inline]
     pub fn slot(&self) -> Slot {
-        read_slot(&mut &self.bytes[SLOT_OFFSET..])
+        decode_slot(self.read_array(SLOT_OFFSET))
     }
 
     pub fn reference(&self) -> MessageRef {
@@ -218,7 +229,7 @@ impl Header {
 
     fn read_reference(&self, index: usize) -> MessageRef {
         let offset = FIXED_SIZE + index * REFERENCE_SIZE;
-        MessageRef { slot: read_slot(&mut &self.bytes[offset..]), id: MessageId(self.read_array(offset + 10)) }
+        MessageRef { slot: decode_slot(self.read_array(offset)), id: MessageId(self.read_array(offset + 10)) }
     }
 }
 
@@ -289,6 +300,6 @@ fn write_slot(buffer: &mut Vec<u8>, slot: Slot) {
     buffer.put_u64_le(slot.seq.0);
 }
 
-fn read_slot(bytes: &mut &[u8]) -> Slot {
-    Slot { sender: MemberId(bytes.get_u16_le()), seq: Seq(bytes.get_u64_le()) }
+fn decode_slot([low, high, seq @ ..]: [u8; 10]) -> Slot {
+    Slot { sender: MemberId(u16::from_le_bytes([low, high])), seq: Seq(u64::from_le_bytes(seq)) }
 }

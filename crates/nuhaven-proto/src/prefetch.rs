@@ -11,7 +11,7 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
 /// Like [`prefetch_value`]. `start` need not be valid for reads.
 #[inline(always)]
 pub fn prefetch_bytes(start: *const i8, size: usize) {
-    for offset in (0..size).step_by(CACHE_LINE_SIZE) {
+    for offset in (0..size + start.addr() % CACHE_LINE_SIZE).step_by(CACHE_LINE_SIZE) {
         let _address = start.wrapping_add(offset);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on the program's state.

@@ -12,7 +12,7 @@ use super::name_index::NameIndex;
 use super::tally::{Handle, Tallies};
 use crate::message::{Header, Message};
 use crate::prefetch::prefetch_value;
-use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use crate::wire::Name;
 
 pub type Versions = SmallVec<[Handle; 2]>;
@@ -113,6 +113,8 @@ pub struct Table {
     pub tallies: Tallies,
     /// Indexed like `entries`. Binding reads only these.
     ids: Vec<MessageId>,
+    /// Indexed like `entries`.
+    slots: Vec<(Seq, Handle)>,
     entries: ChunkedVec<Entry>,
     /// Indexed by sender, which keeps the trees shallow.
     by_slot: Vec<BTreeMap<Slot, Versions>>,
@@ -123,8 +125,8 @@ pub struct Table {
 
 impl Table {
     pub fn new(by_name: HashMap<Name, Handle>) -> Self {
-        let (tallies, ids, entries, by_slot, ambiguous) = Default::default();
-        Self { tallies, ids, entries, by_slot, by_name: NameIndex::new(by_name), ambiguous }
+        let (tallies, ids, slots, entries, by_slot, ambiguous) = Default::default();
+        Self { tallies, ids, slots, entries, by_slot, by_name: NameIndex::new(by_name), ambiguous }
     }
 
     pub fn len(&self) -> usize {
@@ -136,10 +138,12 @@ impl Table {
         self.tallies.changed.push_back(handle);
     }
 
-    /// Prefetches an entry that is near the front of the changed ones.
+    /// Prefetches entries that are near the front of the changed ones, and then their headers.
     pub fn prefetch_changed(&self) {
-        if let Some(handle) = self.tallies.changed.get(2) {
-            prefetch_value(&self.entries[handle.index()]);
+        let get_entry = |index| self.tallies.changed.get(index).map(|handle: &Handle| &self.entries[handle.index()]);
+        get_entry(4).into_iter().for_each(prefetch_value);
+        if let Some(header) = get_entry(1).and_then(|entry| entry.header.as_ref()) {
+            header.prefetch();
         }
     }
 
@@ -149,8 +153,10 @@ impl Table {
         let handle = self.tallies.allocate(slot.seq.roster_version(), sample_size)?;
         if handle.index() == self.ids.len() {
             self.ids.push(id);
+            self.slots.push((slot.seq, handle));
         } else {
             self.ids[handle.index()] = id;
+            self.slots[handle.index()] = (slot.seq, handle);
         }
         self.entries.set_item(handle.index(), entry);
         self.by_slot.resize_with(self.by_slot.len().max(slot.sender.index() + 1), BTreeMap::new);
@@ -200,6 +206,12 @@ impl Table {
     }
 
     pub fn get_versions(&self, slot: Slot) -> &[Handle] {
+        // The name index is in the CPU cache more often than the sender's tree.
+        let name = Name::from_slot(slot);
+        if !self.ambiguous.contains_key(&name) {
+            let found = self.by_name.get(name).map(|handle| &self.slots[handle.index()]);
+            return found.filter(|(seq, _)| *seq == slot.seq).map_or(&[], |(_, handle)| std::slice::from_ref(handle));
+        }
         self.by_slot.get(slot.sender.index()).and_then(|by_slot| by_slot.get(&slot)).map_or(&[], Versions::as_slice)
     }
 
