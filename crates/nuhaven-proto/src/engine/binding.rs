@@ -153,35 +153,44 @@ impl VoteStream {
         }
     }
 
+    /// Returns the cells of those of `count` entries that are in the window. The ring buffer may split them in two
+    /// parts, each of which comes with its offset from `first_entry`.
     #[inline]
-    fn get_cell(&mut self, entry: u64) -> Option<&mut u32> {
-        self.cells.get_mut(entry.wrapping_sub(self.first_entry) as usize)
+    fn get_cells(&mut self, first_entry: u64, count: usize) -> impl Iterator<Item = (usize, &mut [u32])> {
+        let (front, back) = self.cells.as_mut_slices();
+        let parts = [(self.first_entry + front.len() as u64, back), (self.first_entry, front)];
+        parts.into_iter().filter_map(move |(part_entry, cells)| {
+            let start = first_entry.max(part_entry);
+            let end = (first_entry + count as u64).min(part_entry + cells.len() as u64);
+            (start < end).then(|| {
+                ((start - first_entry) as usize, &mut cells[(start - part_entry) as usize..(end - part_entry) as usize])
+            })
+        })
     }
 
-    /// Also covers cells that are about to be appended.
-    fn prefetch_cells(&self, first_entry: u64, count: usize) {
+    fn prefetch_cells(&mut self, first_entry: u64, count: usize) {
         const MAX_CELL_COUNT: usize = 1024;
-        let (index, (front, back)) = (first_entry.saturating_sub(self.first_entry) as usize, self.cells.as_slices());
-        let (cells, index) =
-            if index < front.len() || back.is_empty() { (front, index) } else { (back, index - front.len()) };
-        prefetch_bytes(cells.as_ptr().wrapping_add(index).cast(), count.min(MAX_CELL_COUNT) * size_of::<u32>());
+        self.get_cells(first_entry, count.min(MAX_CELL_COUNT)).for_each(|(_, cells)| prefetch_value(cells));
     }
 
     /// Covers the usual number of unbound groups, or the room for them.
     fn prefetch_groups(&self) {
-        prefetch_bytes(self.unbound_groups.as_ptr().cast(), 5 * size_of::<UnboundGroup>());
+        prefetch_bytes(self.unbound_groups.as_ptr().cast(), 4 * size_of::<UnboundGroup>());
     }
 
     #[inline(never)]
     fn count_bitmap<const KIND: usize>(&mut self, frame: &VoteFrame<'_>, batch: &mut VoteBatch<'_>) {
         let bitmap = frame.bitmaps[KIND];
-        for (word_index, bytes) in bitmap.bits.chunks(8).enumerate() {
-            let word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-            for offset in iter_set_bits(word) {
-                match self.get_cell(bitmap.first_entry + (word_index * 64 + offset) as u64) {
-                    Some(cell) if *cell >= UNBOUND => *cell |= 1 << KIND,
-                    Some(cell) => batch.add_votes(Handle(*cell), Votes(1 << KIND)),
-                    None => {}
+        let (words, rest) = bitmap.bits.as_chunks();
+        let last_word = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        for (index, word) in words.iter().copied().map(u64::from_le_bytes).chain([last_word]).enumerate() {
+            for (offset, cells) in self.get_cells(bitmap.first_entry + index as u64 * 64, 64) {
+                for cell_index in iter_set_bits(word >> offset) {
+                    match cells.get_mut(cell_index) {
+                        Some(cell) if *cell >= UNBOUND => *cell |= 1 << KIND,
+                        Some(cell) => batch.add_votes(Handle(*cell), Votes(1 << KIND)),
+                        None => break,
+                    }
                 }
             }
         }
@@ -291,6 +300,7 @@ impl Engine {
     }
 
     pub(super) fn apply_frames(&mut self) {
+        let request_at = self.now + EXPLICIT_REQUEST_DELAY + self.get_overload_delay() * 2;
         for encoded_frames in std::mem::take(&mut self.binding.frames).chunks(FRAME_BATCH_SIZE) {
             let mut frames = Vec::with_capacity(encoded_frames.len());
             for (peer, bytes) in encoded_frames.iter().filter(|(peer, _)| self.peers[*peer].is_voter) {
@@ -301,21 +311,21 @@ impl Engine {
                 }
             }
             let mut groups = Vec::with_capacity(frames.iter().map(|(_, frame, _)| frame.group_sizes.len()).sum());
-            for (peer, frame, names) in &frames {
+            for (_, frame, names) in &frames {
                 groups.extend(iter_groups(frame, names));
-                if let Some(stream) = &self.peers[*peer].stream {
-                    frame
-                        .bitmaps
-                        .iter()
-                        .for_each(|bitmap| stream.prefetch_cells(bitmap.first_entry, bitmap.bits.len() * 8));
-                    stream.prefetch_groups();
-                }
             }
             let mut resolved = groups.iter().zip(resolve_groups(&self.table, &groups));
-            for (peer, frame, names) in &frames {
+            for (index, (peer, frame, names)) in frames.iter().enumerate() {
+                if let Some((peer, frame, _)) = frames.get(index + 1) {
+                    let stream = self.get_stream(*peer);
+                    for bitmap in frame.bitmaps {
+                        stream.prefetch_cells(bitmap.first_entry, bitmap.bits.len() * 8);
+                    }
+                    stream.prefetch_groups();
+                }
                 self.open_frame(*peer, frame, names.len());
                 for (&(group, names), resolution) in resolved.by_ref().take(frame.group_sizes.len()) {
-                    self.bind_new_group(*peer, group, names, resolution);
+                    self.bind_new_group(*peer, group, names, resolution, request_at);
                 }
                 self.count_frame(*peer, frame);
             }
@@ -366,18 +376,19 @@ impl Engine {
         }
     }
 
-    fn bind_new_group(&mut self, peer: MemberId, group: Group, names: &[Name], resolution: Resolution) {
+    fn bind_new_group(
+        &mut self,
+        peer: MemberId,
+        group: Group,
+        names: &[Name],
+        resolution: Resolution,
+        request_at: Duration,
+    ) {
         if let Resolution::Unknown(offsets) = resolution {
             self.counters.blocked_groups += 1;
-            iter_set_bits(offsets).for_each(|offset| self.record_name_claim(peer, names[offset]));
+            self.record_name_claims(peer, iter_set_bits(offsets).map(|offset| names[offset]));
         }
-        self.apply_resolution(
-            peer,
-            group,
-            names,
-            resolution,
-            self.now + EXPLICIT_REQUEST_DELAY + self.get_overload_delay() * 2,
-        );
+        self.apply_resolution(peer, group, names, resolution, request_at);
     }
 
     fn apply_resolution(
@@ -424,8 +435,13 @@ impl Engine {
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
         let stream = self.peers[peer].stream.get_or_insert_default();
         let mut batch = self.table.tallies.open_batch(&voter);
-        for (entry, &handle) in (first_entry..).zip(handles) {
-            if let Some(cell) = stream.get_cell(entry).filter(|cell| **cell >= UNBOUND) {
+        for (offset, cells) in stream.get_cells(first_entry, handles.len()) {
+            // In a new group no vote waits.
+            if cells.iter().fold(0, |difference, cell| difference | cell ^ UNBOUND) == 0 {
+                cells.iter_mut().zip(&handles[offset..]).for_each(|(cell, handle)| *cell = handle.0);
+                continue;
+            }
+            for (cell, &handle) in cells.iter_mut().zip(&handles[offset..]).filter(|(cell, _)| **cell >= UNBOUND) {
                 let votes = Votes(std::mem::replace(cell, handle.0) as u8);
                 if !votes.is_empty() {
                     batch.add_votes(handle, votes);
@@ -446,8 +462,8 @@ impl Engine {
         });
         for keys in keys.chunks(RETRY_BATCH_SIZE) {
             for key in keys {
-                let Some(stream) = &self.peers[key.peer].stream else { continue };
-                stream.prefetch_cells(key.first_entry, GROUP_SIZE + 1);
+                let Some(stream) = &mut self.peers[key.peer].stream else { continue };
+                stream.prefetch_cells(key.first_entry, GROUP_SIZE);
                 stream.prefetch_groups();
             }
             let mut taken = Vec::with_capacity(keys.len());

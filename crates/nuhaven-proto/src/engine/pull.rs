@@ -129,14 +129,16 @@ impl Engine {
         by_latency.max(by_duplicates.min(MAX_OVERLOAD_DELAY))
     }
 
-    /// Records that `peer` voted for a name that this node cannot resolve.
-    pub(super) fn record_name_claim(&mut self, peer: MemberId, name: Name) {
+    /// Records that `peer` voted for names that this node cannot resolve.
+    pub(super) fn record_name_claims(&mut self, peer: MemberId, names: impl Iterator<Item = Name>) {
+        let push_delay = HEADER_DELAY + self.settings.batch_interval * 3 + self.get_overload_delay();
+        for name in names {
+            self.record_name_claim(peer, name, if self.expects_push(name) { push_delay } else { Duration::ZERO });
+        }
+    }
+
+    fn record_name_claim(&mut self, peer: MemberId, name: Name, delay: Duration) {
         let target = Target::Name(name);
-        let delay = if self.expects_push(name) {
-            HEADER_DELAY + self.settings.batch_interval * 3 + self.get_overload_delay()
-        } else {
-            Duration::ZERO
-        };
         if self.record_claim(peer, target, delay) == self.thresholds().feedback_threshold {
             let due_at = self.now + POPULAR_PAYLOAD_DELAY + self.get_overload_delay();
             // Liars that echo a name early must not use up its attempts.
