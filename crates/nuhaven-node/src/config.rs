@@ -21,7 +21,7 @@ pub struct Config {
     pub key_file: PathBuf,
     pub roster_file: PathBuf,
     pub data_directory: PathBuf,
-    /// See `DiskFileSystem::with_direct_writes` for its gain and cost.
+    /// See `DiskFileSystem::with_direct_writes`.
     pub direct_writes: bool,
     pub network: NetworkConfig,
     pub retention: RetentionConfig,
@@ -109,7 +109,7 @@ impl Default for Config {
             key_file: "node.key".into(),
             roster_file: "roster.bin".into(),
             data_directory: "data".into(),
-            direct_writes: false,
+            direct_writes: true,
             network: NetworkConfig::default(),
             retention: RetentionConfig::default(),
             log: LogConfig::default(),

@@ -75,7 +75,7 @@ pub fn run_with(config: &Config, hooks: Hooks) -> Result<()> {
     let directory = &config.data_directory;
     let file_system =
         DiskFileSystem::open(directory).with_context(|| format!("cannot open data_directory {directory:?}"))?;
-    run_until(config, hooks, file_system.with_direct_writes(config.direct_writes), async {
+    run_until(config, hooks, file_system.with_direct_writes(config.direct_writes)?, async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         tokio::select! {
             _ = terminate.recv() => Ok(()),

@@ -19,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
 
 const SENDER_COUNT: u16 = 3000;
+const OUTAGE_MESSAGE_COUNT: usize = 60_000;
 const LOOKUP_COUNT: usize = 20_000;
 
 #[derive(Parser)]
@@ -40,9 +41,9 @@ struct Arguments {
     /// Messages that are stored but not delivered at any time.
     #[arg(long, default_value_t = 1500)]
     open_count: usize,
-    /// Bypass the page cache for appends.
+    /// Append through the page cache.
     #[arg(long)]
-    direct_writes: bool,
+    buffered_writes: bool,
 }
 
 fn main() -> Result<()> {
@@ -51,11 +52,22 @@ fn main() -> Result<()> {
     ensure!(arguments.batch_size > 0, "batch_size must be at least 1");
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let open_store = |nonce| {
-        open(DiskFileSystem::open(directory.path())?.with_direct_writes(arguments.direct_writes), Config::new(nonce))
+        open(
+            DiskFileSystem::open(directory.path())?.with_direct_writes(!arguments.buffered_writes)?,
+            Config::new(nonce),
+        )
     };
     let (writer, flusher, reader, _) = open_store(1)?;
     let references = measure_appends(&arguments, writer, flusher)?;
     println!("{:?}", reader.get_statistics());
+    let period = &references[references.len().saturating_sub(OUTAGE_MESSAGE_COUNT)..];
+    let requests = period.sample(&mut ChaCha8Rng::seed_from_u64(3), period.len() / 4);
+    measure_time("a quarter of an outage in random order", requests.len(), || {
+        requests.into_iter().try_for_each(|reference| {
+            ensure!(reader.read_by_id(reference.id, true)?.is_some(), "message {} is missing", reference.id);
+            Ok(())
+        })
+    })?;
     drop(reader);
 
     measure_time("restart, warm page cache", 1, || Ok(open_store(2).map(drop)?))?;

@@ -1,7 +1,10 @@
 //! The fold of all durable records. Replay and the flusher change it through the same functions.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Message;
@@ -13,8 +16,8 @@ use crate::open_versions::OpenVersions;
 use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
 use crate::{Cursor, FileId};
 
-/// Covers the time between the write and the delivery of a message at peak load.
-const MAX_CACHE_BYTES: usize = 12 << 20;
+/// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
+const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=48 << 20;
 
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
@@ -147,6 +150,14 @@ impl State {
         self.unarchived.clear();
     }
 
+    /// Adds messages that were just written, by ascending log offset.
+    pub fn cache_messages(&mut self, messages: impl Iterator<Item = (u64, Message)>) {
+        let max_size = (2 * self.log.open_versions.message_bytes()).clamp(*CACHE_BYTES.start(), *CACHE_BYTES.end());
+        // The limit falls slowly, because a commit that delivers many messages precedes the reads of all of them.
+        self.cache.max_size = (max_size as usize).max(self.cache.max_size / 16 * 15);
+        messages.for_each(|(offset, message)| self.cache.push(offset, message));
+    }
+
     /// Applies a durable block of the active segment. Returns false at a record that the flusher cannot have written.
     #[must_use]
     pub fn apply_block(&mut self, block_size: u64, records: impl IntoIterator<Item = LogRecord>) -> bool {
@@ -257,10 +268,11 @@ impl State {
 pub struct MessageCache {
     messages: VecDeque<(u64, Message)>,
     size: usize,
+    max_size: usize,
 }
 
 impl MessageCache {
-    pub fn push(&mut self, offset: u64, message: Message) {
+    fn push(&mut self, offset: u64, message: Message) {
         self.size += Self::get_cost(&message);
         self.messages.push_back((offset, message));
         self.evict_before(0);
@@ -271,10 +283,10 @@ impl MessageCache {
         Some(&self.messages[index].1)
     }
 
-    /// Evicts the messages below `min_offset`, and the oldest ones that exceed [`MAX_CACHE_BYTES`].
+    /// Evicts the messages below `min_offset`, and the oldest ones that exceed `max_size`.
     pub fn evict_before(&mut self, min_offset: u64) {
         while let Some((_, message)) =
-            self.messages.pop_front_if(|(offset, _)| *offset < min_offset || self.size > MAX_CACHE_BYTES)
+            self.messages.pop_front_if(|(offset, _)| *offset < min_offset || self.size > self.max_size)
         {
             self.size -= Self::get_cost(&message);
         }

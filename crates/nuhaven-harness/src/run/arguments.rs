@@ -16,7 +16,8 @@ pub struct RunArguments {
     #[arg(long, default_value_t = 1500, value_name = "BYTES", help_heading = "Nodes")]
     pub mtu: usize,
     /// Let the logs bypass the page cache
-    #[arg(long, help_heading = "Nodes")]
+    #[arg(long, value_name = "BOOL", help_heading = "Nodes")]
+    #[arg(default_value_t = true, default_missing_value = "true", num_args = 0..=1, action = clap::ArgAction::Set)]
     pub direct_writes: bool,
     /// Offset each honest node's wall clock by a random time of up to this much, in either direction
     #[arg(long, value_name = "MS", conflicts_with = "node_binary", help_heading = "Nodes")]

@@ -8,12 +8,14 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::direct::{ALIGNMENT, DirectFile};
+use super::read_ahead::ReadAhead;
 use crate::{FileId, FileSystem, StoreError};
 
 const MAX_OPEN_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(96).unwrap();
@@ -21,13 +23,17 @@ const MAX_OPEN_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(96).unwrap();
 const MAX_READ_GAP: u64 = 4096;
 /// A smaller append is not padded, which would waste more than a fifth of its space on average.
 const MIN_PADDED_SIZE: u64 = 8192;
+/// After an append of this size the next one is padded too, so that a busy log stays aligned.
+const BUSY_APPEND_SIZE: u64 = 32 << 10;
 
 /// A locked directory. The lock ends when this value is dropped or the process exits.
 pub struct DiskFileSystem {
     path: PathBuf,
     directory: File,
     is_writable: bool,
-    has_direct_writes: bool,
+    has_direct_writes: AtomicBool,
+    last_append_size: AtomicU64,
+    read_ahead: Option<Mutex<ReadAhead>>,
     /// The file of the last direct write.
     direct_file: Mutex<Option<(FileId, DirectFile)>>,
     open_files: Mutex<LruCache<FileId, Arc<File>>>,
@@ -54,7 +60,9 @@ impl DiskFileSystem {
                 path,
                 directory,
                 is_writable: false,
-                has_direct_writes: false,
+                has_direct_writes: false.into(),
+                last_append_size: 0.into(),
+                read_ahead: None,
                 direct_file: Mutex::default(),
                 open_files: LruCache::new(MAX_OPEN_FILE_COUNT).into(),
             }),
@@ -63,12 +71,10 @@ impl DiskFileSystem {
         }
     }
 
-    /// Makes appends bypass the page cache on Linux, which saves 4 to 12 µs of CPU per message at peak load.
-    ///
-    /// It is off by default, because every message that a returning peer requests then costs a disk read on the engine
-    /// thread. Turn it on with a local NVMe disk and scarce CPU. See `journal/storage-write-path.md`.
-    pub fn with_direct_writes(self, has_direct_writes: bool) -> Self {
-        Self { has_direct_writes, ..self }
+    /// Makes large appends bypass the page cache on Linux, unless the file system refuses `O_DIRECT`.
+    pub fn with_direct_writes(self, has_direct_writes: bool) -> Result<Self, StoreError> {
+        let read_ahead = has_direct_writes.then(ReadAhead::start).transpose()?.map(Mutex::new);
+        Ok(Self { has_direct_writes: has_direct_writes.into(), read_ahead, ..self })
     }
 
     fn write_direct(&self, file: FileId, offset: u64, size: usize, chunks: &[Bytes]) -> io::Result<()> {
@@ -84,7 +90,12 @@ impl DiskFileSystem {
         self.path.join(file.to_string())
     }
 
-    fn use_file<T>(&self, file: FileId, create: bool, operation: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+    fn use_file<T>(
+        &self,
+        file: FileId,
+        create: bool,
+        operation: impl FnOnce(&Arc<File>) -> io::Result<T>,
+    ) -> io::Result<T> {
         let open_file = || {
             let mut options = File::options();
             options
@@ -114,7 +125,12 @@ impl FileSystem for DiskFileSystem {
 
     fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
         let mut buffer = vec![0; (range.end - range.start) as usize];
-        self.use_file(file, false, |handle| handle.read_exact_at(&mut buffer, range.start))?;
+        self.use_file(file, false, |handle| {
+            if let Some(read_ahead) = &self.read_ahead {
+                read_ahead.lock().record_read(file, handle, range.start);
+            }
+            handle.read_exact_at(&mut buffer, range.start)
+        })?;
         Ok(buffer.into())
     }
 
@@ -138,10 +154,19 @@ impl FileSystem for DiskFileSystem {
     fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {
         let size: usize = chunks.iter().map(Bytes::len).sum();
         let is_aligned = offset.is_multiple_of(ALIGNMENT as u64) && size.is_multiple_of(ALIGNMENT);
-        if self.has_direct_writes && is_aligned && matches!(file, FileId::Segment(_)) {
-            return self
-                .write_direct(file, offset, size, chunks)
-                .map_err(|error| add_path(error, &self.get_path(file)));
+        if let (Some(read_ahead), FileId::Segment(_)) = (&self.read_ahead, file) {
+            read_ahead.lock().record_write(file, offset..offset + size as u64);
+            self.last_append_size.store(size as u64, Relaxed);
+            if is_aligned && self.has_direct_writes.load(Relaxed) {
+                match self.write_direct(file, offset, size, chunks) {
+                    // `EINVAL`: the file system has no direct I/O, or needs a larger alignment.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                        tracing::info!(%error, "direct writes are refused; the log uses the page cache");
+                        self.has_direct_writes.store(false, Relaxed);
+                    }
+                    result => return result.map_err(|error| add_path(error, &self.get_path(file))),
+                }
+            }
         }
         let mut slices: Vec<_> =
             chunks.iter().filter(|chunk| !chunk.is_empty()).map(|chunk| IoSlice::new(chunk)).collect();
@@ -160,7 +185,8 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn get_padding_size(&self, range: Range<u64>) -> u64 {
-        let is_padded = self.has_direct_writes && range.end - range.start >= MIN_PADDED_SIZE;
+        let is_padded = self.has_direct_writes.load(Relaxed)
+            && (range.end - range.start >= MIN_PADDED_SIZE || self.last_append_size.load(Relaxed) >= BUSY_APPEND_SIZE);
         if is_padded { range.end.next_multiple_of(ALIGNMENT as u64) - range.end } else { 0 }
     }
 
@@ -169,7 +195,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_file(&self, file: FileId) -> io::Result<()> {
-        self.use_file(file, false, File::sync_data)
+        self.use_file(file, false, |handle| handle.sync_data())
     }
 
     fn rename_file(&self, source: FileId, target: FileId) -> io::Result<()> {

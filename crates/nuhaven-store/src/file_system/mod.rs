@@ -4,6 +4,7 @@ mod direct;
 pub mod disk;
 #[cfg(feature = "simulation")]
 pub mod memory;
+mod read_ahead;
 
 use std::{collections::BTreeMap, fmt, io, ops::Range};
 

@@ -120,9 +120,7 @@ impl Flusher {
 
         let mut state = self.shared.state.write();
         assert!(state.apply_block(size, block.records), "the flusher writes only valid records");
-        for (offset, message) in block.messages {
-            state.cache.push(offset + data_offset, message);
-        }
+        state.cache_messages(block.messages.into_iter().map(|(offset, message)| (offset + data_offset, message)));
         drop(state);
         self.repair_messages(&block.repairs)
     }

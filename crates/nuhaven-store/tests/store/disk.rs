@@ -56,7 +56,8 @@ fn run_concurrent_handles(has_direct_writes: bool) {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let config = Config { max_bytes: 1 << 20, segment_size: 32 << 10, ..Config::new(1) };
     let (mut writer, mut flusher, reader, _) =
-        open(DiskFileSystem::open(directory.path()).unwrap().with_direct_writes(has_direct_writes), config).unwrap();
+        open(DiskFileSystem::open(directory.path()).unwrap().with_direct_writes(has_direct_writes).unwrap(), config)
+            .unwrap();
     let (messages, open_message) = (&create_chain(0, 0..2000, 1000), &create_chain(1, 0..1, 1000)[0]);
     std::thread::scope(|scope| {
         let disk_thread = scope.spawn(move || {

@@ -60,7 +60,8 @@ pub struct BenchNodeArguments {
     #[arg(long, default_value_t = 0.0, value_name = "M")]
     uplink_mbit: f64,
     /// Let the log bypass the page cache
-    #[arg(long)]
+    #[arg(long, value_name = "BOOL")]
+    #[arg(default_value_t = true, default_missing_value = "true", num_args = 0..=1, action = clap::ArgAction::Set)]
     direct_writes: bool,
     /// Stop the node for this long with SIGSTOP when the measurement starts
     #[arg(long, value_name = "MS")]
