@@ -56,25 +56,23 @@ fn main() {
     let keys: Vec<_> = (0..MEMBER_COUNT).map(|_| NodeKey::from_seed(rng.random())).collect();
     let forger = NodeKey::from_seed(rng.random());
     let senders = WeightedIndex::new((1..=MEMBER_COUNT).map(|rank| 1.0 / rank as f64)).expect("weights are positive");
-    let mut names = vec!["ed25519-zebra"];
-    let mut verifiers: Vec<Box<dyn Verifier>> = vec![Box::new(ZebraVerifier(ChaCha12Rng::seed_from_u64(2)))];
-    for (name, verifier) in BatchVerifier::list_supported(rng.random()) {
-        names.push(name);
-        verifiers.push(Box::new(verifier));
-    }
+    let mut verifiers: [Box<dyn Verifier>; 3] = [
+        Box::new(ZebraVerifier(ChaCha12Rng::seed_from_u64(2))),
+        Box::new(BatchVerifier::new_portable(rng.random())),
+        Box::new(BatchVerifier::new(rng.random())),
+    ];
     let first_items: Vec<_> = keys.iter().map(|key| (key.public_keys().signing, sign_header(key, &mut rng))).collect();
     let cold =
-        verifiers.iter_mut().map(|verifier| measure_micros(&mut **verifier, &first_items, 40, &[true; MEMBER_COUNT]));
+        verifiers.each_mut().map(|verifier| measure_micros(&mut **verifier, &first_items, 40, &[true; MEMBER_COUNT]));
     println!("Median (minimum-maximum) of {ROUND_COUNT} alternating rounds\n");
-    println!("| Batch size | Invalid | {} |\n|{}", names.join(" | "), "---|".repeat(2 + names.len()));
-    let cells: Vec<_> = cold.map(|micros| format!("{micros:.2}")).collect();
-    println!("| 40, uncached distinct keys, one round | 0 | {} |", cells.join(" | "));
+    println!("| Batch size | Invalid | ed25519-zebra | Portable | Selected |\n|---|---|---|---|---|");
+    println!("| 40, uncached distinct keys, one round | 0 | {:.2} | {:.2} | {:.2} |", cold[0], cold[1], cold[2]);
 
     for (batch_size, invalid_count) in
         [(1, 0), (2, 0), (5, 0), (10, 0), (20, 0), (40, 0), (60, 0), (240, 0), (40, 1), (40, 8), (40, 40)]
     {
         let expected: Vec<bool> = (0..SIGNATURE_COUNT).map(|index| index % batch_size >= invalid_count).collect();
-        let mut timings = vec![[0.0; ROUND_COUNT]; verifiers.len()];
+        let mut timings = [[0.0; ROUND_COUNT]; 3];
         for round in 0..ROUND_COUNT {
             let create_item = |is_valid: &bool| {
                 let sender = rng.sample(&senders);
@@ -85,10 +83,10 @@ fn main() {
                 timings[round] = measure_micros(&mut **verifier, &items, batch_size, &expected);
             }
         }
-        let cells = timings.into_iter().map(|mut timings| {
+        let cells = timings.map(|mut timings| {
             timings.sort_by(f64::total_cmp);
             format!("{:.2} ({:.2}-{:.2})", timings[ROUND_COUNT / 2], timings[0], timings[ROUND_COUNT - 1])
         });
-        println!("| {batch_size} | {invalid_count} | {} |", cells.collect::<Vec<_>>().join(" | "));
+        println!("| {batch_size} | {invalid_count} | {} |", cells.join(" | "));
     }
 }

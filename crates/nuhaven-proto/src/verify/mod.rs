@@ -1,14 +1,14 @@
 //! Signature and payload verification.
 
 mod batch;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod portable;
 #[cfg(test)]
 mod tests;
-#[cfg(target_arch = "x86_64")]
-mod vector;
 
 use crate::message::{Header, Message};
-use batch::{Backend, Batcher, SignedId, VerifyBatch};
+use batch::{Batcher, SignedId, VerifyBatch};
 
 /// The engine's cryptographic checks. The simulator substitutes an implementation that shares results among nodes.
 pub trait Verifier: Send {
@@ -28,23 +28,16 @@ pub struct BatchVerifier {
 impl BatchVerifier {
     /// Selects the fastest back end that the processor supports. `seed` must be unpredictable to other members.
     pub fn new(seed: [u8; 32]) -> Self {
-        Self::list_supported(seed).pop().expect("the portable back end runs on every processor").1
+        #[cfg(target_arch = "x86_64")]
+        if let Some(backend) = ifma::Ifma::detect() {
+            return Self { batcher: Box::new(Batcher::new(backend, seed)) };
+        }
+        Self::new_portable(seed)
     }
 
-    /// Returns the name and a verifier of each back end that the processor supports, the slowest first.
-    pub fn list_supported(seed: [u8; 32]) -> Vec<(&'static str, Self)> {
-        let verifiers = [
-            Some(("portable", Self::from_backend(portable::Portable, seed))),
-            #[cfg(target_arch = "x86_64")]
-            vector::avx2::VectorBackend::detect().map(|backend| ("AVX2", Self::from_backend(backend, seed))),
-            #[cfg(target_arch = "x86_64")]
-            vector::ifma::VectorBackend::detect().map(|backend| ("IFMA", Self::from_backend(backend, seed))),
-        ];
-        verifiers.into_iter().flatten().collect()
-    }
-
-    fn from_backend(backend: impl Backend + 'static, seed: [u8; 32]) -> Self {
-        Self { batcher: Box::new(Batcher::new(backend, seed)) }
+    /// Uses the group arithmetic of `curve25519-dalek` on every processor.
+    pub fn new_portable(seed: [u8; 32]) -> Self {
+        Self { batcher: Box::new(Batcher::new(portable::Portable, seed)) }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Differential tests of all back ends against `ed25519-zebra`, the reference implementation of ZIP 215.
+//! Differential tests of both back ends against `ed25519-zebra`, the reference implementation of ZIP 215.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY};
@@ -20,10 +20,10 @@ fn assert_matches_reference(items: &[SignedId]) -> usize {
     let expected: Vec<bool> = items.iter().map(verify_with_reference).collect();
     for batch_size in [1, 2, 7, 8, 9, 41, 600] {
         let seed = [batch_size as u8; 32];
-        for (name, mut verifier) in BatchVerifier::list_supported(seed) {
+        for mut verifier in [BatchVerifier::new(seed), BatchVerifier::new_portable(seed)] {
             let actual: Vec<bool> =
                 items.chunks(batch_size).flat_map(|batch| verifier.batcher.verify_batch(batch)).collect();
-            assert_eq!(actual, expected, "back end {name}, batch_size {batch_size}");
+            assert_eq!(actual, expected, "batch_size {batch_size}");
         }
     }
     expected.iter().filter(|is_valid| **is_valid).count()
@@ -119,7 +119,7 @@ fn every_flipped_bit_is_located_among_valid_signatures() {
 #[ignore = "takes several minutes; run it after a change to the group arithmetic"]
 fn million_random_signatures_match_the_reference() {
     let mut rng = ChaCha8Rng::seed_from_u64(6);
-    let (mut verifiers, encodings) = (BatchVerifier::list_supported([6; 32]), list_boundary_encodings());
+    let (mut verifier, encodings) = (BatchVerifier::new([6; 32]), list_boundary_encodings());
     // Returns an encoding and the discrete logarithm of its prime-order part, or zero for a boundary encoding.
     let generate_point = |rng: &mut ChaCha8Rng, boundary_probability| {
         if rng.random_bool(boundary_probability) {
@@ -145,21 +145,20 @@ fn million_random_signatures_match_the_reference() {
                 u8::from(rng.random_bool(fault_probability)) << rng.random_range(0..8);
             batch.push(SignedId { key, id, signature });
         }
-        let expected: Vec<_> = batch.iter().map(verify_with_reference).collect();
-        for (name, verifier) in &mut verifiers {
-            assert_eq!(verifier.batcher.verify_batch(&batch), expected, "back end {name}, {batch:?}");
+        for (item, is_valid) in batch.iter().zip(verifier.batcher.verify_batch(&batch)) {
+            assert_eq!(is_valid, verify_with_reference(item), "{item:?}");
+            counts[usize::from(is_valid)] += 1;
         }
-        expected.into_iter().for_each(|is_valid| counts[usize::from(is_valid)] += 1);
     }
     println!("invalid and valid signatures: {counts:?}");
     assert!(counts.iter().all(|count| *count > 100_000));
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(super) fn compare_sums_with_dalek<Point: Copy, Sum>(
-    backend: &impl Backend<Key = [Point; 2], Point = Point, Sum = Sum>,
-    is_identity: impl Fn(Sum) -> bool,
-) {
+#[test]
+fn vector_arithmetic_matches_dalek_on_boundary_points_and_scalars() {
+    use batch::Backend;
+    let Some(backend) = ifma::Ifma::detect() else { return };
     let mut rng = ChaCha8Rng::seed_from_u64(5);
     let mut encodings = list_boundary_encodings();
     encodings.extend((0..200).map(|_| rng.random::<[u8; 32]>()));
@@ -173,7 +172,8 @@ pub(super) fn compare_sums_with_dalek<Point: Copy, Sum>(
                 let expected = EdwardsPoint::mul_base(&scalar) + reference * scalar + reference * Scalar::from(weight);
                 let inverse = backend.decode_points(&[(-expected).compress().0])[0].unwrap();
                 let sum = backend.sum_products(scalar, &[(scalar, &key)], &[(weight, &key[0]), (1, &inverse)]);
-                assert!(is_identity(sum));
+                // SAFETY: `backend` proves processor support.
+                assert_eq!(unsafe { sum.find_identity_lanes() }, u8::MAX);
             }
         }
     }
