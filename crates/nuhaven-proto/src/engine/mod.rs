@@ -3,7 +3,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | Broadcast rules | `rules`, `delivery`, `evidence`, `table`, `tally` |
-//! | Votes on the wire | `announce`, `binding`, `query`, `stall` |
+//! | Votes on the wire | `announce`, `binding`, `query`, `query_queue`, `stall` |
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `serve` |
 //! | Own messages | `publish`, `outbox` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
@@ -34,6 +34,7 @@ mod publish;
 mod pull;
 mod push_queue;
 mod query;
+mod query_queue;
 mod rate;
 mod recovery;
 mod relay;
@@ -141,6 +142,7 @@ pub struct Engine {
     pulls: pull::Pulls,
     push_queue: push_queue::PushQueue,
     queries: query::Queries,
+    query_queue: query_queue::QueryQueue,
     recovery: Option<recovery::Recovery>,
     relay: relay::Relay,
     signer: publish::Signer,
@@ -210,6 +212,7 @@ impl Engine {
             outbox: Default::default(),
             push_queue: Default::default(),
             queries: Default::default(),
+            query_queue: Default::default(),
             sync: Default::default(),
             cleanup_timer: Default::default(),
         };

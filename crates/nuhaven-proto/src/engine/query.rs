@@ -8,29 +8,14 @@ use smallvec::SmallVec;
 
 use super::Engine;
 use super::ingest::LOOKUP_WORK;
-use super::rate::Timer;
 use super::table::Table;
 use super::tally::{Handle, Voter};
 use crate::params::Thresholds;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
-use crate::wire::{
-    self, GROUP_SIZE, GroupHash, MAX_EXPLICIT_VOTES, MAX_QUERY_SLOTS, Nonce, Packet, Target, VoteQuery, VoteReply,
-};
+use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_EXPLICIT_VOTES, Nonce, Packet, Target, VoteQuery, VoteReply};
 
-/// A query goes to the whole sample, so these intervals bound its packet rate.
-const URGENT_INTERVAL: Duration = Duration::from_millis(250);
-/// On a busy network frames carry nearly all votes. One query costs as many packets as two frames.
-const FRAMES_PER_BUSY_QUERY: u32 = 8;
-/// While a backlog is being fetched, replies may add 1,000 packets per second.
-const FETCHING_INTERVAL_PER_VOTER: Duration = Duration::from_millis(1);
-const MAX_BUSY_QUERY_SLOTS: usize = 128;
-/// The busy limits apply in full from this sample size. A query to a smaller sample costs proportionally fewer
-/// packets, so it may be proportionally more frequent and have proportionally more slots.
-const BUSY_LIMIT_SAMPLE_SIZE: u32 = 512;
-const ROUTINE_INTERVAL: Duration = Duration::from_secs(2);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OUTSTANDING_QUERIES: usize = 64;
-const MAX_QUERIES_PER_INTERVAL: usize = 8;
 /// A slot that a peer queries and this node lacks is pulled from that peer after this delay.
 const HINT_DELAY: Duration = Duration::from_millis(50);
 
@@ -48,10 +33,6 @@ struct OutstandingQuery {
 
 #[derive(Default)]
 pub struct Queries {
-    urgent: VecDeque<Handle>,
-    routine: VecDeque<Handle>,
-    pub urgent_timer: Timer,
-    routine_timer: Timer,
     outstanding: VecDeque<OutstandingQuery>,
 }
 
@@ -83,101 +64,17 @@ fn try_count_group(
 }
 
 impl Engine {
-    pub(super) fn queue_query(&mut self, handle: Handle, is_urgent: bool) {
-        let stall = &mut self.table[handle].stall;
-        if is_urgent && !stall.is_urgent {
-            self.queries.urgent.push_back(handle);
-        } else if !stall.is_queued {
-            self.queries.routine.push_back(handle);
-        }
-        stall.is_queued = true;
-        stall.is_urgent |= is_urgent;
-    }
-
-    pub(super) fn poll_queries(&mut self) {
-        let is_routine_due = self.now >= self.queries.routine_timer.due_at && !self.queries.routine.is_empty();
-        if self.now < self.queries.urgent_timer.due_at || (self.queries.urgent.is_empty() && !is_routine_due) {
-            return;
-        }
-        // Slow answers indicate overload, which more queries would deepen.
+    /// Slow answers indicate overload, which more queries would deepen.
+    pub(super) fn is_awaiting_replies(&self) -> bool {
         let Thresholds { commit_threshold, feedback_threshold, .. } = self.thresholds();
-        let reply_count =
-            usize::from(if self.catch_up.has_large_backlog { feedback_threshold } else { commit_threshold });
-        if self
-            .queries
-            .outstanding
-            .back()
-            .is_some_and(|query| query.responders.len() < reply_count && self.now < query.sent_at + QUERY_TIMEOUT)
-        {
-            return;
-        }
-        let mut transmission_time = Duration::ZERO;
-        for query_index in 0..MAX_QUERIES_PER_INTERVAL {
-            let slots = self.take_query_slots(is_routine_due && query_index == 0);
-            if slots.is_empty() {
-                break;
-            }
-            let byte_count = self.send_query(slots);
-            transmission_time +=
-                Duration::from_secs_f64(2.0 * byte_count as f64 / self.settings.uplink_bytes_per_second as f64);
-            let mut interval = URGENT_INTERVAL.min(self.vote_interval() * 2);
-            let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
-            if is_busy {
-                interval = interval.max(self.get_busy_query_interval());
-            } else if self.fetcher.len() > 0 {
-                interval = interval.max(FETCHING_INTERVAL_PER_VOTER * self.voters.len() as u32);
-            }
-            self.queries.urgent_timer.due_at = self.now + interval.max(transmission_time);
-            if transmission_time >= interval || is_busy {
-                break;
-            }
-        }
-        if is_routine_due {
-            self.queries.routine_timer.due_at =
-                self.now + ROUTINE_INTERVAL.max(transmission_time * 10).max(self.get_busy_query_interval() * 3);
-        }
-    }
-
-    fn get_busy_query_interval(&self) -> Duration {
-        (self.vote_interval() + self.get_overload_delay()) * FRAMES_PER_BUSY_QUERY / self.get_busy_limit_factor()
-    }
-
-    fn get_busy_limit_factor(&self) -> u32 {
-        (BUSY_LIMIT_SAMPLE_SIZE / u32::from(self.thresholds().sample_size).max(1)).max(1)
-    }
-
-    fn take_query_slots(&mut self, includes_routine: bool) -> Vec<Slot> {
-        let mut slots = Vec::new();
-        let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
-        let max_busy_slots = MAX_QUERY_SLOTS.min(MAX_BUSY_QUERY_SLOTS * self.get_busy_limit_factor() as usize);
-        while slots.len() < if is_busy { max_busy_slots } else { MAX_QUERY_SLOTS } {
-            let includes_routine = includes_routine && slots.len() < MAX_QUERY_SLOTS / 8;
-            let Queries { urgent, routine, .. } = &mut self.queries;
-            let Some(handle) = urgent.pop_front().or_else(|| routine.pop_front_if(|_| includes_routine)) else { break };
-            let Some(entry) = self.table.get_mut(handle).filter(|entry| entry.stall.is_queued) else { continue };
-            (entry.stall.is_queued, entry.stall.is_urgent, entry.stall.queried_at) = (false, false, self.now);
-            entry.stall.query_count += 1;
-            let slot = entry.slot();
-            if entry.is_decided || entry.is_closed || entry.is_unsynced {
-                continue;
-            }
-            // The decision of a backlog message decides its ancestors, so only the end of a run is queried at first.
-            let successor = slot.with_index(slot.index() + 1);
-            let is_covered = entry.stall.query_count == 1
-                && successor != slot
-                && self.catch_up.is_target(successor)
-                && self.table.find_by_slot(successor).is_some_and(|handle| self.table[handle].has_body());
-            if !is_covered {
-                slots.push(slot);
-            }
-        }
-        slots.sort_unstable();
-        slots.dedup();
-        slots
+        let reply_count = if self.catch_up.has_large_backlog { feedback_threshold } else { commit_threshold };
+        self.queries.outstanding.back().is_some_and(|query| {
+            query.responders.len() < reply_count.into() && self.now < query.sent_at + QUERY_TIMEOUT
+        })
     }
 
     /// Returns the number of bytes sent.
-    fn send_query(&mut self, slots: Vec<Slot>) -> usize {
+    pub(super) fn send_query(&mut self, slots: Vec<Slot>) -> usize {
         let salt = self.rng.random();
         let bytes = Packet::VoteQuery(VoteQuery { salt, slots: slots.clone(), is_explicit: false }).encode();
         let peers: Vec<_> =
@@ -224,7 +121,8 @@ impl Engine {
                 }
                 if !self.frontier.contains(slot)
                     && self.is_echo_allowed(slot)
-                    && !self.admission.is_throttled(self.now, slot.sender)
+                    && (!self.admission.is_throttled(self.now, slot.sender)
+                        || slot.index() == self.frontier.get_next_index(slot))
                 {
                     self.record_slot_hint(peer, slot, HINT_DELAY);
                 }

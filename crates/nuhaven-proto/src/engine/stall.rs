@@ -8,11 +8,15 @@ use crate::storage::Record;
 use crate::types::Votes;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(300);
+/// Checks run in FIFO order, so one that overload has delayed also delays all later ones.
+const MAX_CHECK_DELAY: Duration = Duration::from_millis(500);
 /// An entry of this age is queried even if votes still trickle in.
 const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
 /// Queries of an entry are this far apart, or an eighth of its age if that is more.
 const MIN_QUERY_BACKOFF: Duration = Duration::from_millis(600);
 const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);
+/// A sender with an undecided message of this age has the lowest query priority.
+const STUCK_AGE: Duration = Duration::from_secs(4);
 pub const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
 /// An entry that can never be echoed again, and has no ready vote of this node, is dropped at this age.
 const ABANDONED_LIFETIME: Duration = Duration::from_secs(30);
@@ -23,7 +27,7 @@ impl Engine {
     }
 
     fn get_check_interval(&self) -> Duration {
-        MIN_CHECK_INTERVAL.max(self.vote_interval() * 4) + self.get_overload_delay()
+        MIN_CHECK_INTERVAL.max(self.vote_interval() * 4) + self.get_overload_delay().min(MAX_CHECK_DELAY)
     }
 
     pub(super) fn check_stalls(&mut self) {
@@ -91,8 +95,16 @@ impl Engine {
         let ready_count = self.table.tallies.get_counts(handle)[READY];
         let is_ready = ready_count >= self.get_slot_thresholds(slot).feedback_threshold;
         let is_target = self.catch_up.is_target(slot);
+        let is_worth_querying = is_popular || is_target || self.may_be_decided_elsewhere(handle);
         let entry = &mut self.table[handle];
         let age = self.now - entry.created_at;
+        if entry.header.is_some()
+            && !is_target
+            && slot.sender != self.member_id
+            && self.now >= entry.created_at.max(self.degraded_at) + STUCK_AGE
+        {
+            self.query_queue.mark_stuck(self.now, slot.sender);
+        }
         let has_progress = std::mem::replace(&mut entry.stall.vote_total, vote_total) != vote_total;
         // The backoff starts over when a sample member returns, since its votes may be the missing ones.
         let quiet_time = self.now - entry.created_at.max(self.liveness.revived_at);
@@ -102,7 +114,7 @@ impl Engine {
             0 => !has_progress || age >= MAX_UNQUERIED_AGE,
             _ => self.now >= entry.stall.queried_at + backoff,
         };
-        if !is_due || !(entry.is_admitted || !entry.votes.is_empty() || ready_count > 0 || is_popular || is_target) {
+        if !is_due || !is_worth_querying {
             return;
         }
         let needs_body = !entry.has_body() && !entry.votes.is_empty();
@@ -118,6 +130,25 @@ impl Engine {
         if needs_body {
             self.pull_entry(handle);
         }
-        self.queue_query(handle, is_ready || is_target || !self.liveness.is_network_busy);
+        self.queue_query(handle, is_target || (is_ready && !self.table[handle].is_unconfirmed()));
+    }
+
+    /// Returns whether an entry with few votes may have had many in frames that this node missed or could not bind.
+    /// Members pull the queried slots that they lack, so a false id or a blocked descendant must not be queried.
+    fn may_be_decided_elsewhere(&self, handle: Handle) -> bool {
+        let entry = &self.table[handle];
+        let head = entry.slot().with_index(self.frontier.get_next_index(entry.slot()));
+        if self.catch_up.is_target(head) {
+            // Only this node lacks the ancestors.
+            return entry.header.is_some();
+        }
+        let is_behind_stuck_head = head != entry.slot()
+            && head.sender != self.member_id
+            && self.table.find_by_slot(head).is_none_or(|head| self.table[head].is_unconfirmed());
+        let has_ready_vote = self.table.tallies.get_counts(handle)[READY] > 0;
+        !is_behind_stuck_head
+            && (!entry.votes.is_empty()
+                || (entry.is_admitted && entry.dependency.is_none())
+                || (has_ready_vote && (entry.header.is_some() || entry.is_contested)))
     }
 }
