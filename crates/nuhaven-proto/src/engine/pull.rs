@@ -388,6 +388,7 @@ impl Engine {
             (round_trip_time * 3 / 2 + (self.pulls.queue_delay + self.get_overload_delay()) * 2 + TIMEOUT_MARGIN)
                 * (1 + attempt_count.min(12) / 3);
         let pull = self.pulls.by_target.get_mut(&target)?;
+        pull.is_header_only = need == Need::Header;
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
         reschedule(&mut self.pulls.schedule, target, pull, self.now + timeout);
         Some((peers, need))
