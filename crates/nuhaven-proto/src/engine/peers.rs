@@ -43,6 +43,10 @@ impl Reputation {
         now < self.avoided_until
     }
 
+    pub fn is_reliable(&self) -> bool {
+        self.has_served && self.timeout_count == 0
+    }
+
     /// One timeout may be a lost packet, so avoidance starts at a second and grows to minutes.
     pub fn record_timeout(&mut self, now: Duration) {
         if !self.is_avoided(now) {

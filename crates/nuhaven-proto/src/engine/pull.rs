@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
+use super::peers::INITIAL_ROUND_TRIP_TIME;
 use super::rate::{Pacer, Rate};
 use super::tally::{ECHO, Handle};
 use super::{Engine, HashMap};
 use crate::types::{MemberId, MessageRef};
 use crate::wire::{MAX_PULL_TARGETS, Name, Packet, Target};
 
-/// Time from the first claim of an unknown name until its header is pulled, plus one batch interval per hop.
-const HEADER_DELAY: Duration = Duration::from_millis(140);
+/// Time from the first claim of an unknown name until its header is pulled, plus one batch interval per hop and half
+/// a vote interval.
+const HEADER_DELAY: Duration = Duration::from_millis(115);
 /// Time from a header until its payload is pulled, if few members have echoed it.
 const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(150);
 /// Time that a push gets after `feedback_threshold` members have echoed the message.
@@ -22,7 +24,7 @@ const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(30);
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
 const MAX_CLAIMED_PULLS_PER_PEER: u16 = 256;
 /// A member whose claims lead to no header more often than this cannot start pulls.
-const FAILED_CLAIM_RATE: Rate = Rate::new(32.0, 64.0);
+const FAILED_CLAIM_RATE: Rate = Rate::new(4.0, 32.0);
 const CLAIMANT_WORDS: usize = 10;
 /// Entries with one name that a member can create without a signature. Lookups are linear in their total number.
 const MAX_CLAIMED_VERSIONS_PER_PEER: usize = 3;
@@ -53,6 +55,7 @@ pub struct Pull {
     /// Two for each timeout and one for each repeated refusal. Every two double the hedge width.
     failure_weight: u32,
     is_header_only: bool,
+    is_decided: bool,
     /// The members that have not answered the last attempt, and the time of that attempt.
     awaited: SmallVec<[MemberId; MAX_HEDGE_WIDTH]>,
     sent_at: Duration,
@@ -102,9 +105,17 @@ fn reschedule(schedule: &mut BTreeSet<(Duration, Target)>, target: Target, pull:
     pull.due_at = due_at;
 }
 
+/// Returns the word index and the bit of a sample position in [`Pull::claimants`].
+fn locate_claimant(position: u16) -> (usize, u64) {
+    (usize::from(position) / 64 % CLAIMANT_WORDS, 1 << (position % 64))
+}
+
 fn list_targets(reference: MessageRef) -> [Target; 3] {
     [Target::Name(Name::from_slot(reference.slot)), Target::Slot(reference.slot), Target::Exact(reference)]
 }
+
+/// The targets to request, by member and by whether only headers are requested.
+type Requests = BTreeMap<(MemberId, bool), Vec<Target>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Need {
@@ -131,7 +142,8 @@ impl Engine {
 
     /// Records that `peer` voted for names that this node cannot resolve.
     pub(super) fn record_name_claims(&mut self, peer: MemberId, names: impl Iterator<Item = Name>) {
-        let push_delay = HEADER_DELAY + self.settings.batch_interval * 3 + self.get_overload_delay();
+        let push_delay =
+            HEADER_DELAY + self.settings.batch_interval * 3 + self.vote_interval() / 2 + self.get_overload_delay();
         for name in names {
             self.record_name_claim(peer, name, if self.expects_push(name) { push_delay } else { Duration::ZERO });
         }
@@ -189,12 +201,11 @@ impl Engine {
                 pull
             }
         };
-        let position = usize::from(self.sample.get_position(peer));
-        let (word, bit) = (&mut pull.claimants[position / 64 % CLAIMANT_WORDS], 1 << (position % 64));
-        if *word & bit != 0 {
+        let (word_index, bit) = locate_claimant(self.sample.get_position(peer));
+        if pull.claimants[word_index] & bit != 0 {
             return 0;
         }
-        *word |= bit;
+        pull.claimants[word_index] |= bit;
         pull.claim_count += 1;
         if !pull.holders.contains(&peer) {
             if pull.holders.len() == MAX_HOLDER_COUNT {
@@ -226,7 +237,16 @@ impl Engine {
         } else {
             RARE_PAYLOAD_DELAY + self.get_overload_delay()
         };
-        self.pulls.ensure_due(Target::Exact(entry.reference), self.now + delay);
+        let (target, is_decided) = (Target::Exact(entry.reference), entry.is_decided);
+        let response_time = self.pulls.queue_delay * 2 + INITIAL_ROUND_TRIP_TIME;
+        let pull = self.pulls.ensure_due(target, self.now + delay);
+        // Most members hold a decided message, so the backoff from the time when it was scarce ends.
+        if is_decided && !std::mem::replace(&mut pull.is_decided, true) && pull.attempt_count > 0 {
+            pull.attempt_count = 2.min(pull.attempt_count);
+            let due_at = if pull.awaited.is_empty() { self.now } else { pull.sent_at + response_time }.min(pull.due_at);
+            let pull = self.pulls.by_target.get_mut(&target).expect("the pull was just found");
+            reschedule(&mut self.pulls.schedule, target, pull, due_at);
+        }
     }
 
     pub(super) fn pull_damaged(&mut self, reference: MessageRef) {
@@ -280,7 +300,7 @@ impl Engine {
             self.fetcher.remove_slot(entry.slot());
         }
         if is_complete && self.remove_pull(by_slot).is_some() {
-            self.queue_query(handle, !self.liveness.is_network_busy);
+            self.queue_query(handle, false);
         }
         let finished = [by_name, exact].map(|target| self.remove_pull(target));
         let claim_count = finished.iter().flatten().map(|pull| pull.claim_count).max().unwrap_or_default();
@@ -322,10 +342,10 @@ impl Engine {
         if !is_due(&self.pulls, self.now) || !self.pulls.pacer.try_start(self.now, self.settings.batch_interval) {
             return;
         }
-        let mut requests: BTreeMap<(MemberId, bool), Vec<Target>> = BTreeMap::new();
+        let mut requests = Requests::new();
         while is_due(&self.pulls, self.now) {
             let (_, target) = self.pulls.schedule.pop_first().expect("a pull is due");
-            match self.start_attempt(target) {
+            match self.start_attempt(target, &requests) {
                 Some((peers, need)) => peers
                     .into_iter()
                     .for_each(|peer| requests.entry((peer, need == Need::Header)).or_default().push(target)),
@@ -351,14 +371,16 @@ impl Engine {
     }
 
     /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
-    fn start_attempt(&mut self, target: Target) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
+    fn start_attempt(
+        &mut self,
+        target: Target,
+        requests: &Requests,
+    ) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
         let pull = self.pulls.by_target.get_mut(&target)?;
         if let Some(claimant) =
             pull.claimant.filter(|_| pull.attempt_count == 1 && (pull.is_header_only || !pull.awaited.is_empty()))
         {
-            self.peers[claimant]
-                .failed_claims
-                .add(1.0, FAILED_CLAIM_RATE.burst + f64::from(MAX_CLAIMED_PULLS_PER_PEER));
+            self.peers[claimant].failed_claims.add(1.0, FAILED_CLAIM_RATE.burst * 2.0);
         }
         pull.failure_weight += if pull.awaited.is_empty() { (pull.attempt_count > 1).into() } else { 2 };
         let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).min(2));
@@ -382,7 +404,12 @@ impl Engine {
         {
             return None;
         }
-        let peers = self.choose_holders(target, holders, need, attempt_count, width);
+        let peers =
+            match self.find_requested_claimant(target, requests).filter(|_| need == Need::Header && attempt_count == 0)
+            {
+                Some(peer) => smallvec![peer],
+                None => self.choose_holders(target, holders, need, attempt_count, width),
+            };
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
         let timeout =
             (round_trip_time * 3 / 2 + (self.pulls.queue_delay + self.get_overload_delay()) * 2 + TIMEOUT_MARGIN)
@@ -392,6 +419,17 @@ impl Engine {
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
         reschedule(&mut self.pulls.schedule, target, pull, self.now + timeout);
         Some((peers, need))
+    }
+
+    /// Returns a claimant of `target` that serves headers and is asked for others anyway, which saves two packets.
+    fn find_requested_claimant(&self, target: Target, requests: &Requests) -> Option<MemberId> {
+        let claimants = &self.pulls.by_target.get(&target)?.claimants;
+        requests.keys().filter(|(_, is_header_only)| *is_header_only).map(|&(peer, _)| peer).find(|&peer| {
+            let (word_index, bit) = locate_claimant(self.sample.get_position(peer));
+            claimants[word_index] & bit != 0
+                && self.sample.contains(peer)
+                && self.peers[peer].header_reputation.is_reliable()
+        })
     }
 
     fn get_need(&self, target: Target, claim_count: u16) -> Option<Need> {
