@@ -1,8 +1,8 @@
 //! Orders the pushes of a busy relay fairly by sender.
 //!
 //! A sender selects the stripe of a large message, so a coalition can give one stripe several times its share. The
-//! transport's queues are FIFO per child. They are therefore kept short, and the excess waits here, in self-clocked
-//! fair queueing weighted by quota. What is not sent in time is dropped, and the children pull it from all members.
+//! transport's queues are FIFO per child. They are therefore kept short, and the excess waits here, ordered by a
+//! virtual clock per sender. What is not sent in time is dropped, and the children pull it from all members.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,7 +13,9 @@ use super::tally::Handle;
 /// The transport gets this much more data than it sends in two batch intervals.
 const TRANSPORT_QUEUE_MARGIN: Duration = Duration::from_millis(10);
 /// By then the children have pulled the message, so a push would be a duplicate.
-const MAX_QUEUE_TIME: Duration = Duration::from_millis(500);
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(800);
+/// A sender's virtual clock advances by the time that a message takes at this multiple of its quota's byte rate.
+const QUOTA_MULTIPLE: f64 = 2.0;
 
 /// A virtual finish time and the entry.
 type Key = (Duration, Handle);
@@ -23,7 +25,6 @@ pub struct PushQueue {
     /// The size of all copies of each message. Each table entry is queued at most once.
     sizes: BTreeMap<Key, usize>,
     expiry_times: VecDeque<(Duration, Key)>,
-    virtual_time: Duration,
     pub byte_count: usize,
     ready_at: Duration,
 }
@@ -37,10 +38,10 @@ impl PushQueue {
 impl Engine {
     pub(super) fn queue_push(&mut self, handle: Handle, message_size: usize, copy_count: usize) {
         let (sender, queue) = (self.table[handle].slot().sender, &mut self.push_queue);
-        let weight = self.roster.members[sender.index()].quota.bytes_per_second.max(1);
+        let byte_rate = self.roster.members[sender.index()].quota.bytes_per_second.max(1) as f64 * QUOTA_MULTIPLE;
         let finish_time = &mut self.peers[sender].push_finish_time;
-        *finish_time =
-            queue.virtual_time.max(*finish_time) + Duration::from_secs_f64(message_size as f64 / weight as f64);
+        *finish_time = (*finish_time).clamp(self.now, self.now + MAX_QUEUE_TIME)
+            + Duration::from_secs_f64(message_size as f64 / byte_rate);
         queue.sizes.insert((*finish_time, handle), message_size * copy_count);
         queue.expiry_times.push_back((self.now + MAX_QUEUE_TIME, (*finish_time, handle)));
         queue.byte_count += message_size * copy_count;
@@ -56,9 +57,8 @@ impl Engine {
         }
         let max_delay = self.settings.batch_interval * 2 + TRANSPORT_QUEUE_MARGIN;
         while self.estimate_transport_delay() < max_delay
-            && let Some(((finish_time, handle), size)) = self.push_queue.sizes.pop_first()
+            && let Some(((_, handle), size)) = self.push_queue.sizes.pop_first()
         {
-            self.push_queue.virtual_time = finish_time;
             self.push_queue.byte_count -= size;
             self.push_entry(handle);
         }
