@@ -37,11 +37,13 @@ pub struct Process {
     durable_batch: Option<u64>,
     poll_at: Nanos,
     earliest_poll: Nanos,
+    /// Like the daemon, a busy node sleeps until its next batch, and only a completed write interrupts that.
+    sleep_end: Nanos,
 }
 
 impl Process {
     pub fn request_poll(&mut self, time: Nanos) {
-        self.poll_at = self.poll_at.min(time.max(self.earliest_poll));
+        self.poll_at = self.poll_at.min(time.max(self.earliest_poll).max(self.sleep_end));
     }
 
     fn read_clocks(&self, time: Nanos, clock_offset_micros: i64) -> Now {
@@ -145,6 +147,7 @@ impl Node {
             durable_batch: None,
             poll_at: time,
             earliest_poll: time,
+            sleep_end: time,
         });
         self.check_sample();
         Ok(())
@@ -243,6 +246,7 @@ impl Node {
             tracing::error_span!("node", id = self.member.0, at = ?environment.to_schedule_time(time)).entered();
         if process.disk.write_end() <= time {
             process.durable_batch = Some(process.disk.finish_write()?);
+            process.sleep_end = time;
             process.request_poll(time);
         }
         if let Some(client) = &mut self.client {
@@ -303,6 +307,7 @@ impl Node {
             self.first_ready_at = Some(time);
         }
         process.earliest_poll = time + Nanos::from(environment.options.poll_interval_ms) * MILLISECOND;
+        process.sleep_end = process.started_at + to_nanos(process.protocol.engine().next_batch_time());
         process.poll_at = Nanos::MAX;
         process.request_poll(process.started_at.saturating_add(to_nanos(process.protocol.next_deadline())));
         if let Some(client) = &mut self.client {
