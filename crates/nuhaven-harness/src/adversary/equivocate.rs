@@ -113,9 +113,11 @@ impl Equivocations {
             }
             self.started.insert(Name::from_slot(equivocation.slot), equivocation);
         }
+        let mut batches = BTreeMap::<Vec<_>, _>::new();
         for (peer, entries) in entries_by_peer {
             context.counters.increment("equivocation_vote_frames");
-            context.send_votes(peer, &VoteBatch::new(entries, ALL_VOTES));
+            let batch = batches.entry(entries).or_insert_with_key(|entries| VoteBatch::new(entries.clone(), ALL_VOTES));
+            context.send_votes(peer, batch);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{Record, Recovered, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot};
-use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, Writer};
+use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer};
 use parking_lot::Mutex;
 
 use super::monitor::Monitor;
@@ -34,10 +34,11 @@ impl Disk {
         file_system: &MemoryFileSystem,
         config: Config,
         monitor: SharedMonitor,
+        string_pool: StringPool,
     ) -> Result<(Self, Box<dyn Storage>, Recovered), StoreError> {
         let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system.clone(), config)?;
         let committed_batch = Arc::<AtomicU64>::default();
-        let storage = ObservedStorage { writer, committed_batch: committed_batch.clone(), monitor };
+        let storage = ObservedStorage { writer, committed_batch: committed_batch.clone(), monitor, string_pool };
         let disk = Self {
             reader,
             flusher,
@@ -83,6 +84,7 @@ struct ObservedStorage {
     writer: Writer,
     committed_batch: Arc<AtomicU64>,
     monitor: SharedMonitor,
+    string_pool: StringPool,
 }
 
 impl Storage for ObservedStorage {
@@ -90,7 +92,10 @@ impl Storage for ObservedStorage {
         if let Some(monitor) = &self.monitor {
             monitor.lock().handle_record(record, &mut self.writer);
         }
-        self.writer.append(record);
+        match record {
+            Record::Roster(bytes) => self.writer.append(Record::Roster(&self.string_pool.intern_string(bytes))),
+            _ => self.writer.append(record),
+        }
     }
 
     fn commit_batch(&mut self) -> u64 {

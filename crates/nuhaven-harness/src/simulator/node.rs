@@ -116,7 +116,8 @@ impl Node {
             segment_size: options.segment_size.unwrap_or(defaults.segment_size),
             ..defaults
         };
-        let (disk, storage, recovered) = Disk::open(&self.file_system, config, self.monitor.clone())?;
+        let (disk, storage, recovered) =
+            Disk::open(&self.file_system, config, self.monitor.clone(), environment.string_pool.clone())?;
         self.monitor.iter().for_each(|monitor| monitor.lock().handle_start(&recovered));
         let rosters = match recovered.rosters.is_empty() && self.configured_roster.roster().version == 1 {
             true => environment.first_rosters.clone(),

@@ -36,7 +36,7 @@ pub struct Announcer {
     pub subscribers: BTreeMap<MemberId, Duration>,
     pub unsent: Vec<(Handle, Votes)>,
     next_entry: u64,
-    /// The most recent entries, ending at `next_entry`.
+    /// The entries that subscribers retain, ending at `next_entry`.
     entries: VecDeque<MessageRef>,
     next_frame: u64,
     /// The most recent frames, ending at `next_frame`: send time, first entry and encoding.
@@ -105,6 +105,8 @@ impl Engine {
         let oldest_entry = oldest_frame
             .map_or(first_entry, |&(_, entry, _)| entry)
             .max(first_entry.saturating_sub((MAX_RETAINED_ENTRIES - MAX_FRAME_ENTRIES) as u64));
+        let entries = &mut self.announcer.entries;
+        entries.drain(..entries.len().saturating_sub((first_entry - oldest_entry) as usize));
 
         let salt = self.rng.random();
         let (mut names, mut group_sizes, mut group_hashes) = (Vec::new(), Vec::new(), Vec::new());
@@ -116,9 +118,6 @@ impl Engine {
                 names.push(name);
                 self.table[handle].stream_entry = Some(self.announcer.next_entry);
                 self.announcer.next_entry += 1;
-                if self.announcer.entries.len() == MAX_RETAINED_ENTRIES {
-                    self.announcer.entries.pop_front();
-                }
                 self.announcer.entries.push_back(self.table[handle].reference);
             }
         }

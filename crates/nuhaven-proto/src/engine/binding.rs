@@ -7,7 +7,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 
 use super::announce::MAX_RETAINED_FRAMES;
 use super::rate::{Bucket, Rate};
@@ -42,7 +41,7 @@ const MAX_QUEUED_FRAMES: usize = 256;
 const FRAME_BATCH_SIZE: usize = 16;
 const RETRY_BATCH_SIZE: usize = 32;
 const RETIRED_HANDLE_BATCH: usize = 1024;
-const CELL_CAPACITY_STEP: usize = 1024;
+const CELL_CAPACITY_STEP: usize = 512;
 
 /// A bound cell is a [`Handle`]. An unbound one is this flag plus the [`Votes`] received so far.
 const UNBOUND: u32 = Handle::INVALID.0;
@@ -68,7 +67,7 @@ struct Group {
 
 struct UnboundGroup {
     group: Group,
-    names: SmallVec<[Name; GROUP_SIZE]>,
+    names: Box<[Name]>,
     request_at: Duration,
 }
 
@@ -175,7 +174,7 @@ impl VoteStream {
 
     /// Covers the usual number of unbound groups, or the room for them.
     fn prefetch_groups(&self) {
-        prefetch_bytes(self.unbound_groups.as_ptr().cast(), 4 * size_of::<UnboundGroup>());
+        prefetch_bytes(self.unbound_groups.as_ptr().cast(), 8 * size_of::<UnboundGroup>());
     }
 
     #[inline(never)]
@@ -421,11 +420,7 @@ impl Engine {
                 self.binding.mismatched.push_front((peer, group.first_entry));
             }
         }
-        self.get_stream(peer).unbound_groups.push(UnboundGroup {
-            group,
-            names: SmallVec::from_slice(names),
-            request_at,
-        });
+        self.get_stream(peer).unbound_groups.push(UnboundGroup { group, names: names.into(), request_at });
         if self.binding.blocked_key_count > MAX_BLOCKED_KEYS {
             self.prune_blocked_keys();
         }
@@ -470,7 +465,8 @@ impl Engine {
             for &BlockedKey { peer, first_entry, .. } in keys {
                 taken.extend(self.get_stream(peer).take_unbound_group(first_entry).map(|unbound| (peer, unbound)));
             }
-            let groups: Vec<_> = taken.iter().map(|(_, unbound)| (unbound.group, unbound.names.as_slice())).collect();
+            taken.iter().for_each(|(_, unbound)| prefetch_value(&*unbound.names));
+            let groups: Vec<_> = taken.iter().map(|(_, unbound)| (unbound.group, &*unbound.names)).collect();
             for ((peer, unbound), resolution) in taken.iter().zip(resolve_groups(&self.table, &groups)) {
                 self.apply_resolution(*peer, unbound.group, &unbound.names, resolution, unbound.request_at);
             }

@@ -14,6 +14,8 @@ use crate::record::{CHECKSUMS_SIZE, packed_reference};
 const MAX_REFERENCE_TAG: u8 = 2;
 /// A record tag, a length prefix and a reference.
 const TAGGED_REFERENCE_SIZE: usize = 2 + packed_reference::SIZE;
+/// A run of this many bytes without a reference is usually a part of a roster, which every node logs.
+const MIN_POOLED_RUN_SIZE: usize = 1024;
 
 /// Byte strings that the file systems of one simulation share. It releases none before it is dropped.
 #[derive(Clone, Default)]
@@ -47,6 +49,13 @@ impl Strings {
 }
 
 impl StringPool {
+    /// Returns the pool's copy of `bytes`.
+    pub fn intern_string(&self, bytes: &Bytes) -> Bytes {
+        let mut strings = self.0.write();
+        let index = strings.intern_string(bytes.clone());
+        strings.values[index as usize].clone()
+    }
+
     /// Pools everything that looks like a reference. A false match only adds an unused string to the pool.
     pub(super) fn pack_metadata(&self, mut metadata: &[u8]) -> Packed {
         let is_reference = |pair: &[u8]| usize::from(pair[1]) == packed_reference::SIZE && pair[0] <= MAX_REFERENCE_TAG;
@@ -54,6 +63,11 @@ impl StringPool {
         while !metadata.is_empty() {
             let (literal, rest) =
                 metadata.split_at(metadata.windows(2).position(is_reference).unwrap_or(metadata.len()));
+            if literal.len() >= MIN_POOLED_RUN_SIZE {
+                encoder.push_token(&[], literal, || Bytes::copy_from_slice(literal));
+                metadata = rest;
+                continue;
+            }
             let (string, rest) = rest.split_at_checked(TAGGED_REFERENCE_SIZE).unwrap_or((rest, &[]));
             encoder.push_token(literal, string, || Bytes::copy_from_slice(string));
             metadata = rest;
