@@ -113,6 +113,12 @@ impl Attack {
         }
     }
 
+    /// Stops serving the offered messages, and lets honest nodes pass them on.
+    pub fn withdraw_offers(&mut self) {
+        self.offers.clear();
+        self.state.lock().receivers.clear();
+    }
+
     pub fn send_evidence(&mut self, first: &Message, second: &Message, nodes: impl IntoIterator<Item = usize>) {
         let bytes = wire::Packet::Evidence(first.header().bytes().clone(), second.header().bytes().clone()).encode();
         for node in nodes {

@@ -31,6 +31,12 @@ const WINDOW_SECONDS: f64 = 1.5;
 /// Above [`MAX_PENDING_MEMORY`], a sender's limit of admitted messages that open an incarnation.
 const MAX_PENDING_INCARNATIONS: f64 = 2.0;
 
+/// Undelivered messages are exempt from retention. While the admitted ones exceed `retention_bytes` divided by this,
+/// each sender's window is its quota's share of that size, which bounds the total to twice that size.
+const RETENTION_DIVISOR: u64 = 8;
+/// Several seconds of the default budget, so that a share exceeds what its sender's fair rate keeps in flight.
+const MIN_PENDING_BYTE_LIMIT: u64 = 64 << 20;
+
 /// A value for messages and a value for bytes.
 type Pair = [f64; 2];
 
@@ -67,6 +73,10 @@ pub struct Admission {
     /// All admissions, draining at [`UNCONTENDED_SHARE`] of the budget.
     total: [Bucket; 2],
     pending_memory: f64,
+    pending_bytes: f64,
+    pending_byte_limit: f64,
+    /// The time in which all quotas together reach `pending_byte_limit`.
+    pending_share_seconds: f64,
 }
 
 pub fn get_quota_rates(quota: &Quota) -> [Rate; 2] {
@@ -108,11 +118,21 @@ impl Admission {
             overdraft,
             total,
             pending_memory: 0.0,
+            pending_bytes: 0.0,
+            pending_byte_limit: f64::INFINITY,
+            pending_share_seconds: f64::INFINITY,
         }
     }
 
     pub fn grow(&mut self, member_count: usize) {
         self.accounts.resize_with(member_count.max(self.accounts.len()), Account::default);
+    }
+
+    pub fn set_pending_byte_limit(&mut self, roster: &Roster, retention_bytes: u64) {
+        let total_rate: f64 =
+            roster.active_ids().map(|id| roster.members[id.index()].quota.bytes_per_second as f64).sum();
+        self.pending_byte_limit = (retention_bytes / RETENTION_DIVISOR).max(MIN_PENDING_BYTE_LIMIT) as f64;
+        self.pending_share_seconds = self.pending_byte_limit / total_rate;
     }
 
     /// Returns whether the message is within its sender's window, and records the unmet demand if it is not.
@@ -128,6 +148,10 @@ impl Admission {
         let is_above_reduced_window = pending[0] >= quota[0].per_second * WINDOW_SECONDS
             || (header.slot().index() == 0 && account.pending_incarnation_count >= MAX_PENDING_INCARNATIONS);
         if self.pending_memory > MAX_PENDING_MEMORY && is_above_reduced_window && !standing.is_popular {
+            return false;
+        }
+        if self.pending_bytes > self.pending_byte_limit && pending[1] > quota[1].per_second * self.pending_share_seconds
+        {
             return false;
         }
         let has_room = (0..2)
@@ -204,6 +228,7 @@ impl Admission {
     fn add_pending(&mut self, header: &Header, sign: f64) {
         let Account { pending, pending_incarnation_count, .. } = &mut self.accounts[header.slot().sender.index()];
         *pending_incarnation_count += sign * f64::from(header.slot().index() == 0);
+        self.pending_bytes += sign * header.message_size() as f64;
         self.pending_memory += sign * (ENTRY_OVERHEAD + header.bytes().len()) as f64;
         pending.iter_mut().zip(get_cost(header)).for_each(|(pending, cost)| *pending += sign * cost);
     }

@@ -51,6 +51,7 @@ impl Engine {
         } else {
             self.charge_entry(handle, owner);
             self.schedule_stall_check(handle);
+            self.load_abandoned(handle);
         }
         Some(handle)
     }

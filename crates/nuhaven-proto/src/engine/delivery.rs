@@ -82,6 +82,7 @@ impl Engine {
 
     fn handle_frontier_advance(&mut self, first: Slot, last: Slot) {
         self.wake_dependents(first, last);
+        self.remove_abandoned(first, last);
         self.catch_up.record_progress(self.now, last);
         self.fetcher.remove_range(first, last);
         self.peers[last.sender].delivered_at = self.now;

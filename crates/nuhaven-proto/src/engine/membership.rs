@@ -128,6 +128,7 @@ impl Engine {
         self.peers.grow(member_count);
         self.cache.grow(member_count);
         self.admission.grow(member_count);
+        self.admission.set_pending_byte_limit(&self.roster, self.settings.retention_bytes);
     }
 
     fn handle_new_roster(&mut self, signed: &SignedRoster) {

@@ -7,9 +7,10 @@
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `serve` |
 //! | Own messages | `publish`, `outbox` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
-//! | Bounds | `budget`, `cache`, `peers`, `rate` |
+//! | Bounds | `abandoned`, `budget`, `cache`, `peers`, `rate` |
 //! | Rosters | `membership`, `revocation` |
 
+mod abandoned;
 mod announce;
 mod api;
 mod binding;
@@ -128,6 +129,7 @@ pub struct Engine {
     damaged: BTreeSet<MessageRef>,
     evidence: evidence::EvidenceSet,
 
+    abandoned: abandoned::Abandoned,
     admission: budget::Admission,
     announcer: announce::Announcer,
     binding: binding::Binding,
@@ -157,7 +159,7 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(now: Now, setup: Setup) -> Result<Self, StartError> {
-        let Setup { settings, key, rosters, recovered, storage, verifier, seed } = setup;
+        let Setup { settings, key, rosters, mut recovered, storage, verifier, seed } = setup;
         let roster = rosters.current().roster().clone();
         let public_keys = key.public_keys();
         let member_index = roster.members.iter().position(|member| member.keys == public_keys);
@@ -202,6 +204,7 @@ impl Engine {
             stall_checks: Default::default(),
             damaged: Default::default(),
             evidence: Default::default(),
+            abandoned: Default::default(),
             announcer: Default::default(),
             cache: Default::default(),
             catch_up: Default::default(),
@@ -229,6 +232,7 @@ impl Engine {
                 engine.evidence.insert(key, evidence);
             }
         }
+        engine.restore_abandoned(&mut recovered.messages, &mut recovered.votes);
         engine.restore_entries(recovered.messages, recovered.votes);
         engine.start_round();
         engine.maintain_parents();

@@ -163,6 +163,7 @@ impl Engine {
         entries
             .filter(|entry| !entry.durable_votes.is_empty())
             .map(|entry| (entry.reference, entry.durable_votes))
+            .chain(self.abandoned.iter_versions(slot).filter(|&(reference, _)| self.table.find(reference).is_none()))
             .collect()
     }
 

@@ -46,7 +46,9 @@ impl Engine {
         }
         self.try_echo(handle);
         if counts[READY] >= thresholds.feedback_threshold
-            || (counts[ECHO] >= thresholds.echo_threshold && !self.has_other_version(handle))
+            || (counts[ECHO] >= thresholds.echo_threshold
+                && !self.has_other_version(handle)
+                && !self.has_too_many_abandoned(self.table[handle].slot()))
         {
             self.cast_votes(handle, Votes::READY);
         }
@@ -162,6 +164,7 @@ impl Engine {
     fn has_other_version(&self, handle: Handle) -> bool {
         let slot = self.table[handle].slot();
         self.evidence.covers_slot(slot)
+            || self.abandoned.iter_versions(slot).any(|(other, _)| other != self.table[handle].reference)
             || self.table.get_versions(slot).iter().filter(|&&other| other != handle).any(|&other| {
                 let other = &self.table[other];
                 other.header.is_some() || other.is_decided || !other.votes.is_empty()

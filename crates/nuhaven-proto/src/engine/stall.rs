@@ -18,7 +18,7 @@ const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);
 /// A sender with an undecided message of this age has the lowest query priority.
 const STUCK_AGE: Duration = Duration::from_secs(4);
 pub const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
-/// An entry that can never be echoed again, and has no ready vote of this node, is dropped at this age.
+/// An entry that can never be echoed again is dropped at this age, or unloaded if this node is ready for it.
 const ABANDONED_LIFETIME: Duration = Duration::from_secs(30);
 
 impl Engine {
@@ -41,8 +41,10 @@ impl Engine {
     }
 
     fn try_drop_entry(&mut self, handle: Handle) -> bool {
+        let reference = self.table[handle].reference;
+        let is_recorded = self.try_record_abandoned(reference, self.table[handle].durable_votes);
         let entry = &self.table[handle];
-        let (age, reference) = (self.now - entry.created_at, entry.reference);
+        let age = self.now - entry.created_at;
         if age < EVICTABLE_LIFETIME || entry.is_decided || self.catch_up.is_target(reference.slot) {
             return false;
         }
@@ -54,13 +56,13 @@ impl Engine {
             return false;
         }
         let is_abandoned = age >= ABANDONED_LIFETIME
-            && entry.votes.without(Votes::ECHO).is_empty()
+            && (entry.votes.without(Votes::ECHO).is_empty() || (is_recorded && self.can_unload_entry(handle)))
             && !self.is_echo_allowed(reference.slot)
             && self.find_pending(reference.id).is_none();
         if entry.cache_charge.is_none() && !is_abandoned {
             return false;
         }
-        if entry.cache_charge.is_none() {
+        if entry.cache_charge.is_none() && !is_recorded {
             self.storage.append(Record::Discard(reference));
             self.commits.has_records = true;
         }
@@ -93,7 +95,8 @@ impl Engine {
         }
         let (vote_total, is_popular) = (self.table.tallies.get_vote_total(handle), self.is_popular(handle));
         let ready_count = self.table.tallies.get_counts(handle)[READY];
-        let is_ready = ready_count >= self.get_slot_thresholds(slot).feedback_threshold;
+        let feedback_threshold = self.get_slot_thresholds(slot).feedback_threshold;
+        let is_ready = ready_count >= feedback_threshold;
         let is_target = self.catch_up.is_target(slot);
         let is_worth_querying = is_popular || is_target || self.may_be_decided_elsewhere(handle);
         let entry = &mut self.table[handle];
@@ -130,7 +133,9 @@ impl Engine {
         if needs_body {
             self.pull_entry(handle);
         }
-        self.queue_query(handle, is_target || (is_ready && !self.table[handle].is_unconfirmed()));
+        // In a large sample, the Byzantine members alone rarely reach this count.
+        let has_support = ready_count > feedback_threshold / 4 * 3;
+        self.queue_query(handle, is_target || (has_support && !self.table[handle].is_unconfirmed()));
     }
 
     /// Returns whether an entry with few votes may have had many in frames that this node missed or could not bind.
