@@ -7,6 +7,9 @@ use smallvec::SmallVec;
 
 use crate::types::{MemberId, MessageId, Slot};
 
+/// The number of senders by which the capacity of a [`Frontier`] grows.
+const CAPACITY_STEP: usize = 128;
+
 /// The delivered prefix of one incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chain {
@@ -65,6 +68,8 @@ impl Frontier {
 
     fn insert_chain(&mut self, chain: Chain) {
         let sender_index = chain.last.sender.index();
+        self.senders
+            .reserve_exact((sender_index + 1).next_multiple_of(CAPACITY_STEP).saturating_sub(self.senders.len()));
         self.senders.resize_with(self.senders.len().max(sender_index + 1), SmallVec::new);
         let chains = &mut self.senders[sender_index];
         match search_chains(chains, chain.last) {

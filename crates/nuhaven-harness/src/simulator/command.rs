@@ -54,6 +54,8 @@ pub fn run_command(arguments: &Arguments, is_json: bool) -> anyhow::Result<ExitC
     if let Some(count) = arguments.schedules {
         return run_schedules(arguments.scenario.seed, count.get(), is_json);
     }
+    // The heap grows until the run ends, so returning free pages to the kernel would only cause page faults.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let started_at = Instant::now();
     let mut simulation = Simulation::new(Scenario::new(&arguments.scenario)?, arguments.options.clone())?;
     let duration: Duration = simulation.scenario().duration;

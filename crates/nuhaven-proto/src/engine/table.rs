@@ -109,6 +109,12 @@ impl Entry {
     }
 }
 
+/// A few senders share each tree of slots, which keeps the trees shallow and their nodes filled.
+fn get_tree_index(slot: Slot) -> usize {
+    const SENDERS_PER_TREE: usize = 8;
+    slot.sender.index() / SENDERS_PER_TREE
+}
+
 pub struct Table {
     pub tallies: Tallies,
     /// Indexed like `entries`. Binding reads only these.
@@ -116,7 +122,7 @@ pub struct Table {
     /// Indexed like `entries`.
     slots: Vec<(Seq, Handle)>,
     entries: ChunkedVec<Entry>,
-    /// Indexed by sender, which keeps the trees shallow.
+    /// Indexed by [`get_tree_index`].
     by_slot: Vec<BTreeMap<Slot, Versions>>,
     by_name: NameIndex,
     /// All entries of each name that has several, in slot order.
@@ -159,8 +165,8 @@ impl Table {
             self.slots[handle.index()] = (slot.seq, handle);
         }
         self.entries.set_item(handle.index(), entry);
-        self.by_slot.resize_with(self.by_slot.len().max(slot.sender.index() + 1), BTreeMap::new);
-        self.by_slot[slot.sender.index()].entry(slot).or_default().push(handle);
+        self.by_slot.resize_with(self.by_slot.len().max(get_tree_index(slot) + 1), BTreeMap::new);
+        self.by_slot[get_tree_index(slot)].entry(slot).or_default().push(handle);
         let name = Name::from_slot(slot);
         if let Some(present) = self.by_name.get(name) {
             let handles = self.ambiguous.entry(name).or_insert_with(|| Versions::from_slice(&[present]));
@@ -173,7 +179,7 @@ impl Table {
     pub fn remove(&mut self, handle: Handle) {
         let slot = std::mem::take(&mut self[handle]).slot();
         self.tallies.free(handle);
-        let by_slot = &mut self.by_slot[slot.sender.index()];
+        let by_slot = &mut self.by_slot[get_tree_index(slot)];
         let versions = by_slot.get_mut(&slot).expect("every entry is indexed by slot");
         versions.retain(|version| *version != handle);
         if versions.is_empty() {
@@ -212,7 +218,7 @@ impl Table {
             let found = self.by_name.get(name).map(|handle| &self.slots[handle.index()]);
             return found.filter(|(seq, _)| *seq == slot.seq).map_or(&[], |(_, handle)| std::slice::from_ref(handle));
         }
-        self.by_slot.get(slot.sender.index()).and_then(|by_slot| by_slot.get(&slot)).map_or(&[], Versions::as_slice)
+        self.by_slot.get(get_tree_index(slot)).and_then(|by_slot| by_slot.get(&slot)).map_or(&[], Versions::as_slice)
     }
 
     pub fn find(&self, reference: MessageRef) -> Option<Handle> {
@@ -269,13 +275,13 @@ impl Table {
 
     pub fn range(&self, slots: impl RangeBounds<Slot>) -> impl DoubleEndedIterator<Item = Handle> + '_ {
         let bounds = (slots.start_bound().cloned(), slots.end_bound().cloned());
-        let get_sender_index = |bound: Bound<Slot>| match bound {
-            Bound::Included(slot) | Bound::Excluded(slot) => Some(slot.sender.index()),
+        let get_bound_index = |bound: Bound<Slot>| match bound {
+            Bound::Included(slot) | Bound::Excluded(slot) => Some(get_tree_index(slot)),
             Bound::Unbounded => None,
         };
-        let senders = self.by_slot.iter().take(get_sender_index(bounds.1).map_or(usize::MAX, |index| index + 1));
-        let senders = senders.skip(get_sender_index(bounds.0).unwrap_or(0));
-        senders.flat_map(move |by_slot| by_slot.range(bounds)).flat_map(|(_, versions)| versions.iter().copied())
+        let trees = self.by_slot.iter().take(get_bound_index(bounds.1).map_or(usize::MAX, |index| index + 1));
+        let trees = trees.skip(get_bound_index(bounds.0).unwrap_or(0));
+        trees.flat_map(move |by_slot| by_slot.range(bounds)).flat_map(|(_, versions)| versions.iter().copied())
     }
 }
 
