@@ -53,6 +53,11 @@ impl Cipher {
         self.next_nonce
     }
 
+    /// Makes [`Self::needs_rekey`] true after `byte_count` further bytes at the latest.
+    pub fn limit_key_usage(&mut self, byte_count: u64) {
+        self.key_usage = self.key_usage.max((MAX_KEY_USAGE / 2).saturating_sub(byte_count));
+    }
+
     pub fn needs_rekey(&self) -> bool {
         self.key_usage >= MAX_KEY_USAGE / 2
     }

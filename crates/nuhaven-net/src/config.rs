@@ -6,6 +6,8 @@ pub struct Config {
     pub mtu: usize,
     /// Pacing rate, including IP and UDP headers. `None` disables pacing.
     pub uplink_bytes_per_second: Option<u64>,
+    /// A session is replaced after it has sent this many bytes, or 64 GiB if that is less.
+    pub rekey_bytes: u64,
 }
 
 impl Config {
@@ -27,7 +29,7 @@ impl Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { mtu: Self::MIN_MTU, uplink_bytes_per_second: None }
+        Self { mtu: Self::MIN_MTU, uplink_bytes_per_second: None, rekey_bytes: u64::MAX }
     }
 }
 

@@ -148,13 +148,14 @@ impl Connector {
     fn create_session(
         &mut self,
         context: &mut Context,
-        cipher: Cipher,
+        mut cipher: Cipher,
         address: SocketAddr,
         send_time: Duration,
     ) -> Box<Session> {
         context.counters.handshakes += 1;
         self.initiator = None;
         self.attempt_count = 0;
+        cipher.limit_key_usage(context.rekey_bytes);
         Session::new(cipher, address, context.now.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME))
     }
 }

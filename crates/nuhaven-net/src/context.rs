@@ -5,10 +5,10 @@ use std::time::Duration;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::types::{FederationId, MemberId};
 
-use crate::Counters;
 use crate::batch::Batch;
 use crate::handshake::Identity;
 use crate::resolver::Resolver;
+use crate::{Config, Counters};
 
 /// Parity is sent for this long after a loss on any link.
 const PARITY_DURATION: Duration = Duration::from_secs(60);
@@ -17,6 +17,7 @@ pub struct Context {
     pub now: Duration,
     pub identity: Identity,
     pub mtu: usize,
+    pub rekey_bytes: u64,
     pub batch: Batch,
     pub resolver: Resolver,
     pub counters: Counters,
@@ -38,11 +39,12 @@ pub struct MemoryUsage {
 }
 
 impl Context {
-    pub fn new(key: &NodeKey, own_id: MemberId, federation: FederationId, mtu: usize, resolver: Resolver) -> Self {
+    pub fn new(key: &NodeKey, own_id: MemberId, federation: FederationId, config: Config, resolver: Resolver) -> Self {
         Self {
             now: Duration::ZERO,
             identity: Identity::new(key, own_id, federation),
-            mtu,
+            mtu: config.mtu,
+            rekey_bytes: config.rekey_bytes,
             batch: Batch::default(),
             resolver,
             counters: Counters::default(),

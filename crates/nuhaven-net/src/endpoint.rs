@@ -40,7 +40,7 @@ impl Endpoint {
         config.validate()?;
         let resolver = Resolver::new(socket.local_address().ip());
         let table = PeerTable {
-            context: Context::new(key, own_id, roster.federation, config.mtu, resolver),
+            context: Context::new(key, own_id, roster.federation, config, resolver),
             roster,
             peers: Vec::new(),
             scheduler: Scheduler::new(config.uplink_bytes_per_second),

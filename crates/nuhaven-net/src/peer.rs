@@ -25,9 +25,9 @@ const FAILOVER_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 pub struct Peer {
     id: MemberId,
     member: Arc<Member>,
-    /// New packets use the first session. The second still receives and repairs: after a simultaneous open, the two
-    /// sides may order them differently.
-    sessions: [Option<Box<Session>>; 2],
+    /// New packets use the first session. The others still receive and repair: after a simultaneous open, the peer
+    /// may send on the second, which must outlive the next rekeying.
+    sessions: [Option<Box<Session>>; 3],
     connector: Connector,
     queues: SendQueues,
     /// Handshake attempts stop after this time.
@@ -49,7 +49,7 @@ impl Peer {
         Self {
             id,
             member,
-            sessions: [None, None],
+            sessions: [None, None, None],
             connector: Connector::default(),
             queues: SendQueues::default(),
             demand_until: Duration::ZERO,
@@ -240,7 +240,7 @@ impl Peer {
     fn install_session(&mut self, context: &mut Context, session: Box<Session>) {
         let address = session.address;
         context.counters.session_count += u64::from(self.sessions[0].is_none());
-        self.sessions.swap(0, 1);
+        self.sessions.rotate_right(1);
         if let Some(mut oldest) = self.sessions[0].replace(session) {
             oldest.drop_expired(context, Duration::MAX);
         }

@@ -266,7 +266,13 @@ mod tests {
         fn new() -> Self {
             let (address, [cipher, _]) = (SocketAddr::from(([127, 0, 0, 1], 1)), create_ciphers());
             let (key, resolver) = (NodeKey::from_seed([0; 32]), Resolver::new(address.ip()));
-            let context = Context::new(&key, MemberId(0), FederationId::default(), 1500, resolver);
+            let context = Context::new(
+                &key,
+                MemberId(0),
+                FederationId::default(),
+                crate::Config { mtu: 1500, ..Default::default() },
+                resolver,
+            );
             Self { context, session: Session::new(cipher, address, Duration::ZERO), queues: SendQueues::default() }
         }
 

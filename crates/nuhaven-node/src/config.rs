@@ -254,7 +254,11 @@ impl Config {
 
     pub(crate) fn to_transport_config(&self) -> nuhaven_net::Config {
         let rate = (self.network.uplink_mbit * BYTES_PER_MBIT) as u64;
-        nuhaven_net::Config { mtu: self.network.mtu, uplink_bytes_per_second: (rate > 0).then_some(rate) }
+        nuhaven_net::Config {
+            mtu: self.network.mtu,
+            uplink_bytes_per_second: (rate > 0).then_some(rate),
+            ..Default::default()
+        }
     }
 
     pub(crate) fn to_store_config(&self) -> nuhaven_store::Config {

@@ -11,7 +11,8 @@ use crate::network::{create_key, create_roster};
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn create_endpoints(host: &str, mtu: usize) -> [Endpoint; 2] {
-    let sockets = [0, 1].map(|index| (index, UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap()));
+    let address = if host == "[::1]" { "[::1]:0" } else { "127.0.0.1:0" }.parse().unwrap();
+    let sockets = [0, 1].map(|index| (index, UdpSocket::bind(address).unwrap()));
     let roster = create_roster(sockets.iter().map(|(_, socket)| format!("{host}:{}", socket.local_address().port())));
     let config = Config { mtu, ..Config::default() };
     sockets.map(|(index, socket)| {
@@ -22,7 +23,12 @@ fn create_endpoints(host: &str, mtu: usize) -> [Endpoint; 2] {
 #[test]
 fn largest_packet_crosses_real_sockets() {
     let bytes: Bytes = (0..MAX_PACKET_SIZE).map(|index| (index % 251) as u8).collect();
-    for (host, mtu) in [("127.0.0.1", 1500), ("127.0.0.1", Config::MAX_MTU), ("localhost", Config::MIN_MTU)] {
+    for (host, mtu) in [
+        ("127.0.0.1", 1500),
+        ("127.0.0.1", Config::MAX_MTU),
+        ("localhost", Config::MIN_MTU),
+        ("[::1]", Config::MIN_MTU),
+    ] {
         let mut endpoints = create_endpoints(host, mtu);
         let (start, waker) = (Instant::now(), Waker::new().unwrap());
         let mut received = None;

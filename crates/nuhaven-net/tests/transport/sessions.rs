@@ -231,3 +231,25 @@ fn incomplete_packets_of_600_peers_are_bounded_and_displace_no_complete_one() {
     network.run_for(3 * ROUND_TRIP_MILLIS);
     assert!(network.delivered.contains(&expected));
 }
+
+#[test]
+fn rekeying_under_load_loses_and_repeats_no_packet() {
+    for directions in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
+        let mut network = Network::new_connected(2, Config { rekey_bytes: 1 << 20, ..Config::default() });
+        let mut expected = Vec::new();
+        for _ in 0..1000 {
+            for &(sender, receiver) in directions {
+                expected.push(network.send_packet(sender, receiver, Class::Push, 5000));
+                expected.push(network.send_packet(sender, receiver, Class::Vote, 100));
+            }
+            network.run_for(10);
+        }
+        network.run_for(10 * ROUND_TRIP_MILLIS);
+        let handshake_count = network.get_counters(0).handshakes;
+        assert!((5..20).contains(&handshake_count), "{handshake_count} handshakes for {directions:?}");
+        expected.sort();
+        network.delivered.sort();
+        assert_eq!(network.delivered.len(), expected.len(), "directions {directions:?}");
+        assert!(network.delivered == expected);
+    }
+}

@@ -28,6 +28,27 @@ fn pruned_history_is_never_skipped_silently() {
 }
 
 #[test]
+fn members_with_changed_addresses_reconnect() {
+    // Two members need each other's votes.
+    let mut network = Network::start(2, |_| {});
+    let mut expected = vec![network.nodes[0].publish("at the roster's addresses")];
+    network.nodes[1].change_address();
+    network.start_stopped_nodes();
+    expected.push(network.nodes[0].publish("one address is not in the roster"));
+
+    let addresses: Vec<_> = network.nodes.iter_mut().map(|node| node.change_address()).collect();
+    let first = read_roster(&network.nodes[0].config.roster_file).unwrap();
+    let second = first.create_successor(network.spec.derive_authority_seed(), |draft| {
+        draft.members.iter_mut().zip(addresses).for_each(|(member, address)| member.addresses = vec![address]);
+    });
+    network.nodes.iter_mut().for_each(|node| node.start());
+    network.nodes[0].request(reqwest::Method::PUT, "/v1/roster").body(second.unwrap().encode()).expect_status(200);
+    network.start_stopped_nodes();
+    expected.push(network.nodes[0].publish("both addresses are from a new roster"));
+    assert_eq!(network.nodes[1].get("/v1/deliveries?follow=true&limit=3").read_ids(), expected);
+}
+
+#[test]
 fn node_that_returns_after_retention_reports_a_gap() {
     let mut network = Network::start(6, |node| node.config.retention.max_size_mib = 1);
     let first = network.nodes[0].publish("first");

@@ -99,6 +99,13 @@ impl Node {
         }
     }
 
+    /// Stops the node, and returns the new peer address that it has from its next start.
+    pub fn change_address(&mut self) -> String {
+        self.stop();
+        self.socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        self.socket.local_addr().unwrap().to_string()
+    }
+
     pub fn request_without_token(&self, method: Method, path: &str) -> RequestBuilder {
         self.client.request(method, self.config.get_api_url() + path)
     }
