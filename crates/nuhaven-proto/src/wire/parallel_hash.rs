@@ -1,4 +1,5 @@
 //! [`hash_group`] for many groups at once. With AVX-512, 16 SHA-256 computations share each instruction.
+//! With the SHA extensions, two alternate.
 
 use super::{GROUP_SIZE, GroupHash, Nonce, hash_group};
 
@@ -12,6 +13,13 @@ pub fn hash_groups<'a>(groups: &[(Nonce, impl Iterator<Item = &'a [u8; 32]> + Cl
             hashes.extend(&unsafe { avx512::hash_lanes(groups) }[..groups.len()]);
         }
     }
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("sha") && is_x86_feature_detected!("ssse3") {
+        for pair in groups[hashes.len()..].as_chunks().0 {
+            // SAFETY: the CPU has the features that the function requires.
+            hashes.extend(unsafe { sha_extensions::hash_pair(pair) });
+        }
+    }
     for (salt, ids) in &groups[hashes.len()..] {
         hashes.push(hash_group(*salt, &ids.clone().copied().collect::<smallvec::SmallVec<[_; GROUP_SIZE]>>()));
     }
@@ -19,30 +27,18 @@ pub fn hash_groups<'a>(groups: &[(Nonce, impl Iterator<Item = &'a [u8; 32]> + Cl
 }
 
 #[cfg(target_arch = "x86_64")]
-mod avx512 {
-    use std::arch::x86_64::*;
+mod sha256 {
+    use super::{GROUP_SIZE, Nonce};
 
-    use bytemuck::must_cast;
-
-    use super::{GROUP_SIZE, GroupHash, Nonce};
-
-    pub const LANE_COUNT: usize = 16;
-    /// Fewer groups are hashed faster one by one.
-    pub const MIN_GROUP_COUNT: usize = 6;
-    const BLOCK_SIZE: usize = 64;
+    pub const BLOCK_SIZE: usize = 64;
     /// The end marker and the bit length.
     const MIN_PADDING_SIZE: usize = 9;
-    const MAX_BLOCK_COUNT: usize = (size_of::<Nonce>() + GROUP_SIZE * 32 + MIN_PADDING_SIZE).div_ceil(BLOCK_SIZE);
-
-    /// Truth tables of three inputs.
-    const XOR: i32 = 0x96;
-    const CHOICE: i32 = 0xca;
-    const MAJORITY: i32 = 0xe8;
+    pub const MAX_BLOCK_COUNT: usize = (size_of::<Nonce>() + GROUP_SIZE * 32 + MIN_PADDING_SIZE).div_ceil(BLOCK_SIZE);
 
     /// FIPS 180-4, sections 5.3.3 and 4.2.2.
-    const INITIAL_STATE: [u32; 8] =
+    pub const INITIAL_STATE: [u32; 8] =
         [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
-    const ROUND_CONSTANTS: [u32; 64] = [
+    pub const ROUND_CONSTANTS: [u32; 64] = [
         0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5, 0xd807aa98,
         0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174, 0xe49b69c1, 0xefbe4786,
         0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da, 0x983e5152, 0xa831c66d, 0xb00327c8,
@@ -53,21 +49,98 @@ mod avx512 {
         0xc67178f2,
     ];
 
+    /// Writes the padded input of a group to zeroed `blocks`, and returns its block count.
+    #[inline]
+    pub fn write_blocks<'a>(
+        blocks: &mut [[u8; BLOCK_SIZE]; MAX_BLOCK_COUNT],
+        salt: &Nonce,
+        ids: impl Iterator<Item = &'a [u8; 32]>,
+    ) -> usize {
+        let (input, mut size) = (blocks.as_flattened_mut(), salt.len());
+        input[..size].copy_from_slice(salt);
+        for id in ids {
+            input[size..size + id.len()].copy_from_slice(id);
+            size += id.len();
+        }
+        let block_count = (size + MIN_PADDING_SIZE).div_ceil(BLOCK_SIZE);
+        input[size] = 0x80;
+        input[block_count * BLOCK_SIZE - 8..][..8].copy_from_slice(&(size as u64 * 8).to_be_bytes());
+        block_count
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod sha_extensions {
+    use std::arch::x86_64::*;
+
+    use bytemuck::must_cast;
+
+    use super::{GroupHash, Nonce, sha256::*};
+
+    /// One computation leaves the hash unit idle for half of each instruction's latency.
+    #[target_feature(enable = "sha,ssse3")]
+    pub fn hash_pair<'a>(groups: &[(Nonce, impl Iterator<Item = &'a [u8; 32]> + Clone); 2]) -> [GroupHash; 2] {
+        let mut inputs = [[[0u8; BLOCK_SIZE]; MAX_BLOCK_COUNT]; 2];
+        let block_counts = [0, 1].map(|lane| write_blocks(&mut inputs[lane], &groups[lane].0, groups[lane].1.clone()));
+        let constants: [__m128i; 16] = must_cast(ROUND_CONSTANTS);
+        let byte_swap = _mm_set_epi32(0x0c0d_0e0f, 0x0809_0a0b, 0x0405_0607, 0x0001_0203);
+        let [a, b, c, d, e, f, g, h] = INITIAL_STATE;
+        let mut states: [[__m128i; 2]; 2] = [must_cast([f, e, b, a, h, g, d, c]); 2];
+        for block_index in 0..block_counts[0].max(block_counts[1]) {
+            let mut words: [[__m128i; 4]; 2] = must_cast(inputs.each_ref().map(|blocks| blocks[block_index]));
+            let mut variables = states;
+            macro_rules! run_rounds {
+                ($($step:literal)+) => {$(
+                    for ([abef, cdgh], words) in variables.iter_mut().zip(&mut words) {
+                        let [first, second, third, last] = *words;
+                        let next = if $step < 4 {
+                            _mm_shuffle_epi8(first, byte_swap)
+                        } else {
+                            let partial = _mm_sha256msg1_epu32(first, second);
+                            _mm_sha256msg2_epu32(_mm_add_epi32(partial, _mm_alignr_epi8::<4>(last, third)), last)
+                        };
+                        *words = [second, third, last, next];
+                        let sums = _mm_add_epi32(next, constants[$step]);
+                        *cdgh = _mm_sha256rnds2_epu32(*cdgh, *abef, sums);
+                        *abef = _mm_sha256rnds2_epu32(*abef, *cdgh, _mm_shuffle_epi32::<0x0e>(sums));
+                    }
+                )+};
+            }
+            run_rounds!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+            for lane in (0..2).filter(|&lane| block_index < block_counts[lane]) {
+                states[lane] = [0, 1].map(|half| _mm_add_epi32(states[lane][half], variables[lane][half]));
+            }
+        }
+        states.map(|state| {
+            let [_, _, b, a, _, _, d, c]: [u32; 8] = must_cast(state);
+            must_cast([a, b, c, d].map(u32::to_be_bytes))
+        })
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx512 {
+    use std::arch::x86_64::*;
+
+    use bytemuck::must_cast;
+
+    use super::{GroupHash, Nonce, sha256::*};
+
+    pub const LANE_COUNT: usize = 16;
+    /// Fewer groups are hashed faster one by one.
+    pub const MIN_GROUP_COUNT: usize = 6;
+    /// Truth tables of three inputs.
+    const XOR: i32 = 0x96;
+    const CHOICE: i32 = 0xca;
+    const MAJORITY: i32 = 0xe8;
+
     /// Returns one hash for each of at most [`LANE_COUNT`] groups, followed by zeros.
     #[target_feature(enable = "avx512bw")]
     pub fn hash_lanes<'a>(groups: &[(Nonce, impl Iterator<Item = &'a [u8; 32]> + Clone)]) -> [GroupHash; LANE_COUNT] {
         let mut inputs = [[[0u8; BLOCK_SIZE]; MAX_BLOCK_COUNT]; LANE_COUNT];
         let mut block_counts = [0; LANE_COUNT];
         for (lane, (salt, ids)) in groups.iter().enumerate() {
-            let (input, mut size) = (inputs[lane].as_flattened_mut(), salt.len());
-            input[..size].copy_from_slice(salt);
-            for id in ids.clone() {
-                input[size..size + id.len()].copy_from_slice(id);
-                size += id.len();
-            }
-            block_counts[lane] = (size + MIN_PADDING_SIZE).div_ceil(BLOCK_SIZE);
-            input[size] = 0x80;
-            input[block_counts[lane] * BLOCK_SIZE - 8..][..8].copy_from_slice(&(size as u64 * 8).to_be_bytes());
+            block_counts[lane] = write_blocks(&mut inputs[lane], salt, ids.clone());
         }
 
         let byte_swap = _mm512_set4_epi32(0x0c0d_0e0f, 0x0809_0a0b, 0x0405_0607, 0x0001_0203);
