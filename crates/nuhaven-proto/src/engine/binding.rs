@@ -301,6 +301,7 @@ impl Engine {
     pub(super) fn apply_frames(&mut self) {
         let request_at = self.now + EXPLICIT_REQUEST_DELAY + self.get_overload_delay() * 2;
         for encoded_frames in std::mem::take(&mut self.binding.frames).chunks(FRAME_BATCH_SIZE) {
+            encoded_frames.iter().for_each(|(_, bytes)| prefetch_bytes(bytes.as_ptr().cast(), 256));
             let mut frames = Vec::with_capacity(encoded_frames.len());
             for (peer, bytes) in encoded_frames.iter().filter(|(peer, _)| self.peers[*peer].is_voter) {
                 let mut names = Vec::with_capacity(bytes.len() / 2);

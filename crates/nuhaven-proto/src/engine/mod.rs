@@ -352,7 +352,8 @@ impl Protocol for Engine {
         if peer == self.member_id || self.commits.is_backlogged() {
             return;
         }
-        if self.roster.get_active(peer).is_none() {
+        // A sample member is active, which saves a cache miss in the roster.
+        if !(self.sample.contains(peer) || self.roster.get_active(peer).is_some()) {
             return self.handle_revoked_packet(peer, class, &bytes);
         }
         self.record_packet(peer);
@@ -368,7 +369,10 @@ impl Protocol for Engine {
         self.estimate_uplink_delay();
         self.release_durable_batches();
         self.poll_ingest();
-        self.apply_frames();
+        // Frames name the messages that wait for verification. Their votes have no effect before the next commit.
+        if self.ingest.next_deadline().is_none() || self.commits.next_deadline().is_some_and(|time| time <= self.now) {
+            self.apply_frames();
+        }
         self.apply_rules();
         if self.now >= self.get_maintenance_time() {
             self.run_maintenance();
@@ -387,9 +391,9 @@ impl Protocol for Engine {
 
     fn next_deadline(&self) -> Duration {
         let has_output = !self.output.transmits.is_empty() || !self.output.events.is_empty();
+        let has_frames = !self.binding.frames.is_empty() && self.ingest.next_deadline().is_none();
         let deadlines = [
-            (has_output || !self.binding.frames.is_empty() || !self.table.tallies.changed.is_empty())
-                .then_some(self.now),
+            (has_output || has_frames || !self.table.tallies.changed.is_empty()).then_some(self.now),
             self.ingest.next_deadline(),
             self.commits.next_deadline(),
             self.pulls.next_deadline(),
