@@ -112,6 +112,10 @@ impl Engine {
         if !(ends_frame || is_publish_due || is_record_due) {
             return;
         }
+        if ends_frame && self.ingest.pacer.ready_at > now {
+            // The frame's own signature batch starts a new interval.
+            self.ingest.pacer.ready_at = now + batch_interval;
+        }
         // A commit for any reason postpones the next one for records alone.
         let record_interval = batch_interval * 13 / 4;
         if commits.has_records && !commits.record_pacer.try_start(now, record_interval) {

@@ -247,7 +247,10 @@ impl Engine {
     /// No message is verified and no vote frame is started before this time, so a busy node loses little by reading
     /// its input only then. It is in the past on a node with little load, and on one that is catching up.
     pub fn next_batch_time(&self) -> Duration {
-        let batch_time = self.ingest.pacer.ready_at.min(self.commits.frame_pacer.ready_at);
+        let (verify_time, frame_time) = (self.ingest.pacer.ready_at, self.commits.frame_pacer.ready_at);
+        // A frame starts with a signature batch, which replaces one that is due shortly before it.
+        let is_merged = verify_time > self.now && frame_time < verify_time + self.settings.batch_interval / 3;
+        let batch_time = if is_merged { frame_time } else { verify_time.min(frame_time) };
         if self.lagging_since.is_some() { self.now } else { batch_time }
     }
 
