@@ -106,19 +106,13 @@ impl Engine {
         state.probe_series.reply_count = series.reply_count.saturating_add(1);
         if series.reply_count == 0 {
             let elapsed = self.now - series.started_at;
-            let minimum = self.liveness.min_reply_time.map_or(elapsed, |minimum| minimum.min(elapsed));
-            let is_lower = self.liveness.min_reply_time.replace(minimum) > Some(minimum);
+            let minimum = self.record_reply_time(elapsed);
+            let state = &mut self.peers[peer];
             // A reply to a repeated probe cannot be timed, but on a slow link no member answers the first in time.
             if series.sent_count == 1 {
                 state.record_round_trip(elapsed);
             } else if (INITIAL_ROUND_TRIP_TIME..RESPONSE_TIMEOUT).contains(&minimum) {
                 state.untimed_round_trip_time = minimum;
-            }
-            // The first replies after an outage include the outage, so a faster reply corrects all such estimates.
-            if is_lower {
-                self.peers
-                    .iter_mut()
-                    .for_each(|peer| peer.untimed_round_trip_time = peer.untimed_round_trip_time.min(minimum));
             }
         }
         if let Some(bytes) = reply.latest_header {
@@ -132,6 +126,18 @@ impl Engine {
         if let Some((salt, digest)) = reply.frontier_digest {
             self.handle_frontier_digest(peer, salt, digest, is_periodic);
         }
+    }
+
+    /// Records the time from a request to its reply, and returns the minimum so far. The replies to the first probes
+    /// after an outage include the outage, so a faster reply corrects all estimates that came from them.
+    pub(super) fn record_reply_time(&mut self, elapsed: Duration) -> Duration {
+        let minimum = self.liveness.min_reply_time.map_or(elapsed, |minimum| minimum.min(elapsed));
+        if self.liveness.min_reply_time.replace(minimum) > Some(minimum) {
+            self.peers
+                .iter_mut()
+                .for_each(|peer| peer.untimed_round_trip_time = peer.untimed_round_trip_time.min(minimum));
+        }
+        minimum
     }
 
     pub(super) fn maintain_liveness(&mut self) {

@@ -182,6 +182,10 @@ impl Engine {
             _ => return,
         };
         let (slots, responder_count) = (std::mem::take(&mut query.slots), query.responders.len());
+        // The present estimate may include a pause or an outage.
+        if self.now - query.sent_at < self.peers[peer].round_trip_time() {
+            self.peers[peer].record_round_trip(self.now - query.sent_at);
+        }
         for &(reference, votes) in &reply.explicit {
             if slots.binary_search(&reference.slot).is_ok()
                 && let Some(handle) = self.record_id_claim(peer, reference)
@@ -235,6 +239,9 @@ impl Engine {
             entry.stall.failed_query_count += 1;
             if entry.is_unconfirmed() && std::mem::take(&mut entry.is_backlog) {
                 self.table.mark_changed(handle);
+            } else if entry.stall.failed_query_count == 1 && !entry.is_decided && self.catch_up.is_target(slot) {
+                // A gap or the end of recovery waits for the second failure.
+                self.queue_query(handle, true);
             }
         }
     }

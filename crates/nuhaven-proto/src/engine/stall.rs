@@ -15,6 +15,8 @@ const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
 /// Queries of an entry are this far apart, or an eighth of its age if that is more.
 const MIN_QUERY_BACKOFF: Duration = Duration::from_millis(600);
 const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);
+/// On a busy network peers are always a little ahead, so a delivery hint for a younger entry with votes is normal.
+const MIN_HINTED_AGE: Duration = Duration::from_secs(1);
 /// A sender with an undecided message of this age has the lowest query priority.
 const STUCK_AGE: Duration = Duration::from_secs(4);
 pub const EVICTABLE_LIFETIME: Duration = Duration::from_secs(10);
@@ -108,7 +110,8 @@ impl Engine {
         {
             self.query_queue.mark_stuck(self.now, slot.sender);
         }
-        let has_progress = std::mem::replace(&mut entry.stall.vote_total, vote_total) != vote_total;
+        let has_progress =
+            vote_total > std::mem::replace(&mut entry.stall.vote_total, vote_total) + u32::from(feedback_threshold / 4);
         // The backoff starts over when a sample member returns, since its votes may be the missing ones.
         let quiet_time = self.now - entry.created_at.max(self.liveness.revived_at);
         let backoff =
@@ -136,6 +139,16 @@ impl Engine {
         // In a large sample, the Byzantine members alone rarely reach this count.
         let has_support = ready_count > feedback_threshold / 4 * 3;
         self.queue_query(handle, is_target || (has_support && !self.table[handle].is_unconfirmed()));
+    }
+
+    /// Acts on one member's unconfirmed claim that it has delivered the entry's slot.
+    pub(super) fn record_delivery_hint(&mut self, handle: Handle) {
+        let age = self.now - self.table[handle].created_at;
+        // If the claim is true, the frames with the missing votes have passed.
+        let has_missed_votes = !self.is_popular(handle);
+        if has_missed_votes || age >= MIN_HINTED_AGE {
+            self.queue_query(handle, has_missed_votes || age >= MAX_UNQUERIED_AGE || !self.liveness.is_network_busy);
+        }
     }
 
     /// Returns whether an entry with few votes may have had many in frames that this node missed or could not bind.

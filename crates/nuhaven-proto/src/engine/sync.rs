@@ -28,8 +28,6 @@ const SIGNAL_LIFETIME: Duration = Duration::from_secs(2);
 /// Further members to compare with after one has delivered unknown messages.
 const FOLLOW_UP_COUNT: usize = 2;
 const MAX_HINTS_PER_REPLY: usize = 16;
-/// An entry of this age that a peer has delivered bypasses the routine query queue, which Byzantine senders can fill.
-const OVERDUE_AGE: Duration = Duration::from_secs(2);
 
 struct Round {
     query: FrontierQuery,
@@ -239,6 +237,9 @@ impl Engine {
             for (slot, id) in reply.floors {
                 round.floors.entry(slot.chain()).or_default().push((slot.index(), id));
             }
+            if let Some(&queried_at) = round.queried_at.get(&peer) {
+                self.record_reply_time(self.now - queried_at);
+            }
         } else if let Some(index) =
             self.sync.comparisons.iter().position(|(member, query)| *member == peer && query.salt == reply.salt)
         {
@@ -255,13 +256,7 @@ impl Engine {
             let head = slot.with_index(self.frontier.get_next_index(slot));
             for slot in [head, slot] {
                 match self.table.find_by_slot(slot) {
-                    // On a busy network peers are always a little ahead.
-                    Some(handle) if self.now >= self.table[handle].created_at + MIN_ROUND_INTERVAL => {
-                        let is_overdue =
-                            self.now >= self.table[handle].created_at + OVERDUE_AGE + self.get_overload_delay();
-                        self.queue_query(handle, is_overdue || !self.liveness.is_network_busy);
-                    }
-                    Some(_) => {}
+                    Some(handle) => self.record_delivery_hint(handle),
                     None if unknown_count < MAX_HINTS_PER_REPLY => {
                         unknown_count += usize::from(self.record_slot_hint(peer, slot, Duration::ZERO));
                     }
