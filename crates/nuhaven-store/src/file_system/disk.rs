@@ -77,13 +77,13 @@ impl DiskFileSystem {
         Ok(Self { has_direct_writes: has_direct_writes.into(), read_ahead, ..self })
     }
 
-    fn write_direct(&self, file: FileId, offset: u64, size: usize, chunks: &[Bytes]) -> io::Result<()> {
+    fn write_direct(&self, file: FileId, offset: u64, chunks: &[Bytes]) -> io::Result<()> {
         let mut cached = self.direct_file.lock();
         let (_, direct_file) = match &mut *cached {
             Some(entry) if entry.0 == file => entry,
             other => other.insert((file, DirectFile::open(&self.get_path(file))?)),
         };
-        direct_file.write_chunks(offset, size, chunks)
+        direct_file.write_chunks(offset, chunks)
     }
 
     fn get_path(&self, file: FileId) -> PathBuf {
@@ -158,7 +158,7 @@ impl FileSystem for DiskFileSystem {
             read_ahead.lock().record_write(file, offset..offset + size as u64);
             self.last_append_size.store(size as u64, Relaxed);
             if is_aligned && self.has_direct_writes.load(Relaxed) {
-                match self.write_direct(file, offset, size, chunks) {
+                match self.write_direct(file, offset, chunks) {
                     // `EINVAL`: the file system has no direct I/O, or needs a larger alignment.
                     Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                         tracing::info!(%error, "direct writes are refused; the log uses the page cache");

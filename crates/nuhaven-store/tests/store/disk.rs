@@ -52,6 +52,21 @@ fn direct_writes_cause_no_wrong_read() {
     run_concurrent_handles(true);
 }
 
+#[test]
+fn direct_appends_of_any_size_are_read_back() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let disk = DiskFileSystem::open(directory.path()).unwrap().with_direct_writes(true).unwrap();
+    let (file, mut offset) = (FileId::Segment(0), 0);
+    for size in [8192, 2 << 20, 100, 3996, 5 << 20, 4096] {
+        let expected: Vec<u8> = (offset..offset + size).map(|position| (position % 251) as u8).collect();
+        let chunks: Vec<_> = expected.chunks(70_001).map(bytes::Bytes::copy_from_slice).collect();
+        disk.write_chunks(file, offset, &chunks).unwrap();
+        assert!(disk.read_range(file, offset..offset + size).unwrap() == expected, "size {size}");
+        offset += size;
+        assert_eq!(disk.list_files().unwrap()[&file], offset);
+    }
+}
+
 fn run_concurrent_handles(has_direct_writes: bool) {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let config = Config { max_bytes: 1 << 20, segment_size: 32 << 10, ..Config::new(1) };
