@@ -35,4 +35,5 @@ arrived after 125 ms, and the p99 of the echo was 750 ms.
 - **Balanced stripes are free.** Under `mixed` the same commit pair raised the median from 694 to 784 ms and the p99 from 1,119 to 1,229.
   The cause was not isolated.
 
+[Relay load at scale](relay-load.md) has the cause, and the choice that replaced it.
 [Erasure coding](dissemination-erasure-coding.md) has the comparison with a design without trees.
