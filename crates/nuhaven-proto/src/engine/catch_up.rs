@@ -133,10 +133,14 @@ impl CatchUp {
         self.size_sample = if count < 2 * SIZE_SAMPLE_COUNT { (count, bytes) } else { (count / 2, bytes / 2) };
     }
 
+    /// Returns the mean size of recent backlog messages. It starts at the maximum size.
+    pub fn get_mean_size(&self) -> u64 {
+        (self.size_sample.1 + MAX_PAYLOAD_SIZE as u64) / (self.size_sample.0 + 1)
+    }
+
     /// Returns the number of messages that are expected to fit in `max_bytes`.
     fn get_lookahead(&self, max_bytes: u64) -> u64 {
-        let mean_size = (self.size_sample.1 + MAX_PAYLOAD_SIZE as u64) / (self.size_sample.0 + 1);
-        (max_bytes / mean_size).clamp(MIN_WINDOW as u64, MAX_LOOKAHEAD_MESSAGES)
+        (max_bytes / self.get_mean_size()).clamp(MIN_WINDOW as u64, MAX_LOOKAHEAD_MESSAGES)
     }
 
     pub fn record_progress(&mut self, now: Duration, last: Slot) {

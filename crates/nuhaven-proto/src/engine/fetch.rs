@@ -19,6 +19,10 @@ pub const MIN_WINDOW: f32 = 32.0;
 const MAX_WINDOW: f32 = 4096.0;
 /// Also the minimum on a relay's link. Liars and busy peers would otherwise shrink the window below the live rate.
 const INITIAL_WINDOW: f32 = 256.0;
+/// For this long after its start, the window holds at least what the configured link carries in [`START_FLIGHT_TIME`].
+const START_PERIOD: Duration = Duration::from_millis(500);
+const START_FLIGHT_TIME: Duration = Duration::from_millis(140);
+const MAX_START_WINDOW: f32 = 1024.0;
 /// The window returns to [`INITIAL_WINDOW`] after this time without a response.
 const WINDOW_LIFETIME: Duration = Duration::from_secs(3);
 /// The window shrinks while responses queue for longer than this and than half of the round trip.
@@ -28,12 +32,14 @@ pub const SLOTS_PER_REQUEST: usize = 12;
 /// The cost of each outstanding slot of a source. It spreads a window so that no busy relay exceeds its serving limit.
 const SLOT_COST: Duration = Duration::from_millis(8);
 /// The penalty of a source that was never asked, and the samples of the penalty for each failed slot.
-const INITIAL_PENALTY: Duration = Duration::from_millis(60);
-const REFUSAL_PENALTY: Duration = Duration::from_millis(600);
+const INITIAL_PENALTY: Duration = Duration::from_millis(250);
+const REFUSAL_PENALTY: Duration = Duration::from_millis(500);
 const TIMEOUT_PENALTY: Duration = Duration::from_secs(3);
 /// Refusals of a slot after which each further one counts as half a timeout, because few members may hold it.
 const MAX_UNHEDGED_ATTEMPTS: u32 = 6;
 const MAX_HEDGE_WIDTH: usize = 4;
+/// Limits how much a slow random member lengthens the timeout of a hedged attempt.
+const MAX_HEDGE_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(120);
 
 /// The state of one requested slot.
 #[derive(Default)]
@@ -44,6 +50,9 @@ struct Fetch {
     /// The first request that timed out. A late answer to it is the clearest sign of a full downlink.
     expired: Option<(MemberId, Duration)>,
     attempt_count: u32,
+    timeout_count: u32,
+    /// The cheapest source of the last attempt, which the next one omits.
+    last_source: Option<MemberId>,
     /// Two for each timeout. Every two after the first two double the hedge width.
     failure_weight: u32,
 }
@@ -67,6 +76,7 @@ pub struct Fetcher {
     by_slot: BTreeMap<Slot, Fetch>,
     sources: BTreeMap<MemberId, Source>,
     pub window: f32,
+    started_at: Duration,
     /// Smoothed response time beyond the round trip, mostly queueing on this node's downlink.
     queue_delay: Duration,
     pub responded_at: Duration,
@@ -121,7 +131,12 @@ impl Engine {
     pub(super) fn get_fetch_room(&mut self) -> usize {
         let fetcher = &mut self.fetcher;
         if fetcher.by_slot.is_empty() && (fetcher.window == 0.0 || self.now >= fetcher.responded_at + WINDOW_LIFETIME) {
-            (fetcher.window, fetcher.queue_delay) = (INITIAL_WINDOW, Duration::ZERO);
+            (fetcher.window, fetcher.queue_delay, fetcher.started_at) = (INITIAL_WINDOW, Duration::ZERO, self.now);
+        }
+        if self.catch_up.is_far_behind && self.now < fetcher.started_at + START_PERIOD {
+            let byte_count = self.settings.uplink_bytes_per_second as f32 * START_FLIGHT_TIME.as_secs_f32();
+            fetcher.window =
+                fetcher.window.max(MAX_START_WINDOW.min(byte_count / self.catch_up.get_mean_size() as f32));
         }
         let is_fast_link = self.settings.uplink_bytes_per_second >= MIN_RELAY_UPLINK;
         fetcher.window = fetcher.window.clamp(if is_fast_link { INITIAL_WINDOW } else { MIN_WINDOW }, MAX_WINDOW);
@@ -193,12 +208,15 @@ impl Engine {
         let mut requests = BTreeMap::<MemberId, Vec<Target>>::new();
         for attempts in attempts.chunks(SLOTS_PER_REQUEST) {
             let Some(Reverse((cost, cheapest))) = costs.pop() else { return };
+            let alternative = costs.peek().map_or(cheapest, |Reverse((_, member))| *member);
             costs.push(Reverse((cost + SLOT_COST * attempts.len() as u32, cheapest)));
             for &(slot, hedge_width) in attempts {
-                // The other members are random, in case the cheap ones collude.
-                let others = self.voters.sample(&mut self.rng, hedge_width - 1).filter(|&&other| other != cheapest);
                 let fetch = self.fetcher.by_slot.entry(slot).or_default();
-                fetch.awaited = others.copied().chain([cheapest]).collect();
+                let source = if fetch.last_source == Some(cheapest) { alternative } else { cheapest };
+                // The other members are random, in case the cheap ones collude.
+                let others = self.voters.sample(&mut self.rng, hedge_width - 1).filter(|&&other| other != source);
+                let others = others.copied().filter(|&other| self.peers[other].is_responsive(self.now));
+                (fetch.awaited, fetch.last_source) = (others.chain([source]).collect(), Some(source));
                 (fetch.sent_at, fetch.attempt_count) = (self.now, fetch.attempt_count + 1);
                 fetch.awaited.iter().for_each(|&member| requests.entry(member).or_default().push(Target::Slot(slot)));
             }
@@ -233,9 +251,12 @@ impl Engine {
             let backoff = Duration::from_millis(10 << (fetch.attempt_count / 2).min(7));
             return fetch.attempt_count == 0 || self.now >= fetch.sent_at + backoff;
         }
+        let source_round_trip_time = fetch.last_source.map(|source| self.peers[source].round_trip_time());
+        let max_round_trip_time = source_round_trip_time.unwrap_or_default() + MAX_HEDGE_ROUND_TRIP_EXCESS;
         fetch.awaited.iter().all(|member| {
-            let timeout = (self.peers[*member].round_trip_time() * 3 / 2 + self.fetcher.queue_delay + TIMEOUT_MARGIN)
-                * (1 + (fetch.attempt_count - 1).min(12) / 3);
+            let round_trip_time = self.peers[*member].round_trip_time().min(max_round_trip_time);
+            let timeout = (round_trip_time * 3 / 2 + self.fetcher.queue_delay + TIMEOUT_MARGIN)
+                * (1 + fetch.timeout_count.min(12) / 3);
             // A source that still sends earlier messages gets up to twice the time.
             let responded_at = self.fetcher.sources[member].responded_at;
             self.now >= responded_at.clamp(fetch.sent_at, fetch.sent_at + timeout) + timeout
@@ -250,6 +271,7 @@ impl Engine {
         let fetch = self.fetcher.by_slot.entry(slot).or_default();
         let is_repeated_refusal = fetch.attempt_count > if is_bulk { MAX_UNHEDGED_ATTEMPTS } else { 1 };
         fetch.failure_weight += if fetch.awaited.is_empty() && !is_gap_probe { is_repeated_refusal.into() } else { 2 };
+        fetch.timeout_count += u32::from(!fetch.awaited.is_empty());
         fetch.expired = fetch.expired.or(fetch.awaited.last().map(|&member| (member, fetch.sent_at)));
         let hedge_width = 1 << (fetch.failure_weight / 2).saturating_sub(is_bulk.into()).min(MAX_HEDGE_WIDTH.ilog2());
         for member in fetch.awaited.clone() {
