@@ -7,4 +7,5 @@ mod faults;
 mod model;
 mod rosters;
 mod rules;
+mod stalls;
 mod support;

@@ -206,12 +206,6 @@ impl Admission {
         true
     }
 
-    /// Returns the memory that the sender's admitted, undelivered messages would take in a cache.
-    pub fn get_pending_size(&self, sender: MemberId) -> f64 {
-        let [message_count, byte_count] = self.accounts[sender.index()].pending;
-        message_count * ENTRY_OVERHEAD as f64 + byte_count
-    }
-
     pub fn is_throttled(&self, now: Duration, sender: MemberId) -> bool {
         now < self.accounts[sender.index()].throttled_until
     }

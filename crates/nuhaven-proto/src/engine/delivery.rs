@@ -87,7 +87,7 @@ impl Engine {
         self.fetcher.remove_range(first, last);
         self.peers[last.sender].delivered_at = self.now;
         if last.sender == self.member_id {
-            self.outbox.remove_range(first.seq, last.seq);
+            self.remove_delivered_from_outbox(first.seq, last.seq);
         }
     }
 }

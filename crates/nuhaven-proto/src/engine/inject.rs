@@ -25,10 +25,8 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_RETRIES_PER_PASS: usize = 32;
 /// After a stall so long that peers have evicted the chain's later messages, all of them are needed again.
 const MAX_RETRIES_AFTER_EVICTION: usize = 512;
-const MAX_RETRY_UPLINK_DELAY: Duration = Duration::from_millis(100);
-
-/// A node that relays nothing may have a slow uplink, on which a large outbox would expire in the transport's queue.
-const MAX_LEAF_UPLINK_DELAY: Duration = Duration::from_millis(300);
+/// Above this delay, a sender repeats only its blocking message, and a root injects like any other member.
+const MAX_SPARE_UPLINK_DELAY: Duration = Duration::from_millis(100);
 
 struct Injection {
     handle: Handle,
@@ -61,16 +59,14 @@ impl Injector {
 }
 
 impl Engine {
-    pub(super) fn has_injection_room(&mut self) -> bool {
-        self.is_relay() || self.estimate_uplink_delay() < MAX_LEAF_UPLINK_DELAY
-    }
-
     pub(super) fn inject_message(&mut self, handle: Handle) {
+        self.outbox.record_injection(self.table[handle].slot().seq, self.now);
         self.send_to_roots(handle, 0, false);
     }
 
     fn send_to_roots(&mut self, handle: Handle, attempt_count: u32, is_blocking: bool) {
         let Some(message) = self.load_message(handle) else { return };
+        let has_spare_uplink = self.estimate_uplink_delay() < MAX_SPARE_UPLINK_DELAY;
         let (slot, topology) = (message.header().slot(), &self.relay.topology);
         let stripe = topology.get_message_stripe(message.header());
         let mut roots = topology.get_roots(stripe).to_vec();
@@ -81,7 +77,7 @@ impl Engine {
         let direct_cost = (roots.len() * message.bytes().len()) as f64;
         let is_direct = is_blocking
             || roots.len() <= entry_count
-            || (topology.get_role(self.member_id, stripe) == Role::Root && self.is_relay())
+            || (topology.get_role(self.member_id, stripe) == Role::Root && self.is_relay() && has_spare_uplink)
             || (direct_cost < 2.0 * direct_rate.burst
                 && self.injector.direct_bucket.try_take(self.now, direct_rate, direct_cost));
         let rotation = (!is_direct).then(|| self.injector.rotations.get(&stripe).copied().unwrap_or_default());
@@ -138,13 +134,13 @@ impl Engine {
                 || now >= injection.sent_at + EVICTABLE_LIFETIME
                 || (has_failed_route && !injection.is_confirmed)
         };
-        let is_evicted = now >= self.table[blocker.handle].created_at + EVICTABLE_LIFETIME;
+        let is_evicted = self.outbox.get_first_injection_time().is_some_and(|time| now >= time + EVICTABLE_LIFETIME);
         let retry_count = if is_evicted { MAX_RETRIES_AFTER_EVICTION } else { MAX_RETRIES_PER_PASS };
         let lost = self.injector.pending.values().filter(is_lost).take(retry_count);
         let retries: Vec<_> = lost.map(|injection| (injection.handle, injection.attempt_count + 1)).collect();
         self.injector.pending.pop_first();
         for (index, (handle, attempt_count)) in retries.into_iter().enumerate() {
-            if !self.is_spreading(handle) && (index == 0 || self.estimate_uplink_delay() < MAX_RETRY_UPLINK_DELAY) {
+            if !self.is_spreading(handle) && (index == 0 || self.estimate_uplink_delay() < MAX_SPARE_UPLINK_DELAY) {
                 self.send_to_roots(handle, attempt_count, index == 0);
             }
         }

@@ -33,7 +33,7 @@ pub struct Liveness {
     pub revived_at: Duration,
     pub sent_frame_count: u32,
     /// The shortest time from a first probe to a reply, over all members.
-    min_reply_time: Option<Duration>,
+    pub min_reply_time: Option<Duration>,
     is_sweep_needed: bool,
     unanswered_probe_count: u32,
     last_probed: Option<MemberId>,
@@ -50,6 +50,7 @@ impl Engine {
         let state = &mut self.peers[peer];
         if state.is_voter && !state.is_responsive(self.now) {
             (self.liveness.revived_at, self.liveness.is_sweep_needed) = (self.now, true);
+            self.reannouncer.record_return(self.now);
         }
         (state.heard_at, state.unanswered_since) = (Some(self.now), None);
     }

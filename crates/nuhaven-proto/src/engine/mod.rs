@@ -3,9 +3,9 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | Broadcast rules | `rules`, `delivery`, `evidence`, `table`, `tally` |
-//! | Votes on the wire | `announce`, `binding`, `query`, `query_queue`, `stall` |
+//! | Votes on the wire | `announce`, `reannounce`, `binding`, `query`, `query_queue`, `stall` |
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `serve` |
-//! | Own messages | `publish`, `outbox` |
+//! | Own messages | `publish`, `outbox`, `send_window` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
 //! | Bounds | `abandoned`, `budget`, `cache`, `peers`, `rate` |
 //! | Rosters | `membership`, `revocation` |
@@ -37,10 +37,12 @@ mod push_queue;
 mod query;
 mod query_queue;
 mod rate;
+mod reannounce;
 mod recovery;
 mod relay;
 mod revocation;
 mod rules;
+mod send_window;
 mod serve;
 mod stall;
 mod status;
@@ -145,8 +147,10 @@ pub struct Engine {
     push_queue: push_queue::PushQueue,
     queries: query::Queries,
     query_queue: query_queue::QueryQueue,
+    reannouncer: reannounce::Reannouncer,
     recovery: Option<recovery::Recovery>,
     relay: relay::Relay,
+    send_window: send_window::SendWindow,
     signer: publish::Signer,
     sync: sync::Sync,
 
@@ -216,6 +220,8 @@ impl Engine {
             push_queue: Default::default(),
             queries: Default::default(),
             query_queue: Default::default(),
+            reannouncer: Default::default(),
+            send_window: Default::default(),
             sync: Default::default(),
             cleanup_timer: Default::default(),
         };
@@ -331,10 +337,12 @@ impl Engine {
         self.maintain_catch_up();
         self.maintain_recovery();
         self.admission.update_fair_level(self.now, &self.roster);
+        self.maintain_send_window();
         self.retry_throttled();
         self.retry_injections();
         self.retry_mismatched_groups();
         self.request_overdue_groups();
+        self.reannounce_open_entries();
         self.check_stalls();
         self.check_outbox();
         self.mirror_pending_messages();

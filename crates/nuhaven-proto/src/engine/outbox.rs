@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::cache::MAX_CACHE_BYTES;
+use super::cache::ENTRY_OVERHEAD;
 use super::{Engine, Event, Published};
 use crate::message::Header;
 use crate::storage::Record;
-use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq};
+use crate::types::{KeyHash, MessageId, MessageRef, Seq};
 
 /// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
 /// log record is damaged.
@@ -16,13 +16,13 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A message that is pending for this long may have reached no peer, so the log gets a second copy of it.
 const MIRROR_DELAY: Duration = Duration::from_secs(2);
 const MAX_MIRRORS_PER_PASS: usize = 64;
-const OVERDUE_AGE: Duration = Duration::from_secs(3);
-const MIN_OVERDUE_WINDOW: f64 = (1 << 20) as f64;
 
 pub struct Pending {
     pub header: Header,
     /// The batch that makes it durable.
     pub batch: u64,
+    /// When this process first sent it.
+    injected_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -31,8 +31,14 @@ pub struct Outbox {
     by_key: BTreeMap<KeyHash, Seq>,
     by_id: BTreeMap<MessageId, Seq>,
     pub byte_count: usize,
+    /// The memory that the injected messages take in a receiver's cache.
+    pub in_flight_size: usize,
     /// The messages below this have a second copy.
     next_mirror_seq: Seq,
+}
+
+fn get_cache_size(header: &Header) -> usize {
+    ENTRY_OVERHEAD + header.message_size()
 }
 
 impl Outbox {
@@ -47,17 +53,35 @@ impl Outbox {
         *latest = seq.max(*latest);
         self.by_id.insert(header.id(), seq);
         self.byte_count += header.message_size();
-        self.messages.insert(seq, Pending { header, batch });
+        self.messages.insert(seq, Pending { header, batch, injected_at: None });
     }
 
-    pub fn remove_range(&mut self, first: Seq, last: Seq) {
-        for (seq, Pending { header, .. }) in self.messages.extract_if(first..=last, |_, _| true) {
+    fn remove_range(&mut self, first: Seq, last: Seq) {
+        for (seq, Pending { header, injected_at, .. }) in self.messages.extract_if(first..=last, |_, _| true) {
             if self.by_key.get(&header.key_hash()) == Some(&seq) {
                 self.by_key.remove(&header.key_hash());
             }
             self.by_id.remove(&header.id());
             self.byte_count -= header.message_size();
+            self.in_flight_size -= injected_at.map_or(0, |_| get_cache_size(&header));
         }
+    }
+
+    pub fn record_injection(&mut self, seq: Seq, now: Duration) {
+        if let Some(pending) = self.messages.get_mut(&seq).filter(|pending| pending.injected_at.is_none()) {
+            pending.injected_at = Some(now);
+            self.in_flight_size += get_cache_size(&pending.header);
+        }
+    }
+
+    pub fn get_first_injection_time(&self) -> Option<Duration> {
+        self.messages.first_key_value()?.1.injected_at
+    }
+
+    /// Returns the message before `seq`, if the outbox holds both.
+    pub fn find_predecessor(&self, seq: Seq) -> Option<&Header> {
+        let (_, pending) = self.messages.range(..seq).next_back().filter(|_| self.messages.contains_key(&seq))?;
+        Some(&pending.header)
     }
 
     pub fn find_by_key(&self, key_hash: KeyHash) -> Option<&Pending> {
@@ -78,23 +102,23 @@ impl Outbox {
 }
 
 impl Engine {
-    /// After a long stall all senders have a backlog. Sent at once, it would overflow the receivers' caches, whose
-    /// evictions then keep the chains stalled. So senders with an overdue backlog share half a cache equally.
-    pub(super) fn is_outbox_window_full(&self) -> bool {
-        let oldest = self.outbox.headers().next().and_then(|header| self.table.find(header.reference()));
-        if oldest.is_none_or(|handle| self.now < self.table[handle].created_at + OVERDUE_AGE) {
-            return false;
+    pub(super) fn remove_delivered_from_outbox(&mut self, first: Seq, last: Seq) {
+        if let Some(Pending { header, injected_at: Some(injected_at), .. }) = self.outbox.messages.get(&last) {
+            self.grow_send_window(get_cache_size(header), self.now - *injected_at);
         }
-        let has_backlog = |sender: &MemberId| self.admission.get_pending_size(*sender) >= MIN_OVERDUE_WINDOW / 2.0;
-        let sender_count = self.roster.active_ids().filter(has_backlog).count().max(1);
-        let window = MIN_OVERDUE_WINDOW.max((MAX_CACHE_BYTES / 2 / sender_count) as f64);
-        self.admission.get_pending_size(self.member_id) >= window
+        self.outbox.remove_range(first, last);
     }
 
     pub(super) fn reinject_outbox(&mut self) {
         let handles: Vec<_> = self.outbox.headers().filter_map(|header| self.table.find(header.reference())).collect();
         for handle in handles {
-            if self.table[handle].is_relayed && !self.table[handle].is_decided && !self.is_popular(handle) {
+            if self.table[handle].is_decided || self.is_popular(handle) {
+                continue;
+            }
+            // A restored message that is not admitted is injected when the send window has room for it.
+            let entry = &mut self.table[handle];
+            entry.is_relayed &= entry.is_admitted;
+            if entry.is_relayed {
                 self.inject_message(handle);
             }
         }

@@ -37,7 +37,7 @@ impl Engine {
         let counts = self.table.tallies.get_counts(handle);
         if counts[COMMIT] >= thresholds.commit_threshold || counts[DELIVERED] >= self.thresholds().feedback_threshold {
             if !self.table[handle].is_decided {
-                self.pulls.record_decision_time(self.now - self.table[handle].created_at);
+                self.pulls.record_decision_time(self.now - self.table[handle].created_at.max(self.degraded_at));
             }
             self.decide_with_ancestors(handle);
         }
@@ -255,8 +255,7 @@ impl Engine {
                     other.is_admitted && other.slot().index() == 0
                 }));
         let is_admitted = (self.table.len() < MAX_ADMISSION_ENTRIES || standing.predecessor_count == 0)
-            && (slot.sender != self.member_id || self.has_injection_room())
-            && (slot.sender != self.member_id || standing.predecessor_count == 0 || !self.is_outbox_window_full())
+            && (slot.sender != self.member_id || self.has_injection_room(slot.seq))
             && self.admission.try_admit(self.now, &self.roster, header, standing, is_fork);
         self.table[handle].is_admitted = is_admitted;
         if is_admitted {

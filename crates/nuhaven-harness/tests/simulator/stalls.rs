@@ -1,0 +1,49 @@
+//! Backlogs of all senders after a stall of the whole network.
+
+use clap::Parser;
+use nuhaven_harness::scenario::Operation::{Heal, Partition};
+use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
+use nuhaven_harness::simulator::{Options, Simulation};
+
+use crate::support::SimulationExt;
+
+/// Splits an honest network in halves, from its start until the end of its workload. No message waits for a link.
+fn run_partition(options: &str) -> Simulation {
+    let command = format!("simulate --network wan {options}");
+    let mut scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
+    scenario.publications.iter_mut().for_each(|publication| publication.links.clear());
+    let (node_count, duration) = (scenario.node_count(), scenario.duration);
+    let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
+    simulation.apply_operation_at(0, Partition, 0..node_count / 2);
+    simulation.apply_operation_at(duration.as_millis() as u64, Heal, []);
+    simulation
+}
+
+/// Asserts that the backlog drains at 70% of the roster's budget after 3 s, and that no cache exceeds 24 of its 48 MiB.
+fn assert_backlog_drains(mut simulation: Simulation) {
+    let Scenario { publications, budget, duration, roles, .. } = simulation.scenario().clone();
+    let byte_count: f64 = publications.iter().map(|publication| f64::from(publication.size)).sum();
+    let seconds_at_budget = (publications.len() as f64 / f64::from(budget.messages_per_second))
+        .max(byte_count / budget.bytes_per_second as f64);
+    for elapsed_ms in (0..3000 + (seconds_at_budget / 0.7 * 1e3) as u64).step_by(100) {
+        simulation.run_until_ms(duration.as_millis() as u64 + elapsed_ms);
+        for node in 0..roles.len() {
+            let cache_bytes = simulation.get_engine(node).get_status().cache_bytes;
+            assert!(cache_bytes < 24 << 20, "node {node} has cache_bytes {cache_bytes} after {elapsed_ms} ms");
+        }
+    }
+    for node in 0..roles.len() {
+        assert_eq!(simulation.get_engine(node).get_status().counters.delivered_messages, publications.len() as u64);
+    }
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn large_backlogs_of_64_senders_drain_near_the_budget() {
+    assert_backlog_drains(run_partition("--nodes 64 --rate 80 --payload-size 65536 --duration 20"));
+}
+
+#[test]
+fn many_small_messages_drain_near_the_budget() {
+    assert_backlog_drains(run_partition("--nodes 20 --rate 800 --payload-size 100 --duration 6"));
+}
