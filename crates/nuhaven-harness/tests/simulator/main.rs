@@ -5,6 +5,7 @@ mod byzantine;
 mod catch_up;
 mod faults;
 mod model;
+mod pulls;
 mod rosters;
 mod rules;
 mod stalls;

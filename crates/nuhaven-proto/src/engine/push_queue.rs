@@ -33,38 +33,68 @@ impl PushQueue {
     pub fn next_deadline(&self) -> Option<Duration> {
         (!self.sizes.is_empty()).then_some(self.ready_at)
     }
+
+    /// Advances the sender's `virtual_clock` by `cost`, and queues the entry at that time.
+    fn push(&mut self, now: Duration, virtual_clock: &mut Duration, cost: Duration, handle: Handle, size: usize) {
+        *virtual_clock = (*virtual_clock).clamp(now, now + MAX_QUEUE_TIME) + cost;
+        self.sizes.insert((*virtual_clock, handle), size);
+        self.expiry_times.push_back((now + MAX_QUEUE_TIME, (*virtual_clock, handle)));
+        self.byte_count += size;
+    }
+
+    fn pop(&mut self) -> Option<Handle> {
+        let ((_, handle), size) = self.sizes.pop_first()?;
+        self.byte_count -= size;
+        if self.sizes.is_empty() {
+            self.expiry_times.clear();
+        }
+        Some(handle)
+    }
+
+    /// Returns the number of dropped entries.
+    fn drop_expired(&mut self, now: Duration) -> usize {
+        let entry_count = self.sizes.len();
+        while let Some((_, key)) = self.expiry_times.pop_front_if(|(expires_at, _)| *expires_at <= now) {
+            self.byte_count -= self.sizes.remove(&key).unwrap_or_default();
+        }
+        entry_count - self.sizes.len()
+    }
 }
 
 impl Engine {
     pub(super) fn queue_push(&mut self, handle: Handle, message_size: usize, copy_count: usize) {
-        let (sender, queue) = (self.table[handle].slot().sender, &mut self.push_queue);
+        let sender = self.table[handle].slot().sender;
         let byte_rate = self.roster.members[sender.index()].quota.bytes_per_second.max(1) as f64 * QUOTA_MULTIPLE;
-        let finish_time = &mut self.peers[sender].push_finish_time;
-        *finish_time = (*finish_time).clamp(self.now, self.now + MAX_QUEUE_TIME)
-            + Duration::from_secs_f64(message_size as f64 / byte_rate);
-        queue.sizes.insert((*finish_time, handle), message_size * copy_count);
-        queue.expiry_times.push_back((self.now + MAX_QUEUE_TIME, (*finish_time, handle)));
-        queue.byte_count += message_size * copy_count;
+        let cost = Duration::from_secs_f64(message_size as f64 / byte_rate);
+        let virtual_clock = &mut self.peers[sender].push_finish_time;
+        self.push_queue.push(self.now, virtual_clock, cost, handle, message_size * copy_count);
     }
 
     pub(super) fn poll_pushes(&mut self) {
-        let (now, queue) = (self.now, &mut self.push_queue);
-        while let Some((_, key)) = queue.expiry_times.pop_front_if(|(expires_at, _)| *expires_at <= now) {
-            if let Some(size) = queue.sizes.remove(&key) {
-                queue.byte_count -= size;
-                self.counters.expired_pushes += 1;
-            }
-        }
+        self.counters.expired_pushes += self.push_queue.drop_expired(self.now) as u64;
         let max_delay = self.settings.batch_interval * 2 + TRANSPORT_QUEUE_MARGIN;
         while self.estimate_transport_delay() < max_delay
-            && let Some(((_, handle), size)) = self.push_queue.sizes.pop_first()
+            && let Some(handle) = self.push_queue.pop()
         {
-            self.push_queue.byte_count -= size;
             self.push_entry(handle);
         }
-        self.push_queue.ready_at = now + max_delay / 2;
-        if self.push_queue.sizes.is_empty() {
-            self.push_queue.expiry_times.clear();
+        self.push_queue.ready_at = self.now + max_delay / 2;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn modest_sender_overtakes_a_flood_whose_remainder_expires() {
+        let (mut queue, mut flood_clock, mut modest_clock) = (PushQueue::default(), Duration::ZERO, Duration::ZERO);
+        for index in 0..5 {
+            queue.push(Duration::ZERO, &mut flood_clock, Duration::from_millis(100), Handle(index), 1000);
         }
+        queue.push(Duration::from_millis(150), &mut modest_clock, Duration::from_millis(1), Handle(9), 10);
+        assert_eq!([(); 3].map(|()| queue.pop().unwrap().0), [0, 9, 1]);
+        assert_eq!((queue.drop_expired(MAX_QUEUE_TIME / 2), queue.byte_count), (0, 3000));
+        assert_eq!((queue.drop_expired(MAX_QUEUE_TIME), queue.byte_count, queue.next_deadline()), (3, 0, None));
     }
 }
