@@ -45,7 +45,7 @@ pub fn is_vote_packet(packet: &Packet) -> bool {
     packet.class == Class::Vote || matches!(decode_control(packet), Some(wire::Packet::VoteReply(_)))
 }
 
-fn decode_control(packet: &Packet) -> Option<wire::Packet> {
+pub fn decode_control(packet: &Packet) -> Option<wire::Packet> {
     (packet.class == Class::Control).then(|| wire::Packet::decode(&packet.bytes))?
 }
 

@@ -10,3 +10,4 @@ mod rosters;
 mod rules;
 mod stalls;
 mod support;
+mod totality;

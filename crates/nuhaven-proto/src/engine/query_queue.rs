@@ -84,6 +84,11 @@ impl QueryQueue {
         self.stuck_until.insert(sender, now + STUCK_MEMORY);
     }
 
+    /// Returns whether an unconfirmed claim may make an entry of `sender` urgent.
+    pub fn has_room_for_hint(&self, now: Duration, sender: MemberId) -> bool {
+        self.stuck_until.get(&sender) <= Some(&now) || self.urgent.by_sender.len() < MAX_BUSY_QUERY_SLOTS / 2
+    }
+
     fn pop(&mut self, now: Duration, max_priority: Priority) -> Option<Handle> {
         let is_stuck = |sender| self.stuck_until.get(&sender) > Some(&now);
         self.urgent.pop(true, is_stuck).or_else(|| {

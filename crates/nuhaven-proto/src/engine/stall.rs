@@ -147,7 +147,9 @@ impl Engine {
         // If the claim is true, the frames with the missing votes have passed.
         let has_missed_votes = !self.is_popular(handle);
         if has_missed_votes || age >= MIN_HINTED_AGE {
-            self.queue_query(handle, has_missed_votes || age >= MAX_UNQUERIED_AGE || !self.liveness.is_network_busy);
+            let is_urgent = (has_missed_votes || age >= MAX_UNQUERIED_AGE || !self.liveness.is_network_busy)
+                && self.query_queue.has_room_for_hint(self.now, self.table[handle].slot().sender);
+            self.queue_query(handle, is_urgent);
         }
     }
 

@@ -1,0 +1,108 @@
+//! Cases that once took most of the totality limit, and the cost of the queries that resolve them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use clap::Parser;
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
+use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
+use nuhaven_harness::simulator::{Options, Simulation};
+use nuhaven_proto::types::{Class, MessageRef};
+use nuhaven_proto::wire::Packet;
+
+use crate::byzantine::{Attack, decode_control};
+use crate::support::{HONEST, Script, SimulationExt};
+
+fn start_simulation(options: &str) -> Simulation {
+    let command = format!("simulate --byzantine 0.2 --network wan {options}");
+    let scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
+    Simulation::new(scenario, Options::default()).unwrap()
+}
+
+fn assert_totality_within(simulation: Simulation, limit_ms: f64) {
+    let max_totality_ms = simulation.assert_all_delivered().max_totality_ms;
+    assert!(max_totality_ms < limit_ms, "max_totality_ms is {max_totality_ms}");
+}
+
+#[test]
+fn start_during_a_partition_does_not_lengthen_fetch_timeouts() {
+    let mut simulation = Script::new().with_load(0..500, 1..HONEST.end).start();
+    for (at_ms, operation) in [(0, Kill), (2000, Partition), (2000, Restart), (3400, Heal)] {
+        simulation.apply_operation_at(at_ms, operation, [0]);
+    }
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let shared_count = request_count.clone();
+    // The first request is lost. Vote replies, which would time each peer, can follow only a served one.
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        !matches!(decode_control(packet), Some(Packet::Pull { .. })) || shared_count.fetch_add(1, Ordering::Relaxed) > 0
+    })));
+    assert_totality_within(simulation, 2000.0);
+    assert!(request_count.load(Ordering::Relaxed) > 1);
+}
+
+#[test]
+fn stuck_byzantine_slots_do_not_delay_the_query_of_missed_votes() {
+    let mut simulation = start_simulation("--nodes 20 --rate 40 --duration 7 --behavior withhold-parent,flood-quota");
+    let victim = simulation.scenario().honest_nodes().next().unwrap();
+    // Without comparisons, the victim has only its own stall checks.
+    for (at_ms, receives_frames) in [(6000, false), (8000, true)] {
+        simulation.run_until_ms(at_ms);
+        simulation.set_packet_filter(Some(Box::new(move |packet| {
+            let is_dropped = (packet.class == Class::Vote && !receives_frames)
+                || matches!(decode_control(packet), Some(Packet::FrontierReply(_)));
+            packet.receiver.index() != victim || !is_dropped
+        })));
+    }
+    assert_totality_within(simulation, 1500.0);
+}
+
+#[test]
+fn throttled_sender_still_gets_the_vote_that_unblocks_its_chain() {
+    let mut attack = Attack::start(Script::new());
+    let head = attack.sign_message(1, 1, |_| ());
+    let beyond_window = attack.sign_message(1, 2, |draft| {
+        draft.prev = Some(MessageRef { slot: draft.slot.with_index(999), ..MessageRef::default() });
+        draft.slot = draft.slot.with_index(1000);
+    });
+    attack.offer_message(&beyond_window, [0]);
+    attack.wait_for_votes();
+    assert_eq!(attack.simulation.get_engine(0).get_status().counters.throttled_messages, 1);
+    attack.offer_message(&head, [0]);
+    assert_eq!(attack.count_votes(&head), [1, 0, 0]);
+}
+
+#[test]
+fn stuck_sender_causes_one_query_per_five_routine_intervals() {
+    let mut attack = Attack::start(Script::new());
+    let mut query_counts = Vec::new();
+    for incarnation in 1..=60 {
+        attack.offer_message(&attack.sign_message(incarnation, incarnation as u8, |_| ()), [0]);
+        (0..10).for_each(|_| attack.run_step());
+        query_counts.push(attack.simulation.get_engine(0).get_status().counters.vote_queries);
+    }
+    // A routine interval is 6 ms per voter.
+    let max_count = Duration::from_secs(6).div_duration_f64(Duration::from_millis(5 * 6 * 19)).ceil() as u64;
+    assert!((1..=max_count).contains(&(query_counts[59] - query_counts[29])), "{query_counts:?}");
+}
+
+#[test]
+fn false_ids_and_blocked_descendants_are_rarely_queried() {
+    let mut simulation = start_simulation("--nodes 20 --rate 40 --duration 5 --behavior withhold-parent,flood-votes");
+    let (scenario, slot_count) = (simulation.scenario().clone(), Arc::new(AtomicUsize::new(0)));
+    let (shared_count, observer) = (slot_count.clone(), scenario.honest_nodes().next().unwrap());
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        if let Some(Packet::VoteQuery(query)) = decode_control(packet)
+            && packet.receiver.index() == observer
+            && scenario.is_honest(packet.sender.index())
+        {
+            shared_count.fetch_add(query.slots.len(), Ordering::Relaxed);
+        }
+        true
+    })));
+    simulation.run_until_ms(5000);
+    let stuck_count = simulation.get_engine(observer).get_status().tracked_messages - 200;
+    simulation.assert_all_delivered();
+    let slot_count = slot_count.load(Ordering::Relaxed);
+    assert!(stuck_count > 200 && slot_count < 200, "stuck_count is {stuck_count}, slot_count is {slot_count}");
+}
