@@ -62,6 +62,11 @@ impl Reader {
         (state.get_cursor(state.positions().end), state.log.frontier.chains().map(|chain| chain.last).collect())
     }
 
+    /// Records that a client waits at `cursor`, so that a commit larger than the log is not pruned before it can read.
+    pub fn register_follower(&self, cursor: Cursor) {
+        self.shared.max_read_position.fetch_max(cursor.position.max(1), Ordering::Relaxed);
+    }
+
     /// Empty at the end of the log. Stops before a damaged message, or fails if that is the first entry.
     pub fn read_entries(&self, after: Cursor, options: ReadOptions) -> Result<Vec<Entry>, ReadError> {
         let stored_entries = self.select_entries(after, options)?;

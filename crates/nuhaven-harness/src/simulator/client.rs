@@ -154,6 +154,7 @@ impl Client {
     pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
         let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;
         let mut cursor = self.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
+        reader.register_follower(cursor);
         while cursor != reader.get_end_cursor() {
             let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
                 Ok(entries) if !entries.is_empty() => entries,

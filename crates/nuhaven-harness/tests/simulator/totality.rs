@@ -1,5 +1,6 @@
 //! Cases that once took most of the totality limit, and the cost of the queries that resolve them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -7,9 +8,10 @@ use std::time::Duration;
 use clap::Parser;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
-use nuhaven_harness::simulator::{Options, Simulation};
+use nuhaven_harness::simulator::{self, Options, Simulation};
 use nuhaven_proto::types::{Class, MessageRef};
 use nuhaven_proto::wire::Packet;
+use parking_lot::Mutex;
 
 use crate::byzantine::{Attack, decode_control};
 use crate::support::{HONEST, Script, SimulationExt};
@@ -70,6 +72,55 @@ fn throttled_sender_still_gets_the_vote_that_unblocks_its_chain() {
     assert_eq!(attack.simulation.get_engine(0).get_status().counters.throttled_messages, 1);
     attack.offer_message(&head, [0]);
     assert_eq!(attack.count_votes(&head), [1, 0, 0]);
+}
+
+#[test]
+fn admitted_message_outlives_the_cache_lifetime_while_its_chain_advances() {
+    let mut attack = Attack::start(Script::new());
+    let first = attack.sign_message(1, 1, |_| ());
+    let chain: Vec<_> = std::iter::successors(Some(first), |prev| Some(attack.sign_successor(prev))).take(6).collect();
+    // The last message arrives 15 s before its `prev`, and is never served again.
+    for index in [5, 0, 1, 2, 3, 4] {
+        attack.offer_message(&chain[index], HONEST);
+        attack.wait_for_votes();
+        attack.withdraw_offers();
+    }
+    assert_eq!(attack.count_deliveries(&chain[5]), HONEST.end);
+}
+
+#[test]
+fn busy_sources_do_not_shrink_the_fetch_window_of_a_fast_link() {
+    let mut script = Script::new().with_load(0..75_000, 1..HONEST.end);
+    for publication in &mut script.publications {
+        (publication.at, publication.size, publication.links) = (publication.at / 50, 100, Vec::new());
+    }
+    let mut simulation = script.start();
+    simulation.apply_operation_at(0, Kill, [0]);
+    simulation.apply_operation_at(3000, Restart, [0]);
+    let refusals = Arc::new(Mutex::new(Vec::new()));
+    let (shared_refusals, request_counts) = (refusals.clone(), Mutex::new(BTreeMap::new()));
+    // Sources refuse the first four requests for each message.
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let Some(Packet::Pull { targets, .. }) = decode_control(packet) else { return true };
+        let mut request_counts = request_counts.lock();
+        let counts =
+            targets.iter().map(|&target| *request_counts.entry(target).and_modify(|count| *count += 1).or_insert(1));
+        let is_refused = counts.max() <= Some(4);
+        let (sender, receiver, bytes) = (packet.receiver, packet.sender, Packet::Unavailable(targets).encode());
+        shared_refusals.lock().extend(is_refused.then_some(simulator::Packet {
+            sender,
+            receiver,
+            class: Class::Control,
+            bytes,
+        }));
+        !is_refused
+    })));
+    for at_ms in (3000..8000).step_by(20) {
+        simulation.run_until_ms(at_ms);
+        let packets = std::mem::take(&mut *refusals.lock());
+        packets.into_iter().for_each(|packet| simulation.inject_packet(packet));
+    }
+    assert!(simulation.assert_all_delivered().engine_counters.get("pull_requests") > 4 * 1500);
 }
 
 #[test]

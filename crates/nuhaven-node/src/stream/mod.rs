@@ -86,6 +86,7 @@ impl DeliveryStream {
             let detail = format!("{} streams are open, which is half of api.max_connections", api.streams.max_count);
             ApiError::new(429, "too_many_streams", detail)
         })?;
+        api.reader.register_follower(cursor);
         Ok(Self {
             format: options.format,
             cursor,

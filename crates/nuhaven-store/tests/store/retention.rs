@@ -55,10 +55,25 @@ fn open_messages_beyond_max_bytes_are_kept_with_bounded_copying() {
 
 #[test]
 fn a_burst_beyond_max_bytes_is_readable_before_it_is_pruned() {
+    assert_burst_is_readable(|store| {
+        store.deliver_messages(&create_chain(1, 0..1, 0));
+        store.read_all_entries().unwrap()[0].cursor
+    });
+}
+
+#[test]
+fn a_burst_beyond_max_bytes_is_readable_by_a_follower_that_has_read_nothing() {
+    assert_burst_is_readable(|store| {
+        let cursor = store.reader.get_end_cursor();
+        store.reader.register_follower(cursor);
+        cursor
+    });
+}
+
+fn assert_burst_is_readable(connect_client: impl FnOnce(&mut TestStore) -> nuhaven_store::Cursor) {
     let disk = MemoryFileSystem::default();
     let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
-    store.deliver_messages(&create_chain(1, 0..1, 0));
-    let cursor = store.read_all_entries().unwrap()[0].cursor;
+    let cursor = connect_client(&mut store);
     for message in create_chain(0, 0..100, 3000) {
         store.writer.append(Record::Message(&message));
         store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
