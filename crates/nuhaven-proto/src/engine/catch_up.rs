@@ -29,8 +29,11 @@ const SIZE_SAMPLE_COUNT: u64 = 256;
 const MAX_SMALL_BACKLOG: u64 = 512;
 /// In bulk mode the next round starts when this many slots are left to request, so the downlink does not become idle.
 const ROUND_LEAD_COUNT: u64 = 2048;
-/// Rounds continue this long after bulk mode, until the sample has delivered the last messages that no parent pushed.
-const HANDOVER_PERIOD: Duration = Duration::from_millis(1200);
+/// After bulk mode, rounds continue for this time and three vote intervals. By then the sample has delivered the last
+/// messages that no parent pushed.
+const HANDOVER_PERIOD: Duration = Duration::from_secs(1);
+/// Provisional targets are dropped when one slot has failed this many attempts, which takes about 2 s.
+const MAX_PROVISIONAL_ATTEMPTS: u32 = 12;
 const FETCH_INTERVAL: Duration = Duration::from_millis(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Failed attempts at a pruned message before it becomes part of a gap.
@@ -73,6 +76,8 @@ pub struct CatchUp {
     /// Part of the present backlog is pruned at peers.
     pub has_floor: bool,
     has_gap: bool,
+    /// Some targets come from a committee, whose majority may have lied.
+    pub has_provisional_targets: bool,
     /// Size of the undelivered backlog messages in the log.
     pub held_bytes: u64,
     /// Number and total size of recent backlog messages.
@@ -168,6 +173,7 @@ impl Engine {
         }
         if catch_up.targets.is_empty() {
             (catch_up.progressed_at, catch_up.has_floor, catch_up.has_gap) = (self.now, false, false);
+            catch_up.has_provisional_targets = false;
         }
         let new_target = ChainTarget { next_index, next_fetch_index: next_index, ..ChainTarget::default() };
         catch_up.targets.entry(slot.chain()).or_insert(new_target).last_index = slot.index();
@@ -261,9 +267,16 @@ impl Engine {
         let progressed_at = self.catch_up.progressed_at;
         let active_at = self.fetcher.responded_at.clamp(progressed_at, progressed_at + STALL_TIMEOUT);
         let is_stalled = backlog > 0 && self.now >= active_at + STALL_TIMEOUT;
-        if !self.is_round_open() {
-            if self.catch_up.needs_round && unrequested_count < ROUND_LEAD_COUNT && self.start_follow_up_round() {
+        let has_false_targets = self.catch_up.has_provisional_targets
+            && (is_stalled || self.fetcher.get_max_attempt_count() >= MAX_PROVISIONAL_ATTEMPTS);
+        if has_false_targets && self.start_round() {
+            // The round restores the true targets.
+            self.catch_up.targets.clear();
+            self.fetcher.clear();
+        } else if !self.is_round_open() {
+            if self.catch_up.needs_round && !has_false_targets && unrequested_count < ROUND_LEAD_COUNT && self.start_follow_up_round() {
                 self.catch_up.needs_round = self.now < self.catch_up.handover_end;
+                self.catch_up.targets.values_mut().for_each(|target| target.older_end_index = target.last_index + 1);
             } else if (is_stalled || self.catch_up.needs_floors) && self.start_round() {
                 (self.catch_up.needs_floors, self.catch_up.progressed_at) = (false, self.now);
             }
@@ -286,7 +299,7 @@ impl Engine {
             || (unrequested_count > MAX_LIVE_BACKLOG && self.now < self.degraded_at + RETURN_PERIOD)
             || (unrequested_count > 0 && self.catch_up.is_far_behind);
         if is_far_behind {
-            (self.catch_up.needs_round, self.catch_up.handover_end) = (true, self.now + HANDOVER_PERIOD);
+            (self.catch_up.needs_round, self.catch_up.handover_end) = (true, self.now + HANDOVER_PERIOD + self.vote_interval() * 3);
         }
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, unrequested_count, "switching between live traffic and bulk catch-up");

@@ -87,6 +87,11 @@ impl Fetcher {
         self.by_slot.len()
     }
 
+    /// Returns whether many slots are requested and responses are arriving.
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.len() > MAX_PULL_TARGETS && now < self.responded_at + TIMEOUT_MARGIN
+    }
+
     /// Returns the delay that backlog responses add to other packets.
     pub fn get_queue_delay(&self) -> Duration {
         if self.by_slot.is_empty() { Duration::ZERO } else { self.queue_delay }
@@ -94,6 +99,10 @@ impl Fetcher {
 
     pub fn get_attempt_count(&self, slot: Slot) -> Option<u32> {
         self.by_slot.get(&slot).map(|fetch| fetch.attempt_count)
+    }
+
+    pub fn get_max_attempt_count(&self) -> u32 {
+        self.by_slot.values().map(|fetch| fetch.attempt_count).max().unwrap_or_default()
     }
 
     /// Requests `slot` until [`Self::remove_slot`] is called.
@@ -105,6 +114,11 @@ impl Fetcher {
         for member in self.by_slot.remove(&slot).into_iter().flat_map(|fetch| fetch.awaited) {
             self.sources.entry(member).or_default().outstanding_count -= 1;
         }
+    }
+
+    pub fn clear(&mut self) {
+        self.by_slot.clear();
+        self.sources.clear();
     }
 
     pub fn remove_range(&mut self, first: Slot, last: Slot) {

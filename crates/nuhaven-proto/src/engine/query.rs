@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 
 use super::Engine;
 use super::ingest::LOOKUP_WORK;
+use super::sync::MIN_LARGE_SAMPLE_SIZE;
 use super::table::Table;
 use super::tally::{Handle, Voter};
 use crate::params::Thresholds;
@@ -77,8 +79,13 @@ impl Engine {
     pub(super) fn send_query(&mut self, slots: Vec<Slot>) -> usize {
         let salt = self.rng.random();
         let bytes = Packet::VoteQuery(VoteQuery { salt, slots: slots.clone(), is_explicit: false }).encode();
-        let peers: Vec<_> =
+        let mut peers: Vec<_> =
             self.voters.iter().copied().filter(|&peer| self.peers[peer].is_responsive(self.now)).collect();
+        // A backlog needs only `feedback_threshold` delivery reports. Its last queries go to all members.
+        if peers.len() >= MIN_LARGE_SAMPLE_SIZE && self.catch_up.has_large_backlog && self.fetcher.is_busy(self.now) {
+            let peer_count = self.thresholds().commit_threshold.into();
+            peers = peers.sample(&mut self.rng, peer_count).copied().collect();
+        }
         let byte_count = peers.len() * bytes.len();
         self.send_requests(peers, &bytes);
         if self.queries.outstanding.len() == MAX_OUTSTANDING_QUERIES {

@@ -81,7 +81,12 @@ impl Engine {
     pub(super) fn maintain_recovery(&mut self) {
         let Some(Recovery { targets: Some(targets), ends_after, .. }) = &mut self.recovery else { return };
         targets.retain(|&slot| !self.frontier.contains(slot));
-        if self.now < *ends_after || !targets.clone().into_iter().all(|slot| self.is_blocked_by_unconfirmed(slot)) {
+        // A target that catch-up has dropped with the provisional ones lacks its floor until the round is complete.
+        if self.now < *ends_after
+            || !targets.clone().into_iter().all(|slot| {
+                self.is_blocked_by_unconfirmed(slot) && (self.catch_up.is_target(slot) || !self.is_round_open())
+            })
+        {
             return;
         }
         if !self.try_restore_outbox() {

@@ -2,6 +2,8 @@
 //!
 //! Routine comparisons with single members give hints. A *round* asks the whole sample, and raises the catch-up target
 //! of each incarnation to the highest index that `feedback_threshold` members claim, so liars cannot raise it.
+//! In a large sample, the rounds that follow it during a catch-up ask only a random *committee*. Their targets are
+//! provisional: they select what to fetch, and the whole sample's thresholds still decide each message.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,12 +14,17 @@ use rand::seq::IndexedRandom;
 
 use super::Engine;
 use super::compare::list_claims;
+use super::peers::RESPONSE_TIMEOUT;
 use super::rate::Timer;
 use crate::types::{MemberId, MessageId, Slot};
 use crate::wire::{FrontierQuery, FrontierReply, Nonce, Packet};
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_FOLLOW_UP_INTERVAL: Duration = Duration::from_millis(250);
+/// Half of a committee must claim a target. With 20% liars, about one committee in 7,000 has that many.
+const COMMITTEE_SIZE: usize = 32;
+/// A smaller sample is always asked as a whole.
+pub const MIN_LARGE_SAMPLE_SIZE: usize = 2 * COMMITTEE_SIZE;
 const ROUND_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const ROUND_LIFETIME: Duration = Duration::from_secs(5);
 const BUSY_COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +50,8 @@ struct Round {
     claims: BTreeMap<Slot, Vec<u32>>,
     floors: BTreeMap<Slot, Vec<(u32, Option<MessageId>)>>,
     has_new_answers: bool,
+    /// Only the members in `queried_at` count.
+    is_committee: bool,
     is_complete: bool,
 }
 
@@ -83,12 +92,20 @@ impl Engine {
     /// Starts a round of a node that knows that it is behind. It omits the comparison of digests, which takes a round trip.
     pub(super) fn start_follow_up_round(&mut self) -> bool {
         let is_due = self.sync.round.as_ref().is_none_or(|last| {
-            self.now >= last.started_at + MIN_FOLLOW_UP_INTERVAL + self.get_broadcast_time(&last.encoded_query) * 2
+            let transmission_time = self.get_transmission_time(&last.encoded_query, last.queried_at.len());
+            self.now >= last.started_at + MIN_FOLLOW_UP_INTERVAL.max(self.vote_interval() * 2) + transmission_time * 2
         });
         if is_due {
             let mut round = self.create_round();
-            let members = self.sample.members().iter().filter(|&&member| self.peers[member].is_responsive(self.now));
-            round.queried_at = members.map(|&member| (member, self.now)).collect();
+            let mut members = self.sample.members().to_vec();
+            // Recovery and gaps need targets and floors that liars cannot raise.
+            round.is_committee =
+                members.len() >= MIN_LARGE_SAMPLE_SIZE && !self.is_first_round_open() && !self.catch_up.has_floor;
+            members.retain(|&member| self.peers[member].is_responsive(self.now));
+            if round.is_committee {
+                members = members.sample(&mut self.rng, COMMITTEE_SIZE).copied().collect();
+            }
+            round.queried_at = members.into_iter().map(|member| (member, self.now)).collect();
             round.retry_timer.due_at = self.now + ROUND_RETRY_INTERVAL;
             self.send_requests(round.queried_at.keys().copied().collect(), &round.encoded_query);
             self.sync.round = Some(round);
@@ -116,6 +133,7 @@ impl Engine {
             claims: BTreeMap::new(),
             floors: BTreeMap::new(),
             has_new_answers: true,
+            is_committee: false,
             is_complete: false,
         }
     }
@@ -130,7 +148,11 @@ impl Engine {
 
     /// The time that the uplink needs to send `bytes` to the whole sample.
     fn get_broadcast_time(&self, bytes: &Bytes) -> Duration {
-        let byte_count = bytes.len() * self.sample.members().len();
+        self.get_transmission_time(bytes, self.sample.members().len())
+    }
+
+    fn get_transmission_time(&self, bytes: &Bytes, copy_count: usize) -> Duration {
+        let byte_count = bytes.len() * copy_count;
         Duration::from_secs_f64(byte_count as f64 / self.settings.uplink_bytes_per_second as f64)
     }
 
@@ -150,7 +172,9 @@ impl Engine {
         if std::mem::take(&mut round.has_new_answers) {
             self.evaluate_round(&mut round);
         }
-        if !round.is_complete && round.retry_timer.try_fire(self.now, ROUND_RETRY_INTERVAL) {
+        // The next committee replaces the members that do not answer.
+        round.is_complete |= round.is_committee && self.now >= round.started_at + RESPONSE_TIMEOUT;
+        if !round.is_complete && !round.is_committee && round.retry_timer.try_fire(self.now, ROUND_RETRY_INTERVAL) {
             // Unresponsive members are left to the liveness probes, which bounds the traffic of a cut-off node.
             let is_first = self.now == round.started_at;
             let members = self.sample.members().iter().copied().filter(|member| !round.responders.contains(member));
@@ -164,10 +188,16 @@ impl Engine {
 
     fn evaluate_round(&mut self, round: &mut Round) {
         let feedback_threshold = usize::from(self.thresholds().feedback_threshold);
+        let support_count = if round.is_committee { COMMITTEE_SIZE / 2 } else { feedback_threshold };
         for (chain, indexes) in &mut round.claims {
-            if let Some(index) = select_supported(indexes, feedback_threshold) {
+            if let Some(index) = select_supported(indexes, support_count) {
                 self.raise_target(chain.with_index(index));
             }
+        }
+        if round.is_committee {
+            self.catch_up.has_provisional_targets = true;
+            round.is_complete |= round.responders.len() > support_count;
+            return;
         }
         for (chain, floors) in &mut round.floors {
             if let Some((index, _)) = select_supported(floors, feedback_threshold) {
@@ -184,7 +214,7 @@ impl Engine {
     }
 
     pub(super) fn handle_frontier_digest(&mut self, peer: MemberId, salt: Nonce, digest: u64, is_periodic: bool) {
-        if let Some(round) = self.sync.round.as_ref().filter(|round| round.query.salt == salt) {
+        if let Some(round) = self.sync.round.as_ref().filter(|round| round.query.salt == salt && !round.is_committee) {
             let retry_delay = MIN_ROUND_INTERVAL + self.get_broadcast_time(&round.encoded_query);
             let round = self.sync.round.as_mut().expect("the round was just matched");
             if !self.sample.contains(peer) || round.responders.contains(&peer) {
@@ -220,7 +250,8 @@ impl Engine {
 
     pub(super) fn handle_frontier_reply(&mut self, peer: MemberId, mut reply: FrontierReply) {
         if let Some(round) = self.sync.round.as_mut().filter(|round| round.query.salt == reply.salt) {
-            if !self.sample.contains(peer) || !round.responders.insert(peer) {
+            let is_asked = if round.is_committee { round.queried_at.contains_key(&peer) } else { self.sample.contains(peer) };
+            if !is_asked || !round.responders.insert(peer) {
                 return;
             }
             round.has_new_answers = true;
