@@ -274,7 +274,11 @@ impl Engine {
             self.catch_up.targets.clear();
             self.fetcher.clear();
         } else if !self.is_round_open() {
-            if self.catch_up.needs_round && !has_false_targets && unrequested_count < ROUND_LEAD_COUNT && self.start_follow_up_round() {
+            if self.catch_up.needs_round
+                && !has_false_targets
+                && unrequested_count < ROUND_LEAD_COUNT
+                && self.start_follow_up_round()
+            {
                 self.catch_up.needs_round = self.now < self.catch_up.handover_end;
                 self.catch_up.targets.values_mut().for_each(|target| target.older_end_index = target.last_index + 1);
             } else if (is_stalled || self.catch_up.needs_floors) && self.start_round() {
@@ -299,12 +303,14 @@ impl Engine {
             || (unrequested_count > MAX_LIVE_BACKLOG && self.now < self.degraded_at + RETURN_PERIOD)
             || (unrequested_count > 0 && self.catch_up.is_far_behind);
         if is_far_behind {
-            (self.catch_up.needs_round, self.catch_up.handover_end) = (true, self.now + HANDOVER_PERIOD + self.vote_interval() * 3);
+            (self.catch_up.needs_round, self.catch_up.handover_end) =
+                (true, self.now + HANDOVER_PERIOD + self.vote_interval() * 3);
         }
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, unrequested_count, "switching between live traffic and bulk catch-up");
             self.send_probes(self.voters.clone(), None);
             self.refresh_parents();
+            self.notify_other_roots();
         }
     }
 

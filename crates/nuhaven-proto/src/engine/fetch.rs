@@ -17,8 +17,10 @@ use crate::wire::{MAX_PULL_TARGETS, Packet, Target};
 /// Bounds of the number of requested slots.
 pub const MIN_WINDOW: f32 = 32.0;
 const MAX_WINDOW: f32 = 4096.0;
-/// Also the minimum on a relay's link. Liars and busy peers would otherwise shrink the window below the live rate.
 const INITIAL_WINDOW: f32 = 256.0;
+/// The minimum on a relay's link, up to [`INITIAL_WINDOW`]. Liars and busy peers would otherwise shrink the window
+/// below the live rate.
+const MIN_RELAY_WINDOW_BYTES: f32 = (2 << 20) as f32;
 /// For this long after its start, the window holds at least what the configured link carries in [`START_FLIGHT_TIME`].
 const START_PERIOD: Duration = Duration::from_millis(500);
 const START_FLIGHT_TIME: Duration = Duration::from_millis(140);
@@ -143,17 +145,17 @@ impl Fetcher {
 impl Engine {
     /// Returns the number of further slots that the window allows.
     pub(super) fn get_fetch_room(&mut self) -> usize {
-        let fetcher = &mut self.fetcher;
+        let (fetcher, mean_size) = (&mut self.fetcher, self.catch_up.get_mean_size() as f32);
         if fetcher.by_slot.is_empty() && (fetcher.window == 0.0 || self.now >= fetcher.responded_at + WINDOW_LIFETIME) {
             (fetcher.window, fetcher.queue_delay, fetcher.started_at) = (INITIAL_WINDOW, Duration::ZERO, self.now);
         }
         if self.catch_up.is_far_behind && self.now < fetcher.started_at + START_PERIOD {
             let byte_count = self.settings.uplink_bytes_per_second as f32 * START_FLIGHT_TIME.as_secs_f32();
             fetcher.window =
-                fetcher.window.max(MAX_START_WINDOW.min(byte_count / self.catch_up.get_mean_size() as f32));
+                fetcher.window.max(MAX_START_WINDOW.min(byte_count / mean_size));
         }
-        let is_fast_link = self.settings.uplink_bytes_per_second >= MIN_RELAY_UPLINK;
-        fetcher.window = fetcher.window.clamp(if is_fast_link { INITIAL_WINDOW } else { MIN_WINDOW }, MAX_WINDOW);
+        let min_bytes = if self.settings.uplink_bytes_per_second >= MIN_RELAY_UPLINK { MIN_RELAY_WINDOW_BYTES } else { 0.0 };
+        fetcher.window = fetcher.window.clamp((min_bytes / mean_size).clamp(MIN_WINDOW, INITIAL_WINDOW), MAX_WINDOW);
         (fetcher.window as usize).saturating_sub(fetcher.len())
     }
 

@@ -96,6 +96,9 @@ impl Engine {
         let attachment = &mut self.relay.attachments[stripe];
         if attachment.role == Role::Root {
             let is_from_root = class == Class::Push && self.relay.topology.get_roots(stripe).contains(&peer);
+            if is_from_root && self.catch_up.is_far_behind {
+                self.request_detach(peer, stripe as u8);
+            }
             return (peer == slot.sender || is_from_root)
                 && !(self.catch_up.is_far_behind && self.catch_up.is_target(slot));
         }
@@ -117,10 +120,26 @@ impl Engine {
     fn record_stray_push(&mut self, peer: MemberId, stripe: u8) -> bool {
         let may_push_until = self.peers[peer].may_push_until;
         // After a lost `AttachReply` or `Detach`, the pushes would continue until the child expires.
-        if self.now >= may_push_until && self.peers[peer].detach_timer.try_fire(self.now, REFRESH_TIMEOUT) {
-            self.send_reply(peer, &Packet::Detach { stripe });
+        if self.now >= may_push_until {
+            self.request_detach(peer, stripe);
         }
         !may_push_until.is_zero() && self.now < may_push_until + PUSH_QUEUE_TIME
+    }
+
+    fn request_detach(&mut self, peer: MemberId, stripe: u8) {
+        if self.peers[peer].detach_timer.try_fire(self.now, REFRESH_TIMEOUT) {
+            self.send_reply(peer, &Packet::Detach { stripe });
+        }
+    }
+
+    /// If this node is a root, asks the other roots to pause their copies during bulk catch-up, or to resume them.
+    pub(super) fn notify_other_roots(&mut self) {
+        let stripe_index = self.relay.topology.get_relay_stripe(self.member_id);
+        if self.relay.attachments[stripe_index].role == Role::Root {
+            let (roots, stripe) = (self.relay.topology.get_roots(stripe_index).to_vec(), stripe_index as u8);
+            let packet = if self.catch_up.is_far_behind { Packet::Detach { stripe } } else { Packet::Attach { stripe } };
+            self.send_to_all(roots, Class::Control, &packet.encode());
+        }
     }
 
     /// Judges the stripe's parents by the route of a message's first verified copy.

@@ -97,6 +97,8 @@ pub struct Peer {
     /// The virtual finish time of its last message in the push queue.
     pub push_finish_time: Duration,
     pub detach_timer: Timer,
+    /// Until then this member, a root in bulk catch-up, gets no copies of injected messages.
+    pub forwarding_paused_until: Duration,
     /// When this node last delivered a message of this member.
     pub delivered_at: Duration,
     /// Its last probe declined votes, so its queries do not subscribe.

@@ -14,6 +14,8 @@ use crate::types::{Class, MemberId};
 use crate::wire::Packet;
 
 const CHILD_LIFETIME: Duration = Duration::from_secs(25);
+/// How long a root's `Detach` pauses its copies of injected messages, unless its `Attach` resumes them.
+const FORWARDING_PAUSE: Duration = Duration::from_secs(2);
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
 /// A stripe with more than this multiple of the mean load gets no large messages.
 const MAX_RELATIVE_STRIPE_LOAD: f64 = 1.15;
@@ -117,6 +119,7 @@ impl Engine {
         let Some(message) = self.table.contains(handle).then(|| self.load_message(handle)).flatten() else { return };
         let stripe = self.relay.topology.get_message_stripe(message.header());
         let roots = self.get_forwarded_roots(handle, stripe).iter().copied();
+        let roots = roots.filter(|&root| self.now >= self.peers[root].forwarding_paused_until);
         let peers: Vec<_> = roots.chain(self.relay.iter_children(stripe)).collect();
         self.send_to_all(peers, Class::Push, message.bytes());
     }
@@ -145,6 +148,7 @@ impl Engine {
     }
 
     pub(super) fn handle_attach(&mut self, member: MemberId, stripe: u8) {
+        self.peers[member].forwarding_paused_until = Duration::ZERO;
         let rank = self.get_child_rank(member, stripe.into());
         let (expires_at, capacity) = (self.now + CHILD_LIFETIME, self.relay.child_capacity());
         let children = &mut self.relay.children;
@@ -176,6 +180,9 @@ impl Engine {
 
     pub(super) fn handle_detach(&mut self, member: MemberId, stripe: u8) {
         self.relay.children.retain(|child| (child.member, child.stripe) != (member, stripe));
+        if usize::from(stripe) == self.relay.topology.get_relay_stripe(member) {
+            self.peers[member].forwarding_paused_until = self.now + FORWARDING_PAUSE;
+        }
     }
 
     fn dismiss_children(&mut self, is_dismissed: impl Fn(usize, &Child) -> bool) {

@@ -250,7 +250,8 @@ impl Engine {
 
     pub(super) fn handle_frontier_reply(&mut self, peer: MemberId, mut reply: FrontierReply) {
         if let Some(round) = self.sync.round.as_mut().filter(|round| round.query.salt == reply.salt) {
-            let is_asked = if round.is_committee { round.queried_at.contains_key(&peer) } else { self.sample.contains(peer) };
+            let is_asked =
+                if round.is_committee { round.queried_at.contains_key(&peer) } else { self.sample.contains(peer) };
             if !is_asked || !round.responders.insert(peer) {
                 return;
             }
