@@ -151,10 +151,10 @@ impl Engine {
         }
         if self.catch_up.is_far_behind && self.now < fetcher.started_at + START_PERIOD {
             let byte_count = self.settings.uplink_bytes_per_second as f32 * START_FLIGHT_TIME.as_secs_f32();
-            fetcher.window =
-                fetcher.window.max(MAX_START_WINDOW.min(byte_count / mean_size));
+            fetcher.window = fetcher.window.max(MAX_START_WINDOW.min(byte_count / mean_size));
         }
-        let min_bytes = if self.settings.uplink_bytes_per_second >= MIN_RELAY_UPLINK { MIN_RELAY_WINDOW_BYTES } else { 0.0 };
+        let min_bytes =
+            if self.settings.uplink_bytes_per_second >= MIN_RELAY_UPLINK { MIN_RELAY_WINDOW_BYTES } else { 0.0 };
         fetcher.window = fetcher.window.clamp((min_bytes / mean_size).clamp(MIN_WINDOW, INITIAL_WINDOW), MAX_WINDOW);
         (fetcher.window as usize).saturating_sub(fetcher.len())
     }

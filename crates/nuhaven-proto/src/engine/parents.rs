@@ -137,7 +137,8 @@ impl Engine {
         let stripe_index = self.relay.topology.get_relay_stripe(self.member_id);
         if self.relay.attachments[stripe_index].role == Role::Root {
             let (roots, stripe) = (self.relay.topology.get_roots(stripe_index).to_vec(), stripe_index as u8);
-            let packet = if self.catch_up.is_far_behind { Packet::Detach { stripe } } else { Packet::Attach { stripe } };
+            let packet =
+                if self.catch_up.is_far_behind { Packet::Detach { stripe } } else { Packet::Attach { stripe } };
             self.send_to_all(roots, Class::Control, &packet.encode());
         }
     }
