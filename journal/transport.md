@@ -91,3 +91,8 @@ has to limit its total.
 | snow | The default X25519 accepts low-order keys, and derives the static public key for every handshake. | Replaced by aws-lc, which refuses them. A test checks agreement with the default back end. |
 | snow | Messages are at most 65,535 bytes. A failed `read_message` returns an error and restores the state. Keys are not zeroized. | Handshake messages have 48 bytes. Our copies of keys are not zeroized either. |
 | quinn-udp 0.6.3 | One `sendmsg` per destination. It enables control messages for TOS, packet info and timestamps, forbids fragmentation, and disables segmentation offload for the whole socket after one `EINVAL` or `EIO`. | Not used. `udp.rs` calls `sendmmsg` and `recvmmsg`, which ties the node to Linux. |
+
+## Rekeying
+
+The first test with traffic across a rekeying lost 64 of 4,000 packets when both sides sent. After a simultaneous handshake each side sends on the
+other's second session, and the next handshake closed that one a round trip too early. A peer now keeps three sessions, and none is lost.

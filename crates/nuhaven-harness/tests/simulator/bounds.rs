@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::Votes;
 
 use crate::byzantine::{Attack, SENDER};
-use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
+use crate::support::{BYZANTINE, HONEST, Script};
 
 /// Node 0 alone echoes a message, and then `abandon` makes its slot unable to get echoes.
 fn assert_abandoned_message_is_discarded(abandon: impl FnOnce(&mut Attack)) {
@@ -105,21 +105,4 @@ fn unloaded_ready_vote_completes_a_later_feedback() {
     attack.send_votes(&message, Votes::READY, BYZANTINE, 1..feedback_threshold);
     assert_eq!(attack.count_deliveries(&message), HONEST.end);
     attack.assert_promises();
-}
-
-#[test]
-fn undelivered_messages_stay_within_twice_the_pending_byte_limit() {
-    // 190 MB without a quorum.
-    let mut script = Script::new().with_load(0..150_000, 3..HONEST.end);
-    script.arguments.retention_bytes = Some(512 << 20);
-    for publication in &mut script.publications {
-        (publication.at, publication.size, publication.links) = (publication.at / 5, 65_536, Vec::new());
-    }
-    let mut simulation = script.start();
-    simulation.apply_operation_at(0, Partition, [0, 1, 2]);
-    simulation.run_until_ms(31_000);
-    let disk_bytes = simulation.get_reader(3).get_statistics().disk_bytes;
-    assert!((16 << 20..128 << 20).contains(&disk_bytes), "disk_bytes is {disk_bytes}");
-    simulation.apply_operation_at(31_000, Heal, []);
-    simulation.assert_all_delivered();
 }

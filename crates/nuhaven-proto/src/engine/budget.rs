@@ -316,6 +316,33 @@ mod tests {
     }
 
     #[test]
+    fn admitted_bytes_stay_within_twice_the_pending_byte_limit() {
+        let keys: Vec<_> = (1..=100).map(|index| NodeKey::from_seed([index; 32])).collect();
+        let members = (1..).zip(&keys).map(|(port, key)| {
+            Member::new(format!("member-{port}"), key.public_keys(), vec![format!("127.0.0.1:{port}")], Quota::DEFAULT)
+        });
+        let roster = SignedRoster::create_single_authority([0; 32], members.collect(), Budget::DEFAULT).unwrap();
+        let mut admission = Admission::new();
+        admission.grow(keys.len());
+        admission.set_pending_byte_limit(roster.roster(), 512 << 20);
+        let count_admitted = |(sender, key)| {
+            let mut draft =
+                Draft { slot: Slot { sender: MemberId(sender), seq: Seq::new(1, 1, 1) }, ..Draft::default() };
+            draft.prev = Some(MessageRef { slot: draft.slot.with_index(0), ..MessageRef::default() });
+            draft.content.payload = vec![0; 64 << 10].into();
+            let message = draft.sign(key).unwrap();
+            let standing = Standing { predecessor_count: 1, is_popular: true, incarnation_count: 0 };
+            (0..40)
+                .filter(|_| admission.try_admit(Duration::ZERO, roster.roster(), message.header(), standing, false))
+                .count()
+        };
+        let counts: Vec<_> = (0..).zip(&keys).map(count_admitted).collect();
+        // The first sender gets its whole burst of 2 MiB, and the last one a hundredth of 64 MiB.
+        assert_eq!((counts[0], counts[99]), (32, 11));
+        assert!(admission.pending_bytes < f64::from(128 << 20));
+    }
+
+    #[test]
     fn sender_opens_fewer_than_2000_incarnations_in_a_year() {
         let (mut bucket, mut incarnation_count) = (Bucket::default(), 0);
         for now in (0..365 * 24 * 60).map(Duration::from_mins) {
