@@ -47,6 +47,12 @@ pub struct Announcer {
 }
 
 impl Settings {
+    /// Returns `timeout`, or two configured vote intervals if that is longer. A long interval declares that packets to
+    /// the whole sample are expensive, so retries to it must not be more frequent than frames.
+    pub(super) fn extend_timeout(&self, timeout: Duration) -> Duration {
+        timeout.max(self.vote_interval.unwrap_or_default() * 2)
+    }
+
     /// Returns the time between the vote frames of a busy node whose uplink is not the limit.
     pub fn get_base_vote_interval(&self, sample_size: u16) -> Duration {
         let sample_size = u32::from(sample_size).min(FULL_SAMPLE_SIZE);

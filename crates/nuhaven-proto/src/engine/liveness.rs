@@ -151,7 +151,9 @@ impl Engine {
         if self.liveness.probe_timer.try_fire(self.now, PROBE_INTERVAL) {
             self.probe_next_voter();
         }
-        if self.liveness.is_sweep_needed && self.liveness.sweep_timer.try_fire(self.now, SWEEP_INTERVAL) {
+        if self.liveness.is_sweep_needed
+            && self.liveness.sweep_timer.try_fire(self.now, self.settings.extend_timeout(SWEEP_INTERVAL))
+        {
             self.liveness.is_sweep_needed = false;
             let peers = self.voters.iter().copied().filter(|&peer| !self.peers[peer].is_responsive(self.now));
             self.send_probes(peers.collect(), None);

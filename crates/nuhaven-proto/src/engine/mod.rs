@@ -261,7 +261,7 @@ impl Engine {
     }
 
     fn set_time(&mut self, now: Now) {
-        let is_resumed = now.monotonic > self.now + PAUSE_THRESHOLD;
+        let is_resumed = now.monotonic > self.now + self.settings.extend_timeout(PAUSE_THRESHOLD);
         (self.now, self.unix_micros) = (now.monotonic.max(self.now), now.unix_micros);
         if is_resumed {
             self.degraded_at = self.now;

@@ -174,7 +174,10 @@ impl Engine {
         }
         // The next committee replaces the members that do not answer.
         round.is_complete |= round.is_committee && self.now >= round.started_at + RESPONSE_TIMEOUT;
-        if !round.is_complete && !round.is_committee && round.retry_timer.try_fire(self.now, ROUND_RETRY_INTERVAL) {
+        if !round.is_complete
+            && !round.is_committee
+            && round.retry_timer.try_fire(self.now, self.settings.extend_timeout(ROUND_RETRY_INTERVAL))
+        {
             // Unresponsive members are left to the liveness probes, which bounds the traffic of a cut-off node.
             let is_first = self.now == round.started_at;
             let members = self.sample.members().iter().copied().filter(|member| !round.responders.contains(member));
