@@ -9,13 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::announce::MAX_RETAINED_FRAMES;
+use super::cells::{Cells, UNBOUND};
 use super::rate::{Bucket, Rate};
 use super::table::Table;
 use super::tally::{COMMIT, ECHO, Handle, READY, VoteBatch, Voter, iter_set_bits};
 use super::{Engine, HashMap};
 use crate::prefetch::{prefetch_bytes, prefetch_value};
 use crate::types::{MemberId, MessageRef, Votes};
-use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_RETAINED_ENTRIES, Name, Nonce, Packet, VoteFrame};
+use crate::wire::{self, GROUP_SIZE, GroupHash, Name, Nonce, Packet, VoteFrame};
 
 const MAX_UNBOUND_GROUPS_PER_VOTER: usize = 256;
 /// Bounds the index from unknown names to groups, which may hold keys of groups that no longer exist.
@@ -41,10 +42,6 @@ const MAX_QUEUED_FRAMES: usize = 256;
 const FRAME_BATCH_SIZE: usize = 16;
 const RETRY_BATCH_SIZE: usize = 32;
 const RETIRED_HANDLE_BATCH: usize = 1024;
-const CELL_CAPACITY_STEP: usize = 512;
-
-/// A bound cell is a [`Handle`]. An unbound one is this flag plus the [`Votes`] received so far.
-const UNBOUND: u32 = Handle::INVALID.0;
 
 /// What this node knows of one voter's stream.
 #[derive(Default)]
@@ -52,8 +49,7 @@ pub struct VoteStream {
     id: Nonce,
     next_frame: u64,
     pub received_at: Duration,
-    first_entry: u64,
-    cells: VecDeque<u32>,
+    cells: Cells,
     unbound_groups: Vec<UnboundGroup>,
     request_bucket: Bucket,
 }
@@ -134,42 +130,9 @@ impl Binding {
 }
 
 impl VoteStream {
-    /// Moves the window of cells forward to cover `first_entry..end_entry`.
-    fn advance_window(&mut self, first_entry: u64, end_entry: u64) {
-        if first_entry > self.first_entry {
-            self.cells.drain(..self.cells.len().min((first_entry - self.first_entry) as usize));
-            self.first_entry = first_entry;
-            self.unbound_groups.retain(|unbound| unbound.group.first_entry >= first_entry);
-        }
-        let cell_count = end_entry.saturating_sub(self.first_entry) as usize;
-        debug_assert!(cell_count <= MAX_RETAINED_ENTRIES);
-        // A ring buffer cycles through its whole capacity, so doubling it would waste both memory and CPU cache.
-        if cell_count > self.cells.capacity() {
-            self.cells.reserve_exact(cell_count.next_multiple_of(CELL_CAPACITY_STEP) - self.cells.len());
-        }
-        if cell_count > self.cells.len() {
-            self.cells.resize(cell_count, UNBOUND);
-        }
-    }
-
-    /// Returns the cells of those of `count` entries that are in the window. The ring buffer may split them in two
-    /// parts, each of which comes with its offset from `first_entry`.
-    #[inline]
-    fn get_cells(&mut self, first_entry: u64, count: usize) -> impl Iterator<Item = (usize, &mut [u32])> {
-        let (front, back) = self.cells.as_mut_slices();
-        let parts = [(self.first_entry + front.len() as u64, back), (self.first_entry, front)];
-        parts.into_iter().filter_map(move |(part_entry, cells)| {
-            let start = first_entry.max(part_entry);
-            let end = (first_entry + count as u64).min(part_entry + cells.len() as u64);
-            (start < end).then(|| {
-                ((start - first_entry) as usize, &mut cells[(start - part_entry) as usize..(end - part_entry) as usize])
-            })
-        })
-    }
-
     fn prefetch_cells(&mut self, first_entry: u64, count: usize) {
         const MAX_CELL_COUNT: usize = 1024;
-        self.get_cells(first_entry, count.min(MAX_CELL_COUNT)).for_each(|(_, cells)| prefetch_value(cells));
+        self.cells.visit_cells(first_entry, count.min(MAX_CELL_COUNT), |_, cells| prefetch_value(cells));
     }
 
     /// Covers the usual number of unbound groups, or the room for them.
@@ -182,8 +145,10 @@ impl VoteStream {
         let bitmap = frame.bitmaps[KIND];
         let (words, rest) = bitmap.bits.as_chunks();
         let last_word = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-        for (index, word) in words.iter().copied().map(u64::from_le_bytes).chain([last_word]).enumerate() {
-            for (offset, cells) in self.get_cells(bitmap.first_entry + index as u64 * 64, 64) {
+        for (index, word) in
+            words.iter().copied().map(u64::from_le_bytes).chain([last_word]).enumerate().filter(|(_, word)| *word != 0)
+        {
+            self.cells.visit_cells(bitmap.first_entry + index as u64 * 64, 64, |offset, cells| {
                 for cell_index in iter_set_bits(word >> offset) {
                     match cells.get_mut(cell_index) {
                         Some(cell) if *cell >= UNBOUND => *cell |= 1 << KIND,
@@ -191,7 +156,7 @@ impl VoteStream {
                         None => break,
                     }
                 }
-            }
+            });
         }
     }
 
@@ -336,9 +301,12 @@ impl Engine {
     fn open_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>, entry_count: usize) {
         self.counters.vote_frames += 1;
         self.track_frame_number(peer, frame);
-        let stream = self.get_stream(peer);
+        let stream = self.peers[peer].stream.get_or_insert_default();
         let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
-        stream.advance_window(oldest_entry, frame.first_entry + entry_count as u64);
+        if oldest_entry > stream.cells.first_entry() {
+            stream.unbound_groups.retain(|unbound| unbound.group.first_entry >= oldest_entry);
+        }
+        stream.cells.advance_window(oldest_entry, frame.first_entry + entry_count as u64, &self.table.tallies);
     }
 
     fn count_frame(&mut self, peer: MemberId, frame: &VoteFrame<'_>) {
@@ -431,11 +399,11 @@ impl Engine {
         let voter = Voter::new(peer, &self.sample, &self.old_samples);
         let stream = self.peers[peer].stream.get_or_insert_default();
         let mut batch = self.table.tallies.open_batch(&voter);
-        for (offset, cells) in stream.get_cells(first_entry, handles.len()) {
+        stream.cells.visit_cells(first_entry, handles.len(), |offset, cells| {
             // In a new group no vote waits.
             if cells.iter().fold(0, |difference, cell| difference | cell ^ UNBOUND) == 0 {
                 cells.iter_mut().zip(&handles[offset..]).for_each(|(cell, handle)| *cell = handle.0);
-                continue;
+                return;
             }
             for (cell, &handle) in cells.iter_mut().zip(&handles[offset..]).filter(|(cell, _)| **cell >= UNBOUND) {
                 let votes = Votes(std::mem::replace(cell, handle.0) as u8);
@@ -443,7 +411,7 @@ impl Engine {
                     batch.add_votes(handle, votes);
                 }
             }
-        }
+        });
     }
 
     pub(super) fn retry_resolved_groups(&mut self) {
@@ -527,8 +495,8 @@ impl Engine {
     fn has_needed_votes(&self, peer: MemberId, group_index: usize) -> bool {
         let Some(stream) = &self.peers[peer].stream else { return false };
         let UnboundGroup { group, names, .. } = &stream.unbound_groups[group_index];
-        let cells = stream.cells.iter().skip(group.first_entry.wrapping_sub(stream.first_entry) as usize);
-        names.iter().zip(cells).any(|(&name, &cell)| {
+        let cells = (group.first_entry..).map(|entry| stream.cells.get_cell(entry).unwrap_or(Handle::MIN.0));
+        names.iter().zip(cells).filter(|(_, cell)| *cell >= UNBOUND).any(|(&name, cell)| {
             let is_ready = !Votes(cell as u8).without(Votes::ECHO).is_empty();
             self.table.find_by_name(name).map_or(is_ready, |handle| match &self.table[handle] {
                 entry if entry.is_decided || entry.is_closed => false,
@@ -593,7 +561,7 @@ impl Engine {
         if self.table.tallies.retired_count() < RETIRED_HANDLE_BATCH {
             return;
         }
-        let cells = self.peers.iter_mut().flat_map(|peer| &mut peer.stream).flat_map(|stream| &mut stream.cells);
+        let cells = self.peers.iter_mut().flat_map(|peer| &mut peer.stream).flat_map(|stream| stream.cells.iter_mut());
         for cell in cells.filter(|cell| **cell < UNBOUND && !self.table.contains(Handle(**cell))) {
             *cell = UNBOUND;
         }

@@ -17,6 +17,7 @@ mod binding;
 mod budget;
 mod cache;
 mod catch_up;
+mod cells;
 mod chunked_vec;
 mod commit;
 mod compare;
