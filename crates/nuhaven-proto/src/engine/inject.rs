@@ -60,7 +60,7 @@ impl Injector {
 
 impl Engine {
     pub(super) fn inject_message(&mut self, handle: Handle) {
-        self.outbox.record_injection(self.table[handle].slot().seq, self.now);
+        self.record_injection(self.table[handle].slot().seq);
         self.send_to_roots(handle, 0, false);
     }
 

@@ -67,13 +67,6 @@ impl Outbox {
         }
     }
 
-    pub fn record_injection(&mut self, seq: Seq, now: Duration) {
-        if let Some(pending) = self.messages.get_mut(&seq).filter(|pending| pending.injected_at.is_none()) {
-            pending.injected_at = Some(now);
-            self.in_flight_size += get_cache_size(&pending.header);
-        }
-    }
-
     pub fn get_first_injection_time(&self) -> Option<Duration> {
         self.messages.first_key_value()?.1.injected_at
     }
@@ -102,6 +95,14 @@ impl Outbox {
 }
 
 impl Engine {
+    pub(super) fn record_injection(&mut self, seq: Seq) {
+        if let Some(pending) = self.outbox.messages.get_mut(&seq).filter(|pending| pending.injected_at.is_none()) {
+            pending.injected_at = Some(self.now);
+            self.outbox.in_flight_size += get_cache_size(&pending.header);
+            self.send_window.record_injection(get_cache_size(&pending.header));
+        }
+    }
+
     pub(super) fn remove_delivered_from_outbox(&mut self, first: Seq, last: Seq) {
         if let Some(Pending { header, injected_at: Some(injected_at), .. }) = self.outbox.messages.get(&last) {
             self.grow_send_window(get_cache_size(header), self.now - *injected_at);

@@ -3,19 +3,26 @@
 //! A sender admits nothing while its oldest message in flight is overdue. A stalled network therefore holds a few
 //! seconds of traffic, whatever the number of senders and the length of the stall, and the rest waits on their disks.
 //! Afterwards each sender starts with half of what it had in flight, and sends more while deliveries are fast.
+//! A sender that returns from an outage of its own does the same from a fixed limit.
 
 use std::time::Duration;
 
 use super::Engine;
 use super::cache::MAX_CACHE_BYTES;
+use super::rate::Bucket;
 use crate::types::Seq;
 
 /// The part of the delivery timeout that depends neither on the vote interval nor on this node's link.
 const BASE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The minimum limits of all members add up to this size.
 const TOTAL_MIN_LIMIT: f64 = (MAX_CACHE_BYTES / 8) as f64;
-/// The limit of a node in bulk catch-up, whose own deliveries are late although the network is not.
-const BULK_MODE_LIMIT: f64 = (MAX_CACHE_BYTES / 4) as f64;
+/// The limit during and after bulk catch-up.
+const RETURN_LIMIT: f64 = (4 << 20) as f64;
+/// The most that the limit grows while one window of messages is delivered.
+const MAX_GROWTH_PER_WINDOW: f64 = (1 << 20) as f64;
+/// A window is spread over this time, because the entry roots drop the copies of a burst that they cannot forward.
+const PACING_SECONDS: f64 = 0.75;
+const PACING_BURST_SECONDS: f64 = 0.1;
 /// The limit is removed when it has refused no message for this long.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(3);
 /// A fast delivery adds its size to the limit, and a slower one that is not overdue adds this share of its size.
@@ -29,6 +36,22 @@ pub struct SendWindow {
     limit: Option<f64>,
     is_stalled: bool,
     refused_at: Duration,
+    pacing_bucket: Bucket,
+}
+
+impl SendWindow {
+    /// Records the first injection of a message that takes `size` in a cache.
+    pub fn record_injection(&mut self, size: usize) {
+        self.pacing_bucket.add(size as f64, self.limit.unwrap_or_default());
+    }
+
+    fn is_full(&mut self, now: Duration, in_flight_size: usize) -> bool {
+        self.is_stalled
+            || self.limit.is_some_and(|limit| {
+                let rate = limit / PACING_SECONDS;
+                self.pacing_bucket.drain(now, rate) >= rate * PACING_BURST_SECONDS || in_flight_size as f64 >= limit
+            })
+    }
 }
 
 impl Engine {
@@ -40,13 +63,8 @@ impl Engine {
         if predecessor.is_some_and(|entry| !entry.is_admitted && !entry.is_decided) {
             return false;
         }
-        let (window, size) = (&mut self.send_window, self.outbox.in_flight_size as f64);
-        let is_full = match self.catch_up.is_far_behind {
-            true => size >= BULK_MODE_LIMIT,
-            false => window.is_stalled || window.limit.is_some_and(|limit| size >= limit),
-        };
-        if is_full {
-            window.refused_at = self.now;
+        if self.send_window.is_full(self.now, self.outbox.in_flight_size) {
+            self.send_window.refused_at = self.now;
             return false;
         }
         self.is_relay() || self.estimate_uplink_delay() < MAX_LEAF_UPLINK_DELAY
@@ -61,9 +79,11 @@ impl Engine {
             window.limit = Some(min_limit.max(self.outbox.in_flight_size as f64 / 2.0));
         }
         window.is_stalled = is_stalled;
-        if is_stalled {
+        if self.catch_up.is_far_behind {
+            (window.limit, window.refused_at) = (Some(RETURN_LIMIT), self.now);
+        } else if is_stalled {
             window.refused_at = self.now;
-        } else if self.now >= window.refused_at + LIMIT_LIFETIME || self.catch_up.is_far_behind {
+        } else if self.now >= window.refused_at + LIMIT_LIFETIME {
             window.limit = None;
         }
     }
@@ -76,7 +96,8 @@ impl Engine {
             && self.now <= window.refused_at + flight_time
             && flight_time < timeout
         {
-            *limit += size as f64 * if flight_time < timeout / 2 { 1.0 } else { SLOW_GROWTH_FACTOR };
+            let factor = if flight_time < timeout / 2 { 1.0 } else { SLOW_GROWTH_FACTOR };
+            *limit += size as f64 * factor * (MAX_GROWTH_PER_WINDOW / *limit).min(1.0);
         }
     }
 
