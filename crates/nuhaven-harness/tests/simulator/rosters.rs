@@ -75,3 +75,22 @@ fn revoked_node_obtains_the_revoking_roster_and_nothing_else() {
     assert_eq!(simulation.get_engine(REVOKED).rosters().current_version(), 3);
     simulation.assert_promises();
 }
+
+#[test]
+fn message_lost_with_a_newer_roster_does_not_supersede_saved_ones() {
+    let mut script = Script::new().with_load(500..550, 0..1).with_load(3000..3200, 0..1);
+    (script.arguments.node_count, script.options.joining_node_count) = (NODE_COUNT + 1, 1);
+    let (mut simulation, witnesses) = (script.start(), [1, NODE_COUNT]);
+    simulation.apply_operation_at(0, Partition, [0, 1, NODE_COUNT]);
+    simulation.apply_at(0, Action::Join);
+    simulation.apply_at(0, Action::ApplyRoster { node: 0 });
+    [Wipe, Heal, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(2000, operation, [0]));
+    simulation.apply_operation_at(2000, Partition, witnesses);
+    simulation.apply_operation_at(5000, Heal, []);
+    let saved = simulation.list_deliveries(0);
+    assert_eq!(saved.iter().map(|version| version.slot.seq.roster_version()).collect::<Vec<_>>(), [1; 5]);
+    assert_eq!(simulation.get_engine(1).get_status().tracked_messages, 1);
+    simulation.run_until_ms(12_000);
+    assert_eq!(simulation.list_deliveries(0), saved);
+    simulation.assert_all_delivered();
+}

@@ -198,6 +198,7 @@ impl Engine {
         let slot = header.slot();
         let waited_since = entry.created_at.max(self.degraded_at);
         if !self.is_echo_allowed(slot)
+            || self.is_outdated_fork(header)
             || (self.now >= waited_since + STALL_TIMEOUT && (self.is_roster_depleted(slot) || !entry.has_body()))
         {
             return false;

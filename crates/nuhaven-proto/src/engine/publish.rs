@@ -166,8 +166,8 @@ impl Engine {
         let delivered = self.frontier.chains_of(sender).map(|chain| chain.last);
         let entries = self.table.range(Slot::range_of(sender)).map(|handle| &self.table[handle]);
         let signed = entries.filter(|entry| entry.header.is_some()).map(|entry| entry.slot());
-        // Only this roster version's slots can collide; a stolen, replaced key may have exhausted older ones.
-        let used = delivered.chain(signed).filter(|slot| slot.seq.roster_version() == self.roster.version);
+        // A stolen, replaced key may have exhausted its incarnations.
+        let used = delivered.chain(signed).filter(|&slot| self.get_signing_key(slot) == Some(self.public_keys.signing));
         let highest = used.map(|slot| slot.seq.incarnation()).fold(self.signer.highest_incarnation, u32::max);
         self.signer.highest_incarnation = match get_clock_incarnation(self.unix_micros) {
             incarnation if incarnation > highest => incarnation,

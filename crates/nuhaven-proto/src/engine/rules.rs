@@ -89,6 +89,7 @@ impl Engine {
         if dependency.is_none()
             && !self.check_links(handle, &header).has_mismatch
             && !self.was_key_retired(header.slot())
+            && !self.is_outdated_fork(&header)
         {
             self.cast_votes(handle, Votes::ECHO);
             self.wake_dependents(header.slot(), header.slot());
@@ -154,6 +155,18 @@ impl Engine {
     /// Returns whether this node has delivered from a newer incarnation of the slot's sender.
     pub(super) fn is_superseded(&self, slot: Slot) -> bool {
         self.get_latest_delivered(slot.sender).is_some_and(|latest| latest.chain() > slot.chain())
+    }
+
+    /// Returns whether `header` opens an incarnation that skips a delivered one which its key opened later. A sender that
+    /// loses a new roster with its disk continues below the lost `seq`, and that must not make its saved messages late.
+    pub(super) fn is_outdated_fork(&self, header: &Header) -> bool {
+        let slot = header.slot();
+        slot.index() == 0
+            && self.frontier.chains_of(slot.sender).any(|chain| {
+                chain.last.seq.incarnation() > slot.seq.incarnation()
+                    && header.prev().is_none_or(|prev| prev.slot < chain.last.chain())
+                    && self.get_signing_key(chain.last) == self.get_signing_key(slot)
+            })
     }
 
     pub(super) fn get_latest_delivered(&self, sender: MemberId) -> Option<Slot> {
