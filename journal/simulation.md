@@ -89,6 +89,7 @@ Failed tests of the 49 at that time. The random schedules (60 of them) catch eve
 
 One run of 3,000 nodes with 600 `mixed` members, 2,000 messages/s and 5 s, before the rework of pulls and admission, did not
 finish. I stopped it at 68 GB and 72 CPU-minutes on a shared machine. The top engine function was the handler of vote queries.
+[simulator-memory.md](simulator-memory.md) has the later runs that finish.
 
 ## Fuzzing
 
