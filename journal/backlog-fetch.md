@@ -1,0 +1,84 @@
+# Fetching a backlog at peak
+
+`run --nodes 50 --rate 2000 --network wan --byzantine 0.2 --behavior B --faults mixed --duration 15` had a p99 of 3.0 to 4.6 s for
+every behavior. From second 5 to 9, one node is killed, one is partitioned, and one is killed and loses its disk.
+
+Real runs here use one 32-core machine, tmpfs, MTU 1,500, seed 1, and a build at `opt-level = 2` without LTO that logs a trace line
+every 50 ms. Idle-priority jobs kept the machine at 70% to 98%. Each figure is one run unless it lists several. Relay, pull and query
+code changed meanwhile, so only adjacent rows are comparable.
+
+## Which messages were slow
+
+Only those of the last second, and mostly at the wiped node. Its deliveries count from second 14, when it is still behind.
+`journal/real-process-faults.md` concluded that 2 s is impossible on this link. That was wrong:
+
+| Step | Value |
+|---|---|
+| One copy of the traffic, with headers and parity | about 10 MB/s of 25 |
+| The p99 excuses 300 messages, so the critical message is published at | 14.15 s |
+| Bytes up to that message; their time on the link | 141 MB; 5.7 s |
+| First request, after a handshake, a probe and a frontier query | 9.3 s |
+| Earliest delivery, with 0.2 s to confirm the id | 15.2 s |
+
+The roofline is a latency of about 1.0 s, and 2 s needs 85% of the link. Likewise the wiped node cannot recover in less than 3.9 s, nor
+the others in less than 2.1 s. Traces showed four losses:
+
+- A round started only when the previous one was nearly *delivered*. The link idled for 0.7 s, and the window restarted at 256.
+- Peers' transports had queued 3 s of pushes, two copies in the node's own stripe. The simulator does not model that queue.
+- Retries returned to a source that drops or lacks the slot, and refusals lengthened their timeouts. One slot blocks thousands.
+- A root kept receiving two copies of its stripe, which is 16% of its link.
+
+## Changes
+
+| Change, cumulative | p99, ms | Recovery (wiped; others), ms |
+|---|---|---|
+| None, simulated: `silent`, `mixed` | 2,182; 3,391 | 4,616; 2,679 and 7,215; 7,145 |
+| `fetch.rs` with ranked sources, overlapping rounds, no deferral of live pulls; simulated | 1,415; 1,398 | 4,606; 2,996 and 5,053; 2,607 |
+| No optional pulls in bulk mode; real from here, `silent` | 2,494 | 5,960; 3,623 |
+| The transport drops pushes for a peer that is silent for 2 s | 2,132 | 5,363; 2,690 |
+| Wider spread of requests, retries to the best sources, queries wait for fewer replies | 1,601 | 5,697; 2,665 |
+| Retry at another source, larger first window, older rounds first; `flood` from here | 2,062 | 5,346; 2,728 |
+| Other roots pause their copies | 1,985 | 4,437; 3,030 |
+
+Commit 1563ba5 says that older slots go first, but the field was never set until the committee change below.
+
+Result at 8eaea1a, without a violation:
+
+| Behavior | p99, ms | Recovery of the wiped node | Of the others |
+|---|---|---|---|
+| `silent` | 1,307 | 4,555 | 2,764 |
+| `drop` | 1,684 | 4,459 | 2,501 |
+| `delay` | 1,867 | 4,459 | 2,992 |
+| `equivocate` | 1,846 | 4,481 | 2,711 |
+| `withhold` | 1,881 | 4,884 | 3,036 |
+| `lie` | 1,759 | 4,529 | 2,799 |
+| `flood` | 1,678 | 4,453 | 2,562 |
+| `mixed` | 1,502, 1,570, 1,811, 1,398 | 4,821, 4,478, 4,657, 5,348 | 2,404, 2,835, 2,840, 2,586 |
+| `mixed` at 1fb3c04, alternating with the last three | 3,385, 3,942, 3,367 | 6,082, 5,754, 6,223 | 4,140, 5,784, 3,784 |
+
+The second old run had 883 totality violations. With seeds 2 to 4 at ce2b713, `mixed` had a p99 of 1,383, 1,599 and 1,397.
+A simulated outage of 60 s at 20 nodes now takes 21.3 s instead of 27.2 s.
+
+## Large samples
+
+Simulated, `mixed`, 2,000 messages/s, with 5% of the nodes offline for 4 s.
+
+| Case | Version | Recovery, ms | p99, ms |
+|---|---|---|---|
+| 512 nodes, sample 512 | First fetcher (1563ba5); 676 totality violations | 5,678 | 3,189 |
+| 300 nodes, sample 216 | With retries at another source | 3,047 | 1,167 |
+| 512 nodes, sample 512 | 8eaea1a; median recovery 3,643 | 4,764 | 2,389 |
+| 512 nodes, sample 512, queries padded to 26 KB, 400 Mbit/s, MTU 60,000, intervals 280 and 50 ms | Every round asks the whole sample | 1,952 | 1,589 |
+| The same | Committees | 1,628 | 1,584 |
+
+At 3,000 members a frontier query has 26 KB, so a round takes 13 MB, and overlapping rounds multiplied that. A target only selects
+what to fetch, so later rounds ask 32 random members and take the index that 16 claim. Vote queries for a backlog go to 309 of 512
+members. Together these save 41 MiB of control traffic per restart in the padded run. A shorter query encoding would need a new wire
+version. A committee that never lies would need about 128 members; instead, a stall or 12 failed attempts for one slot drop all targets and
+start a full round.
+
+## Open
+
+Busy relays refuse 10% to 45% of the requests. The first round still costs 13 MB at full size.
+With a sample of 512 on 200 Mbit/s, the p99 misses 2 s: it is 1.8 to 2.1 s before the restart, and up to 3.2 s in one second during catch-up.
+Queues at the sources then shrink the window, because it cannot tell them from a queue on its own downlink.
