@@ -34,6 +34,7 @@ Seeds are those of the commit that found the flaw; any change of the engine or t
 | Seed 7658 | A restart loses the counted votes. Under a flood the restored entry waited in the routine query queue: 5.4 s | Restored entries are queried at the end of recovery |
 | Seeds 1104, 3500, 4803, 5320, 9226 | A node restarted during a partition took the outage for a round trip of up to 2 s. Each pull timeout then took 3 s: up to 6.8 s | A faster reply lowers all such estimates |
 | Seed 12867 | A sender signed under a roster that only a joining member also held, lost its disk, and published under the old roster. When the new roster spread, the lost messages had the higher `seq`, and the joining member marked a saved one `late` | No echo for a fork that skips a delivered incarnation with a higher number. Both forks can still be echoed at the same moment |
+| Seed 15842 | After a key rotation, a bit flipped in a pending message before it was signed again. The sender gave it up although peers held it, and it was then confirmed and delivered late | Recovery reads such messages and pulls the damaged ones first |
 
 Seed 1795 (catch-up stalled for 17 s under `withhold-parent`) passed after the rework of pulls and admission. Its cause was not
 isolated. The node had pulled 6,400 messages that could never be echoed, which probably used up its reply budget at its peers.

@@ -256,6 +256,24 @@ fn sender_repairs_its_damaged_pending_message_instead_of_forking() {
 }
 
 #[test]
+fn sender_repairs_a_damaged_pending_message_before_signing_it_with_a_new_key() {
+    let mut script = Script::new().with_load(0..100, 0..1);
+    script.publications[0].size = 65_536;
+    let mut simulation = script.start();
+    simulation.apply_operation_at(0, Partition, 0..8);
+    for action in [Action::RotateKey { node: 0 }, Action::FlipBit { node: 0 }] {
+        simulation.apply_at(1000, action);
+    }
+    HONEST.for_each(|node| simulation.apply_action(&Action::ApplyRoster { node }));
+    simulation.apply_operation_at(1000, Heal, []);
+    simulation.apply_action(&Action::SpreadRoster);
+    simulation.wait_for_convergence();
+    let publications: Vec<_> = simulation.list_deliveries(1).iter().map(|version| version.publication).collect();
+    assert_eq!(publications, [Some(0), Some(1)]);
+    simulation.assert_all_delivered();
+}
+
+#[test]
 fn wiped_sender_continues_the_pending_chain_that_its_peers_hold() {
     let mut simulation = Script::new().with_load(100..200, 0..1).start();
     simulation.set_packet_filter(Some(Box::new(|packet| !is_vote_packet(packet))));

@@ -176,6 +176,15 @@ impl Engine {
         }
     }
 
+    /// Returns whether every pending message that must be signed again is readable, and pulls the damaged ones.
+    pub(super) fn try_load_orphans(&mut self) -> bool {
+        let orphans = self.outbox.headers().filter(|header| !self.is_echo_allowed(header.slot()));
+        let mut damaged: Vec<_> = orphans.filter_map(|header| self.table.find(header.reference())).collect();
+        damaged.retain(|&handle| self.load_message(handle).is_none());
+        damaged.iter().for_each(|&handle| self.pull_entry(handle));
+        damaged.is_empty()
+    }
+
     fn replace_orphan(&mut self, reference: MessageRef, key_hash: KeyHash) -> Option<Published> {
         if let Some(published) = self.find_published(key_hash) {
             return Some(published);

@@ -150,7 +150,7 @@ impl Engine {
                 }
             }
         }
-        is_complete || self.now >= deadline
+        (self.try_load_orphans() && is_complete) || self.now >= deadline
     }
 
     /// Returns false if the message's `prev` reveals more pending messages, in an earlier incarnation.
