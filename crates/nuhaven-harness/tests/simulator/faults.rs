@@ -261,15 +261,15 @@ fn sender_repairs_a_damaged_pending_message_before_signing_it_with_a_new_key() {
     script.publications[0].size = 65_536;
     let mut simulation = script.start();
     simulation.apply_operation_at(0, Partition, 0..8);
-    for action in [Action::RotateKey { node: 0 }, Action::FlipBit { node: 0 }] {
-        simulation.apply_at(1000, action);
-    }
+    simulation.apply_at(1000, Action::RotateKey { node: 0 });
+    (0..3).for_each(|_| simulation.apply_action(&Action::FlipBit { node: 0 }));
     HONEST.for_each(|node| simulation.apply_action(&Action::ApplyRoster { node }));
     simulation.apply_operation_at(1000, Heal, []);
     simulation.apply_action(&Action::SpreadRoster);
     simulation.wait_for_convergence();
     let publications: Vec<_> = simulation.list_deliveries(1).iter().map(|version| version.publication).collect();
     assert_eq!(publications, [Some(0), Some(1)]);
+    assert_eq!(simulation.get_engine(0).get_status().counters.pulled_messages, 1);
     simulation.assert_all_delivered();
 }
 
