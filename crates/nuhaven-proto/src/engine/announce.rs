@@ -106,7 +106,7 @@ impl Engine {
 
     fn build_frame(&mut self, votes: &[(Handle, Votes)]) -> Bytes {
         let first_entry = self.announcer.next_entry;
-        let lifetime = MIN_ENTRY_LIFETIME.max(self.vote_interval() * 8);
+        let lifetime = MIN_ENTRY_LIFETIME.max(self.vote_interval() * 8) + self.get_overload_delay() * 2;
         let oldest_frame = self.announcer.frames.iter().find(|(sent_at, ..)| *sent_at + lifetime > self.now);
         let oldest_entry = oldest_frame
             .map_or(first_entry, |&(_, entry, _)| entry)

@@ -218,8 +218,11 @@ impl Engine {
 
     /// Like [`Self::estimate_transport_delay`], including the queued pushes.
     pub(super) fn estimate_uplink_delay(&mut self) -> Duration {
-        self.estimate_transport_delay()
-            + Duration::from_secs_f64(self.push_queue.byte_count as f64 / self.get_usable_uplink())
+        self.estimate_transport_delay() + self.get_push_queue_delay()
+    }
+
+    pub(super) fn get_push_queue_delay(&self) -> Duration {
+        Duration::from_secs_f64(self.push_queue.byte_count as f64 / self.get_usable_uplink())
     }
 
     /// Charges `peer` for a reply of `size` bytes. A quarter of the uplink is reserved in equal shares. An eighth is

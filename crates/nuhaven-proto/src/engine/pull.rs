@@ -137,7 +137,9 @@ impl Engine {
         } else {
             Duration::ZERO
         };
-        by_latency.max(by_duplicates.min(MAX_OVERLOAD_DELAY))
+        // A burst that fills this node's push queue fills those of its parents too.
+        let by_push_queue = self.get_push_queue_delay().saturating_sub(NOMINAL_FLIGHT_TIME).min(MAX_OVERLOAD_DELAY * 3);
+        by_latency.max(by_duplicates.min(MAX_OVERLOAD_DELAY)).max(by_push_queue)
     }
 
     /// Records that `peer` voted for names that this node cannot resolve.

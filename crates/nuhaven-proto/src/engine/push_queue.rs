@@ -12,8 +12,8 @@ use super::tally::Handle;
 
 /// The transport gets this much more data than it sends in two batch intervals.
 const TRANSPORT_QUEUE_MARGIN: Duration = Duration::from_millis(10);
-/// By then the children have pulled the message, so a push would be a duplicate.
-const MAX_QUEUE_TIME: Duration = Duration::from_millis(800);
+/// A dropped push leaves a hole in its sender's chain at every descendant, so a burst waits for long.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(8);
 /// A sender's virtual clock advances by the time that a message takes at this multiple of its quota's byte rate.
 const QUOTA_MULTIPLE: f64 = 2.0;
 

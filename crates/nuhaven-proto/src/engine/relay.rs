@@ -114,9 +114,11 @@ impl Engine {
         if self.table[handle].is_injected && self.is_relay() { self.relay.topology.get_roots(stripe) } else { &[] }
     }
 
-    /// Sends a queued message, unless its entry is gone.
+    /// Sends a queued message, unless its entry is gone. In a backlog, delivered messages are left to pulls.
     pub(super) fn push_entry(&mut self, handle: Handle) {
-        let Some(message) = self.table.contains(handle).then(|| self.load_message(handle)).flatten() else { return };
+        let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY;
+        let is_needed = self.table.get(handle).is_some_and(|entry| !(entry.is_closed && is_congested));
+        let Some(message) = is_needed.then(|| self.load_message(handle)).flatten() else { return };
         let stripe = self.relay.topology.get_message_stripe(message.header());
         let roots = self.get_forwarded_roots(handle, stripe).iter().copied();
         let roots = roots.filter(|&root| self.now >= self.peers[root].forwarding_paused_until);
@@ -196,7 +198,8 @@ impl Engine {
     }
 
     pub(super) fn maintain_children(&mut self) {
-        let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY;
+        // In a network-wide burst no other relay has room, and a dismissed child would have to pull the stripe.
+        let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY && self.get_overload_delay().is_zero();
         let (is_relay, relay) = (self.is_relay(), &mut self.relay);
         if !relay.load_timer.try_fire(self.now, LOAD_INTERVAL) {
             return;
