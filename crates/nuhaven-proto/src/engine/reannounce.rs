@@ -1,13 +1,11 @@
-//! Repeats this node's votes for open messages whose frames many subscribers have missed.
+//! Repeats this node's votes when members return to a stalled network.
 //!
-//! That happens when members return to a stalled network, and when an overload delays headers until the groups that
-//! name them have expired. Queries would reach a few hundred slots per second; frames reach all at once.
+//! Those members have missed the frames of every open message, and their votes are the missing ones. Queries would
+//! reach a few hundred slots per second; frames reach all at once.
 
 use std::time::Duration;
 
 use super::Engine;
-use super::rate::{Bucket, Rate};
-use super::tally::Handle;
 
 /// The network counts as stalled when this node has delivered nothing for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -21,11 +19,6 @@ const MAX_ENTRIES_PER_PASS: usize = 4096;
 const MAX_UPLINK_SHARE: f64 = 0.1;
 /// Approximate size of an entry and its votes in a frame.
 const ENTRY_SIZE: usize = 4;
-/// An undecided entry is repeated after this time plus six vote intervals, or after a quarter of its age.
-const MIN_REPEAT_DELAY: Duration = Duration::from_millis(800);
-const MAX_REPEAT_RATE: f64 = 3000.0;
-/// Up to this many overdue entries per second are left to queries, which also reach members that have delivered them.
-const QUERIED_RATE: Rate = Rate::new(50.0, 50.0);
 
 #[derive(Default)]
 pub struct Reannouncer {
@@ -35,8 +28,6 @@ pub struct Reannouncer {
     returned_at: Duration,
     remaining_pass_count: u32,
     due_at: Duration,
-    queried_bucket: Bucket,
-    repeat_bucket: Bucket,
 }
 
 impl Reannouncer {
@@ -52,35 +43,6 @@ impl Reannouncer {
 }
 
 impl Engine {
-    /// Introduces the entry again in the next frame, with all of this node's durable votes.
-    pub(super) fn repeat_votes(&mut self, handle: Handle) {
-        let entry = &mut self.table[handle];
-        (entry.stream_entry, entry.stall.repeated_at) = (None, self.now);
-        self.commits.open.votes.push((handle, entry.durable_votes));
-    }
-
-    pub(super) fn repeat_votes_if_overdue(&mut self, handle: Handle) {
-        let entry = &self.table[handle];
-        let delay = (MIN_REPEAT_DELAY + self.vote_interval() * 6).max((self.now - entry.created_at) / 4);
-        if entry.durable_votes.is_empty()
-            || self.now < entry.stall.repeated_at.max(entry.created_at).max(self.degraded_at) + delay
-            || self.liveness.is_cut_off
-            || self.commits.is_backlogged()
-            || self.catch_up.is_target(entry.slot())
-            || !self.is_echo_allowed(entry.slot())
-        {
-            return;
-        }
-        let entry_cost = (ENTRY_SIZE * self.announcer.subscribers.len().max(1)) as f64;
-        let rate = MAX_REPEAT_RATE.min(self.settings.uplink_bytes_per_second as f64 * MAX_UPLINK_SHARE / entry_cost);
-        let Reannouncer { queried_bucket, repeat_bucket, .. } = &mut self.reannouncer;
-        if !queried_bucket.try_take(self.now, QUERIED_RATE, 1.0)
-            && repeat_bucket.try_take(self.now, Rate::new(rate, rate), 1.0)
-        {
-            self.repeat_votes(handle);
-        }
-    }
-
     pub(super) fn reannounce_open_entries(&mut self) {
         // After an outage of this node alone, the others have delivered its open entries and dropped their names.
         let may_be_behind = self.liveness.is_cut_off || self.is_round_open() || self.is_recovering();
@@ -105,6 +67,9 @@ impl Engine {
         let seconds = byte_count as f64 / (self.settings.uplink_bytes_per_second as f64 * MAX_UPLINK_SHARE);
         state.due_at = self.now + MIN_PASS_INTERVAL.max(Duration::from_secs_f64(seconds));
         state.remaining_pass_count -= 1;
-        handles.into_iter().for_each(|handle| self.repeat_votes(handle));
+        for handle in handles {
+            self.table[handle].stream_entry = None;
+            self.commits.open.votes.push((handle, self.table[handle].durable_votes));
+        }
     }
 }

@@ -100,7 +100,6 @@ impl Engine {
         let feedback_threshold = self.get_slot_thresholds(slot).feedback_threshold;
         let is_ready = ready_count >= feedback_threshold;
         let is_target = self.catch_up.is_target(slot);
-        self.repeat_votes_if_overdue(handle);
         let is_worth_querying = is_popular || is_target || self.may_be_decided_elsewhere(handle);
         let entry = &mut self.table[handle];
         let age = self.now - entry.created_at;
@@ -129,7 +128,8 @@ impl Engine {
         // slot only from a frame. Its ready vote by feedback may be the one that is missing.
         let votes = entry.durable_votes;
         if is_ready && votes.contains(Votes::READY) && !self.is_echo_allowed(slot) && !self.commits.is_backlogged() {
-            self.repeat_votes(handle);
+            self.table[handle].stream_entry = None;
+            self.commits.open.votes.push((handle, votes));
         }
         // The record may be damaged. Also, members that only echoed an abandoned message discard it, so those that are
         // ready for it must hold it.

@@ -83,8 +83,6 @@ pub struct StallState {
     pub vote_total: u32,
     pub query_count: u32,
     pub queried_at: Duration,
-    /// When this node last repeated its votes; zero if it never has.
-    pub repeated_at: Duration,
     pub is_urgent: bool,
     pub is_queued: bool,
     /// Queries that `commit_threshold` members answered without a decision.
