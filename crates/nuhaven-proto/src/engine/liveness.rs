@@ -19,19 +19,23 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PROBES: u32 = 8;
 const FRAME_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const ACTIVITY_INTERVAL: Duration = Duration::from_millis(500);
+/// This many new messages within one activity interval make a network busy.
+const BUSY_ARRIVAL_COUNT: u64 = 32;
 const ROOT_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Roots contacted per maintenance pass after a start, so that a first publish needs no handshake.
 const INITIAL_ROOT_PROBES: usize = 16;
 
 #[derive(Default)]
 pub struct Liveness {
-    /// This node has voted during several recent intervals.
+    /// This node has voted during several recent intervals, or receives many messages.
     pub is_network_busy: bool,
     pub is_cut_off: bool,
     pub responsive_count: usize,
     /// When an unresponsive voter last answered again.
     pub revived_at: Duration,
     pub sent_frame_count: u32,
+    /// The messages received before the present activity interval.
+    arrival_total: u64,
     /// The shortest time from a first probe to a reply, over all members.
     pub min_reply_time: Option<Duration>,
     is_sweep_needed: bool,
@@ -141,13 +145,26 @@ impl Engine {
         minimum
     }
 
-    pub(super) fn maintain_liveness(&mut self) {
+    /// Arrivals mark the network as busy at once. The repair traffic that suits an idle network would double the
+    /// packets of a peak's first seconds, and of an overload in which no vote can be cast.
+    fn update_activity(&mut self) {
+        let arrival_total = self.counters.pushed_messages + self.counters.pulled_messages;
+        let has_many_arrivals = arrival_total >= self.liveness.arrival_total + BUSY_ARRIVAL_COUNT;
+        self.liveness.is_network_busy |= has_many_arrivals;
         if self.liveness.activity_timer.try_fire(self.now, ACTIVITY_INTERVAL.max(self.vote_interval() * 4)) {
             // The three frames of a single message do not make a network busy.
             let frame_count = std::mem::take(&mut self.liveness.sent_frame_count);
-            self.liveness.is_network_busy = frame_count >= if self.liveness.is_network_busy { 2 } else { 4 };
-            self.probe_silent_voters();
+            let is_voting = frame_count >= if self.liveness.is_network_busy { 2 } else { 4 };
+            (self.liveness.is_network_busy, self.liveness.arrival_total) =
+                (is_voting || has_many_arrivals, arrival_total);
+            if is_voting {
+                self.probe_silent_voters();
+            }
         }
+    }
+
+    pub(super) fn maintain_liveness(&mut self) {
+        self.update_activity();
         if self.liveness.probe_timer.try_fire(self.now, PROBE_INTERVAL) {
             self.probe_next_voter();
         }
@@ -183,9 +200,6 @@ impl Engine {
 
     /// A voter that sends no frames on a busy network may have restarted and lost its subscribers.
     fn probe_silent_voters(&mut self) {
-        if !self.liveness.is_network_busy {
-            return;
-        }
         let timeout = FRAME_SILENCE_TIMEOUT.max(self.vote_interval() * 4);
         let mut silent = self.voters.clone();
         silent.retain(|&member| {
