@@ -3,8 +3,9 @@
 **Problem.** A node of a 3,000-member network may spend 130 µs per delivery (goal 90). Runs of 50 nodes cannot show that cost,
 because 512 voters cause most of it. `nuhaven-harness bench-node` gives one real node that traffic. It first measured 178 µs.
 
-**Result.** 117 µs alone (106 to 126). With 12 nodes on 8 cores: 139 µs (133 to 144), or 133 (131 to 138) with direct writes.
-So the requirement holds for a node alone, is narrowly missed on a shared host, and the goal is missed in both.
+**Result.** A median of 110 µs alone (98 to 130), and 121 µs with 12 nodes on 8 cores (116 to 128), with default settings on a
+processor without AVX-512. The requirement holds, apart from one run at 130.1, and the goal is missed. See
+[the second series](#second-series); the sections before it end at 117 and 139 µs.
 
 ## Method
 
@@ -107,4 +108,75 @@ node, and Nuhaven all. In a profile of 24 nodes, the disk and HTTP threads, whic
   nothing. With truthful frontier replies (f9d72dd), single runs delivered the backlog 2.2 s after a 3 s pause and 1.8 s after a
   6 s pause. The gain of 2872b4a alone is not measured.
 
-Not tried: profile-guided optimization, BLAKE3 across messages, a cache of link ids, and io_uring.
+## Second series
+
+A 32-core AMD EPYC virtual machine of family 25, without AVX-512, in the release profile. The host's other tenants move all
+results by up to 40% within minutes, so only runs at the same time are comparable. Every run delivered every message.
+
+### Before and after
+
+`bench-node --duration 10 --mtu 60000 --nodes 3000`, alternating. The last column ran for 12 s with four nodes of each of three
+commits at once, and gives their means.
+
+| Commit | Alone, 8 runs | Alone, 3 earlier runs | 12 nodes on 8 cores |
+|---|---|---|---|
+| 1fb3c04 | 108, 113, 116, 117, 134, 134, 141, 154 | 119, 108, 105 | 151, 139, 138 |
+| adb29ba, the last change below | | | 123, 119, 117 |
+| c378fae | | 115, 107, 115 | 125, 121, 118 |
+| a670999 | 98, 101, 105, 107, 114, 116, 127, 130 | | |
+
+Each of the eight pairs gained 8 to 16%, but the ranges overlap, and the three earlier pairs showed no gain. The p99 went from
+744–748 to 747–751 ms. Peak memory went from 99–107 to 89–96 MB, through other changes than these.
+
+### Each change by itself
+
+16 nodes on 8 cores; each figure is the mean of two nodes. Each row adds one change to the row above.
+
+| Commit | Change | µs per delivery | Gain |
+|---|---|---|---|
+| 1fb3c04 | | 136, 140, 151 | |
+| dc603e9 | Prefetch the next peers' sessions, and flush after every 32 frames | 136, 137, 147 | 3 |
+| 98fdb57 | AES-GCM from `ring`, whose keys are inside the session; aws-lc keeps them behind a pointer | 132, 133, 143 | 4 |
+| 02c4585 | Two-way name cache, also for slot lookups; one allocation per detached header | 133, 131, 142 | 1, within the noise |
+| c06a208 | Prefetch cells one frame ahead instead of 16; bind groups as slices | 126, 132, 137 | 5 |
+| e7ebd60 | Direct writes by default; see `storage-write-path.md` | 126, 128, 133 | 4 |
+| not kept | Fat LTO in the release profile | 124, 125, 134 | 2, within the noise |
+
+12 nodes on 8 cores. The host was overloaded during the third unpaced run. The last two rows each change adb29ba.
+
+| Commit | Change | Unpaced | Paced at 100 Mbit/s | Gain |
+|---|---|---|---|---|
+| | | 126, 128, 175 | 134, 135, 140 | |
+| e00b1eb | Two SHA-256 computations alternate | 124, 125, 170 | 126, 128, 134 | 3; 7 paced |
+| 0c653db | Frames wait for the signature batch in every iteration; no roster lookup for sample members | 121, 125, 169 | 126, 127, 129 | 1, within the noise |
+| adb29ba | Signature batches are aligned with frames; adds 4 ms to the p99 | 120, 122, 172 | 127, 122, 127 | 1, within the noise |
+| not kept | mimalloc 2 instead of 3 | 117, 122, 164 | 123, 122, 124 | 3; none at 100 nodes |
+| not kept | Frames are applied only before a commit | 116, 120, 168 | 123, 120, 123 | 4 |
+
+Applying frames only before a commit would start pulls up to 65 ms later, and pulls determine the p99 under attack. Fat LTO
+stays in the `dist` profile, which the Debian package uses.
+
+### What failed
+
+**A four-lane AVX2 back end for signatures** (5b468a0, removed in 902a012). Instruction counts predicted 10 µs per signature. In
+batches of 40 it took 17.3 µs, and `curve25519-dalek` 15.5, both on a processor of family 26. Lanes need fixed windows, about 100
+point additions per signature against about 70, and our field multiplication was no faster than the library's.
+
+### What remains
+
+Shares of a profile at 902a012, on a loaded processor with AVX-512:
+
+| Part | Share |
+|---|---|
+| Kernel on the engine thread, mostly for 10,000 packets/s | 22% |
+| Vote decoding, binding, hashing, counting and claims | 24% |
+| Rules, table and the rest of the engine | 19% |
+| Disk and HTTP threads | 14% |
+| Signatures, BLAKE3 and AES-GCM | 10% |
+| Allocator and copies | 7% |
+| Transport | 4% |
+
+No function exceeds 5%. The only measured way to gain another 20 µs is longer vote and batch intervals, which cost latency.
+
+Not tried: profile-guided optimization, BLAKE3 across messages (serial chunks are 1.6% of the profile), smaller log records, a
+cache of link ids, and io_uring.

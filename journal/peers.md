@@ -69,11 +69,67 @@ Flood publishing was off and each node dialed 4 peers in all of these runs. The 
 
 ## Results
 
+A 32-core AMD EPYC virtual machine without AVX-512, release profile, default settings, seeds 1 to 3, alternating the systems.
+iroh-gossip had `--active-view-size 7` at 100 nodes. Nuhaven ran the `nuhaven` binary through `nuhaven-harness run --network lan
+--byzantine 0 --drain-timeout 5 --verify-timeout 1 --node-binary PATH`. gossipsub, the slower library, was not measured again.
+
+### CPU per delivery: one half is narrowly met, one third is missed
+
+Commit c3eda0e, 6 s per run. Figures are µs; the ratio is of the medians. Single pairs range from 0.39 to 0.53.
+
+| Nodes, messages/s | Nuhaven | iroh-gossip | Ratio | p99 ms, Nuhaven | p99 ms, iroh-gossip |
+|---|---|---|---|---|---|
+| 50, 1,000 | 82, 87, 80 | 211, 168, 167 | 0.49 | 240, 255, 268 | 482, infinite, 479 |
+| 50, 2,000 | 66, 67, 69 | 164, 138, 140 | 0.48 | 269, 287, 273 | 482, 478, 485 |
+| 100, 500 | 128, 125, 133 | 269, 267, 251 | 0.48 | 304, 279, 306 | 404, 452, 458 |
+| 100, 2,000 | 71, 72, 78 | 178, 158, 159 | 0.45 | 331, 337, 365 | infinite, 687, 632 |
+| 100, 500 for 20 s, seed 1, at 498420e | 119, 119, 111 | 299, 253, 274 | 0.43 | 273, 294, 276 | 433, 463, 433 |
+
+At 100 nodes and 500/s, about half of the improvement over the first results is iroh-gossip's higher figure. It now has the larger
+active view, without which it does not reach all nodes. Against its earlier 226 µs the ratio would be 0.57.
+
+### Highest rate: missed on one shared disk
+
+Commits 5593c93 to c378fae, 10 s per run. Each entry is a rate and the p99 of its three runs in ms. A dash is infinite: over 1% of
+the messages were missing somewhere at the end. Bold is the highest rate that passed three times.
+
+| System, nodes | Runs |
+|---|---|
+| iroh-gossip, 50 | 3,500: 638, 508, 510; **4,000**: 577, 515, 521; 4,500: –, 594, 670 |
+| iroh-gossip, 100 | **2,000**: 702, 495, 557; 2,250: –, 1,369, 1,156 |
+| Nuhaven, 50 | **5,000**: 417, 386, 402; 5,500: 3,442, 445, 551; 6,000: –, 4,636, 5,670; 7,000: 834, –, 4,947 |
+| Nuhaven, 100 | **2,500**: 857, 385, 422; 2,750: 833, 2,868, 2,958; 3,000: –, 5,720, 5,168; 3,500: –, –, 4,396 |
+| Nuhaven with buffered writes, 50 | 5,000: –, 440, 412; 6,000: –, 2,779, – |
+| Nuhaven with buffered writes, 100 | 2,500: –, 389, 488 |
+| Nuhaven on tmpfs (not durable), 50 | 8,000: 4,487, 338, 326; 9,000: 2,044, 375, 700 |
+| Nuhaven on tmpfs (not durable), 100 | 4,000: 426, 372, 396; **4,500**: 1,964, 444, 524 |
+
+An earlier tmpfs series at 498420e was worse: 9,000 at 50 nodes gave –, 554 and 2,554, and 4,500 at 100 gave 436, 3,929 and 1,831.
+Those rates take 81 to 94% of all cores.
+
+| Highest rate over iroh-gossip's, by the median run (required 2, goal 3) | 50 nodes | 100 nodes |
+|---|---|---|
+| One shared disk | 1.2 | 1.1 |
+| tmpfs, not durable | 2.0, without margin | 2.0, without margin |
+
+iroh-gossip was not run above 4,500 and 2,250, so these ratios are upper bounds.
+
+**Wrong guess: that the page cache caused the disk's limit.** Direct writes did not raise the rate. Fifty parallel
+`dd bs=2M oflag=direct,dsync` write 1.7 GB/s in total. Twice iroh-gossip's rate needs 1.7 to 1.9 GB/s for the payloads alone, so
+no record format can reach it on this disk. Near the limit the median latency stays at 300 to 540 ms while the p99 jumps to about 5 s.
+That equals the write deadline of Linux's `mq-deadline` scheduler, but the cause is not confirmed.
+
+Runs that were cut off with a backlog reported liveness and totality violations. One at 100 nodes and 4,500/s also reported 60
+durability violations, which is the checker's name for a confirmed message that another node lacks at the end. That run was not
+repeated. An overloaded run at 50 nodes and 6,000/s with 30 s to drain had a p99 of 5.3 s, delivered everything and had no violation.
+
+## First results
+
 Commit 125a029, release profile, one otherwise idle 32-core AMD EPYC virtual machine with one disk. All systems use mimalloc.
 Nuhaven has MTU 1,500 and iroh its default QUIC packet size; gossipsub's TCP has the larger loopback MTU.
 Nuhaven ran with `-- --drain-timeout 5 --verify-timeout 1`.
 
-### CPU per delivery: the requirement of one half is missed
+### CPU per delivery
 
 `nuhaven-peers run --duration 6`, seeds 1 to 3, alternating the systems. Figures are µs; the ratio is of the medians.
 
@@ -94,7 +150,7 @@ The p99 of the same runs, in ms. A percentage replaces an infinite p99: the shar
 | 100, 2,000 | 319, 320, 354 | 1%, 0%, 0% | 86% |
 
 Only Nuhaven delivered every message everywhere in all of these runs. Below saturation, gossipsub has about a tenth of its
-latency. One run at 50 nodes and 2,000/s with `--direct-writes`, which is not the default, cost 67 µs (0.45), so the page
+latency. One run at 50 nodes and 2,000/s with `--direct-writes`, which was not yet the default, cost 67 µs (0.45), so the page
 cache accounts for about the size of the miss there.
 
 ### Highest rate within a p99 of 2 s

@@ -87,7 +87,7 @@ has to limit its total.
 
 | Library | Finding | Consequence |
 |---|---|---|
-| snow 0.10.3 | `dangerously_get_raw_split` returns the keys that `split` installs, and does not check that the handshake has finished. The AES-GCM nonce is big-endian in the last 8 bytes. | Called only after the second message. aws-lc encrypts in place with that nonce layout. |
+| snow 0.10.3 | `dangerously_get_raw_split` returns the keys that `split` installs, and does not check that the handshake has finished. The AES-GCM nonce is big-endian in the last 8 bytes. | Called only after the second message. `ring` encrypts in place with that nonce layout. |
 | snow | The default X25519 accepts low-order keys, and derives the static public key for every handshake. | Replaced by aws-lc, which refuses them. A test checks agreement with the default back end. |
 | snow | Messages are at most 65,535 bytes. A failed `read_message` returns an error and restores the state. Keys are not zeroized. | Handshake messages have 48 bytes. Our copies of keys are not zeroized either. |
 | quinn-udp 0.6.3 | One `sendmsg` per destination. It enables control messages for TOS, packet info and timestamps, forbids fragmentation, and disables segmentation offload for the whole socket after one `EINVAL` or `EIO`. | Not used. `udp.rs` calls `sendmmsg` and `recvmmsg`, which ties the node to Linux. |
