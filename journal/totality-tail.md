@@ -30,6 +30,14 @@ Schedules whose slowest delivery exceeds each time. Other changes of catch-up an
 | fcc3ef0, fair queues | 1 to 2,000 | 6 | 2 | 2 | 1 | 5.09 s |
 | 55a6637 | 2,001 to 4,000 | 8 | 3 | 2 | 1 | 9.68 s |
 | 7d0c2aa, the last four changes | 4,001 to 6,500 | 4 | 0 | 0 | 0 | 2.78 s |
+| 5593c93 | 6,501 to 9,000 | 2 | 0 | 0 | 0 | 2.76 s |
+| 4c1dd21 | 10,001 to 15,000 | 3 | 0 | 0 | 0 | 2.68 s |
+| fdc7dce | 15,001 to 18,000 | 1 | 0 | 0 | 0 | 2.51 s |
+| 2ce2143 | 18,001 to 20,500 | 2 | 0 | 0 | 0 | 2.60 s |
+| a670999 | 1 to 7,000 | 5 | 2 | 0 | 0 | 3.43 s |
+
+Seeds 12867 and 15842 in these rows broke the sender's order; see [simulation](simulation.md). The causes of the two slowest in the last row,
+4314 and 3053 (`flood-incarnation`), are not isolated.
 
 Each change by itself, from its scripted test with the change removed:
 
