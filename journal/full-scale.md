@@ -1,6 +1,6 @@
 # Thousands of real nodes
 
-The aim was 3,000 processes at 2,000 messages/s with 600 `mixed` attackers. **It was not reached.** Each run below took place once, on
+The aim was 3,000 processes at 2,000 messages/s with 600 `mixed` attackers. **It was not reached.** Each run below took place once, runs 1 to 8 on
 248 virtual 8-core AMD EPYC hosts in 8 sites with the `wan` delays and 0.5% loss, MTU 60,000, direct writes and no link cap. Honest nodes ran the
 `nuhaven` binary. From run 4 on, one host that had lost its links in run 3 was left out.
 
@@ -35,6 +35,38 @@ tunnels, while a quarter of its CPU was idle. Twelve full-size nodes need 65,000
 - **The catch-up window could shrink below the live rate** (run 8). That cause is inferred from a fetch rate of 600 to 1,700 messages/s. The window now has a floor of 256 on fast links. No budget
   remained to repeat the run at this size.
 
+## Four-core hosts
+
+A host's tunnels run on two threads, whatever its size. In a UDP test against 50 peers, an 8-core host lost 6 to 12% at its twelve nodes' load. A 4-core host carried its six nodes'
+load (30,000 packets/s and 83 MB/s each way) for 1.6 cores. These runs therefore used 4-core hosts, `mixed` at 2,000 messages/s, attackers on hosts of their own, a crash of 5% for 4 s, batch intervals of 40
+to 50 ms, MTU 60,000 and pacing at 300 or 400 Mbit/s. Run 11 had all eight sites. The others had three, with round trips of 20 to 160 ms, and run 9 also five hosts without delay.
+
+| | Commit | Nodes, hosts, length | Vote interval | Result |
+|---|---|---|---|---|
+| 9 | af1522a | 300, 52, 30 s | 120 ms | All 60,188 delivered, no violation, p99 1,686 ms, recovery 3.2 s, 105 µs, ratios 1.35 / 2.37. |
+| 10 | 7395bb6 | 1,000, 171, 30 s | 190 ms | Started 8 s late by mistake, and never recovered. See [relay-load.md](relay-load.md#a-network-wide-burst). |
+| 11 | a670999 | 3,000, 506, 72 s | 300 ms | **Overloaded from the first second.** A node delivered 46,800 messages on average, of about 144,000 scheduled; 498 reached all. At most 305 MB. |
+| 12 | bc5d7d5 | 1,000, 180, 60 s | 250 ms | **Failed.** For 45 s the median host had a median latency of 1.4 to 1.6 s, but four hosts with no idle CPU fell ever further behind. After the crash all were 3 to 7 s late. 21,082 of 104,314 reached all. |
+
+Runs 10 to 12 reported only totality and liveness violations. Before run 11, a UDP and CPU test ranked the 512 hosts, whose speeds differed by a factor of 3 between the 5th and 98th
+percentile. The worst 6 were left out and the next 70 ran the attackers, which may have weakened the attacks.
+
+In run 11, a host needed about 2 of its 4 cores for tunnels and stolen time, and the median host had 4% idle by the third second. The product added to that:
+
+- **The first seconds cost double.** A node sent 6,200 packets/s instead of 3,300, because it queried at the rate of an idle network until it had sent four frames
+  within four intervals. Arrivals now mark the network as busy (bc5d7d5). Simulated at a sample of 512, the peak fell from 5,879 to 4,172 packets/s. Run 12 got through its start, but
+  it also had a smaller sample. The four frames that may follow an idle period at once remain.
+- **Overload makes votes larger.** Frames grew from 1.4 to 5.1 MB/s per node, probably because bitmaps span all open entries and throttled senders get small groups.
+- **A node without CPU keeps all its duties.** It neither unsubscribes nor sheds repair traffic, and its timed-out pulls grew to 1,700 per second on average.
+
+Whether the product meets the target with a core per node is not known from real runs.
+
+## 3,000 processes on one machine
+
+`run --nodes 3000 --rate 0.5 --duration 6` on 32 cores needs about two million handshakes. With a vote interval of 5 s it was not ready after 100 s: each process ran so rarely that it repeated
+its probes and took the gaps for pauses. With retries spaced by the vote interval (7395bb6) and an interval of 10 s, all were ready after 91 s and delivered both
+messages within 15.2 s. Eleven deliveries missed totality's 5 s, which that interval cannot meet.
+
 ## Smaller clusters
 
 These had a uniform round trip of 80 ms and a crash of 5% of the nodes, at about 275fd88. The 300 nodes ran on 68 hosts, with the attackers on 12 of their own.
@@ -53,7 +85,7 @@ At 300 nodes and 100 messages/s, no run had a violation and recovery took at mos
 A liar that stated a false id for a future slot made that name resolve. Honest voters' groups then mismatched instead of waiting, and were never retried. Fixing it (c00cee1, which also announces fewer held messages) took
 the `mixed` p99 at 600 nodes on 1 Gbit/s links from 983 to 750 ms. Announcing *every* held message had made it worse at 1,000 nodes (1,603 to 1,780 ms).
 
-At 3,000 nodes and 2,000 messages/s, 2 simulated seconds take 51 GB. Five seconds were stopped at 90 GB (`silent`) and ran out of memory at 119 GB (`mixed`).
+[simulator-memory.md](simulator-memory.md) has what it took to simulate the full size. With the settings of run 11 (280 and 40 ms) and spare CPU, 4 s of `mixed` had a p99 of 1,555 ms and no violation. Its peak of 8,290 packets/s went unnoticed.
 
 ## Vote interval
 

@@ -27,6 +27,24 @@ Figures are single deterministic runs of `simulate --nodes 600 --rate 2000 --dur
 - **Honest nodes amplified false votes.** A vote for a nonexistent slot made a node query its sample, and every member then pulled that slot: 17,000 of 23,600
   pulls per node. fcc3ef0 ended that.
 
+## A network-wide burst
+
+By mistake, 1,000 real nodes got 10 s of traffic at once as they started. They then delivered under 1,400 messages/s for 25 s, at the end with idle CPUs.
+The simulator shows a milder form: 200 nodes with full quorums, `mixed`, 180 Mbit/s, intervals of 150 and 48 ms, and a generated 20 s trace whose first 10 s are
+moved to time 0. The links allow a worst latency of about 8.5 s.
+
+| Change, cumulative | p99, s |
+|---|---|
+| 8eaea1a | 21.2 |
+| Repeat the votes of overdue entries in frames, and keep entries valid for longer under overload | 19.1 |
+| Pushes expire after 8 s instead of 800 ms | 24.4 |
+| No dismissal of children in a general overload, and pulls wait while pushes queue | 16.1 |
+| Without the repeated votes (a670999) | 15.2 |
+
+Repeated votes (d9b2a88) doubled the vote bytes during the burst, and did no better on 300 real nodes, in one run each with different seeds. The last row has not had that test.
+**The defect remains**: some headers are known after 2 s and their payloads pulled after 12. Two unverified causes are that a chain's later messages fill
+its window, and that nothing pulls a missing `prev`. The cure is probably that senders start slowly, so that such a burst never enters the network.
+
 ## Wrong guesses
 
 - **That the attackers overloaded two stripes.** The busiest nodes did share two stripes, but those totals included the time after the workload, when throttled
