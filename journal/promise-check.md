@@ -77,3 +77,37 @@ Two changes by this reviewer, which have had no independent review:
   422 from a pruned link.
 - `withhold_predict` required `mismatched_groups > 0`, which was the flaw that c00cee1 fixed. It now requires more than one additional
   pull timeout per predicted frame, compared with `silent`, and no mismatched group.
+
+## Third check, at bc5d7d5
+
+Model-labelled, by a checker that wrote none of the code. The verdict covers every promise except storage faults and roster changes.
+These runs had no Byzantine members or pruning, and were far below peak traffic.
+
+| Setup | Messages | Faults | Longest totality delay | p99 | Violations |
+|---|---|---|---|---|---|
+| 15 nodes on 5 hosts, 9 with `direct_writes = false`, 300/s | 23,539 | Power loss on one host and twice on all; partitions of 3 and of 6 nodes | 0.88 s | 0.24 s | none |
+| The same hosts at 600 IOPS, 3 nodes with `direct_writes = false`, 450/s | 15,585 | Power loss on one host and on all | 1.03 s | 0.47 s | none |
+| 10 nodes on loopback, mixed with a debug build of 1fb3c04, 200/s | 12,367 | 5 kills, with upgrades and a downgrade; 2 wipes | 1.59 s | 2.15 s | `latency` |
+| The same schedule on tmpfs, to locate that failure | 12,482 | The same | 1.04 s | 0.20 s | none |
+
+The failure is one stall of about 2 s at all nodes. It began while the fault injector copied two data directories on a disk that other
+jobs also used. Its absence on tmpfs points at that disk, but does not prove it. The injected power loss keeps direct writes, so only
+buffered writes tested fsync.
+
+Three data directories of killed 1fb3c04 nodes were opened without peers. Both builds returned the same 1,896 records from each, byte for byte.
+
+| Change since 1fb3c04 | Verdict |
+|---|---|
+| d6d7bcc, `max_age` of 100 instead of 500 ms in the replay test | A parameter changed after a failure, but as strict: the assertions are unchanged. Seeds 1 to 5 give 11 to 16 gaps instead of 3 to 9, and no violation with either value, on a build shortly before bc5d7d5. |
+| The simulator's client calls `register_follower` | Justified: the node's streams do the same, and no assertion changed. Slightly more lenient, because it registers at each read and a stream only once. |
+| Simulated nodes sleep until their next batch | Stricter on time limits. |
+| Pooled in-memory files, shared headers and vote batches | Power loss and attacks are unchanged. The simulator no longer runs the default `detach_header`. |
+| `max_totality_ms`, IPv6 loopback, the retention burst test | They add a measurement or a case. The checker's limits and `schedule.rs` are unchanged. |
+| Batched `receive`, other signatures in tests | As strict. |
+| Busy senders are spread over hosts; direct writes by default | No check changed, but real-process figures are not directly comparable with earlier ones. |
+
+**The 60 `durability` violations of an overloaded run.** By reading, not reproduced: lag alone can cause them. The checker reports a
+confirmed message that its *sender's* stream has not shown when the run ends, more than 5 s after it was first seen. The 201 arrives on
+another connection, and the streams are aborted at the end. The verifier stops at the last streamed record, so it never searches the stored
+log for that message. It also reports any read error except 410 as `durability`. The count therefore neither shows nor excludes a loss.
+Searching the sender's whole stored log for its confirmed messages would separate the two cases.
