@@ -120,7 +120,7 @@ no record format can reach it on this disk. Near the limit the median latency st
 That equals the write deadline of Linux's `mq-deadline` scheduler, but the cause is not confirmed.
 
 Runs that were cut off with a backlog reported liveness and totality violations. One at 100 nodes and 4,500/s also reported 60
-durability violations, which is the checker's name for a confirmed message that another node lacks at the end. That run was not
+durability violations, which the checker also reports when a sender's own stream lags at the end. Loss is not excluded. That run was not
 repeated. An overloaded run at 50 nodes and 6,000/s with 30 s to drain had a p99 of 5.3 s, delivered everything and had no violation.
 
 ## First results

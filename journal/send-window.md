@@ -60,3 +60,9 @@ so only 300 messages/s are spare.
 
 This still **misses** 2 s. A sender's chain is FIFO, and its backlog shrinks by only 100 to 200 messages/s while its clients add 470.
 Its uplink carries each message two to four times. One entry root per message would halve that, but each faulty root would then stall the chain; it was not tried.
+
+## Slow deliveries with little in flight
+
+With 300 processes at 100 messages/s on a machine short of CPU, votes made every delivery slow, whatever the message rate. The window took that for congestion and kept halving.
+Two runs left 38 and 94 messages undelivered after 6 s, and 1fb3c04 left 0 and 30. The window now stays open while deliveries continue and under 6 MiB is in flight. One run then delivered
+everything, with a p99 of 4.3 s and 37 late deliveries. Stolen CPU time varied from 11 to 34% among these runs, and the change has no regression test.

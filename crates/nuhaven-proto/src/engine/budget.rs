@@ -206,6 +206,11 @@ impl Admission {
         true
     }
 
+    /// Returns the memory that all admitted, undelivered messages would take in a cache.
+    pub fn get_pending_size(&self) -> f64 {
+        self.pending_memory + self.pending_bytes
+    }
+
     pub fn is_throttled(&self, now: Duration, sender: MemberId) -> bool {
         now < self.accounts[sender.index()].throttled_until
     }

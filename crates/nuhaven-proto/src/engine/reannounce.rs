@@ -31,6 +31,10 @@ pub struct Reannouncer {
 }
 
 impl Reannouncer {
+    pub fn get_last_delivery_time(&self) -> Duration {
+        self.progress.1
+    }
+
     /// Records that an unresponsive voter has answered again.
     pub fn record_return(&mut self, now: Duration) {
         if now >= self.progress.1 + STALL_TIMEOUT {

@@ -72,7 +72,9 @@ impl Engine {
 
     pub(super) fn maintain_send_window(&mut self) {
         let flight_time = self.outbox.get_first_injection_time().map(|injected_at| self.now - injected_at);
-        let is_stalled = flight_time >= Some(self.get_delivery_timeout()) && !self.catch_up.has_large_backlog;
+        let is_stalled = flight_time >= Some(self.get_delivery_timeout())
+            && !self.catch_up.has_large_backlog
+            && !self.is_lightly_loaded();
         let window = &mut self.send_window;
         if is_stalled && !window.is_stalled {
             let min_limit = TOTAL_MIN_LIMIT / self.roster.members.len() as f64;
@@ -90,15 +92,23 @@ impl Engine {
 
     /// Records the delivery of an own message that takes `size` in a cache.
     pub(super) fn grow_send_window(&mut self, size: usize, flight_time: Duration) {
+        let is_lightly_loaded = self.is_lightly_loaded();
         let (timeout, window) = (self.get_delivery_timeout(), &mut self.send_window);
         // A limit that was not reached during the flight says nothing about the capacity of the network.
         if let Some(limit) = &mut window.limit
             && self.now <= window.refused_at + flight_time
-            && flight_time < timeout
+            && (flight_time < timeout || is_lightly_loaded)
         {
-            let factor = if flight_time < timeout / 2 { 1.0 } else { SLOW_GROWTH_FACTOR };
+            let factor = if flight_time < timeout / 2 || is_lightly_loaded { 1.0 } else { SLOW_GROWTH_FACTOR };
             *limit += size as f64 * factor * (MAX_GROWTH_PER_WINDOW / *limit).min(1.0);
         }
+    }
+
+    /// Returns whether the network delivers, with little in flight. Slow deliveries then have another cause, such as a
+    /// lack of CPU for votes, and a smaller window would only lower the throughput.
+    fn is_lightly_loaded(&self) -> bool {
+        self.admission.get_pending_size() < TOTAL_MIN_LIMIT
+            && self.now < self.reannouncer.get_last_delivery_time() + BASE_DELIVERY_TIMEOUT
     }
 
     fn get_delivery_timeout(&self) -> Duration {
