@@ -213,3 +213,28 @@ An attempt with 3,000 processes (0.5 messages/s, vote interval 3 s) shared the m
 A second attempt, without the simulation but with other jobs running, **failed**: no node was ready after 120 s, less than the default timeout of
 330 s. Available memory fell by 44 GB, and the load average was 2,400. The cause was not established. In the one log that was read, the node alternates between cut off
 and connected, so start-up retries may use up the CPU (0.01 core per node). A staggered start was not tried.
+
+## After the catch-up rewrite
+
+`run --network wan --byzantine 0.2 --faults mixed --duration 15` on one 32-core machine and its disk. Each entry is the p99 in ms of one run. An asterisk marks totality
+violations, and a dash an infinite p99 with totality and liveness violations. No run violated another promise.
+
+| Commit, nodes, messages/s | `silent` | `drop` | `delay` | `equivocate` | `withhold` | `lie` | `flood` | `mixed` |
+|---|---|---|---|---|---|---|---|---|
+| bc5d7d5, 50, 2,000, other load | 5,395* | 6,289* | 2,603 | 5,777* | 4,737* | 2,342 | 1,952 | 2,155 |
+| bc5d7d5, 300, 100, other load; stopped early | 24,049, 3 undelivered | – | – | | | | | |
+| 802be29, 50, 2,000 | 1,920 | 1,460 | 2,111 | 1,523 | 1,912 | 1,646 | 1,582 | 1,415 |
+| 802be29, 300, 100 | 1,333 | 2,435 | 2,768 | – | – | – | – | 4,694 |
+
+The first machine lost about 20% of its CPU time to other tenants when measured just afterwards. The runs at 802be29 had a machine to themselves, and 10 s to drain instead of 30.
+300 processes saturate 32 cores with votes alone, and the attackers add to that.
+
+Three alternating runs each of 1fb3c04 and bc5d7d5:
+
+| Run | 1fb3c04 | bc5d7d5 |
+|---|---|---|
+| 50 nodes, `mixed`, as above | 3,253*, 3,002, 2,949* | 1,647, 1,593, 1,426 |
+| 30 nodes, `withhold,flood`, 25 s, no faults | 1,296, 1,677, 1,393 | 1,280, 1,127, 1,322 |
+
+The 10-minute attack at bc5d7d5 shared its machine with simulations. It had no violation, a p99 of 2,134 ms, at most 200 MB of memory and 293 MB of disk.
+Schedules 1 to 10,000 have no violation at bc5d7d5 and at 802be29. Their slowest totality is 3.13 s.
