@@ -117,3 +117,5 @@ Searching the sender's whole stored log for its confirmed messages would separat
 Model-labelled. One run, not repeated: 15 nodes on 5 one-core hosts, 9 with `direct_writes = false`, 300/s, power loss on one host and on all, partitions of 3 and of 6 nodes.
 It **failed** `totality_time` (67,481 of 294,600 deliveries over 5 s, at most 18.16 s) and `latency` (p99 14.27 s). All 19,640 messages reached every node, and no other promise was violated.
 The worst delay arose after the log: its node was seen 18 s behind when all hosts lost power, yet had no message to catch up on restart. The two-core client was at 94% CPU in one sample and the servers at 70% or less, so the client is the likely cause. A slow delivery stream is not excluded: the record was discarded before arrival times were compared with `delivered_at`.
+
+The `local` check at the same commit, run by an author on 32 cores, passed: 25,751 messages, a longest totality time of 1.72 s and a p99 of 0.20 s.
