@@ -45,6 +45,19 @@ Repeated votes (d9b2a88) doubled the vote bytes during the burst, and did no bet
 **The defect remains**: some headers are known after 2 s and their payloads pulled after 12. Two unverified causes are that a chain's later messages fill
 its window, and that nothing pulls a missing `prev`. The cure is probably that senders start slowly, so that such a burst never enters the network.
 
+## Cost at full size
+
+The overload changes were tried on smaller networks, and the full size got slower meanwhile. `simulate --nodes 3000 --rate 2000 --duration 5 --network wan --byzantine 0.2 --behavior mixed`,
+one seed, no violation in any run:
+
+| Commit | p50, p99, max ms | Ingress, egress ratio |
+|---|---|---|
+| 5593c93 with 4c1dd21 | 1,430, 1,985, 4,460 | 2.10, 3.78 |
+| a670999: pushes wait up to 8 s | 1,452, 2,126, 2,345 | 2.06, 3.85 |
+| 802be29: arrivals mark the network as busy; the send window stays open under light load | 1,545, 2,413, 3,631 | 2.13, 3.95 |
+
+Each step also holds other commits, and the cause is not isolated.
+
 ## Wrong guesses
 
 - **That the attackers overloaded two stripes.** The busiest nodes did share two stripes, but those totals included the time after the workload, when throttled
