@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::Engine;
 use super::relay::MIN_RELAY_UPLINK;
 use crate::types::{MemberId, Slot};
-use crate::wire::{MAX_PULL_TARGETS, Packet, Target};
+use crate::wire::{MAX_PULL_TARGETS, Target};
 
 /// Bounds of the number of requested slots.
 pub const MIN_WINDOW: f32 = 32.0;
@@ -239,10 +239,7 @@ impl Engine {
         }
         for (member, targets) in requests {
             self.fetcher.sources.entry(member).or_default().outstanding_count += targets.len() as u32;
-            self.counters.pull_requests += targets.len() as u64;
-            for targets in targets.chunks(MAX_PULL_TARGETS) {
-                self.send_packet(member, &Packet::Pull { targets: targets.to_vec(), is_header_only: false });
-            }
+            self.send_pull_requests(member, &targets, false);
         }
     }
 

@@ -365,10 +365,14 @@ impl Engine {
                 let open_requests = &mut self.peers[peer].open_request_count;
                 *open_requests = open_requests.saturating_add(targets.len().min(u8::MAX.into()) as u8);
             }
-            self.counters.pull_requests += targets.len() as u64;
-            for targets in targets.chunks(MAX_PULL_TARGETS) {
-                self.send_packet(peer, &Packet::Pull { targets: targets.to_vec(), is_header_only });
-            }
+            self.send_pull_requests(peer, &targets, is_header_only);
+        }
+    }
+
+    pub(super) fn send_pull_requests(&mut self, peer: MemberId, targets: &[Target], is_header_only: bool) {
+        self.counters.pull_requests += targets.len() as u64;
+        for targets in targets.chunks(MAX_PULL_TARGETS) {
+            self.send_packet(peer, &Packet::Pull { targets: targets.to_vec(), is_header_only });
         }
     }
 
