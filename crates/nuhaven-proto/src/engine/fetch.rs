@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use smallvec::SmallVec;
 
 use super::Engine;
 use super::relay::MIN_RELAY_UPLINK;
+use super::retry::{self, Hedge, TIMEOUT_MARGIN};
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 
@@ -29,7 +29,6 @@ const MAX_START_WINDOW: f32 = 1024.0;
 const WINDOW_LIFETIME: Duration = Duration::from_secs(3);
 /// The window shrinks while responses queue for longer than this and than half of the round trip.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(70);
-const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
 pub const SLOTS_PER_REQUEST: usize = 12;
 /// The cost of each outstanding slot of a source. It spreads a window so that no busy relay exceeds its serving limit.
 const SLOT_COST: Duration = Duration::from_millis(8);
@@ -39,7 +38,6 @@ const REFUSAL_PENALTY: Duration = Duration::from_millis(500);
 const TIMEOUT_PENALTY: Duration = Duration::from_secs(3);
 /// Refusals of a slot after which each further one counts as half a timeout, because few members may hold it.
 const MAX_UNHEDGED_ATTEMPTS: u32 = 6;
-const MAX_HEDGE_WIDTH: usize = 4;
 /// Limits how much a slow random member lengthens the timeout of a hedged attempt.
 const MAX_HEDGE_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(120);
 
@@ -47,7 +45,7 @@ const MAX_HEDGE_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(120);
 #[derive(Default)]
 struct Fetch {
     /// The members that have not answered the last attempt, and the time of that attempt.
-    awaited: SmallVec<[MemberId; MAX_HEDGE_WIDTH]>,
+    awaited: Hedge,
     sent_at: Duration,
     /// The first request that timed out. A late answer to it is the clearest sign of a full downlink.
     expired: Option<(MemberId, Duration)>,
@@ -181,9 +179,7 @@ impl Engine {
         (fetcher.responded_at, fetcher.sources.entry(peer).or_default().responded_at) = (self.now, self.now);
         let round_trip_time = self.peers[peer].round_trip_time();
         let queue_delay = elapsed.saturating_sub(round_trip_time);
-        // One slow member must not lengthen the timeouts of all.
-        let sample = queue_delay.min(fetcher.queue_delay * 2 + TIMEOUT_MARGIN);
-        fetcher.queue_delay = (fetcher.queue_delay * 63 + sample) / 64;
+        retry::update_queue_delay(&mut fetcher.queue_delay, queue_delay, 64);
         let step = (1.0 - queue_delay.div_duration_f32(TARGET_QUEUE_DELAY.max(round_trip_time / 2))).max(-1.0) / 2.0;
         // A window that is not used says nothing about the capacity of the link.
         if step < 0.0 || fetcher.len() as f32 > fetcher.window * 0.75 {
@@ -261,15 +257,14 @@ impl Engine {
 
     fn is_attempt_due(&self, fetch: &Fetch) -> bool {
         if fetch.awaited.is_empty() {
-            let backoff = Duration::from_millis(10 << (fetch.attempt_count / 2).min(7));
+            let backoff = retry::get_refusal_backoff(fetch.attempt_count / 2);
             return fetch.attempt_count == 0 || self.now >= fetch.sent_at + backoff;
         }
         let source_round_trip_time = fetch.last_source.map(|source| self.peers[source].round_trip_time());
         let max_round_trip_time = source_round_trip_time.unwrap_or_default() + MAX_HEDGE_ROUND_TRIP_EXCESS;
         fetch.awaited.iter().all(|member| {
             let round_trip_time = self.peers[*member].round_trip_time().min(max_round_trip_time);
-            let timeout = (round_trip_time * 3 / 2 + self.fetcher.queue_delay + TIMEOUT_MARGIN)
-                * (1 + fetch.timeout_count.min(12) / 3);
+            let timeout = retry::get_timeout(round_trip_time, self.fetcher.queue_delay, fetch.timeout_count);
             // A source that still sends earlier messages gets up to twice the time.
             let responded_at = self.fetcher.sources[member].responded_at;
             self.now >= responded_at.clamp(fetch.sent_at, fetch.sent_at + timeout) + timeout
@@ -286,7 +281,7 @@ impl Engine {
         fetch.failure_weight += if fetch.awaited.is_empty() && !is_gap_probe { is_repeated_refusal.into() } else { 2 };
         fetch.timeout_count += u32::from(!fetch.awaited.is_empty());
         fetch.expired = fetch.expired.or(fetch.awaited.last().map(|&member| (member, fetch.sent_at)));
-        let hedge_width = 1 << (fetch.failure_weight / 2).saturating_sub(is_bulk.into()).min(MAX_HEDGE_WIDTH.ilog2());
+        let hedge_width = retry::get_hedge_width(fetch.failure_weight.saturating_sub(if is_bulk { 2 } else { 0 }));
         for member in fetch.awaited.clone() {
             self.counters.pull_timeouts += 1;
             self.fetcher.finish_request(slot, member, TIMEOUT_PENALTY);

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Broadcast rules | `rules`, `delivery`, `evidence`, `table`, `tally` |
 //! | Votes on the wire | `announce`, `reannounce`, `binding`, `query`, `query_queue`, `stall` |
-//! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `serve` |
+//! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `retry`, `serve` |
 //! | Own messages | `publish`, `outbox`, `send_window` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
 //! | Bounds | `abandoned`, `budget`, `cache`, `peers`, `rate` |
@@ -41,6 +41,7 @@ mod rate;
 mod reannounce;
 mod recovery;
 mod relay;
+mod retry;
 mod revocation;
 mod rules;
 mod send_window;

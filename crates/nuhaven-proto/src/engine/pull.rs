@@ -1,5 +1,6 @@
 //! Pulls overdue messages and headers from members that hold them.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::peers::INITIAL_ROUND_TRIP_TIME;
 use super::rate::{Pacer, Rate};
+use super::retry::{self, Hedge};
 use super::tally::{ECHO, Handle};
 use super::{Engine, HashMap};
 use crate::types::{MemberId, MessageRef};
@@ -21,7 +23,6 @@ const HEADER_DELAY: Duration = Duration::from_millis(115);
 const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(150);
 /// Time that a push gets after `feedback_threshold` members have echoed the message.
 const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(30);
-const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
 const MAX_CLAIMED_PULLS_PER_PEER: u16 = 256;
 /// A member whose claims lead to no header more often than this cannot start pulls.
 const FAILED_CLAIM_RATE: Rate = Rate::new(4.0, 32.0);
@@ -31,7 +32,6 @@ const MAX_CLAIMED_VERSIONS_PER_PEER: usize = 3;
 const MAX_HOLDER_COUNT: usize = 8;
 /// Attempts for a message that may not exist. Required messages are pulled until they arrive.
 const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
-const MAX_HEDGE_WIDTH: usize = 4;
 /// The part of a normal decision time that does not depend on the vote interval.
 const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
 const OVERLOADED_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
@@ -57,15 +57,17 @@ pub struct Pull {
     is_header_only: bool,
     is_decided: bool,
     /// The members that have not answered the last attempt, and the time of that attempt.
-    awaited: SmallVec<[MemberId; MAX_HEDGE_WIDTH]>,
+    awaited: Hedge,
     sent_at: Duration,
     /// The first request that timed out. A late answer to it is the clearest sign of a full downlink.
     expired: Option<(MemberId, Duration)>,
 }
 
+type Schedule = BTreeSet<(Duration, Target)>;
+
 pub struct Pulls {
     pub by_target: HashMap<Target, Pull>,
-    schedule: BTreeSet<(Duration, Target)>,
+    schedule: Schedule,
     pacer: Pacer,
     /// Smoothed response time beyond the round trip, mostly queueing on this node's downlink.
     queue_delay: Duration,
@@ -91,15 +93,31 @@ impl Pulls {
 
     /// Returns the pull of `target`. If it has made no attempt yet, it is due by `due_at`.
     fn ensure_due(&mut self, target: Target, due_at: Duration) -> &mut Pull {
-        let pull = self.by_target.entry(target).or_insert_with(|| Pull { due_at: Duration::MAX, ..Pull::default() });
-        if pull.attempt_count == 0 && due_at < pull.due_at {
+        ensure_entry_due(&mut self.schedule, self.by_target.entry(target), due_at)
+    }
+
+    /// Pulls a decided message. Most members hold it, so the backoff from the time when it was scarce ends.
+    fn ensure_decided_due(&mut self, target: Target, now: Duration) {
+        let pull = ensure_entry_due(&mut self.schedule, self.by_target.entry(target), now);
+        if !std::mem::replace(&mut pull.is_decided, true) && pull.attempt_count > 0 {
+            pull.attempt_count = 2.min(pull.attempt_count);
+            let response_time = self.queue_delay * 2 + INITIAL_ROUND_TRIP_TIME;
+            let due_at = if pull.awaited.is_empty() { now } else { pull.sent_at + response_time }.min(pull.due_at);
             reschedule(&mut self.schedule, target, pull, due_at);
         }
-        pull
     }
 }
 
-fn reschedule(schedule: &mut BTreeSet<(Duration, Target)>, target: Target, pull: &mut Pull, due_at: Duration) {
+fn ensure_entry_due<'a>(schedule: &mut Schedule, entry: Entry<'a, Target, Pull>, due_at: Duration) -> &'a mut Pull {
+    let target = *entry.key();
+    let pull = entry.or_insert_with(|| Pull { due_at: Duration::MAX, ..Pull::default() });
+    if pull.attempt_count == 0 && due_at < pull.due_at {
+        reschedule(schedule, target, pull, due_at);
+    }
+    pull
+}
+
+fn reschedule(schedule: &mut Schedule, target: Target, pull: &mut Pull, due_at: Duration) {
     schedule.remove(&(pull.due_at, target));
     schedule.insert((due_at, target));
     pull.due_at = due_at;
@@ -232,23 +250,18 @@ impl Engine {
         {
             return;
         }
-        let delay = if entry.is_decided || !self.expects_push(Name::from_slot(entry.slot())) {
+        let target = Target::Exact(entry.reference);
+        if entry.is_decided {
+            return self.pulls.ensure_decided_due(target, self.now);
+        }
+        let delay = if !self.expects_push(Name::from_slot(entry.slot())) {
             Duration::ZERO
         } else if self.is_popular(handle) {
             POPULAR_PAYLOAD_DELAY + self.get_overload_delay()
         } else {
             RARE_PAYLOAD_DELAY + self.get_overload_delay()
         };
-        let (target, is_decided) = (Target::Exact(entry.reference), entry.is_decided);
-        let response_time = self.pulls.queue_delay * 2 + INITIAL_ROUND_TRIP_TIME;
-        let pull = self.pulls.ensure_due(target, self.now + delay);
-        // Most members hold a decided message, so the backoff from the time when it was scarce ends.
-        if is_decided && !std::mem::replace(&mut pull.is_decided, true) && pull.attempt_count > 0 {
-            pull.attempt_count = 2.min(pull.attempt_count);
-            let due_at = if pull.awaited.is_empty() { self.now } else { pull.sent_at + response_time }.min(pull.due_at);
-            let pull = self.pulls.by_target.get_mut(&target).expect("the pull was just found");
-            reschedule(&mut self.pulls.schedule, target, pull, due_at);
-        }
+        self.pulls.ensure_due(target, self.now + delay);
     }
 
     pub(super) fn pull_damaged(&mut self, reference: MessageRef) {
@@ -286,9 +299,7 @@ impl Engine {
                 self.peers[peer].payload_reputation.record_timeout(self.now);
             }
             let queue_delay = elapsed.saturating_sub(self.peers[peer].round_trip_time());
-            // One slow member must not lengthen the timeouts of all.
-            let sample = queue_delay.min(self.pulls.queue_delay * 2 + TIMEOUT_MARGIN);
-            self.pulls.queue_delay = (self.pulls.queue_delay * 15 + sample) / 16;
+            retry::update_queue_delay(&mut self.pulls.queue_delay, queue_delay, 16);
         }
         is_solicited
     }
@@ -330,7 +341,7 @@ impl Engine {
                 pull.holders.retain(|member| *member != peer);
             }
             if pull.awaited.is_empty() {
-                let backoff = Duration::from_millis(10 << pull.attempt_count.min(7));
+                let backoff = retry::get_refusal_backoff(pull.attempt_count);
                 reschedule(&mut self.pulls.schedule, target, pull, (pull.sent_at + backoff).max(self.now));
             }
         }
@@ -377,11 +388,7 @@ impl Engine {
     }
 
     /// Ends the previous attempt and returns the members to ask next, or `None` if the pull is over.
-    fn start_attempt(
-        &mut self,
-        target: Target,
-        requests: &Requests,
-    ) -> Option<(SmallVec<[MemberId; MAX_HEDGE_WIDTH]>, Need)> {
+    fn start_attempt(&mut self, target: Target, requests: &Requests) -> Option<(Hedge, Need)> {
         let pull = self.pulls.by_target.get_mut(&target)?;
         if let Some(claimant) =
             pull.claimant.filter(|_| pull.attempt_count == 1 && (pull.is_header_only || !pull.awaited.is_empty()))
@@ -389,7 +396,7 @@ impl Engine {
             self.peers[claimant].failed_claims.add(1.0, FAILED_CLAIM_RATE.burst * 2.0);
         }
         pull.failure_weight += if pull.awaited.is_empty() { (pull.attempt_count > 1).into() } else { 2 };
-        let width = MAX_HEDGE_WIDTH.min(1 << (pull.failure_weight / 2).min(2));
+        let width = retry::get_hedge_width(pull.failure_weight);
         for peer in std::mem::take(&mut pull.awaited) {
             self.counters.pull_timeouts += 1;
             pull.expired.get_or_insert((peer, pull.sent_at));
@@ -410,16 +417,14 @@ impl Engine {
         {
             return None;
         }
-        let peers =
-            match self.find_requested_claimant(target, requests).filter(|_| need == Need::Header && attempt_count == 0)
-            {
-                Some(peer) => smallvec![peer],
-                None => self.choose_holders(target, holders, need, attempt_count, width),
-            };
+        let is_first_header_request = need == Need::Header && attempt_count == 0;
+        let peers = match is_first_header_request.then(|| self.find_requested_claimant(target, requests)).flatten() {
+            Some(peer) => smallvec![peer],
+            None => self.choose_holders(target, holders, need, attempt_count, width),
+        };
         let round_trip_time = peers.iter().map(|&peer| self.peers[peer].round_trip_time()).max().unwrap_or_default();
-        let timeout =
-            (round_trip_time * 3 / 2 + (self.pulls.queue_delay + self.get_overload_delay()) * 2 + TIMEOUT_MARGIN)
-                * (1 + attempt_count.min(12) / 3);
+        let queue_delay = (self.pulls.queue_delay + self.get_overload_delay()) * 2;
+        let timeout = retry::get_timeout(round_trip_time, queue_delay, attempt_count);
         let pull = self.pulls.by_target.get_mut(&target)?;
         pull.is_header_only = need == Need::Header;
         (pull.awaited, pull.sent_at, pull.attempt_count) = (peers.clone(), self.now, attempt_count + 1);
@@ -464,7 +469,7 @@ impl Engine {
         need: Need,
         attempt_count: u32,
         width: usize,
-    ) -> SmallVec<[MemberId; MAX_HEDGE_WIDTH]> {
+    ) -> Hedge {
         if let Target::Exact(reference) = target
             && let Some(handle) = self.table.find(reference)
         {
