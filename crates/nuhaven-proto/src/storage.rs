@@ -1,5 +1,7 @@
 //! What the engine requires of the log.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +63,18 @@ pub enum Record<'a> {
     Roster(&'a Bytes),
     /// The first sequence number of an incarnation that this node opened. The last one is kept forever.
     Incarnation(Seq),
+    /// Precedes the other records of a version with this node as its sender, unless this node signs it. It is released
+    /// like the echo vote. [`Origin::Client`] overrides [`Origin::Peer`].
+    Origin(MessageRef, Origin),
+}
+
+/// How a node obtained an undelivered message that names it as the sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// One of its clients published it.
+    Client,
+    /// It was signed before a disk loss, or with a stolen key.
+    Peer,
 }
 
 /// The node-local fields of a delivery record.
@@ -89,6 +103,7 @@ pub struct Recovered {
     pub messages: Vec<Header>,
     /// This node's votes in undelivered slots.
     pub votes: Vec<(MessageRef, Votes)>,
+    pub origins: BTreeMap<MessageRef, Origin>,
     pub evidence: Vec<Evidence>,
     /// In append order.
     pub rosters: Vec<Bytes>,

@@ -2,11 +2,12 @@
 
 use indexmap::{IndexMap, map::Entry};
 use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::storage::Origin;
 use nuhaven_proto::types::{MessageId, MessageRef, Slot, Votes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 use smallvec::SmallVec;
 
-use crate::record::{Location, packed_reference};
+use crate::record::{CLIENT_ORIGIN_BIT, Location, ORIGIN_BITS, PEER_ORIGIN_BIT, packed_reference};
 
 /// Its iteration order depends only on the order of changes, not on the hasher.
 #[derive(Default)]
@@ -44,8 +45,15 @@ impl OpenVersions {
 
     pub fn votes(&self) -> impl Iterator<Item = (MessageRef, Votes)> {
         self.versions()
-            .map(|StoredVersion(reference, _, votes)| (reference, votes))
+            .map(|StoredVersion(reference, _, votes)| (reference, votes.without(ORIGIN_BITS)))
             .filter(|(_, votes)| !votes.is_empty())
+    }
+
+    pub fn origins(&self) -> impl Iterator<Item = (MessageRef, Origin)> {
+        self.versions().filter_map(|StoredVersion(reference, _, bits)| match bits.contains(CLIENT_ORIGIN_BIT) {
+            true => Some((reference, Origin::Client)),
+            false => bits.contains(PEER_ORIGIN_BIT).then_some((reference, Origin::Peer)),
+        })
     }
 
     pub fn get_location(&self, reference: MessageRef) -> Option<Location> {

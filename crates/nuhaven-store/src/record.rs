@@ -13,6 +13,10 @@ use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
 pub const CHECKSUMS_SIZE: usize = 8;
+/// The origin of an open version is stored in two bits of its votes that name no vote, and that release 0.1.0 ignores.
+pub const PEER_ORIGIN_BIT: Votes = Votes(1 << 6);
+pub const CLIENT_ORIGIN_BIT: Votes = Votes(1 << 7);
+pub const ORIGIN_BITS: Votes = Votes(PEER_ORIGIN_BIT.0 | CLIENT_ORIGIN_BIT.0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogRecord {

@@ -112,6 +112,7 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
     let state = shared.state.read();
     recovered.frontier = state.log.frontier.clone();
     recovered.last_incarnation = state.log.last_incarnation;
+    recovered.origins = state.log.open_versions.origins().collect();
     recovered.votes = state.log.open_versions.votes().collect();
     recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {

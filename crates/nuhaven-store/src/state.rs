@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
 use crate::open_versions::OpenVersions;
-use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
+use crate::record::{LogRecord, ORIGIN_BITS, PermanentRecord, StoredEntry, to_mirror_reference};
 use crate::{Cursor, FileId};
 
 /// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
@@ -219,7 +219,7 @@ impl State {
             }
             LogRecord::Votes(reference, votes) => open_versions.update_version(frontier, reference, None, votes),
             LogRecord::Discard(reference) => {
-                open_versions.discard_message(reference, Votes::ECHO);
+                open_versions.discard_message(reference, Votes::ECHO | ORIGIN_BITS);
                 open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
             }
             LogRecord::Entry(..) if self.active_segment().entry_count == MAX_SEGMENT_ENTRY_COUNT => return false,

@@ -5,12 +5,15 @@ use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
-use nuhaven_proto::storage::{Gap, Record, Storage};
+use nuhaven_proto::storage::{Gap, Origin, Record, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
 use crate::index::Key;
-use crate::record::{Location, LogRecord, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference};
+use crate::record::{
+    CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, StoredDelivery, StoredEntry,
+    to_mirror_reference,
+};
 use crate::shared::Shared;
 
 /// Queues and maps that a burst has grown shrink back to this capacity.
@@ -146,6 +149,10 @@ impl Storage for Writer {
                 Operation::Record(LogRecord::Discard(reference))
             }
             Record::Votes(reference, votes) => Operation::Record(LogRecord::Votes(reference, votes)),
+            Record::Origin(reference, origin) => {
+                let bit = if origin == Origin::Client { CLIENT_ORIGIN_BIT } else { PEER_ORIGIN_BIT };
+                Operation::Record(LogRecord::Votes(reference, bit))
+            }
             Record::Delivery(header, notes) => {
                 let (reference, key_hash) = (header.reference(), header.key_hash());
                 overlay.deliveries.insert(reference.slot, (batch, reference.id));

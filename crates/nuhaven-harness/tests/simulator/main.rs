@@ -10,5 +10,6 @@ mod pulls;
 mod rosters;
 mod rules;
 mod stalls;
+mod stolen_key;
 mod support;
 mod totality;

@@ -10,7 +10,7 @@ use super::Engine;
 use super::table::{Body, Entry};
 use super::tally::Handle;
 use crate::message::Message;
-use crate::storage::Record;
+use crate::storage::{Origin, Record};
 use crate::types::{MemberId, MessageRef, Slot};
 use crate::wire::Target;
 
@@ -85,6 +85,9 @@ impl Engine {
     pub(super) fn store_entry(&mut self, handle: Handle) {
         self.pin_entry(handle);
         let entry = &mut self.table[handle];
+        if entry.slot().sender == self.member_id && entry.origin.is_none() {
+            self.storage.append(Record::Origin(entry.reference, *entry.origin.insert(Origin::Peer)));
+        }
         if let Body::Cached(message) = &entry.body {
             self.storage.append(Record::Message(message));
             self.commits.record_message(message);

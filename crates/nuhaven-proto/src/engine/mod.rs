@@ -183,7 +183,7 @@ impl Engine {
             pulls: pull::Pulls::new(HashMap::with_hasher(hash_state)),
             admission: budget::Admission::new(),
             summaries: compare::Summaries::new(&recovered.frontier),
-            frontier: recovered.frontier,
+            frontier: std::mem::take(&mut recovered.frontier),
             now: now.monotonic,
             unix_micros: now.unix_micros,
             maintained_at: now.monotonic,
@@ -235,13 +235,13 @@ impl Engine {
         if !recovered.rosters.contains(&encoded_roster) {
             engine.storage.append(Record::Roster(&encoded_roster));
         }
-        for evidence in recovered.evidence {
+        for evidence in recovered.evidence.drain(..) {
             if let Some(key) = engine.get_signing_key(evidence.first.slot()) {
                 engine.evidence.insert(key, evidence);
             }
         }
         engine.restore_abandoned(&mut recovered.messages, &mut recovered.votes);
-        engine.restore_entries(recovered.messages, recovered.votes);
+        engine.restore_entries(recovered);
         engine.start_round();
         engine.maintain_parents();
         Ok(engine)

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::cache::ENTRY_OVERHEAD;
+use super::tally::Handle;
 use super::{Engine, Event, Published};
 use crate::message::Header;
-use crate::storage::Record;
-use crate::types::{KeyHash, MessageId, MessageRef, Seq};
+use crate::storage::{Origin, Record};
+use crate::types::{KeyHash, MessageId, MessageRef, Seq, Slot};
 
 /// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
 /// log record is damaged.
@@ -67,6 +68,10 @@ impl Outbox {
         }
     }
 
+    pub fn set_batch(&mut self, seq: Seq, batch: u64) {
+        self.messages.entry(seq).and_modify(|pending| pending.batch = batch);
+    }
+
     pub fn get_first_injection_time(&self) -> Option<Duration> {
         self.messages.first_key_value()?.1.injected_at
     }
@@ -95,6 +100,13 @@ impl Outbox {
 }
 
 impl Engine {
+    /// Adds a message that this process did not sign. One that a peer supplied never displaces another version.
+    pub(super) fn restore_pending(&mut self, handle: Handle, header: Header, batch: u64) {
+        if self.table[handle].origin == Some(Origin::Client) || !self.outbox.messages.contains_key(&header.slot().seq) {
+            self.outbox.insert(header, batch);
+        }
+    }
+
     pub(super) fn record_injection(&mut self, seq: Seq) {
         if let Some(pending) = self.outbox.messages.get_mut(&seq).filter(|pending| pending.injected_at.is_none()) {
             pending.injected_at = Some(self.now);
@@ -106,6 +118,13 @@ impl Engine {
     pub(super) fn remove_delivered_from_outbox(&mut self, first: Seq, last: Seq) {
         if let Some(Pending { header, injected_at: Some(injected_at), .. }) = self.outbox.messages.get(&last) {
             self.grow_send_window(get_cache_size(header), self.now - *injected_at);
+        }
+        if let Some(id) = self.outbox.messages.get(&last).map(|pending| pending.header.id())
+            && self
+                .get_delivered_id(Slot { sender: self.member_id, seq: last })
+                .is_some_and(|delivered| delivered != id)
+        {
+            tracing::error!(%id, "another holder of this key has used the slot of a pending message; publish it again");
         }
         self.outbox.remove_range(first, last);
     }
@@ -152,7 +171,7 @@ impl Engine {
         }
     }
 
-    /// Signs pending messages that can no longer be echoed again, so that the outbox is one echoable chain.
+    /// Makes the outbox one echoable chain. Of the other messages, it signs again those that a client published.
     pub(super) fn repair_outbox(&mut self) {
         if self.check_signing_key().is_err() {
             return;
@@ -185,18 +204,29 @@ impl Engine {
         damaged.is_empty()
     }
 
+    fn is_from_client(&self, reference: MessageRef) -> bool {
+        self.table.find(reference).is_some_and(|handle| self.table[handle].origin == Some(Origin::Client))
+    }
+
     fn replace_orphan(&mut self, reference: MessageRef, key_hash: KeyHash) -> Option<Published> {
-        if let Some(published) = self.find_published(key_hash) {
-            return Some(published);
+        let copy = self.find_published(key_hash);
+        if copy.is_some_and(|copy| copy.is_delivered || self.is_from_client(copy.reference)) {
+            return copy;
         }
         let handle = self.table.find(reference).filter(|&handle| !self.table[handle].is_decided)?;
-        let Some(message) = self.load_message(handle) else {
+        if !self.is_from_client(reference) {
+            tracing::warn!(id = %reference.id, "not signing a message again that was lost with a disk or signed with a stolen key");
+            return None;
+        }
+        let Some(content) = self.load_message(handle).map(|message| message.to_content()) else {
             tracing::error!(id = %reference.id, "every copy of a pending message is damaged; publish it again");
             return None;
         };
-        self.sign_message(message.to_content())
-            .inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again"))
-            .ok()
+        copy.and_then(|copy| self.adopt_published(copy, &content).ok()).or_else(|| {
+            self.sign_message(content)
+                .inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again"))
+                .ok()
+        })
     }
 
     fn is_echoable(&mut self, header: &Header) -> bool {

@@ -10,7 +10,7 @@ use super::rate::Bucket;
 use super::table::Body;
 use super::{Engine, PublishError, Published};
 use crate::message::{Content, Draft, Header};
-use crate::storage::Record;
+use crate::storage::{Origin, Record};
 use crate::types::{KeyHash, MemberId, MessageRef, Now, Seq, Slot};
 
 /// Incarnation numbers count ticks of the wall clock since 2026-01-01, which lasts until 2058.
@@ -60,11 +60,7 @@ impl Engine {
         content.check_limits()?;
         self.check_outbox();
         if let Some(published) = self.find_published(content.key_hash) {
-            let original = self.storage.read_message(published.reference).ok_or(PublishError::Recovering)?;
-            let is_same = original.payload() == content.payload
-                && original.header().content_type() == content.content_type
-                && original.header().links().map(|link| link.id).eq(content.links.iter().map(|link| link.id));
-            return if is_same { Ok(published) } else { Err(PublishError::KeyReused(published.reference.id)) };
+            return self.adopt_published(published, &content);
         }
         self.check_signing_key()?;
         if self.is_recovering() {
@@ -80,6 +76,29 @@ impl Engine {
         }
         self.charge_quota(content.payload.len())?;
         self.sign_message(content)
+    }
+
+    /// Lets `published` answer a client's request for `content`, if it has that content.
+    pub(super) fn adopt_published(
+        &mut self,
+        mut published: Published,
+        content: &Content,
+    ) -> Result<Published, PublishError> {
+        let original = self.storage.read_message(published.reference).ok_or(PublishError::Recovering)?;
+        let is_same = original.payload() == content.payload
+            && original.header().content_type() == content.content_type
+            && original.header().links().map(|link| link.id).eq(content.links.iter().map(|link| link.id));
+        if !is_same {
+            return Err(PublishError::KeyReused(published.reference.id));
+        }
+        if let Some(handle) = self.table.find(published.reference).filter(|_| !published.is_delivered)
+            && self.table[handle].origin.replace(Origin::Client) != Some(Origin::Client)
+        {
+            self.storage.append(Record::Origin(published.reference, Origin::Client));
+            published.batch = self.commits.request_batch();
+            self.outbox.set_batch(published.reference.slot.seq, published.batch);
+        }
+        Ok(published)
     }
 
     fn create_outbox_error(&self) -> PublishError {
@@ -132,6 +151,7 @@ impl Engine {
             tail.slot.seq.roster_version() == self.roster.version
                 && tail.slot.index() < Seq::MAX_INDEX
                 && !self.is_superseded(tail.slot)
+                && !self.is_slot_signed(tail.slot.with_index(tail.slot.index() + 1))
         });
         let (slot, prev) = match tail {
             Some(tail) => (tail.slot.with_index(tail.slot.index() + 1), Some(tail)),
@@ -149,6 +169,7 @@ impl Engine {
         let reference = header.reference();
         let handle = self.find_or_insert(reference, self.member_id).ok_or_else(|| self.create_outbox_error())?;
         let entry = &mut self.table[handle];
+        entry.origin = Some(Origin::Client);
         (entry.body, entry.is_unsynced) = (Body::Cached(Box::new(message)), true);
         self.store_entry(handle);
         self.update_name(handle);
@@ -158,6 +179,12 @@ impl Engine {
         self.signer.tail = Some(reference);
         self.counters.published_messages += 1;
         Ok(Published { reference, batch, is_delivered: false })
+    }
+
+    /// A slot above this process's last message is signed only if the key is stolen.
+    fn is_slot_signed(&self, slot: Slot) -> bool {
+        self.frontier.contains(slot)
+            || self.table.get_versions(slot).iter().any(|&handle| self.table[handle].header.is_some())
     }
 
     /// Returns the first slot of a new incarnation and its `prev`.

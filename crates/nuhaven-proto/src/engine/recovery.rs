@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use super::Engine;
 use super::table::Body;
 use super::tally::Handle;
-use crate::message::Header;
+use crate::storage::{Origin, Recovered};
 use crate::types::{MemberId, MessageRef, Slot, Votes};
 use crate::wire::Target;
 
@@ -43,12 +43,21 @@ impl Engine {
         self.recovery.as_ref().is_some_and(|recovery| recovery.targets.is_none())
     }
 
-    pub(super) fn restore_entries(&mut self, messages: Vec<Header>, votes: Vec<(MessageRef, Votes)>) {
+    pub(super) fn restore_entries(&mut self, recovered: Recovered) {
+        let Recovered { messages, votes, origins, last_incarnation, .. } = recovered;
+        let member_id = self.member_id;
+        // Release 0.1.0 wrote no origin records, but no log has signed a message above its last incarnation.
+        let get_origin = |reference: MessageRef| {
+            let is_signed_here =
+                reference.slot.sender == member_id && Some(reference.slot.chain().seq) <= last_incarnation;
+            origins.get(&reference).copied().or(is_signed_here.then_some(Origin::Client))
+        };
         for header in messages {
             let slot = header.slot();
             let Some(handle) = self.find_or_insert(header.reference(), slot.sender) else { continue };
             if slot.sender == self.member_id {
-                self.outbox.insert(header.clone(), 0);
+                self.table[handle].origin = get_origin(header.reference());
+                self.restore_pending(handle, header.clone(), 0);
             }
             let entry = &mut self.table[handle];
             (entry.header, entry.body, entry.is_relayed) = (Some(header), Body::Stored, true);
@@ -58,6 +67,7 @@ impl Engine {
         for (reference, votes) in votes {
             self.record_own_tip(reference.slot, None);
             let Some(handle) = self.find_or_insert(reference, reference.slot.sender) else { continue };
+            self.table[handle].origin = self.table[handle].origin.or(get_origin(reference));
             self.store_entry(handle);
             let entry = &mut self.table[handle];
             entry.votes |= votes;
@@ -159,7 +169,8 @@ impl Engine {
         let earlier_tip = header.prev().map(|prev| prev.slot).filter(|&slot| self.is_new_own_tip(slot));
         if self.outbox.find_by_id(header.id()).is_none() {
             self.store_entry(handle);
-            self.outbox.insert(header, self.commits.request_batch());
+            let batch = self.commits.request_batch();
+            self.restore_pending(handle, header, batch);
         }
         earlier_tip.inspect(|&slot| self.record_own_tip(slot, holder)).is_none()
     }

@@ -12,6 +12,7 @@ use super::name_index::NameIndex;
 use super::tally::{Handle, Tallies};
 use crate::message::{Header, Message};
 use crate::prefetch::prefetch_value;
+use crate::storage::Origin;
 use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use crate::wire::Name;
 
@@ -33,6 +34,8 @@ pub struct Entry {
     pub header: Option<Header>,
     pub body: Body,
     pub created_at: Duration,
+    /// Set when a version with this node as its sender enters the log.
+    pub origin: Option<Origin>,
     /// This node's votes in the log, and those of them that are durable.
     pub votes: Votes,
     pub durable_votes: Votes,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
-use nuhaven_proto::types::MemberId;
+use nuhaven_proto::storage::{DeliveryNotes, Origin, Record, Storage};
+use nuhaven_proto::types::{MemberId, Votes};
 use nuhaven_store::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,6 +51,29 @@ fn open_messages_beyond_max_bytes_are_kept_with_bounded_copying() {
     let statistics = store.reader.get_statistics();
     assert!(statistics.written_bytes < 10 * 600 * 3000 && statistics.disk_bytes < 5 * 100 * 3000, "{statistics:?}");
     assert_eq!(TestStore::open(&disk, 2).recovered.messages.len(), 100);
+}
+
+#[test]
+fn origins_survive_pruning_and_are_not_votes() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
+    let [received, adopted, discarded] = [0, 1, 2].map(|index| {
+        let message = create_message(create_slot(0, index), 0, Vec::new());
+        let reference = message.header().reference();
+        store.commit_records(&[Record::Origin(reference, Origin::Peer), Record::Message(&message)]);
+        reference
+    });
+    store.commit_records(&[
+        Record::Votes(received, Votes::ECHO),
+        Record::Origin(adopted, Origin::Client),
+        Record::Discard(discarded),
+    ]);
+    store.deliver_messages(&create_chain(1, 0..100, 3000));
+    assert!(store.writer.get_retention_floor(create_slot(1, 0)) > 0);
+
+    let recovered = TestStore::open(&disk, 2).recovered;
+    assert_eq!(recovered.origins, [(received, Origin::Peer), (adopted, Origin::Client)].into());
+    assert_eq!(recovered.votes, [(received, Votes::ECHO)]);
 }
 
 #[test]
