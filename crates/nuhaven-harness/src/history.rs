@@ -3,7 +3,7 @@
 //! Each distinct message is stored once in a [`Catalog`], so a delivery takes 8 bytes. All times are relative to the
 //! start of the schedule.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use nuhaven_proto::message::Header;
@@ -157,6 +157,8 @@ pub struct NodeHistory {
     pub closed_logs: Vec<Log>,
     pub log: Log,
     pub confirmations: Vec<Confirmation>,
+    /// Confirmed messages that the stream has not shown, and that a search of the stored log has found or reported as lost.
+    pub searched_ids: HashSet<MessageId>,
     /// Members against which this node reported equivocation evidence.
     pub accused: Vec<MemberId>,
     /// When this node signed pending messages again. Only the simulator observes that.

@@ -180,6 +180,18 @@ fn rejects_message_that_no_node_delivered() {
 }
 
 #[test]
+fn reports_stored_message_that_a_stream_lacks_as_totality() {
+    for lagging_count in [1, 9] {
+        let mut fixture = Fixture::new(&[]);
+        fixture.logs[..lagging_count].iter_mut().for_each(|log| log.truncate(2));
+        fixture.nodes[0].record_confirmation(Duration::from_millis(300), 2, fixture.workload[2].id);
+        fixture.assert_violations(&[Durability, Liveness]);
+        fixture.nodes[0].searched_ids.insert(fixture.workload[2].id);
+        fixture.assert_violations(&[Totality, Liveness]);
+    }
+}
+
+#[test]
 fn limits_totality_to_five_seconds() {
     for nodes_per_host in [9, 1] {
         let mut fixture = Fixture { nodes_per_host, ..Fixture::new(&[]) };

@@ -39,7 +39,7 @@ pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut
         let mut receipts = vec![NEVER; scenario.publications.len()];
         let close_times = node.logs().skip(1).map(|log| log.opened_at).chain([history.end]);
         for (log, closed_at) in node.logs().zip(close_times) {
-            checker.check_totality(node.node, log, closed_at, summary);
+            checker.check_totality(node, log, closed_at, summary);
             for delivery in &log.deliveries {
                 if let Some(index) = checker.publications[delivery.version as usize] {
                     receipts[index as usize] = receipts[index as usize].min(delivery.received_at());
@@ -110,18 +110,24 @@ impl<'a> TimingChecker<'a> {
                 let outages: Vec<_> = self.outages[observer.node].iter().map(|item| (*item, TOTALITY_LIMIT)).collect();
                 compute_deadline(confirmation.at, &outages) < self.history.end
             };
-            let problem = match self.history.catalog.find_index(&confirmation.id) {
-                Some(index) if self.publications[index as usize] != Some(confirmation.publication) => "other content",
-                None if self.history.nodes.iter().any(is_overdue_at) => "no delivery",
+            let is_searched = node.searched_ids.contains(&confirmation.id);
+            let (promise, problem) = match self.history.catalog.find_index(&confirmation.id) {
+                Some(index) if self.publications[index as usize] != Some(confirmation.publication) => {
+                    (Promise::Durability, "other content")
+                }
+                None if self.history.nodes.iter().any(is_overdue_at) => {
+                    (if is_searched { Promise::Totality } else { Promise::Durability }, "reached no client")
+                }
                 _ => continue,
             };
             let message =
                 format_args!("node {} confirmed {} as saved, but it has {problem}", node.node, confirmation.id);
-            violations.add(Promise::Durability, message);
+            violations.add(promise, message);
         }
     }
 
-    fn check_totality(&self, node: usize, log: &Log, closed_at: Duration, summary: &mut Summary) {
+    fn check_totality(&self, observed: &NodeHistory, log: &Log, closed_at: Duration, summary: &mut Summary) {
+        let node = observed.node;
         let versions = self.history.catalog.versions();
         let gaps = GapIndex::new(log);
         let get_initial_time = |slot| if gaps.find_position(slot).is_some() { Duration::ZERO } else { NEVER };
@@ -161,7 +167,10 @@ impl<'a> TimingChecker<'a> {
                 tracing::debug!(node, slot = ?version.slot, ?first_time, ?time, used_ms, "slowest delivery so far");
             }
             if time.min(closed_at) > deadline {
-                let is_lost = time == NEVER && self.is_confirmed[index] && version.slot.sender.index() == node;
+                let is_lost = time == NEVER
+                    && self.is_confirmed[index]
+                    && version.slot.sender.index() == node
+                    && !observed.searched_ids.contains(&version.id);
                 let outcome = std::fmt::from_fn(|formatter| match time {
                     NEVER => write!(formatter, "never delivered it"),
                     _ => write!(formatter, "delivered it at {time:.3?}"),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use nuhaven_client::types::StreamLine;
-use nuhaven_client::{Error, Start, StreamOptions};
+use nuhaven_client::{DeliveryStream, Error, Start, StreamOptions};
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{MemberId, Seq, Slot};
 
@@ -31,11 +31,17 @@ pub(super) async fn follow_deliveries(host: &Host, node: &Node) {
     }
 }
 
-async fn read_stream(host: &Host, node: &Node) -> Result<std::convert::Infallible> {
+/// Opens a stream without payloads after the last recorded cursor of `node`.
+pub(super) async fn resume_stream(node: &Node, follow: bool) -> Result<DeliveryStream> {
     let cursor = String::from_utf8(node.observation.lock().position.cursor.clone())?;
     let start = if cursor.is_empty() { Start::Oldest } else { Start::After(cursor) };
-    let options = StreamOptions { payload: false, silence_timeout: SILENCE_TIMEOUT, ..StreamOptions::default() };
-    let mut stream = node.client.stream_deliveries(&start, options).await?;
+    let options =
+        StreamOptions { follow, payload: false, silence_timeout: SILENCE_TIMEOUT, ..StreamOptions::default() };
+    Ok(node.client.stream_deliveries(&start, options).await?)
+}
+
+async fn read_stream(host: &Host, node: &Node) -> Result<std::convert::Infallible> {
+    let mut stream = resume_stream(node, true).await?;
     while let Some(line) = stream.next_line().await? {
         record_line(host, node, line)?;
     }

@@ -1,17 +1,23 @@
 //! Reads each log again, with payloads, after the timed phase.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use nuhaven_client::{Error, Start, StreamOptions, types::StreamLine};
+use nuhaven_proto::types::MessageId;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::records::{Record, RecordLine};
 use super::state::{Host, Node};
-use super::subscriber::SILENCE_TIMEOUT;
+use super::subscriber::{SILENCE_TIMEOUT, resume_stream};
 use crate::checker::Promise;
+use crate::history::Confirmation;
+
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Verifier {
     host: Arc<Host>,
@@ -20,8 +26,11 @@ struct Verifier {
     verified_count: AtomicU64,
 }
 
-/// Checks that each stored log equals the streamed one and holds the published payloads, for at most `timeout`.
+/// Checks that each stored log holds the messages that its node confirmed. Then checks, for at most `timeout`, that it
+/// equals the streamed one and holds the published payloads.
 pub(super) async fn verify_logs(host: &Arc<Host>, nodes: impl IntoIterator<Item = &Node>, timeout: Duration) {
+    let nodes = Vec::from_iter(nodes);
+    join_all(nodes.iter().map(|node| search_confirmed_messages(host, node))).await;
     let payload_hashes = vec![OnceLock::new(); host.records.catalog.lock().versions().len()];
     let verifier = Arc::new(Verifier { host: host.clone(), payload_hashes, verified_count: AtomicU64::new(0) });
     let mut tasks = tokio::task::JoinSet::new();
@@ -35,6 +44,56 @@ pub(super) async fn verify_logs(host: &Arc<Host>, nodes: impl IntoIterator<Item 
     counters.add("partly_verified_logs", timeout_count as u64);
 }
 
+/// Distinguishes a lagging stream from a loss, for each message that `node` confirmed and its stream has not shown.
+async fn search_confirmed_messages(host: &Host, node: &Node) {
+    let (unstreamed, opened_at) = {
+        let history = &node.observation.lock().history;
+        let catalog = host.records.catalog.lock();
+        let streamed: HashSet<_> = history.log.deliveries.iter().map(|delivery| Some(delivery.version)).collect();
+        let is_unstreamed = |confirmation: &Confirmation| !streamed.contains(&catalog.find_index(&confirmation.id));
+        (Vec::from_iter(history.confirmations.iter().copied().filter(is_unstreamed)), history.log.opened_at)
+    };
+    if unstreamed.is_empty() {
+        return;
+    }
+    let search = tokio::time::timeout(SEARCH_TIMEOUT, list_unstreamed_own_ids(node));
+    let stored_ids = match search.await.map_err(anyhow::Error::from).flatten() {
+        Ok(ids) => ids,
+        Err(error) => {
+            let message = format_args!(
+                "cannot search the stored log of node {}, so its unstreamed messages count as lost: {error:#}",
+                node.index
+            );
+            return host.add_violation(Promise::Liveness, message);
+        }
+    };
+    for Confirmation { id, at, .. } in unstreamed {
+        if stored_ids.contains(&id) {
+            host.client_counters.lock().add("stored_unstreamed_confirmations", 1);
+        } else if at >= opened_at {
+            let message = format_args!("node {} confirmed {id} as saved, but its stored log lacks it", node.index);
+            host.add_violation(Promise::Durability, message);
+        } else {
+            // The node has lost its disk since then, and the checker applies the time limit of its catch-up.
+            continue;
+        }
+        node.observation.lock().history.searched_ids.insert(id);
+    }
+}
+
+/// Returns the ids of the messages of `node` in its stored log, after the last streamed record.
+async fn list_unstreamed_own_ids(node: &Node) -> Result<HashSet<MessageId>> {
+    let (mut stream, mut ids) = (resume_stream(node, false).await?, HashSet::new());
+    while let Some(event) = stream.next_event().await? {
+        if let StreamLine::Delivery(delivery) = event
+            && usize::from(delivery.sender_id) == node.index
+        {
+            ids.insert(delivery.id.parse()?);
+        }
+    }
+    Ok(ids)
+}
+
 impl Verifier {
     async fn verify_node(&self, index: usize) {
         let node = self.host.find_node(index).expect("the node is local");
@@ -42,7 +101,10 @@ impl Verifier {
             // Status 410 means that pruning overtook the read.
             if error.downcast_ref().and_then(Error::problem).is_none_or(|problem| problem.status != 410) {
                 let message = format_args!("cannot read the stored log of node {index}: {error:#}");
-                return self.host.add_violation(Promise::Durability, message);
+                let is_unavailable = error.downcast_ref().is_some_and(Error::is_transient);
+                return self
+                    .host
+                    .add_violation(if is_unavailable { Promise::Liveness } else { Promise::Durability }, message);
             }
         }
     }
@@ -116,8 +178,9 @@ mod tests {
     use crate::run::{RunArguments, deployment::Deployment, setup::create_host, subscriber::record_line};
     use crate::scenario::{Scenario, format_content_type, format_node_name};
 
-    /// Streams three records, lets `change` alter the stored log that a mock node serves, and verifies it.
-    async fn verify_changed_log(change: fn(&mut Vec<Delivery>)) -> Vec<Promise> {
+    /// Confirms three records and streams the first `streamed_count`. Then lets `change` alter the stored log that a mock
+    /// node serves, and verifies it.
+    async fn verify_changed_log(streamed_count: u32, change: fn(&mut Vec<Delivery>)) -> Vec<Promise> {
         let matches = RunArguments::augment_args(Command::new("run")).get_matches_from(["run", "--nodes", "1"]);
         let arguments = RunArguments::from_arg_matches(&matches).unwrap();
         let scenario = Scenario::new(&arguments.scenario).unwrap();
@@ -128,6 +191,7 @@ mod tests {
         for index in 0..3 {
             let payload = host.scenario.generate_payload(index);
             let record = Delivery {
+                cursor: index.to_string(),
                 id: format!("{index:064x}"),
                 sender: format_node_name(0),
                 signature: "00".repeat(64),
@@ -135,7 +199,14 @@ mod tests {
                 size: payload.len(),
                 ..Delivery::default()
             };
-            record_line(&host, &host.nodes[0], &serde_json::to_vec(&record).unwrap()).unwrap();
+            host.nodes[0].observation.lock().history.record_confirmation(
+                Duration::ZERO,
+                index,
+                record.id.parse().unwrap(),
+            );
+            if index < streamed_count {
+                record_line(&host, &host.nodes[0], &serde_json::to_vec(&record).unwrap()).unwrap();
+            }
             records.push(Delivery { payload: Some(base64_simd::STANDARD.encode_to_string(payload)), ..record });
         }
         change(&mut records);
@@ -143,21 +214,37 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         host.nodes[0].client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
         std::thread::spawn(move || {
-            let (mut socket, _) = listener.accept().unwrap();
-            BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
-            let body: String = records.iter().map(|record| serde_json::to_string(record).unwrap() + "\n").collect();
-            write!(socket, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+            for mut socket in listener.incoming().flatten().take(1 + usize::from(streamed_count < 3)) {
+                let request: Vec<_> =
+                    BufReader::new(&socket).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+                let skipped_count = if request[0].contains("after=") { streamed_count as usize } else { 0 };
+                let body: String = records
+                    .iter()
+                    .skip(skipped_count)
+                    .map(|record| serde_json::to_string(record).unwrap() + "\n")
+                    .collect();
+                write!(socket, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+                    .unwrap();
+            }
         });
         let host = Arc::new(host);
         verify_logs(&host, &host.nodes, Duration::from_secs(60)).await;
+        assert_eq!(host.nodes[0].observation.lock().history.searched_ids.len(), 3 - streamed_count as usize);
         host.violations.lock().counts.keys().copied().collect()
     }
 
     #[tokio::test]
     async fn rejects_stored_log_that_differs_from_published_or_streamed_one() {
-        assert_eq!(verify_changed_log(|_| {}).await, []);
-        assert_eq!(verify_changed_log(|log| log[1].payload = log[0].payload.clone()).await, [Promise::Authenticity]);
-        assert_eq!(verify_changed_log(|log| log.swap(1, 2)).await, [Promise::Durability]);
-        assert_eq!(verify_changed_log(|log| log.truncate(2)).await, [Promise::Durability]);
+        assert_eq!(verify_changed_log(3, |_| {}).await, []);
+        assert_eq!(verify_changed_log(3, |log| log[1].payload = log[0].payload.clone()).await, [Promise::Authenticity]);
+        assert_eq!(verify_changed_log(3, |log| log.swap(1, 2)).await, [Promise::Durability]);
+        assert_eq!(verify_changed_log(3, |log| log.truncate(2)).await, [Promise::Durability]);
+    }
+
+    #[tokio::test]
+    async fn rejects_unstreamed_confirmation_only_if_stored_log_lacks_it() {
+        assert_eq!(verify_changed_log(1, |_| {}).await, []);
+        assert_eq!(verify_changed_log(1, |log| log.truncate(2)).await, [Promise::Durability]);
+        assert_eq!(verify_changed_log(1, |log| drop(log.remove(1))).await, [Promise::Durability]);
     }
 }
