@@ -58,6 +58,7 @@ impl Engine {
                 self.schedule_removal(version);
             }
         }
+        self.reannouncer.record_delivery(self.now);
         self.counters.delivered_messages += 1;
         self.counters.delivered_payload_bytes += header.payload_size() as u64;
         self.commits.open.deliveries.push((handle, header));

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Engine;
+use super::tally::Handle;
 
 /// The network counts as stalled when this node has delivered nothing for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -22,8 +23,7 @@ const ENTRY_SIZE: usize = 4;
 
 #[derive(Default)]
 pub struct Reannouncer {
-    /// The number of deliveries, and when it last changed.
-    progress: (u64, Duration),
+    delivered_at: Duration,
     /// The entries that were created before this time are repeated.
     returned_at: Duration,
     remaining_pass_count: u32,
@@ -32,12 +32,16 @@ pub struct Reannouncer {
 
 impl Reannouncer {
     pub fn get_last_delivery_time(&self) -> Duration {
-        self.progress.1
+        self.delivered_at
+    }
+
+    pub fn record_delivery(&mut self, now: Duration) {
+        self.delivered_at = now;
     }
 
     /// Records that an unresponsive voter has answered again.
     pub fn record_return(&mut self, now: Duration) {
-        if now >= self.progress.1 + STALL_TIMEOUT {
+        if now >= self.delivered_at + STALL_TIMEOUT {
             if self.remaining_pass_count == 0 {
                 self.due_at = self.due_at.max(now + SUBSCRIPTION_DELAY);
             }
@@ -51,9 +55,6 @@ impl Engine {
         // After an outage of this node alone, the others have delivered its open entries and dropped their names.
         let may_be_behind = self.liveness.is_cut_off || self.is_round_open() || self.is_recovering();
         let state = &mut self.reannouncer;
-        if state.progress.0 != self.counters.delivered_messages {
-            state.progress = (self.counters.delivered_messages, self.now);
-        }
         if state.remaining_pass_count == 0 || self.now < state.due_at || may_be_behind || self.commits.is_backlogged() {
             return;
         }
@@ -71,9 +72,13 @@ impl Engine {
         let seconds = byte_count as f64 / (self.settings.uplink_bytes_per_second as f64 * MAX_UPLINK_SHARE);
         state.due_at = self.now + MIN_PASS_INTERVAL.max(Duration::from_secs_f64(seconds));
         state.remaining_pass_count -= 1;
-        for handle in handles {
-            self.table[handle].stream_entry = None;
-            self.commits.open.votes.push((handle, self.table[handle].durable_votes));
-        }
+        handles.into_iter().for_each(|handle| self.repeat_votes(handle));
+    }
+
+    /// Introduces the entry again in the next frame, with all of its durable votes.
+    pub(super) fn repeat_votes(&mut self, handle: Handle) {
+        let entry = &mut self.table[handle];
+        entry.stream_entry = None;
+        self.commits.open.votes.push((handle, entry.durable_votes));
     }
 }

@@ -126,10 +126,12 @@ impl Engine {
         let needs_body = !entry.has_body() && !entry.votes.is_empty();
         // A query makes no member pull a slot that it cannot echo, so a subscriber that was offline learns of such a
         // slot only from a frame. Its ready vote by feedback may be the one that is missing.
-        let votes = entry.durable_votes;
-        if is_ready && votes.contains(Votes::READY) && !self.is_echo_allowed(slot) && !self.commits.is_backlogged() {
-            self.table[handle].stream_entry = None;
-            self.commits.open.votes.push((handle, votes));
+        if is_ready
+            && entry.durable_votes.contains(Votes::READY)
+            && !self.is_echo_allowed(slot)
+            && !self.commits.is_backlogged()
+        {
+            self.repeat_votes(handle);
         }
         // The record may be damaged. Also, members that only echoed an abandoned message discard it, so those that are
         // ready for it must hold it.
