@@ -44,6 +44,32 @@ knows the sample can multiply that by about six. These figures are calculated.
 An entry that a new vote loads again is evictable; otherwise claims would refill the table. Entries with a commit vote or `feedback_threshold` readies
 stay loaded, up to 4,096 abandoned versions, because their announcements load the others.
 
+Feedback had no limit of its own. Any fixed one that an adversary can reach at over 2% of the members breaks totality for that key's messages:
+
+| Limit | Verdict |
+|---|---|
+| 262,144 records in total | Rejected. 600 keys can reach it at every node |
+| Evict the oldest record | Rejected, like dropping a vote above |
+| A higher feedback threshold above some count | Rejected. It is no bound, and needs a new totality argument |
+| Per key, three times what the sample's honest members can support | Chosen: 5,248 at full size, and 7,680 at 10 members |
+
+A node with an unlucky sample needs about 56 instead of 75 honest readies, and victims also support each other. By estimate, not by proof, that gives 9 times
+320 messages against the limit's 16 times. The limit therefore ends growth when the fault model is exceeded; it does not make the worst case small.
+600 keys at the limit would take about 630 MB. A node at the limit still decides from commits and reports.
+
+## Second audit
+
+Model-labelled, by reading each collection field of the engine, the transport and the store.
+
+| State | Finding |
+|---|---|
+| Urgent query queue | Handles of removed entries stayed until their turn. A per-sender limit would slow catch-up, which queues thousands of one sender. It is now compacted at 16,384 handles above the table's size, and refuses nothing |
+| A recovering node's own tips | A stolen key could add any number, each with a scan of up to 262,144 indexes per pass. Now the highest 64, and 16,384 indexes each |
+| Stall checks | Handles of removed entries leave within one check interval, and the work budget limits their rate |
+| Samples of old rosters | Unsigned claims can load one per roster version, and their members become voters. Only the authorities add versions. Unchanged |
+| Frontier, floors, evidence, archive | Grow forever, by the incarnation rate, by one piece per key and by rosters. Unchanged |
+| The transport's queues, gaps, parity groups and buffers; the store's overlay, cache and damage lists | Each has a limit of its own, or stops with the engine's input |
+
 ## Undelivered bytes
 
 The sum of all windows is 6 GB at 3,000 default quotas, whatever the retention limit. Scaling every window by the free fraction was rejected: senders

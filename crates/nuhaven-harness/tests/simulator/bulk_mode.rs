@@ -1,13 +1,15 @@
 //! Rounds and pushes while a node fetches a large backlog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use clap::Parser;
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Options, Packet, Simulation};
+use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::message::Message;
+use nuhaven_proto::roster::Quota;
 use nuhaven_proto::types::Class;
 use nuhaven_proto::wire::{self, FrontierReply};
 
@@ -96,4 +98,37 @@ fn root_in_bulk_mode_gets_no_forwarded_copies() {
         copy_receiver.try_iter().count()
     });
     assert!(before_count > 0 && during_count == 0 && after_count > 0, "{before_count}, {during_count}, {after_count}");
+}
+
+#[test]
+fn returning_sender_paces_its_backlog() {
+    let command = "simulate --network wan --nodes 20 --rate 120 --payload-size 65536 --duration 5 --faults crash --fault-at 1 \
+                   --retention-bytes 64000000 --link-mbit 1000";
+    let mut scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
+    let node = scenario.faults[0].nodes[0];
+    // The node's clients publish about 10 MiB while it is offline.
+    scenario.publications.iter_mut().for_each(|publication| publication.links.clear());
+    scenario.publications.iter_mut().step_by(3).for_each(|publication| publication.node = node);
+    // The quota, the fair share and the uplink all allow the whole backlog at once.
+    scenario.roles[node].quota = Quota::HUB;
+    scenario.budget.bytes_per_second *= 8;
+    let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
+    simulation.run_until_ms(RESTART_MS);
+    let (slot_sender, slot_receiver) = mpsc::channel();
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let is_push = packet.sender.index() == node && matches!(packet.class, Class::Inject | Class::Push);
+        let slot = is_push.then(|| Message::decode(packet.bytes.clone()).unwrap().header().slot());
+        slot.filter(|slot| slot.sender == packet.sender).is_none_or(|slot| slot_sender.send(slot).is_ok())
+    })));
+    while simulation.get_engine(node).state() == NodeState::Recovering {
+        simulation.run_for(Duration::from_millis(10));
+    }
+    simulation.run_for(Duration::from_millis(300));
+    let published_count = simulation.get_engine(node).get_status().counters.published_messages;
+    let injected_count = BTreeSet::from_iter(slot_receiver.try_iter()).len();
+    assert!(
+        published_count > 128 && (1..64).contains(&injected_count),
+        "{injected_count} of {published_count} messages were injected"
+    );
+    simulation.assert_all_delivered();
 }

@@ -9,10 +9,13 @@ use super::Engine;
 use super::table::Body;
 use super::tally::{Handle, READY, Voter};
 use crate::message::Header;
+use crate::params::Thresholds;
 use crate::types::{MessageId, MessageRef, Slot, Votes};
 
 /// From this count, this node becomes ready for a key's messages only by feedback. Totality needs no other ready vote.
 const MAX_VERSIONS_PER_KEY: usize = 64;
+/// The limit of a key's versions is this multiple of what an adversary can leave at a node with an average sample.
+const LIMIT_MARGIN_FACTOR: usize = 3;
 /// Above this total, entries are unloaded even if they have many ready votes, and none is loaded at start-up.
 const MAX_LOADED_VERSIONS: usize = 4096;
 
@@ -36,6 +39,22 @@ impl Engine {
     pub(super) fn has_too_many_abandoned(&self, slot: Slot) -> bool {
         self.abandoned.durable_votes.len() >= MAX_VERSIONS_PER_KEY
             && self.abandoned.counts_by_key.get(&self.get_signing_key(slot)) >= Some(&MAX_VERSIONS_PER_KEY)
+    }
+
+    /// Returns whether this node votes ready and commit for the messages of the slot's key only after their decision.
+    ///
+    /// Feedback needs ready votes by echo from honest members, and each has those for [`MAX_VERSIONS_PER_KEY`] abandoned
+    /// versions plus one window. The limit is above what they can support together. See `journal/memory-bounds.md`.
+    pub(super) fn is_at_abandoned_limit(&self, slot: Slot) -> bool {
+        self.has_too_many_abandoned(slot) && {
+            let Thresholds { sample_size, feedback_threshold, .. } = self.thresholds();
+            let byzantine_count = sample_size / 5;
+            let supporter_count = feedback_threshold.saturating_sub(byzantine_count).max(1);
+            let window = self.roster.members[slot.sender.index()].quota.burst_messages as usize;
+            let vote_count = usize::from(sample_size - byzantine_count) * (MAX_VERSIONS_PER_KEY + window);
+            let limit = LIMIT_MARGIN_FACTOR * vote_count / usize::from(supporter_count);
+            self.abandoned.counts_by_key[&self.get_signing_key(slot)] >= limit
+        }
     }
 
     /// Returns false, and records nothing, unless `votes` has a ready vote and the slot can never be echoed again.
@@ -93,6 +112,43 @@ impl Engine {
         if count > 0 {
             let key_count = self.abandoned.counts_by_key.entry(self.get_signing_key(last)).or_default();
             *key_count = key_count.saturating_sub(count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::test_support::{create_reference, start_engine};
+    use super::*;
+    use crate::engine::Settings;
+    use crate::storage::Recovered;
+    use crate::types::MemberId;
+
+    #[test]
+    fn key_at_the_limit_gets_no_vote_before_the_decision() {
+        // Of 10 members, 8 are honest and one of those completes the feedback. The default window is 256 messages.
+        let limit = 3 * 8 * (64 + 256);
+        for (abandoned_count, expected_votes) in [(limit - 1, Votes::READY | Votes::COMMIT), (limit, Votes::NONE)] {
+            let votes = (0..abandoned_count).map(|index| (create_reference(1, 1, index), Votes::READY)).collect();
+            let mut recovered = Recovered { votes, ..Recovered::default() };
+            recovered.frontier.advance(create_reference(1, 2, 0).slot, None, None);
+            let mut engine = start_engine(10, Settings::default(), recovered);
+            engine.recovery = None;
+            let mut receive_votes = |sender, votes| {
+                let handle = engine.find_or_insert(create_reference(sender, 3, 0), MemberId(sender)).unwrap();
+                for member in (1..10).map(MemberId) {
+                    engine.table.tallies.count_votes(
+                        handle,
+                        votes,
+                        &Voter::new(member, &engine.sample, &engine.old_samples),
+                    );
+                }
+                engine.apply_rules();
+                (engine.table[handle].votes, engine.table[handle].is_decided)
+            };
+            assert_eq!(receive_votes(1, Votes::READY), (expected_votes, false));
+            assert_eq!(receive_votes(1, Votes::COMMIT), (Votes::READY | Votes::COMMIT, true));
+            assert_eq!(receive_votes(2, Votes::READY), (Votes::READY | Votes::COMMIT, false));
         }
     }
 }

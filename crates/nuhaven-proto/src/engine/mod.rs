@@ -51,6 +51,10 @@ mod status;
 mod sync;
 mod table;
 mod tally;
+#[cfg(test)]
+mod test_support;
+#[cfg(test)]
+mod timing_tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

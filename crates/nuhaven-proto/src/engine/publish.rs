@@ -21,7 +21,7 @@ const MAX_CLOCK_INCARNATION: u32 = u32::MAX - (1 << 27);
 /// While the clock is behind a known incarnation, the next one is a random step higher. A fixed step would repeat an
 /// incarnation that was lost with a disk and that only unreachable members have seen.
 const MAX_RANDOM_STEP: u32 = 1 << 14;
-const MAX_OUTBOX_MESSAGES: usize = 16_384;
+pub const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
 
 pub struct Signer {

@@ -31,6 +31,8 @@ const IDLE_ROUTINE_BURST: u32 = 6;
 const STUCK_INTERVAL_COUNT: u32 = 4;
 /// An entry that does not fit is offered again by its next stall check.
 const MAX_ROUTINE_ENTRIES_PER_SENDER: usize = 256;
+/// The urgent queue refuses no entry. It holds at most this many handles more than the table has entries.
+const MAX_EXCESS_URGENT_HANDLES: usize = 16_384;
 const STUCK_MEMORY: Duration = Duration::from_secs(3);
 
 /// Serves senders in round-robin order. Stuck senders together get at most every second turn while another waits.
@@ -40,16 +42,34 @@ struct FairQueue {
     /// The keys of `by_sender`, indexed by whether the sender was stuck at its last turn.
     rotations: [VecDeque<MemberId>; 2],
     is_stuck_turn: bool,
+    handle_count: usize,
 }
 
 impl FairQueue {
-    /// Returns false if `sender` already has `max_length` entries.
-    fn try_push(&mut self, sender: MemberId, is_stuck: bool, handle: Handle, max_length: usize) -> bool {
+    fn push(&mut self, sender: MemberId, is_stuck: bool, handle: Handle) {
         let handles = self.by_sender.entry(sender).or_default();
         self.rotations[usize::from(is_stuck)].extend(handles.is_empty().then_some(sender));
-        let has_room = handles.len() < max_length;
-        handles.extend(has_room.then_some(handle));
+        handles.push_back(handle);
+        self.handle_count += 1;
+    }
+
+    /// Returns false if `sender` already has `max_length` entries.
+    fn try_push(&mut self, sender: MemberId, is_stuck: bool, handle: Handle, max_length: usize) -> bool {
+        let has_room = self.by_sender.get(&sender).map_or(0, VecDeque::len) < max_length;
+        if has_room {
+            self.push(sender, is_stuck, handle);
+        }
         has_room
+    }
+
+    fn retain(&mut self, is_retained: impl Fn(Handle) -> bool) {
+        self.by_sender.retain(|_, handles| {
+            handles.retain(|&handle| is_retained(handle));
+            handles.shrink_to_fit();
+            !handles.is_empty()
+        });
+        self.rotations.iter_mut().for_each(|senders| senders.retain(|sender| self.by_sender.contains_key(sender)));
+        self.handle_count = self.by_sender.values().map(VecDeque::len).sum();
     }
 
     fn pop(&mut self, includes_stuck: bool, is_stuck: impl Fn(MemberId) -> bool) -> Option<Handle> {
@@ -58,6 +78,7 @@ impl FairQueue {
         let sender = self.rotations[usize::from(self.is_stuck_turn)].pop_front()?;
         let handles = self.by_sender.get_mut(&sender).expect("a sender in a rotation has entries");
         let handle = handles.pop_front();
+        self.handle_count -= 1;
         if handles.is_empty() {
             self.by_sender.remove(&sender);
         } else {
@@ -67,11 +88,21 @@ impl FairQueue {
     }
 }
 
+/// The time until which each sender counts as stuck.
+#[derive(Default)]
+struct StuckSenders(BTreeMap<MemberId, Duration>);
+
+impl StuckSenders {
+    fn contains(&self, now: Duration, sender: MemberId) -> bool {
+        self.0.get(&sender) > Some(&now)
+    }
+}
+
 #[derive(Default)]
 pub struct QueryQueue {
     urgent: FairQueue,
     routine: FairQueue,
-    stuck_until: BTreeMap<MemberId, Duration>,
+    stuck_senders: StuckSenders,
     /// The earliest time of any query.
     due_at: Duration,
     /// When the routine queries so far are within their budget.
@@ -81,16 +112,16 @@ pub struct QueryQueue {
 impl QueryQueue {
     /// Records that a message signed by `sender` has been undecided for much longer than an honest one takes.
     pub fn mark_stuck(&mut self, now: Duration, sender: MemberId) {
-        self.stuck_until.insert(sender, now + STUCK_MEMORY);
+        self.stuck_senders.0.insert(sender, now + STUCK_MEMORY);
     }
 
     /// Returns whether an unconfirmed claim may make an entry of `sender` urgent.
     pub fn has_room_for_hint(&self, now: Duration, sender: MemberId) -> bool {
-        self.stuck_until.get(&sender) <= Some(&now) || self.urgent.by_sender.len() < MAX_BUSY_QUERY_SLOTS / 2
+        !self.stuck_senders.contains(now, sender) || self.urgent.by_sender.len() < MAX_BUSY_QUERY_SLOTS / 2
     }
 
     fn pop(&mut self, now: Duration, max_priority: Priority) -> Option<Handle> {
-        let is_stuck = |sender| self.stuck_until.get(&sender) > Some(&now);
+        let is_stuck = |sender| self.stuck_senders.contains(now, sender);
         self.urgent.pop(true, is_stuck).or_else(|| {
             (max_priority > Priority::Urgent).then(|| self.routine.pop(max_priority == Priority::Stuck, is_stuck))?
         })
@@ -109,13 +140,17 @@ impl Engine {
     pub(super) fn queue_query(&mut self, handle: Handle, is_urgent: bool) {
         let (entry, queue) = (&mut self.table[handle], &mut self.query_queue);
         let (sender, stall) = (entry.slot().sender, &mut entry.stall);
-        let is_stuck = queue.stuck_until.get(&sender) > Some(&self.now);
+        let is_stuck = queue.stuck_senders.contains(self.now, sender);
         if is_urgent && !stall.is_urgent {
-            stall.is_queued = queue.urgent.try_push(sender, is_stuck, handle, usize::MAX);
+            queue.urgent.push(sender, is_stuck, handle);
+            stall.is_queued = true;
         } else if !stall.is_queued {
             stall.is_queued = queue.routine.try_push(sender, is_stuck, handle, MAX_ROUTINE_ENTRIES_PER_SENDER);
         }
         stall.is_urgent |= is_urgent;
+        if queue.urgent.handle_count > self.table.len() + MAX_EXCESS_URGENT_HANDLES {
+            queue.urgent.retain(|handle| self.table.contains(handle));
+        }
     }
 
     pub(super) fn poll_queries(&mut self) {
@@ -205,7 +240,22 @@ impl Engine {
 
 #[cfg(test)]
 mod tests {
+    use super::super::test_support::{create_reference, start_engine};
     use super::*;
+
+    #[test]
+    fn urgent_queue_drops_removed_entries_and_keeps_open_ones() {
+        let (mut engine, mut expected_slots) = (start_engine(4, Default::default(), Default::default()), Vec::new());
+        for index in 0..3 * MAX_EXCESS_URGENT_HANDLES as u32 {
+            let reference = create_reference(1 + index as u16 % 2, 1, index);
+            let handle = engine.find_or_insert(reference, reference.slot.sender).unwrap();
+            engine.queue_query(handle, true);
+            assert!(engine.query_queue.urgent.handle_count <= engine.table.len() + MAX_EXCESS_URGENT_HANDLES);
+            if index % 1000 == 0 { expected_slots.push(reference.slot) } else { engine.remove_entry(handle) }
+        }
+        assert_eq!(engine.select_query_slots(MAX_QUERY_SLOTS), expected_slots);
+        assert_eq!(engine.query_queue.urgent.handle_count, 0);
+    }
 
     #[test]
     fn stuck_senders_share_half_of_the_turns() {

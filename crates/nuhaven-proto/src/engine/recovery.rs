@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
+use super::publish::MAX_OUTBOX_MESSAGES;
 use super::table::Body;
 use super::tally::Handle;
 use crate::storage::{Origin, Recovered};
@@ -14,6 +15,8 @@ use crate::wire::Target;
 
 /// Bounds the walk from a blocked message to the cause.
 const MAX_DEPENDENCY_DEPTH: usize = 256;
+/// The highest incarnations to restore. With a stolen key, a peer can show any number.
+const MAX_OWN_TIPS: usize = 64;
 /// How long a sender asks peers for its own lost pending messages before it forks its chain without them.
 const OWN_REPAIR_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -133,6 +136,9 @@ impl Engine {
             && let Some(recovery) = &mut self.recovery
         {
             recovery.own_tips.insert(slot.chain(), (slot, holder));
+            if recovery.own_tips.len() > MAX_OWN_TIPS {
+                recovery.own_tips.pop_first();
+            }
         }
     }
 
@@ -147,7 +153,8 @@ impl Engine {
                 continue;
             }
             let mut is_contiguous = true;
-            for slot in (self.frontier.get_next_index(tip)..=tip.index()).map(|index| tip.with_index(index)) {
+            let indexes = (self.frontier.get_next_index(tip)..=tip.index()).take(MAX_OUTBOX_MESSAGES);
+            for slot in indexes.map(|index| tip.with_index(index)) {
                 match self.table.find_by_slot(slot).filter(|&handle| self.table[handle].has_body()) {
                     Some(handle) if is_contiguous => is_complete &= self.restore_own_message(handle, holder),
                     Some(_) => {}
@@ -187,5 +194,20 @@ impl Engine {
             }
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::test_support::{create_reference, start_engine};
+    use super::*;
+
+    #[test]
+    fn only_the_highest_own_tips_are_kept() {
+        let mut engine = start_engine(4, Default::default(), Recovered::default());
+        let slots: Vec<_> =
+            (0..3 * MAX_OWN_TIPS as u32).map(|incarnation| create_reference(0, incarnation, 0).slot).collect();
+        slots.iter().rev().for_each(|&slot| engine.record_own_tip(slot, Some(MemberId(1))));
+        assert!(engine.recovery.unwrap().own_tips.keys().eq(&slots[2 * MAX_OWN_TIPS..]));
     }
 }

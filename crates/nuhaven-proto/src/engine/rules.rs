@@ -45,6 +45,9 @@ impl Engine {
             return self.advance_decided(handle);
         }
         self.try_echo(handle);
+        if self.is_at_abandoned_limit(self.table[handle].slot()) {
+            return;
+        }
         if counts[READY] >= thresholds.feedback_threshold
             || (counts[ECHO] >= thresholds.echo_threshold
                 && !self.has_other_version(handle)

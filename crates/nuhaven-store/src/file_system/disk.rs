@@ -34,6 +34,7 @@ pub struct DiskFileSystem {
     has_direct_writes: AtomicBool,
     last_append_size: AtomicU64,
     read_ahead: Option<Mutex<ReadAhead>>,
+    open_direct_file: fn(&Path) -> io::Result<DirectFile>,
     /// The file of the last direct write.
     direct_file: Mutex<Option<(FileId, DirectFile)>>,
     open_files: Mutex<LruCache<FileId, Arc<File>>>,
@@ -63,6 +64,7 @@ impl DiskFileSystem {
                 has_direct_writes: false.into(),
                 last_append_size: 0.into(),
                 read_ahead: None,
+                open_direct_file: DirectFile::open,
                 direct_file: Mutex::default(),
                 open_files: LruCache::new(MAX_OPEN_FILE_COUNT).into(),
             }),
@@ -81,7 +83,7 @@ impl DiskFileSystem {
         let mut cached = self.direct_file.lock();
         let (_, direct_file) = match &mut *cached {
             Some(entry) if entry.0 == file => entry,
-            other => other.insert((file, DirectFile::open(&self.get_path(file))?)),
+            other => other.insert((file, (self.open_direct_file)(&self.get_path(file))?)),
         };
         direct_file.write_chunks(offset, chunks)
     }
@@ -222,4 +224,28 @@ impl FileSystem for DiskFileSystem {
 
 fn add_path(error: io::Error, path: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("{path:?}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn only_einval_switches_from_direct_to_buffered_writes() {
+        let (directory, file) = (tempfile::tempdir().unwrap(), FileId::Segment(0));
+        let mut disk = DiskFileSystem::open(directory.path()).unwrap().with_direct_writes(true).unwrap();
+        let (chunks, size) = ([Bytes::from(vec![7; 2 * ALIGNMENT])], 2 * ALIGNMENT as u64);
+        disk.open_direct_file = |_| Err(Errno::NOSPC.into());
+        assert_eq!(disk.write_chunks(file, 0, &chunks).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        assert_ne!(disk.get_padding_size(0..size + 1), 0);
+
+        disk.open_direct_file = |_| Err(Errno::INVAL.into());
+        disk.write_chunks(file, 0, &chunks).unwrap();
+        disk.open_direct_file = |_| panic!("O_DIRECT was requested again after EINVAL");
+        disk.write_chunks(file, size, &chunks).unwrap();
+        assert_eq!(disk.read_range(file, 0..2 * size).unwrap(), chunks[0].repeat(2));
+        assert_eq!(disk.get_padding_size(0..size + 1), 0);
+    }
 }
