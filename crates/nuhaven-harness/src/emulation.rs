@@ -2,12 +2,13 @@
 //!
 //! The sending process applies its uplink limit. The receiving process applies everything else, so datagrams in
 //! flight survive a crash of their sender. Loss is drawn per datagram, and jitter per segmentation-offload batch.
+//! A delay starts at the kernel's receive time, so a node that sleeps or waits for a CPU does not lengthen its paths.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::net::SocketAddr;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nuhaven_net::{Datagrams, Socket};
 use nuhaven_proto::types::MemberId;
@@ -89,7 +90,7 @@ pub struct EmulationControl(Arc<Mutex<ControlState>>);
 
 #[derive(Debug, Default)]
 struct ControlState {
-    partition: HashSet<MemberId>,
+    partition: BTreeSet<MemberId>,
     read_limit: Option<u64>,
     max_sent_size: Option<usize>,
     raw_datagrams: Vec<(SocketAddr, Vec<u8>)>,
@@ -146,6 +147,10 @@ pub struct EmulatedSocket {
     /// Keyed by release time and `arrival_count`.
     incoming: BTreeMap<(Duration, u64), DelayedDatagrams>,
     arrival_count: u64,
+    /// When the kernel received the last datagram that was read.
+    received_at: Duration,
+    /// The monotonic and the Unix time of the last read.
+    read_time: (Duration, Duration),
 }
 
 impl EmulatedSocket {
@@ -161,7 +166,7 @@ impl EmulatedSocket {
             paths: Paths {
                 own_id: config.own_id,
                 by_address,
-                partition: HashSet::new(),
+                partition: BTreeSet::new(),
                 members_on_all_sides: config.members_on_all_sides.clone(),
             },
             random: ChaCha8Rng::seed_from_u64(config.seed ^ u64::from(config.own_id.0) << 48),
@@ -170,6 +175,8 @@ impl EmulatedSocket {
             outgoing: VecDeque::new(),
             incoming: BTreeMap::new(),
             arrival_count: 0,
+            received_at: Duration::ZERO,
+            read_time: Default::default(),
         }
     }
 
@@ -216,15 +223,21 @@ impl Socket for EmulatedSocket {
         self.paths.partition.clone_from(&state.partition);
         let rate = state.read_limit.or(self.profile.downlink_bytes_per_second);
         drop(state);
+        // `now` stays the same while an endpoint reads several batches.
+        if self.read_time.0 != now {
+            self.read_time = (now, UNIX_EPOCH.elapsed().unwrap_or_default());
+        }
         let loss_probability = self.profile.loss_probability;
-        let mut handle_datagrams = |datagrams: Datagrams<'_>| {
+        let mut handle_datagrams = |datagrams: Datagrams<'_>, received_at: Duration| {
             if self.paths.is_partitioned(datagrams.address) {
                 return;
             }
-            let Some((arrival_time, datagrams)) = self.downlink.admit_datagrams(now, rate, datagrams) else { return };
+            let Some((arrival_time, datagrams)) = self.downlink.admit_datagrams(received_at, rate, datagrams) else {
+                return;
+            };
             let path = self.paths.by_address.get(&datagrams.address);
             let delay = path.map_or(self.profile.access_delay * 2, |(_, delay)| *delay);
-            if arrival_time + delay == now && loss_probability == 0.0 {
+            if arrival_time + delay == received_at && loss_probability == 0.0 {
                 return handler(&[datagrams]);
             }
             let release_time = arrival_time + delay.mul_f64(1.0 + JITTER_FRACTION * self.random.random::<f64>());
@@ -232,7 +245,16 @@ impl Socket for EmulatedSocket {
             self.arrival_count += 1;
             self.incoming.insert((release_time, self.arrival_count), delayed);
         };
-        let has_more = self.inner.receive(now, &mut |batch| batch.iter().copied().for_each(&mut handle_datagrams));
+        let (descriptor, unix_now) = (self.inner.readable_fd().map(|fd| fd.as_raw_fd()), self.read_time.1);
+        let has_more = self.inner.receive(now, &mut |batch| {
+            if batch.is_empty() {
+                return;
+            }
+            let age =
+                descriptor.and_then(read_receive_time).map_or(Duration::ZERO, |time| unix_now.saturating_sub(time));
+            self.received_at = self.received_at.max(now.saturating_sub(age));
+            batch.iter().for_each(|datagrams| handle_datagrams(*datagrams, self.received_at));
+        });
         let due: Vec<_> = self.incoming.extract_if(..=(now, self.arrival_count), |_, _| true).collect();
         handler(&due.iter().map(|(_, delayed)| delayed.as_datagrams()).collect::<Vec<_>>());
         has_more
@@ -257,6 +279,10 @@ impl Socket for EmulatedSocket {
         self.send_over_uplink(now, &batch);
     }
 
+    fn has_unsent_datagrams(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
     fn next_deadline(&self) -> Option<Duration> {
         let incoming = self.incoming.keys().next().map(|(release_time, _)| *release_time);
         let deadline =
@@ -265,12 +291,21 @@ impl Socket for EmulatedSocket {
     }
 }
 
+/// Returns the Unix time at which the kernel received the last datagram that was read from the socket `descriptor`.
+fn read_receive_time(descriptor: RawFd) -> Option<Duration> {
+    const SIOCGSTAMPNS: libc::Ioctl = 0x8907;
+    let mut time: [libc::c_long; 2] = [0; 2];
+    // SAFETY: the request writes seconds and nanoseconds to `time`, and has no other effect on this process.
+    let result = unsafe { libc::ioctl(descriptor, SIOCGSTAMPNS, &raw mut time) };
+    (result == 0).then(|| Duration::new(time[0] as u64, time[1] as u32))
+}
+
 struct Paths {
     own_id: MemberId,
     /// Member id and one-way delay.
-    by_address: HashMap<SocketAddr, (MemberId, Duration)>,
+    by_address: foldhash::HashMap<SocketAddr, (MemberId, Duration)>,
     /// A copy of the control's set, so that no lock is held while the receive handler runs.
-    partition: HashSet<MemberId>,
+    partition: BTreeSet<MemberId>,
     members_on_all_sides: HashSet<MemberId>,
 }
 

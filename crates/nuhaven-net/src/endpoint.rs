@@ -147,7 +147,7 @@ impl Endpoint {
     /// Returns whether pacing or the socket holds datagrams back, so that a late [`Self::flush`] costs throughput.
     pub fn has_delayed_datagrams(&self) -> bool {
         let PeerTable { context, scheduler, .. } = &self.table;
-        context.now < context.paced_until || scheduler.next_deadline().or(self.socket.next_deadline()).is_some()
+        context.now < context.paced_until || scheduler.next_deadline().is_some() || self.socket.has_unsent_datagrams()
     }
 
     pub fn receive_buffer_size(&self) -> usize {

@@ -47,6 +47,11 @@ pub trait Socket: Send {
     /// Sends delayed datagrams that are due. Called at the end of every `Endpoint::flush`.
     fn flush(&mut self, _now: Duration) {}
 
+    /// Returns whether sent datagrams wait for a later [`Self::flush`].
+    fn has_unsent_datagrams(&self) -> bool {
+        false
+    }
+
     /// The time at which [`Self::receive`] or [`Self::flush`] has delayed work.
     fn next_deadline(&self) -> Option<Duration> {
         None

@@ -44,6 +44,8 @@ pub fn encode_metrics(api: &Api, snapshot: &Snapshot, status: &Status) -> String
     register_process(root.sub_registry_with_prefix("process"));
     let registry = root.sub_registry_with_prefix("nuhaven");
     register_status(registry, status);
+    let cpu_delay = ConstGauge::new(snapshot.engine.cpu_delay.as_secs_f64());
+    registry.register("cpu_delay_seconds", "Time added to the vote interval for lack of CPU", cpu_delay);
     let counters = serde_json::to_value(&snapshot.engine.counters).expect("counters are integers");
     let engine_registry = registry.sub_registry_with_prefix("engine");
     for (name, value) in counters.as_object().into_iter().flatten() {

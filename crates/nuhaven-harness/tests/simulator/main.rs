@@ -4,6 +4,7 @@ mod bounds;
 mod bulk_mode;
 mod byzantine;
 mod catch_up;
+mod cpu_overload;
 mod faults;
 mod model;
 mod pulls;

@@ -11,6 +11,7 @@ use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
+use super::cpu_meter::CpuMeter;
 use super::waiters::{PublishOutcome, Waiters};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
 use super::{Clock, Job, Shared};
@@ -118,9 +119,10 @@ impl EventLoop {
     }
 
     pub(super) fn run(mut self, mut jobs: mpsc::Receiver<Job>) {
-        let mut limiter = WakeLimiter::default();
+        let (mut limiter, mut meter) = (WakeLimiter::default(), CpuMeter::start());
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             self.now = self.clock.now();
+            self.engine().record_cpu_usage(meter.take_usage());
             // A node that cannot write leaves the network, as if it had crashed, and keeps answering clients.
             let is_online = self.shared.storage_failure.get().is_none();
             let durable_batch = self.shared.durable_batch.load(Ordering::Acquire);
@@ -150,11 +152,11 @@ impl EventLoop {
             }
             if let Some(delay) = self.get_batch_delay() {
                 // Only the disk thread interrupts this sleep.
-                thread::park_timeout(delay);
+                meter.measure_wait(delay, thread::park_timeout);
             } else if jobs.is_empty() {
                 // Nothing interrupts this sleep, so other threads make no system call to wake this one.
-                thread::sleep(limiter.take_token(self.clock.origin.elapsed()));
-                self.wait_for_input(is_online);
+                meter.measure_wait(limiter.take_token(self.clock.origin.elapsed()), thread::sleep);
+                self.wait_for_input(&mut meter, is_online);
             }
         }
     }
@@ -210,13 +212,12 @@ impl EventLoop {
         Some(delay.min(if endpoint.has_delayed_datagrams() { TICK } else { max_delay }))
     }
 
-    fn wait_for_input(&self, is_online: bool) {
+    fn wait_for_input(&self, meter: &mut CpuMeter, is_online: bool) {
         let now = self.clock.origin.elapsed();
         let deadlines =
             [Some(self.protocol.next_deadline()), self.endpoint.next_deadline(), self.waiters.next_deadline()];
         let deadline = deadlines.into_iter().flatten().filter(|_| is_online).fold(now + MAX_WAIT, Duration::min);
-        if deadline > now {
-            self.endpoint.wait(&self.shared.waker, deadline - now, is_online);
-        }
+        let wait = |timeout| self.endpoint.wait(&self.shared.waker, timeout, is_online);
+        meter.measure_wait(deadline.saturating_sub(now), wait);
     }
 }

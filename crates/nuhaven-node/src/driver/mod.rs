@@ -1,5 +1,6 @@
 //! The engine thread, the disk thread, and the handle through which HTTP tasks reach them.
 
+mod cpu_meter;
 mod event_loop;
 mod waiters;
 mod wake_limiter;

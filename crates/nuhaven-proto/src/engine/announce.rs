@@ -63,10 +63,11 @@ impl Settings {
 
 impl Engine {
     pub(super) fn vote_interval(&self) -> Duration {
-        self.settings.vote_interval.unwrap_or_else(|| {
+        let interval = self.settings.vote_interval.unwrap_or_else(|| {
             let interval = self.settings.get_base_vote_interval(self.thresholds().sample_size);
             self.announcer.transmission_time.clamp(interval, MAX_VOTE_INTERVAL)
-        })
+        });
+        interval + self.cpu_load.delay
     }
 
     /// Shortens a batching interval while there is little to batch, as far as the packet rate of a full-size sample.
@@ -76,7 +77,7 @@ impl Engine {
         }
         let shortest = FULL_VOTE_INTERVAL * u32::from(self.thresholds().sample_size) / FULL_SAMPLE_SIZE;
         let by_load = INTERVAL_PER_VOTE * self.announcer.last_vote_count as u32;
-        let vote_interval = by_load.max(shortest).max(self.announcer.transmission_time);
+        let vote_interval = by_load.max(shortest + self.cpu_load.delay).max(self.announcer.transmission_time);
         interval.mul_f64(vote_interval.div_duration_f64(self.vote_interval()).min(1.0))
     }
 

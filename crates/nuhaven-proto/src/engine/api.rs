@@ -44,6 +44,15 @@ pub enum Event {
     RosterChanged(Arc<Roster>),
 }
 
+/// How a driver's thread has spent an interval. In the remaining time it waited for a CPU, or for a disk read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuUsage {
+    pub elapsed_time: Duration,
+    pub running_time: Duration,
+    /// Time in which it waited for input or for a deadline.
+    pub idle_time: Duration,
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Minimum time between vote frames. `None` derives it from the subscriber count and `uplink_bytes_per_second`.
@@ -132,6 +141,8 @@ pub struct Status {
     pub tracked_messages: usize,
     /// Message bytes held in memory.
     pub cache_bytes: usize,
+    /// How much a shortage of CPU time lengthens the vote interval.
+    pub cpu_delay: Duration,
     pub counters: Counters,
 }
 

@@ -48,6 +48,8 @@ struct Account {
     /// Admissions, decaying with a time constant of one second.
     demand: Pair,
     throttled_until: Duration,
+    /// Admissions, draining at [`Admission::quota_factor`] of the quota.
+    admitted: [Bucket; 2],
     incarnations: Bucket,
 }
 
@@ -64,6 +66,8 @@ pub struct Standing {
 
 pub struct Admission {
     accounts: Vec<Account>,
+    /// The share of its quota that a sender may sustain while the network is contended. Below 1 while CPU time is short.
+    pub quota_factor: f64,
     /// Every sender's fair rate as a multiple of its quota.
     fair_level: Pair,
     admitted_since_update: Pair,
@@ -112,6 +116,7 @@ impl Admission {
         let (accounts, admitted_since_update, updated_at, overdraft, total) = Default::default();
         Self {
             accounts,
+            quota_factor: 1.0,
             fair_level: [f64::INFINITY; 2],
             admitted_since_update,
             updated_at,
@@ -182,9 +187,13 @@ impl Admission {
             self.total[unit].drain(now, budget[unit] * UNCONTENDED_SHARE) > budget[unit] * CONTENTION_SECONDS
         });
         let overdraft_rate = Rate::new(budget[1] * OVERDRAFT_SHARE, budget[1] * OVERDRAFT_SHARE);
+        let is_sustainable = [0, 1].map(|unit| {
+            let rate = quota[unit].per_second;
+            account.admitted[unit].drain(now, rate * self.quota_factor) < rate || self.quota_factor == 1.0
+        });
         let is_within_share = standing.is_popular
             || !is_contended.contains(&true)
-            || ((0..2).all(|unit| account.demand[unit] <= get_fair_rate(unit))
+            || ((0..2).all(|unit| account.demand[unit] <= get_fair_rate(unit) && is_sustainable[unit])
                 && (cost[1] <= get_fair_rate(1) || self.overdraft.try_take(now, overdraft_rate, cost[1])));
         if !is_within_share {
             account.throttled_until = now + THROTTLE_MEMORY;
@@ -196,6 +205,7 @@ impl Admission {
         }
         for (unit, cost) in cost.iter().enumerate() {
             account.demand[unit] += cost;
+            account.admitted[unit].add(*cost, quota[unit].per_second + cost);
             self.total[unit].add(*cost, budget[unit]);
             self.admitted_since_update[unit] += cost;
         }

@@ -103,7 +103,7 @@ impl Commits {
 impl Engine {
     pub(super) fn poll_commit(&mut self) {
         let (now, vote_interval, batch_interval) =
-            (self.now, self.scale_to_load(self.vote_interval()), self.scale_to_load(self.settings.batch_interval));
+            (self.now, self.scale_to_load(self.vote_interval()), self.scale_to_load(self.get_batch_interval()));
         let commits = &mut self.commits;
         let ends_frame = commits.needs_frame() && commits.frame_pacer.try_start(now, vote_interval);
         let is_publish_due =

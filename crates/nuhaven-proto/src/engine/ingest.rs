@@ -139,11 +139,12 @@ impl Engine {
     }
 
     pub(super) fn poll_ingest(&mut self) {
-        let interval = self.scale_to_load(self.settings.batch_interval);
+        let interval = self.scale_to_load(self.get_batch_interval());
+        let is_empty = self.ingest.batch.is_empty();
+        // On a busy network an empty batch starts an interval too, or the driver would wake for every vote frame.
+        let is_due = (!is_empty || self.liveness.is_network_busy) && self.ingest.pacer.try_start(self.now, interval);
         // An echo that misses a frame waits for a whole vote interval.
-        if !self.ingest.batch.is_empty()
-            && (self.ingest.pacer.try_start(self.now, interval) || self.commits.is_frame_due(self.now))
-        {
+        if !is_empty && (is_due || self.commits.is_frame_due(self.now)) {
             self.verify_batch();
         }
     }

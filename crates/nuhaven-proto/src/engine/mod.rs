@@ -7,7 +7,7 @@
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `retry`, `serve` |
 //! | Own messages | `publish`, `outbox`, `send_window` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
-//! | Bounds | `abandoned`, `budget`, `cache`, `peers`, `rate` |
+//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `peers`, `rate` |
 //! | Rosters | `membership`, `revocation` |
 
 mod abandoned;
@@ -21,6 +21,7 @@ mod cells;
 mod chunked_vec;
 mod commit;
 mod compare;
+mod cpu_load;
 mod delivery;
 mod evidence;
 mod fetch;
@@ -144,6 +145,7 @@ pub struct Engine {
     cache: cache::Cache,
     catch_up: catch_up::CatchUp,
     commits: commit::Commits,
+    cpu_load: cpu_load::CpuLoad,
     fetcher: fetch::Fetcher,
     ingest: ingest::Ingest,
     injector: inject::Injector,
@@ -219,6 +221,7 @@ impl Engine {
             cache: Default::default(),
             catch_up: Default::default(),
             commits: Default::default(),
+            cpu_load: Default::default(),
             fetcher: Default::default(),
             injector: Default::default(),
             liveness: Default::default(),
@@ -261,7 +264,7 @@ impl Engine {
     pub fn next_batch_time(&self) -> Duration {
         let (verify_time, frame_time) = (self.ingest.pacer.ready_at, self.commits.frame_pacer.ready_at);
         // A frame starts with a signature batch, which replaces one that is due shortly before it.
-        let is_merged = verify_time > self.now && frame_time < verify_time + self.settings.batch_interval / 3;
+        let is_merged = verify_time > self.now && frame_time < verify_time + self.get_batch_interval() / 3;
         let batch_time = if is_merged { frame_time } else { verify_time.min(frame_time) };
         if self.lagging_since.is_some() { self.now } else { batch_time }
     }
@@ -330,7 +333,8 @@ impl Engine {
 
     fn get_maintenance_time(&self) -> Duration {
         let is_idle = self.stall_checks.is_empty() && (self.lagging_since.is_none() || self.liveness.is_cut_off);
-        self.maintained_at + if is_idle { liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL }
+        self.maintained_at
+            + if is_idle { liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL + self.cpu_load.delay / 2 }
     }
 
     fn run_maintenance(&mut self) {

@@ -200,8 +200,9 @@ impl Engine {
             RESERVED_WORK.per_second / member_count,
             (RESERVED_WORK.burst / member_count).max(MIN_WORK_BURST),
         );
-        let is_allowed = self.peers.work_pool.try_take(self.now, POOLED_WORK, micros as f64)
-            || self.peers[peer].work_bucket.try_take(self.now, share, micros as f64);
+        let is_allowed =
+            self.peers.work_pool.try_take(self.now, POOLED_WORK, micros as f64 / self.cpu_load.get_rate_factor())
+                || self.peers[peer].work_bucket.try_take(self.now, share, micros as f64);
         self.counters.refused_requests += u64::from(!is_allowed);
         is_allowed
     }
@@ -231,11 +232,12 @@ impl Engine {
         let uplink = self.settings.uplink_bytes_per_second.min(MAX_SERVING_UPLINK) as f64;
         let member_count = self.peers.len() as f64;
         let share = Rate::new(uplink / 4.0 / member_count, (RESERVED_BYTE_BURST / member_count).max(MIN_BYTE_BURST));
-        let pooled = if self.relay.children.is_empty() || !self.liveness.is_network_busy {
-            uplink * 0.75
-        } else {
-            (uplink / 8.0).min(MAX_SAMPLE_POOL_RATE / f64::from(self.thresholds().sample_size))
-        };
+        let cpu_factor = self.cpu_load.get_rate_factor();
+        let mut pooled =
+            (uplink / 8.0).min(MAX_SAMPLE_POOL_RATE * cpu_factor / f64::from(self.thresholds().sample_size));
+        if self.relay.children.is_empty() || !self.liveness.is_network_busy {
+            pooled = pooled.max(uplink * 0.75 * cpu_factor);
+        }
         let is_allowed = self.peers.byte_pool.try_take(self.now, Rate::new(pooled, pooled / 4.0), size as f64)
             || self.peers[peer].byte_bucket.try_take(self.now, share, size as f64);
         self.counters.refused_requests += u64::from(!is_allowed);

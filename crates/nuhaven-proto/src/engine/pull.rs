@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use smallvec::{SmallVec, smallvec};
 
-use super::peers::INITIAL_ROUND_TRIP_TIME;
+use super::peers::{INITIAL_ROUND_TRIP_TIME, Peer};
 use super::rate::{Pacer, Rate};
 use super::retry::{self, Hedge};
 use super::tally::{ECHO, Handle};
@@ -123,6 +123,14 @@ fn reschedule(schedule: &mut Schedule, target: Target, pull: &mut Pull, due_at: 
     pull.due_at = due_at;
 }
 
+/// Returns whether a claim of `peer` may start another pull. After several recent failures its open pulls count as failed.
+fn may_start_pull(peer: &mut Peer, now: Duration) -> bool {
+    let failed_count = peer.failed_claims.drain(now, FAILED_CLAIM_RATE.per_second);
+    peer.claimed_pull_count < MAX_CLAIMED_PULLS_PER_PEER
+        && (failed_count < FAILED_CLAIM_RATE.per_second
+            || failed_count + f64::from(peer.claimed_pull_count) < FAILED_CLAIM_RATE.burst)
+}
+
 /// Returns the word index and the bit of a sample position in [`Pull::claimants`].
 fn locate_claimant(position: u16) -> (usize, u64) {
     (usize::from(position) / 64 % CLAIMANT_WORDS, 1 << (position % 64))
@@ -150,20 +158,22 @@ impl Engine {
         let by_latency = if self.is_catching_up() {
             self.pulls.queue_delay.max(self.fetcher.get_queue_delay()) * 2
         } else if self.liveness.is_network_busy {
-            let excess = self.pulls.decision_time.saturating_sub(NOMINAL_FLIGHT_TIME + self.vote_interval() * 3);
+            // Pulls are on the path to a decision, so latency that a lack of CPU explains must not postpone them.
+            let expected = NOMINAL_FLIGHT_TIME + self.vote_interval() * 3 + self.cpu_load.delay * 8;
+            let excess = self.pulls.decision_time.saturating_sub(expected);
             (excess / 2).min(MAX_OVERLOAD_DELAY)
         } else {
             Duration::ZERO
         };
         // A burst that fills this node's push queue fills those of its parents too.
         let by_push_queue = self.get_push_queue_delay().saturating_sub(NOMINAL_FLIGHT_TIME).min(MAX_OVERLOAD_DELAY * 3);
-        by_latency.max(by_duplicates.min(MAX_OVERLOAD_DELAY)).max(by_push_queue)
+        by_latency.max(by_duplicates.min(MAX_OVERLOAD_DELAY)).max(by_push_queue).max(self.cpu_load.delay / 2)
     }
 
     /// Records that `peer` voted for names that this node cannot resolve.
     pub(super) fn record_name_claims(&mut self, peer: MemberId, names: impl Iterator<Item = Name>) {
         let push_delay =
-            HEADER_DELAY + self.settings.batch_interval * 3 + self.vote_interval() / 2 + self.get_overload_delay();
+            HEADER_DELAY + self.get_batch_interval() * 3 + self.vote_interval() / 2 + self.get_overload_delay();
         for name in names {
             self.record_name_claim(peer, name, if self.expects_push(name) { push_delay } else { Duration::ZERO });
         }
@@ -212,8 +222,7 @@ impl Engine {
     pub(super) fn record_claim(&mut self, peer: MemberId, target: Target, delay: Duration) -> u16 {
         let pull = match self.pulls.by_target.get_mut(&target) {
             Some(pull) => pull,
-            None if self.peers[peer].claimed_pull_count >= MAX_CLAIMED_PULLS_PER_PEER => return 0,
-            None if !self.peers[peer].failed_claims.try_take(self.now, FAILED_CLAIM_RATE, 0.0) => return 0,
+            None if !may_start_pull(&mut self.peers[peer], self.now) => return 0,
             None => {
                 self.peers[peer].claimed_pull_count += 1;
                 let pull = self.pulls.ensure_due(target, self.now + delay);
@@ -280,6 +289,7 @@ impl Engine {
     /// Records a response before it is verified. Returns whether this node pulls the message.
     pub(super) fn record_pull_response(&mut self, peer: MemberId, reference: MessageRef, has_payload: bool) -> bool {
         let mut is_solicited = has_payload && self.record_fetch_response(peer, reference.slot);
+        let verified_at = self.now + self.get_batch_interval() * 2;
         for target in list_targets(reference) {
             let Some(pull) = self.pulls.by_target.get_mut(&target) else { continue };
             is_solicited = true;
@@ -287,7 +297,7 @@ impl Engine {
             let Some(sent_at) = expired.or(pull.awaited.contains(&peer).then_some(pull.sent_at)) else { continue };
             pull.awaited.clear();
             // If the response turns out to be useless, the next attempt follows its verification.
-            reschedule(&mut self.pulls.schedule, target, pull, self.now + self.settings.batch_interval * 2);
+            reschedule(&mut self.pulls.schedule, target, pull, verified_at);
             let (elapsed, is_header_only) = (self.now - sent_at, pull.is_header_only);
             // After a repeated request, the response may belong to an earlier one.
             let is_first_request = pull.attempt_count == 1 && pull.expired.is_none();
@@ -352,7 +362,8 @@ impl Engine {
 
     pub(super) fn poll_pulls(&mut self) {
         let is_due = |pulls: &Pulls, now| pulls.schedule.first().is_some_and(|&(due_at, _)| due_at <= now);
-        if !is_due(&self.pulls, self.now) || !self.pulls.pacer.try_start(self.now, self.settings.batch_interval) {
+        let batch_interval = self.get_batch_interval();
+        if !is_due(&self.pulls, self.now) || !self.pulls.pacer.try_start(self.now, batch_interval) {
             return;
         }
         let mut requests = Requests::new();

@@ -72,7 +72,7 @@ impl Engine {
 
     pub(super) fn poll_pushes(&mut self) {
         self.counters.expired_pushes += self.push_queue.drop_expired(self.now) as u64;
-        let max_delay = self.settings.batch_interval * 2 + TRANSPORT_QUEUE_MARGIN;
+        let max_delay = self.get_batch_interval() * 2 + TRANSPORT_QUEUE_MARGIN;
         while self.estimate_transport_delay() < max_delay
             && let Some(handle) = self.push_queue.pop()
         {

@@ -113,7 +113,7 @@ impl Engine {
         }
         let mut reply = VoteReply { salt: query.salt, votes: Vec::new(), hashes: Vec::new(), explicit: Vec::new() };
         for slots in query.slots.chunks(GROUP_SIZE) {
-            let mut ids = Vec::new();
+            let mut ids = SmallVec::<[_; GROUP_SIZE]>::new();
             for &slot in slots {
                 let versions = self.list_durable_votes(slot);
                 match versions[..] {
@@ -153,9 +153,9 @@ impl Engine {
         is_unknown
     }
 
-    fn list_durable_votes(&mut self, slot: Slot) -> Vec<(MessageRef, Votes)> {
+    fn list_durable_votes(&mut self, slot: Slot) -> SmallVec<[(MessageRef, Votes); 1]> {
         if self.commits.last_gap > self.commits.last_durable && slot.index() < self.storage.get_retention_floor(slot) {
-            return Vec::new();
+            return SmallVec::new();
         }
         let entries = self.table.get_versions(slot).iter().map(|&handle| &self.table[handle]);
         if self.frontier.contains(slot)

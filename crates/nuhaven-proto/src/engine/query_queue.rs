@@ -25,6 +25,8 @@ const MAX_QUERIES_PER_INTERVAL: usize = 8;
 const ROUTINE_INTERVAL_PER_VOTER: Duration = Duration::from_millis(6);
 /// Routine queries may use this fraction of the uplink time that urgent ones may.
 const ROUTINE_UPLINK_DIVISOR: u32 = 10;
+/// A lack of CPU time postpones routine queries this many times longer than urgent ones.
+const ROUTINE_BACKOFF_FACTOR: u32 = 4;
 /// Routine queries that a node on an idle network may send ahead of that rate.
 const IDLE_ROUTINE_BURST: u32 = 6;
 /// Further routine intervals before a query that only stuck senders need.
@@ -156,7 +158,7 @@ impl Engine {
     pub(super) fn poll_queries(&mut self) {
         let queue = &self.query_queue;
         let is_empty = queue.urgent.by_sender.is_empty() && queue.routine.by_sender.is_empty();
-        if is_empty || self.now < queue.due_at || self.is_awaiting_replies() {
+        if is_empty || self.now < queue.due_at + self.get_cpu_backoff() || self.is_awaiting_replies() {
             return;
         }
         let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
@@ -189,16 +191,21 @@ impl Engine {
         }
     }
 
+    /// Returns the extra time between queries while CPU time is short. Votes are then late rather than lost.
+    fn get_cpu_backoff(&self) -> Duration {
+        if self.is_catching_up() { Duration::ZERO } else { self.cpu_load.delay * FRAMES_PER_BUSY_QUERY }
+    }
+
     fn select_query_slots(&mut self, max_count: usize) -> Vec<Slot> {
         let routine_interval = ROUTINE_INTERVAL_PER_VOTER * self.voters.len() as u32;
         let burst_time = routine_interval * if self.liveness.is_network_busy { 0 } else { IDLE_ROUTINE_BURST };
-        let routine_due_at = self.query_queue.routine_due_at;
+        let routine_due_at = self.query_queue.routine_due_at + self.get_cpu_backoff() * ROUTINE_BACKOFF_FACTOR;
         let is_stuck_due = self.now >= routine_due_at + routine_interval * STUCK_INTERVAL_COUNT;
         let mut slots = Vec::new();
         self.take_slots(&mut slots, max_count, Priority::Urgent);
-        // Further slots in an urgent query cost no packet.
+        // Further slots in an urgent query cost no packet, only CPU time.
         let is_routine_due = self.now + if slots.is_empty() { burst_time } else { Duration::ZERO } >= routine_due_at;
-        if is_routine_due || !slots.is_empty() {
+        if is_routine_due || (!slots.is_empty() && self.get_cpu_backoff() < URGENT_INTERVAL) {
             self.take_slots(&mut slots, max_count, Priority::Routine);
         }
         if is_stuck_due || (is_routine_due && !slots.is_empty()) {
@@ -217,7 +224,14 @@ impl Engine {
         while slots.len() < max_count
             && let Some(handle) = self.query_queue.pop(self.now, max_priority)
         {
-            let Some(entry) = self.table.get_mut(handle).filter(|entry| entry.stall.is_queued) else { continue };
+            let Some(entry) = self.table.get(handle).filter(|entry| entry.stall.is_queued) else { continue };
+            let is_throttled = self.throttled.contains(&(entry.slot(), handle));
+            let entry = &mut self.table[handle];
+            // Members pull a queried slot and query it in turn, which would spread a flood that quotas refuse to relay.
+            if is_throttled && !entry.stall.is_urgent {
+                entry.stall.is_queued = false;
+                continue;
+            }
             (entry.stall.is_queued, entry.stall.is_urgent, entry.stall.queried_at) = (false, false, self.now);
             entry.stall.query_count += 1;
             let slot = entry.slot();

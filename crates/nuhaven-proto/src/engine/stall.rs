@@ -116,7 +116,10 @@ impl Engine {
         let quiet_time = self.now - entry.created_at.max(self.liveness.revived_at);
         let backoff =
             if is_target { Duration::ZERO } else { quiet_time / 8 }.clamp(MIN_QUERY_BACKOFF, MAX_QUERY_BACKOFF);
+        // An old entry that has just advanced a step, such as one that was throttled, gets its next votes from frames.
+        let has_advanced = std::mem::replace(&mut entry.stall.own_votes, entry.votes) != entry.votes;
         let is_due = match entry.stall.query_count {
+            _ if has_advanced && has_progress && !is_target => false,
             0 => !has_progress || age >= MAX_UNQUERIED_AGE,
             _ => self.now >= entry.stall.queried_at + backoff,
         };

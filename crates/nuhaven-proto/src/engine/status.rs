@@ -55,6 +55,7 @@ impl Engine {
             outbox_bytes: self.outbox.byte_count,
             tracked_messages: self.table.len(),
             cache_bytes: self.cache.total_bytes,
+            cpu_delay: self.cpu_load.delay,
             counters: self.counters.clone(),
         }
     }

@@ -84,6 +84,8 @@ pub struct LinkCheck {
 pub struct StallState {
     /// Sum of all vote counts at the last stall check.
     pub vote_total: u32,
+    /// This node's own votes at the last check.
+    pub own_votes: Votes,
     pub query_count: u32,
     pub queried_at: Duration,
     pub is_urgent: bool,

@@ -1,0 +1,90 @@
+//! Trades latency for CPU time while the driver is short of it.
+//!
+//! Much of a node's CPU time is spent per packet, wake-up and log commit, not per message. One value, the *CPU delay*,
+//! therefore lengthens the batching intervals and the spacing of repair traffic, and lowers the rates that other
+//! members can claim beyond their reserved shares. It is zero on a node with spare CPU. See `journal/cpu-overload.md`.
+
+use std::time::Duration;
+
+use super::{CpuUsage, Engine};
+
+const SMOOTHING_TIME: Duration = Duration::from_millis(250);
+/// One long iteration, such as a pause of the process, is not an overload.
+const MAX_SAMPLE_WEIGHT: f64 = 1.0 / 3.0;
+/// The shares of time that the driver may run, and wait for a CPU, without causing a delay.
+const TOLERATED_RUNNING_SHARE: f64 = 0.5;
+const TOLERATED_WAITING_SHARE: f64 = 0.05;
+/// The delay is this time multiplied by the share of time above the tolerated ones. It stays well below
+/// `FRAME_SILENCE_TIMEOUT`, so subscribers do not probe an overloaded voter.
+const DELAY_PER_EXCESS_SHARE: Duration = Duration::from_millis(500);
+/// The delay at which [`CpuLoad::get_rate_factor`] is one half.
+const HALF_RATE_DELAY: Duration = Duration::from_millis(35);
+const MIN_RATE_FACTOR: f64 = 0.125;
+
+#[derive(Default)]
+pub struct CpuLoad {
+    running_share: f64,
+    waiting_share: f64,
+    pub delay: Duration,
+}
+
+impl CpuLoad {
+    /// Returns the factor for the pooled request rates, and for quotas while the network is contended.
+    pub fn get_rate_factor(&self) -> f64 {
+        (1.0 + self.delay.div_duration_f64(HALF_RATE_DELAY).powi(2)).recip().max(MIN_RATE_FACTOR)
+    }
+
+    fn record_usage(&mut self, CpuUsage { elapsed_time, running_time, idle_time }: CpuUsage) {
+        if elapsed_time.is_zero() {
+            return;
+        }
+        let weight = elapsed_time.div_duration_f64(elapsed_time + SMOOTHING_TIME).min(MAX_SAMPLE_WEIGHT);
+        let waiting_time = elapsed_time.saturating_sub(running_time + idle_time);
+        for (share, time) in [(&mut self.running_share, running_time), (&mut self.waiting_share, waiting_time)] {
+            *share += weight * (time.div_duration_f64(elapsed_time).min(1.0) - *share);
+        }
+        let excess_share =
+            (self.running_share - TOLERATED_RUNNING_SHARE).max(0.0) + self.waiting_share - TOLERATED_WAITING_SHARE;
+        self.delay = DELAY_PER_EXCESS_SHARE.mul_f64(excess_share.max(0.0));
+    }
+}
+
+impl Engine {
+    /// Reports how the driver's thread has spent the time since the last report.
+    pub fn record_cpu_usage(&mut self, usage: CpuUsage) {
+        self.cpu_load.record_usage(usage);
+        self.admission.quota_factor = self.cpu_load.get_rate_factor();
+    }
+
+    pub(super) fn get_batch_interval(&self) -> Duration {
+        self.settings.batch_interval + self.cpu_load.delay / 8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records `iteration_count` equal iterations, and returns the delay in milliseconds.
+    fn record_iterations(load: &mut CpuLoad, iteration_count: u32, [running, waiting, idle]: [u64; 3]) -> u64 {
+        let [elapsed_time, running_time, idle_time] =
+            [running + waiting + idle, running, idle].map(Duration::from_millis);
+        (0..iteration_count).for_each(|_| load.record_usage(CpuUsage { elapsed_time, running_time, idle_time }));
+        (load.delay.as_secs_f64() * 1e3).round() as u64
+    }
+
+    #[test]
+    fn delay_follows_waiting_time_and_high_utilization() {
+        let mut load = CpuLoad::default();
+        let iterations = [[45, 4, 51], [10, 45, 45], [100, 0, 0], [0, 100, 0], [0, 0, 0], [45, 4, 51]];
+        assert_eq!(iterations.map(|times| record_iterations(&mut load, 40, times)), [0, 200, 225, 475, 475, 0]);
+        assert_eq!(load.get_rate_factor(), 1.0);
+    }
+
+    #[test]
+    fn delay_after_a_pause_ends_within_600_ms() {
+        let mut load = CpuLoad::default();
+        assert!(record_iterations(&mut load, 1, [0, 60_000, 0]) < 150);
+        assert_eq!(record_iterations(&mut load, 30, [2, 0, 18]), 0);
+    }
+}
