@@ -19,8 +19,9 @@ use crate::FileId;
 const WINDOW_SIZE: u64 = 4 << 20;
 /// About two minutes of peak traffic.
 const MAX_WINDOW_COUNT: NonZeroUsize = NonZeroUsize::new(320).unwrap();
-/// A window and its successor are loaded after this many reads, which take about as long as loading it.
-const MIN_READ_COUNT: u32 = 6;
+/// A window and its successor are loaded after this many reads, which cover about a fifth of its messages. A returning
+/// peer spreads its requests over its sample, so earlier loading reads mostly unused bytes, and delays every fsync.
+const MIN_READ_COUNT: u32 = 200;
 const MAX_QUEUED_WINDOWS: usize = 32;
 const READ_SIZE: usize = 512 << 10;
 
@@ -87,6 +88,6 @@ mod tests {
         };
         assert!(list_requests(0, MIN_READ_COUNT - 1).is_empty());
         assert_eq!(list_requests(0, 1), [0, 1]);
-        assert_eq!([0, 1, 2, 3].map(|index| list_requests(index, 100)).concat(), [2]);
+        assert_eq!([0, 1, 2, 3].map(|index| list_requests(index, 2 * MIN_READ_COUNT)).concat(), [2]);
     }
 }
