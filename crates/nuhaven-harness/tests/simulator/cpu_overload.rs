@@ -99,3 +99,17 @@ fn hinted_message_is_queried_only_within_its_quota() {
         assert_eq!((counters.pulled_messages, counters.vote_queries > 0), (1, is_queried), "index {index}");
     }
 }
+
+#[test]
+fn queried_incarnations_are_not_pulled_beyond_the_limit() {
+    let mut attack = Attack::start(Script::new());
+    attack.simulation.run_until_ms(0);
+    for incarnation in 1..=100 {
+        attack.offer_message(&attack.sign_message(incarnation, 0, |_| ()), [0]);
+        attack.run_step();
+    }
+    attack.wait_for_votes();
+    // 64 are admitted and 4 wait. A few more were requested before those arrived.
+    let pulled_count = attack.simulation.get_engine(0).get_status().counters.pulled_messages;
+    assert!((68..76).contains(&pulled_count), "pulled_count {pulled_count}");
+}

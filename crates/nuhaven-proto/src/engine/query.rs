@@ -20,6 +20,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OUTSTANDING_QUERIES: usize = 64;
 /// A slot that a peer queries and this node lacks is pulled from that peer after this delay.
 const HINT_DELAY: Duration = Duration::from_millis(50);
+/// A queried incarnation is not pulled while this many of its sender's wait for admission.
+const MAX_THROTTLED_INCARNATIONS: usize = 4;
 
 struct OutstandingQuery {
     salt: Nonce,
@@ -126,11 +128,7 @@ impl Engine {
                         reply.explicit.extend(versions);
                     }
                 }
-                if !self.frontier.contains(slot)
-                    && self.is_echo_allowed(slot)
-                    && (!self.admission.is_throttled(self.now, slot.sender)
-                        || slot.index() == self.frontier.get_next_index(slot))
-                {
+                if !self.frontier.contains(slot) && self.is_echo_allowed(slot) && self.may_be_admitted(slot) {
                     self.record_slot_hint(peer, slot, HINT_DELAY);
                 }
             }
@@ -138,6 +136,19 @@ impl Engine {
         }
         reply.explicit.truncate(MAX_EXPLICIT_VOTES);
         self.send_reply(peer, &Packet::VoteReply(reply));
+    }
+
+    /// Returns whether a message in `slot` would not just wait behind its sender's throttled ones.
+    fn may_be_admitted(&self, slot: Slot) -> bool {
+        if slot.index() > 0 {
+            return !self.admission.is_throttled(self.now, slot.sender)
+                || slot.index() == self.frontier.get_next_index(slot);
+        }
+        // Each member admits other incarnations of a flood, and queries them.
+        let (first, last) = Slot::range_of(slot.sender).into_inner();
+        let newest = self.throttled.range((first, Handle::MIN)..(last, Handle::INVALID)).rev();
+        newest.take(MAX_THROTTLED_INCARNATIONS).filter(|(slot, _)| slot.index() == 0).count()
+            < MAX_THROTTLED_INCARNATIONS
     }
 
     /// Pulls `slot` from `peer` unless this node holds a version of it. Returns whether the slot is unknown here.
