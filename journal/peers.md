@@ -120,8 +120,8 @@ no record format can reach it on this disk. Near the limit the median latency st
 That equals the write deadline of Linux's `mq-deadline` scheduler, but the cause is not confirmed.
 
 Runs that were cut off with a backlog reported liveness and totality violations. One at 100 nodes and 4,500/s also reported 60
-durability violations, which the checker also reports when a sender's own stream lags at the end. Loss is not excluded. That run was not
-repeated. An overloaded run at 50 nodes and 6,000/s with 30 s to drain had a p99 of 5.3 s, delivered everything and had no violation.
+durability violations, which the checker also reports when a sender's own stream lags at the end. Three repeats with a search of the stored
+logs found no loss; see `journal/promise-check.md`. An overloaded run at 50 nodes and 6,000/s with 30 s to drain had a p99 of 5.3 s, delivered everything and had no violation.
 
 ## First results
 

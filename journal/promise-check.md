@@ -110,7 +110,18 @@ Three data directories of killed 1fb3c04 nodes were opened without peers. Both b
 confirmed message that its *sender's* stream has not shown when the run ends, more than 5 s after it was first seen. The 201 arrives on
 another connection, and the streams are aborted at the end. The verifier stops at the last streamed record, so it never searches the stored
 log for that message. It also reports any read error except 410 as `durability`. The count therefore neither shows nor excludes a loss.
-Searching the sender's whole stored log for its confirmed messages would separate the two cases.
+
+Since 1da7396 the harness searches the stored log for each confirmed message that its sender's stream has not shown. One that is absent violates
+`durability` at any age, and one that is present and overdue violates `totality`. An unreachable node now violates `liveness`. This change of the checker
+has had no independent review. Single runs of `run --nodes 100 --rate 4500 --network lan` on one shared disk:
+
+| Cores; duration and drain, s | Confirmed | Unstreamed and stored | Lost | Violations |
+|---|---|---|---|---|
+| 32; 10 and 8 | 29,427 | 0 | 0 | None; p99 4.7 s |
+| 32; 14 and 0 | 21,595 | 125 | 0 | 21,509 `liveness` |
+| 16; 10 and 6 | 10,275 | 36 | 0 | 16,585 `liveness`, 4 `totality` |
+
+Streams do lag behind confirmations at a cut-off, and nothing confirmed was lost. No sender's stream lagged by 5 s, so the original 60 were not reproduced exactly.
 
 ## Fourth check, at 802be29
 
