@@ -18,7 +18,7 @@ const SLOW_SERVICE_DELAY: Duration = Duration::from_millis(70);
 /// What [`FirstEcho`] answers to a pull.
 pub enum Service {
     Nothing,
-    /// A truncated message, or one whose second half is zeroed.
+    /// A truncated message, and then one whose second half is zeroed.
     Half,
     /// One payload per second, and a late "busy" for the rest.
     Slow,
@@ -67,9 +67,8 @@ impl Attack for FirstEcho {
                 for message in messages {
                     let size = message.bytes().len();
                     let mut bytes = message.bytes()[..size - message.header().payload_size().div_ceil(2)].to_vec();
-                    if context.get_round().is_multiple_of(2) {
-                        bytes.resize(size, 0);
-                    }
+                    context.send_bytes(peer, Class::Pull, bytes.clone().into());
+                    bytes.resize(size, 0);
                     context.counters.increment("half_payloads");
                     context.send_bytes(peer, Class::Pull, bytes.into());
                 }
