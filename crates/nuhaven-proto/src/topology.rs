@@ -1,7 +1,7 @@
 //! The relay trees, which every member derives from the roster.
 //!
 //! Traffic is split into stripes, and each member relays one. A stripe's relays are its *roots*, which receive
-//! messages from senders, and in large networks its *branches*, which attach to two roots. All other members are
+//! messages from senders, and in large networks its *branches*, which have two parents. All other members are
 //! *leaves* of that stripe and attach to one relay. If its relays are full or faulty, a leaf attaches to another
 //! leaf. A member may attach only to its ranked candidates, so hostile members cannot take all of a relay's capacity.
 
@@ -20,6 +20,7 @@ const SMALL_NETWORK_RELAYS_PER_STRIPE: usize = 4;
 const MAX_SINGLE_LEVEL_RELAYS: usize = 24;
 const MIN_ROOT_COUNT: usize = 12;
 const RELAYS_PER_ROOT: usize = 10;
+const BRANCHES_PER_SECOND_ROOT: usize = 3;
 const RELAY_CANDIDATE_COUNT: usize = 4;
 const ROOT_CANDIDATE_COUNT: usize = 12;
 const OVERFLOW_CANDIDATE_COUNT: usize = 8;
@@ -63,9 +64,13 @@ impl Topology {
         self.relays.len()
     }
 
-    /// A relay's upload is this count divided by the stripe count, in copies of all traffic.
-    pub fn max_child_count(&self) -> usize {
-        self.stripe_count() * 3 / 2
+    /// A relay's upload is this count divided by the stripe count, in copies of all traffic. A root above branches
+    /// takes fewer children, because its queue delays all of its descendants.
+    pub fn get_max_child_count(&self, member: MemberId) -> usize {
+        let stripe = self.get_relay_stripe(member);
+        let has_branches = self.relays[stripe].len() > MAX_SINGLE_LEVEL_RELAYS;
+        let quarter_count = if has_branches && self.get_role(member, stripe) == Role::Root { 5 } else { 6 };
+        self.stripe_count() * quarter_count / 4
     }
 
     /// A large message travels in the stripe that its sender selects with the lowest digits of the timestamp. A
@@ -111,6 +116,16 @@ impl Topology {
         }
     }
 
+    /// Returns whether `parents` suit `branch`. Most branches take one root and one other branch, because two roots
+    /// for every branch would make the roots the busiest relays.
+    pub fn is_preferred_pair(&self, branch: MemberId, parents: [MemberId; 2]) -> bool {
+        let roots = self.get_roots(self.get_relay_stripe(branch));
+        match parents.map(|parent| roots.contains(&parent)) {
+            [true, true] => (branch.index() / self.stripe_count()).is_multiple_of(BRANCHES_PER_SECOND_ROOT),
+            [first, second] => first || second,
+        }
+    }
+
     /// Returns the relays that `member` may attach to in `stripe`, most preferred first.
     pub fn list_candidates(&self, member: MemberId, stripe: usize) -> Vec<MemberId> {
         let (relays, roots) = (&self.relays[stripe], self.get_roots(stripe));
@@ -130,8 +145,9 @@ impl Topology {
         // First choices are spread exactly evenly, later ones at random.
         let indexes = (0..count.min(pool.len())).map(|rank| if rank == 0 { position.into() } else { draw(rank) });
         let mut candidates: Vec<_> = indexes.map(|index| pool.swap_remove(index % pool.len())).collect();
-        for rank in (count..count + OVERFLOW_CANDIDATE_COUNT).filter(|_| role == Role::Leaf) {
-            let other = self.members[draw(rank) % self.members.len()];
+        let others = if role == Role::Leaf { &self.members } else { &relays[roots.len()..] };
+        for rank in (count..count + OVERFLOW_CANDIDATE_COUNT).filter(|_| !others.is_empty()) {
+            let other = others[draw(rank) % others.len()];
             if other != member && !candidates.contains(&other) {
                 candidates.push(other);
             }

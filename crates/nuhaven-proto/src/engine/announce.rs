@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::peers::PACKET_OVERHEAD;
+use super::table::Entry;
 use super::tally::Handle;
 use super::{Engine, Settings};
 use crate::types::{Class, MemberId, MessageRef, Slot, Votes};
@@ -15,8 +16,8 @@ use crate::wire::{self, Bitmap, GROUP_SIZE, MAX_FRAME_ENTRIES, MAX_RETAINED_ENTR
 /// Entries of similar age are sorted by name in runs of this size. Longer runs encode shorter, but make more groups
 /// wait for a message that is still in transit.
 const AGE_CLASS_SIZE: usize = 3 * GROUP_SIZE;
-/// Rare entries form this many small groups, so that few of them wait for each other.
-const RARE_GROUPS_PER_CLASS: usize = 6;
+/// The largest group of entries that subscribers probably lack.
+const SMALL_GROUP_SIZE: usize = GROUP_SIZE / 2;
 /// A later vote for an entry older than this introduces it again, which bounds every subscriber's memory.
 const MIN_ENTRY_LIFETIME: Duration = Duration::from_millis(1500);
 pub const MAX_RETAINED_FRAMES: usize = 32;
@@ -28,6 +29,16 @@ const FULL_SAMPLE_SIZE: u32 = 512;
 /// Above about 65 messages/s this makes the interval grow to its full length.
 const INTERVAL_PER_VOTE: Duration = Duration::from_millis(5);
 const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How many subscribers hold a message when they receive its entry.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Spread {
+    Common,
+    /// This node is its sender or one of its relays, so the entry precedes it, by long if the stripe is congested.
+    Early,
+    /// Some may never get it.
+    Rare,
+}
 
 #[derive(Default)]
 pub struct Announcer {
@@ -154,7 +165,7 @@ impl Engine {
     }
 
     /// Groups the versions that subscribers have no entry for. A subscriber can check a group only when it knows all
-    /// of its ids, so rare messages get separate groups and the others are grouped by age.
+    /// of its ids, so early and rare messages get separate groups and the others are grouped by age.
     fn group_new_entries(&self, votes: &[(Handle, Votes)], oldest_entry: u64) -> Vec<Vec<(Name, Handle)>> {
         let mut new_entries: Vec<_> = votes
             .iter()
@@ -162,9 +173,8 @@ impl Engine {
             .filter(|(_, entry)| entry.stream_entry.is_none_or(|number| number < oldest_entry))
             .map(|(handle, entry)| {
                 let name = Name::from_slot(entry.slot());
-                let is_rare = entry.is_rare || self.is_sender_suspect(entry.slot());
                 let timestamp = entry.header.as_ref().map(|header| header.timestamp_micros());
-                (is_rare, timestamp, name, handle)
+                (self.estimate_spread(entry), timestamp, name, handle)
             })
             .collect();
         new_entries.sort_unstable();
@@ -173,10 +183,26 @@ impl Engine {
         for age_class in new_entries.chunk_by(|a, b| a.0 == b.0).flat_map(|entries| entries.chunks(AGE_CLASS_SIZE)) {
             let mut entries: Vec<_> = age_class.iter().map(|&(_, _, name, handle)| (name, handle)).collect();
             entries.sort_unstable();
-            let group_size = if age_class[0].0 { entries.len().div_ceil(RARE_GROUPS_PER_CLASS) } else { GROUP_SIZE };
+            let group_size = match age_class[0].0 {
+                Spread::Common => GROUP_SIZE,
+                Spread::Early => SMALL_GROUP_SIZE,
+                Spread::Rare => entries.len().div_ceil(AGE_CLASS_SIZE / SMALL_GROUP_SIZE),
+            };
             groups.extend(entries.chunks(group_size).map(<[_]>::to_vec));
         }
         groups
+    }
+
+    fn estimate_spread(&self, entry: &Entry) -> Spread {
+        let topology = &self.relay.topology;
+        let is_relayed = |header| topology.get_message_stripe(header) == topology.get_relay_stripe(self.member_id);
+        if entry.is_rare || self.is_sender_suspect(entry.slot()) {
+            Spread::Rare
+        } else if entry.slot().sender == self.member_id || entry.header.as_ref().is_some_and(is_relayed) {
+            Spread::Early
+        } else {
+            Spread::Common
+        }
     }
 
     /// Returns whether other members may lack, or misname, recent messages of the slot's sender.

@@ -491,22 +491,27 @@ impl Engine {
         });
     }
 
-    /// Returns whether an unbound group has a vote that may advance a slot. Echoes of a rare message cannot.
+    /// Returns whether an unbound group has a vote that may advance a slot.
     fn has_needed_votes(&self, peer: MemberId, group_index: usize) -> bool {
         let Some(stream) = &self.peers[peer].stream else { return false };
         let UnboundGroup { group, names, .. } = &stream.unbound_groups[group_index];
         let cells = (group.first_entry..).map(|entry| stream.cells.get_cell(entry).unwrap_or(Handle::MIN.0));
-        names.iter().zip(cells).filter(|(_, cell)| *cell >= UNBOUND).any(|(&name, cell)| {
-            let is_ready = !Votes(cell as u8).without(Votes::ECHO).is_empty();
-            self.table.find_by_name(name).map_or(is_ready, |handle| match &self.table[handle] {
-                entry if entry.is_decided || entry.is_closed => false,
-                entry => {
-                    is_ready
-                        || (!entry.votes.contains(Votes::READY)
-                            && self.is_popular(handle)
-                            && !self.has_evidence(entry.slot()))
-                }
-            })
+        let mut unbound = names.iter().zip(cells).filter(|(_, cell)| *cell >= UNBOUND);
+        unbound.any(|(&name, cell)| self.are_votes_needed(self.table.find_by_name(name), Votes(cell as u8)))
+    }
+
+    /// Returns whether unbound `votes` may advance the slot whose most likely version is `handle`. Echoes of a rare
+    /// message cannot.
+    pub(super) fn are_votes_needed(&self, handle: Option<Handle>, votes: Votes) -> bool {
+        let is_ready = !votes.without(Votes::ECHO).is_empty();
+        handle.map_or(is_ready, |handle| match &self.table[handle] {
+            entry if entry.is_decided || entry.is_closed => false,
+            entry => {
+                is_ready
+                    || (!entry.votes.contains(Votes::READY)
+                        && self.is_popular(handle)
+                        && !self.has_evidence(entry.slot()))
+            }
         })
     }
 

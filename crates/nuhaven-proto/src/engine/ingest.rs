@@ -16,8 +16,9 @@ const FORGERY_BAN: Duration = Duration::from_secs(300);
 /// A name with this many signed versions gets another only if a voter states its id, or if catch-up needs its slot.
 const MAX_UNCLAIMED_VERSIONS: usize = 16;
 const AMBIGUITY_MEMORY: Duration = Duration::from_secs(60);
-/// Bounds how much one member's duplicates can delay pulls.
-const DUPLICATE_RATE: Rate = Rate::new(10.0, 20.0);
+/// Bounds how much one stripe's duplicates can delay pulls. A slow downlink makes all stripes late, and slow parents
+/// only theirs.
+const DUPLICATE_RATE: Rate = Rate::new(10.0, 4.0);
 const SIGNATURE_WORK: usize = 25;
 pub const LOOKUP_WORK: usize = 2;
 
@@ -94,9 +95,12 @@ impl Engine {
             if is_wasted_pull
                 && arrival.message.is_some()
                 && !self.is_sender_suspect(reference.slot)
-                && self.peers[peer].duplicate_bucket.try_take(self.now, DUPLICATE_RATE, 1.0)
+                && entry.is_some_and(|entry| !entry.is_rare)
             {
-                self.pulls.duplicate_level += 1.0;
+                let stripe = self.relay.topology.get_message_stripe(&arrival.header);
+                if self.relay.attachments[stripe].duplicate_bucket.try_take(self.now, DUPLICATE_RATE, 1.0) {
+                    self.pulls.duplicate_level += 1.0;
+                }
             }
             self.counters.duplicate_messages += u64::from(arrival.message.is_some());
             return;

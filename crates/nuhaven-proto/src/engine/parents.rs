@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Engine;
-use super::rate::Rate;
+use super::rate::{Bucket, Rate};
 use super::tally::Handle;
 use crate::message::Header;
 use crate::topology::{Role, Topology};
@@ -57,12 +57,14 @@ pub struct Attachment {
     is_retry: bool,
     attach_at: Duration,
     parents: Vec<Parent>,
+    pub duplicate_bucket: Bucket,
 }
 
 impl Attachment {
     pub fn new(topology: &Topology, member: MemberId, stripe: usize) -> Self {
         let (role, candidates) = (topology.get_role(member, stripe), topology.list_candidates(member, stripe));
-        Self { role, candidates, next_candidate: 0, is_retry: false, attach_at: Duration::ZERO, parents: Vec::new() }
+        let (next_candidate, is_retry, attach_at, parents, duplicate_bucket) = Default::default();
+        Self { role, candidates, next_candidate, is_retry, attach_at, parents, duplicate_bucket }
     }
 
     pub fn parents(&self) -> impl Iterator<Item = MemberId> + '_ {
@@ -213,7 +215,9 @@ impl Engine {
             attachment.next_candidate += 1;
             let peer = &mut self.peers[candidate];
             let is_eligible = now >= peer.banned_until && (attachment.is_retry || !peer.is_avoided(now));
-            if is_eligible && attachment.find_parent(candidate).is_none() {
+            let is_complement = |parent| self.relay.topology.is_preferred_pair(self.member_id, [parent, candidate]);
+            let is_preferred = attachment.is_retry || attachment.parents().all(is_complement);
+            if is_eligible && is_preferred && attachment.find_parent(candidate).is_none() {
                 attachment.attach_at = now + peer.round_trip_time() * 2 + ATTACH_TIMEOUT_MARGIN;
                 peer.pending_attach_stripes |= 1 << stripe;
                 peer.may_push_until = attachment.attach_at + GRACE_PERIOD;

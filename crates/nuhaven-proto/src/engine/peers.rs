@@ -20,6 +20,8 @@ const MIN_WORK_BURST: f64 = 20_000.0;
 const RESERVED_BYTE_BURST: f64 = (16 << 20) as f64;
 /// A node catches up from its whole sample, so the pools of busy relays need not add up to more bytes per second.
 const MAX_SAMPLE_POOL_RATE: f64 = 1e9;
+/// Control replies overtake payloads. The pool closes when the transport's queue exceeds what pushes add by this much.
+const MAX_POOL_TRANSPORT_DELAY: Duration = Duration::from_millis(60);
 const MAX_UPLINK_QUEUE_BYTES: f64 = (16 << 20) as f64;
 /// Approximate IP, UDP and transport bytes per packet.
 pub const PACKET_OVERHEAD: usize = 64;
@@ -113,7 +115,6 @@ pub struct Peer {
     pub failed_claims: Bucket,
     /// Payloads requested and not received, saturating.
     pub open_request_count: u8,
-    pub duplicate_bucket: Bucket,
     pub frame_bucket: Bucket,
     work_bucket: Bucket,
     byte_bucket: Bucket,
@@ -238,7 +239,8 @@ impl Engine {
         if self.relay.children.is_empty() || !self.liveness.is_network_busy {
             pooled = pooled.max(uplink * 0.75 * cpu_factor);
         }
-        let is_allowed = self.peers.byte_pool.try_take(self.now, Rate::new(pooled, pooled / 4.0), size as f64)
+        let is_allowed = (self.estimate_transport_delay() < MAX_POOL_TRANSPORT_DELAY + self.get_batch_interval() * 2
+            && self.peers.byte_pool.try_take(self.now, Rate::new(pooled, pooled / 4.0), size as f64))
             || self.peers[peer].byte_bucket.try_take(self.now, share, size as f64);
         self.counters.refused_requests += u64::from(!is_allowed);
         is_allowed

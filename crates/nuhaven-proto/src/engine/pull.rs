@@ -18,11 +18,15 @@ use crate::wire::{MAX_PULL_TARGETS, Name, Packet, Target};
 
 /// Time from the first claim of an unknown name until its header is pulled, plus one batch interval per hop and half
 /// a vote interval.
-const HEADER_DELAY: Duration = Duration::from_millis(115);
+const RARE_HEADER_DELAY: Duration = Duration::from_millis(400);
+/// Claims by `feedback_threshold` divided by this block more echoes than the echo threshold can spare. The header is
+/// then pulled after [`BLOCKING_HEADER_DELAY`]. Fewer claims usually come from the message's sender and relays.
+const BLOCKING_CLAIM_DIVISOR: u16 = 3;
+const BLOCKING_HEADER_DELAY: Duration = Duration::from_millis(200);
 /// Time from a header until its payload is pulled, if few members have echoed it.
-const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(150);
+const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(200);
 /// Time that a push gets after `feedback_threshold` members have echoed the message.
-const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(30);
+const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(70);
 const MAX_CLAIMED_PULLS_PER_PEER: u16 = 256;
 /// A member whose claims lead to no header more often than this cannot start pulls.
 const FAILED_CLAIM_RATE: Rate = Rate::new(4.0, 32.0);
@@ -34,6 +38,8 @@ const MAX_HOLDER_COUNT: usize = 8;
 const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
 /// The part of a normal decision time that does not depend on the vote interval.
 const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
+/// Decisions take this much longer at a node with a faulty parent, which must not postpone the pulls that it needs.
+const NOMINAL_PULL_TIME: Duration = Duration::from_millis(400);
 const OVERLOADED_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
 /// Payloads that arrive both by pull and otherwise show that this node's own link is slow. Each one above the
 /// tolerated number in about the last second delays pulls further.
@@ -159,7 +165,7 @@ impl Engine {
             self.pulls.queue_delay.max(self.fetcher.get_queue_delay()) * 2
         } else if self.liveness.is_network_busy {
             // Pulls are on the path to a decision, so latency that a lack of CPU explains must not postpone them.
-            let expected = NOMINAL_FLIGHT_TIME + self.vote_interval() * 3 + self.cpu_load.delay * 8;
+            let expected = NOMINAL_FLIGHT_TIME + NOMINAL_PULL_TIME + self.vote_interval() * 3 + self.cpu_load.delay * 8;
             let excess = self.pulls.decision_time.saturating_sub(expected);
             (excess / 2).min(MAX_OVERLOAD_DELAY)
         } else {
@@ -173,15 +179,19 @@ impl Engine {
     /// Records that `peer` voted for names that this node cannot resolve.
     pub(super) fn record_name_claims(&mut self, peer: MemberId, names: impl Iterator<Item = Name>) {
         let push_delay =
-            HEADER_DELAY + self.get_batch_interval() * 3 + self.vote_interval() / 2 + self.get_overload_delay();
+            RARE_HEADER_DELAY + self.get_batch_interval() * 3 + self.vote_interval() / 2 + self.get_overload_delay();
         for name in names {
             self.record_name_claim(peer, name, if self.expects_push(name) { push_delay } else { Duration::ZERO });
         }
     }
 
     fn record_name_claim(&mut self, peer: MemberId, name: Name, delay: Duration) {
-        let target = Target::Name(name);
-        if self.record_claim(peer, target, delay) == self.thresholds().feedback_threshold {
+        let (target, feedback_threshold) = (Target::Name(name), self.thresholds().feedback_threshold);
+        let claim_count = self.record_claim(peer, target, delay);
+        if claim_count == feedback_threshold.div_ceil(BLOCKING_CLAIM_DIVISOR) {
+            self.pulls.ensure_due(target, self.now + BLOCKING_HEADER_DELAY + self.get_overload_delay());
+        }
+        if claim_count == feedback_threshold {
             let due_at = self.now + POPULAR_PAYLOAD_DELAY + self.get_overload_delay();
             // Liars that echo a name early must not use up its attempts.
             if let Some(pull) =
@@ -236,6 +246,7 @@ impl Engine {
         }
         pull.claimants[word_index] |= bit;
         pull.claim_count += 1;
+        let (claim_count, is_earlier) = (pull.claim_count, self.now + delay < pull.due_at);
         if !pull.holders.contains(&peer) {
             if pull.holders.len() == MAX_HOLDER_COUNT {
                 pull.holders.swap_remove(1 + usize::from(pull.claim_count) % (MAX_HOLDER_COUNT - 1));
@@ -246,7 +257,10 @@ impl Engine {
                 pull.holders.swap(0, last_index);
             }
         }
-        pull.claim_count
+        if is_earlier && matches!(target, Target::Name(_)) {
+            self.pulls.ensure_due(target, self.now + delay);
+        }
+        claim_count
     }
 
     /// Pulls what the entry lacks.

@@ -222,7 +222,10 @@ impl Engine {
             let voted = || slots.iter().copied().zip(votes).filter(|(_, votes)| !votes.is_empty());
             let ids: Option<Vec<_>> = voted().map(|(slot, _)| self.get_likely_id(slot)).collect();
             let Some(ids) = ids.filter(|ids| wire::hash_group(reply.salt, ids) == hash) else {
-                unbound_slots.extend(voted().map(|(slot, _)| slot).filter(|&slot| !self.frontier.contains(slot)));
+                let needed = voted().filter(|&(slot, &votes)| {
+                    !self.frontier.contains(slot) && self.are_votes_needed(self.table.find_by_slot(slot), votes)
+                });
+                unbound_slots.extend(needed.map(|(slot, _)| slot));
                 continue;
             };
             let voter = Voter::new(peer, &self.sample, &self.old_samples);

@@ -7,6 +7,7 @@ use rand::seq::IteratorRandom;
 
 use super::Engine;
 use super::parents::Attachment;
+use super::push_queue::Recipients;
 use super::rate::{Bucket, Timer};
 use super::tally::Handle;
 use crate::topology::{Role, Topology};
@@ -38,6 +39,7 @@ pub struct Relay {
     pub topology: Topology,
     /// In ascending order of rank.
     pub children: Vec<Child>,
+    max_child_count: usize,
     pub attachments: Vec<Attachment>,
     /// Decaying sums of each stripe's traffic, and of what this node sent to roots.
     stripe_bytes: Vec<f64>,
@@ -56,6 +58,7 @@ impl Relay {
         let stripe_bytes = vec![0.0; topology.stripe_count()];
         let (children, injected_bytes, injection_load, load_timer) = Default::default();
         Self {
+            max_child_count: topology.get_max_child_count(member),
             topology,
             children,
             attachments,
@@ -77,7 +80,7 @@ impl Relay {
     }
 
     fn child_capacity(&self) -> usize {
-        self.topology.max_child_count().saturating_sub(self.injection_load).min(self.congestion_limit as usize)
+        self.max_child_count.saturating_sub(self.injection_load).min(self.congestion_limit as usize)
     }
 
     /// A leaf may forward a stripe only if its own parent is a relay, which rules out cycles.
@@ -103,9 +106,9 @@ impl Engine {
         }
         let other_root_count = self.get_forwarded_roots(handle, stripe).len().saturating_sub(1);
         self.relay.injected_bytes += (other_root_count * size) as f64;
-        let copy_count = other_root_count + self.relay.iter_children(stripe).count();
-        if copy_count > 0 {
-            self.queue_push(handle, size, copy_count);
+        let child_count = self.relay.iter_children(stripe).count();
+        if other_root_count + child_count > 0 {
+            self.queue_push(handle, size, other_root_count, child_count);
         }
     }
 
@@ -114,15 +117,22 @@ impl Engine {
         if self.table[handle].is_injected && self.is_relay() { self.relay.topology.get_roots(stripe) } else { &[] }
     }
 
-    /// Sends a queued message, unless its entry is gone. In a backlog, delivered messages are left to pulls.
-    pub(super) fn push_entry(&mut self, handle: Handle) {
+    /// Sends a queued message, unless its entry is gone. A congested relay skips what the recipients pull anyway.
+    pub(super) fn push_entry(&mut self, handle: Handle, recipients: Recipients) {
         let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY;
-        let is_needed = self.table.get(handle).is_some_and(|entry| !(entry.is_closed && is_congested));
-        let Some(message) = is_needed.then(|| self.load_message(handle)).flatten() else { return };
+        let Some(entry) = self.table.get(handle) else { return };
+        if is_congested && (entry.is_closed || (self.is_popular(handle) && self.get_overload_delay().is_zero())) {
+            return;
+        }
+        let Some(message) = self.load_message(handle) else { return };
         let stripe = self.relay.topology.get_message_stripe(message.header());
         let roots = self.get_forwarded_roots(handle, stripe).iter().copied();
-        let roots = roots.filter(|&root| self.now >= self.peers[root].forwarding_paused_until);
-        let peers: Vec<_> = roots.chain(self.relay.iter_children(stripe)).collect();
+        let peers: Vec<_> = match recipients {
+            Recipients::OtherRoots => {
+                roots.filter(|&root| self.now >= self.peers[root].forwarding_paused_until).collect()
+            }
+            Recipients::Children => self.relay.iter_children(stripe).collect(),
+        };
         self.send_to_all(peers, Class::Push, message.bytes());
     }
 

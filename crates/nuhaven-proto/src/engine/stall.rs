@@ -149,8 +149,9 @@ impl Engine {
     /// Acts on one member's unconfirmed claim that it has delivered the entry's slot.
     pub(super) fn record_delivery_hint(&mut self, handle: Handle) {
         let age = self.now - self.table[handle].created_at;
-        // If the claim is true, the frames with the missing votes have passed.
-        let has_missed_votes = !self.is_popular(handle);
+        // If the claim is true, the frames with the missing votes have passed. A push precedes its votes.
+        let is_recent_push = age < MIN_HINTED_AGE && self.table[handle].has_body() && !self.table[handle].is_pulled;
+        let has_missed_votes = !self.is_popular(handle) && !is_recent_push;
         if has_missed_votes || age >= MIN_HINTED_AGE {
             let is_urgent = (has_missed_votes || age >= MAX_UNQUERIED_AGE || !self.liveness.is_network_busy)
                 && self.query_queue.has_room_for_hint(self.now, self.table[handle].slot().sender);
