@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::header::{AUTHORIZATION, CONNECTION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
@@ -81,7 +81,9 @@ impl Client {
 
     /// Returns the metrics in Prometheus text format.
     pub async fn get_metrics(&self) -> Result<String> {
-        Ok(self.get_response("/metrics").await?.text().await?)
+        // A node closes a connection after 10 s of requests that need no token, so the pool must not keep this one.
+        let request = self.create_request(Method::GET, "/metrics").header(CONNECTION, "close");
+        Ok(send_request(request.timeout(RESPONSE_TIMEOUT)).await?.text().await?)
     }
 
     /// Returns the JSON document at `path`, which starts with a slash.
