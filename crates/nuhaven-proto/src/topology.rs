@@ -10,7 +10,7 @@ use crate::roster::Roster;
 use crate::types::MemberId;
 use crate::wire::Name;
 
-const MAX_STRIPE_COUNT: usize = 16;
+pub const MAX_STRIPE_COUNT: usize = 16;
 const MIN_BALANCED_PAYLOAD_SIZE: usize = 4096;
 const MIN_RELAYS_PER_STRIPE: usize = 10;
 /// With a single stripe every member is a root, and a busy sender must upload one copy per member.
@@ -161,4 +161,39 @@ pub(crate) fn mix(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_topology(member_count: u16) -> Topology {
+        let list_relays = |stripe| (stripe..member_count).step_by(MAX_STRIPE_COUNT).map(MemberId).collect();
+        Topology {
+            relays: (0..MAX_STRIPE_COUNT as u16).map(list_relays).collect(),
+            members: (0..member_count).map(MemberId).collect(),
+            positions: (0..member_count).collect(),
+        }
+    }
+
+    #[test]
+    fn branches_rank_roots_first_and_a_third_takes_two() {
+        let topology = create_topology(3000);
+        let branches = &topology.relays[0][topology.get_roots(0).len()..];
+        let takes_two_roots = |&&branch: &&MemberId| {
+            let candidates = topology.list_candidates(branch, 0);
+            let (roots, others) = candidates.split_at(ROOT_CANDIDATE_COUNT);
+            assert!(roots.iter().all(|&root| topology.get_role(root, 0) == Role::Root));
+            assert!(others.iter().all(|&other| other != branch && topology.get_role(other, 0) == Role::Branch));
+            assert!(topology.is_preferred_pair(branch, [roots[0], others[0]]));
+            assert!(!topology.is_preferred_pair(branch, [others[0], others[1]]));
+            topology.is_preferred_pair(branch, [roots[0], roots[1]])
+        };
+        assert_eq!(branches.iter().filter(takes_two_roots).count(), branches.len().div_ceil(3));
+    }
+
+    #[test]
+    fn revoked_member_has_only_root_candidates_in_a_stripe_without_branches() {
+        assert_eq!(create_topology(160).list_candidates(MemberId(160), 0).len(), 10);
+    }
 }

@@ -160,6 +160,10 @@ impl VoteStream {
         }
     }
 
+    fn has_request_room(&mut self, now: Duration) -> bool {
+        self.request_bucket.try_take(now, EXPLICIT_REQUEST_RATE_PER_VOTER, 0.0)
+    }
+
     fn find_unbound_group(&self, first_entry: u64) -> Option<&UnboundGroup> {
         self.unbound_groups.iter().rfind(|unbound| unbound.group.first_entry == first_entry)
     }
@@ -380,10 +384,9 @@ impl Engine {
             Resolution::Mismatch => {
                 self.counters.mismatched_groups += 1;
                 let now = self.now;
-                let is_requested =
-                    self.get_stream(peer).request_bucket.try_take(now, EXPLICIT_REQUEST_RATE_PER_VOTER, 0.0)
-                        && self.binding.immediate_request_bucket.try_take(now, IMMEDIATE_REQUEST_RATE, 1.0)
-                        && self.try_request_entries(peer, group.first_entry, names.len());
+                let is_requested = self.get_stream(peer).has_request_room(now)
+                    && self.binding.immediate_request_bucket.try_take(now, IMMEDIATE_REQUEST_RATE, 1.0)
+                    && self.try_request_entries(peer, group.first_entry, names.len());
                 request_at = now + if is_requested { EXPLICIT_REQUEST_DELAY } else { REQUEST_CHECK_INTERVAL };
                 self.binding.mismatched.truncate(MAX_MISMATCHED_KEYS - 1);
                 self.binding.mismatched.push_front((peer, group.first_entry));
@@ -526,7 +529,7 @@ impl Engine {
                 if unbound.request_at > now {
                     continue;
                 }
-                if !self.get_stream(peer).request_bucket.try_take(now, EXPLICIT_REQUEST_RATE_PER_VOTER, 0.0) {
+                if !self.get_stream(peer).has_request_room(now) {
                     break;
                 }
                 if !self.has_needed_votes(peer, group_index)

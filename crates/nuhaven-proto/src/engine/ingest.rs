@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::rate::{Pacer, Rate};
+use super::rate::Pacer;
 use super::table::Body;
 use super::{Engine, HashMap};
 use crate::message::{Header, Message};
@@ -16,9 +16,6 @@ const FORGERY_BAN: Duration = Duration::from_secs(300);
 /// A name with this many signed versions gets another only if a voter states its id, or if catch-up needs its slot.
 const MAX_UNCLAIMED_VERSIONS: usize = 16;
 const AMBIGUITY_MEMORY: Duration = Duration::from_secs(60);
-/// Bounds how much one stripe's duplicates can delay pulls. A slow downlink makes all stripes late, and slow parents
-/// only theirs.
-const DUPLICATE_RATE: Rate = Rate::new(10.0, 4.0);
 const SIGNATURE_WORK: usize = 25;
 pub const LOOKUP_WORK: usize = 2;
 
@@ -97,10 +94,7 @@ impl Engine {
                 && !self.is_sender_suspect(reference.slot)
                 && entry.is_some_and(|entry| !entry.is_rare)
             {
-                let stripe = self.relay.topology.get_message_stripe(&arrival.header);
-                if self.relay.attachments[stripe].duplicate_bucket.try_take(self.now, DUPLICATE_RATE, 1.0) {
-                    self.pulls.duplicate_level += 1.0;
-                }
+                self.record_wasted_pull(self.relay.topology.get_message_stripe(&arrival.header));
             }
             self.counters.duplicate_messages += u64::from(arrival.message.is_some());
             return;

@@ -7,7 +7,7 @@
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `retry`, `serve` |
 //! | Own messages | `publish`, `outbox`, `send_window` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
-//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `peers`, `rate` |
+//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `overload`, `peers`, `rate` |
 //! | Rosters | `membership`, `revocation` |
 
 mod abandoned;
@@ -31,6 +31,7 @@ mod liveness;
 mod membership;
 mod name_index;
 mod outbox;
+mod overload;
 mod parents;
 mod peers;
 mod publish;
@@ -151,6 +152,7 @@ pub struct Engine {
     injector: inject::Injector,
     liveness: liveness::Liveness,
     outbox: outbox::Outbox,
+    overload: overload::Overload,
     pulls: pull::Pulls,
     push_queue: push_queue::PushQueue,
     queries: query::Queries,
@@ -226,6 +228,7 @@ impl Engine {
             injector: Default::default(),
             liveness: Default::default(),
             outbox: Default::default(),
+            overload: Default::default(),
             push_queue: Default::default(),
             queries: Default::default(),
             query_queue: Default::default(),
@@ -338,7 +341,7 @@ impl Engine {
     }
 
     fn run_maintenance(&mut self) {
-        self.pulls.duplicate_level /= 1.0 + (self.now - self.maintained_at).as_secs_f64();
+        self.overload.decay_duplicates(self.now - self.maintained_at);
         self.maintained_at = self.now;
         self.maintain_liveness();
         self.maintain_parents();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Engine;
-use super::rate::{Bucket, Rate};
+use super::rate::Rate;
 use super::tally::Handle;
 use crate::message::Header;
 use crate::topology::{Role, Topology};
@@ -57,14 +57,12 @@ pub struct Attachment {
     is_retry: bool,
     attach_at: Duration,
     parents: Vec<Parent>,
-    pub duplicate_bucket: Bucket,
 }
 
 impl Attachment {
     pub fn new(topology: &Topology, member: MemberId, stripe: usize) -> Self {
         let (role, candidates) = (topology.get_role(member, stripe), topology.list_candidates(member, stripe));
-        let (next_candidate, is_retry, attach_at, parents, duplicate_bucket) = Default::default();
-        Self { role, candidates, next_candidate, is_retry, attach_at, parents, duplicate_bucket }
+        Self { role, candidates, next_candidate: 0, is_retry: false, attach_at: Duration::ZERO, parents: Vec::new() }
     }
 
     pub fn parents(&self) -> impl Iterator<Item = MemberId> + '_ {

@@ -36,16 +36,7 @@ const MAX_CLAIMED_VERSIONS_PER_PEER: usize = 3;
 const MAX_HOLDER_COUNT: usize = 8;
 /// Attempts for a message that may not exist. Required messages are pulled until they arrive.
 const MAX_OPTIONAL_ATTEMPTS: u32 = 6;
-/// The part of a normal decision time that does not depend on the vote interval.
-const NOMINAL_FLIGHT_TIME: Duration = Duration::from_millis(450);
-/// Decisions take this much longer at a node with a faulty parent, which must not postpone the pulls that it needs.
-const NOMINAL_PULL_TIME: Duration = Duration::from_millis(400);
 const OVERLOADED_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
-/// Payloads that arrive both by pull and otherwise show that this node's own link is slow. Each one above the
-/// tolerated number in about the last second delays pulls further.
-const TOLERATED_DUPLICATES: f64 = 60.0;
-const DELAY_PER_DUPLICATE: Duration = Duration::from_millis(6);
-const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Pull {
@@ -76,21 +67,13 @@ pub struct Pulls {
     schedule: Schedule,
     pacer: Pacer,
     /// Smoothed response time beyond the round trip, mostly queueing on this node's downlink.
-    queue_delay: Duration,
-    /// Running median of the time from a message's arrival to its decision.
-    decision_time: Duration,
-    pub duplicate_level: f64,
+    pub queue_delay: Duration,
 }
 
 impl Pulls {
     pub fn new(by_target: HashMap<Target, Pull>) -> Self {
         let (schedule, pacer, queue_delay) = Default::default();
-        Self { by_target, schedule, pacer, queue_delay, decision_time: NOMINAL_FLIGHT_TIME, duplicate_level: 0.0 }
-    }
-
-    pub fn record_decision_time(&mut self, sample: Duration) {
-        let factor = if sample > self.decision_time { 1.01 } else { 0.99 };
-        self.decision_time = self.decision_time.mul_f32(factor).max(NOMINAL_FLIGHT_TIME);
+        Self { by_target, schedule, pacer, queue_delay }
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
@@ -157,25 +140,6 @@ enum Need {
 }
 
 impl Engine {
-    /// Slow decisions mean that nodes or links are overloaded. Pushes and responses are then late rather than lost,
-    /// and pulling them early would add to the load.
-    pub(super) fn get_overload_delay(&self) -> Duration {
-        let by_duplicates = DELAY_PER_DUPLICATE.mul_f64((self.pulls.duplicate_level - TOLERATED_DUPLICATES).max(0.0));
-        let by_latency = if self.is_catching_up() {
-            self.pulls.queue_delay.max(self.fetcher.get_queue_delay()) * 2
-        } else if self.liveness.is_network_busy {
-            // Pulls are on the path to a decision, so latency that a lack of CPU explains must not postpone them.
-            let expected = NOMINAL_FLIGHT_TIME + NOMINAL_PULL_TIME + self.vote_interval() * 3 + self.cpu_load.delay * 8;
-            let excess = self.pulls.decision_time.saturating_sub(expected);
-            (excess / 2).min(MAX_OVERLOAD_DELAY)
-        } else {
-            Duration::ZERO
-        };
-        // A burst that fills this node's push queue fills those of its parents too.
-        let by_push_queue = self.get_push_queue_delay().saturating_sub(NOMINAL_FLIGHT_TIME).min(MAX_OVERLOAD_DELAY * 3);
-        by_latency.max(by_duplicates.min(MAX_OVERLOAD_DELAY)).max(by_push_queue).max(self.cpu_load.delay / 2)
-    }
-
     /// Records that `peer` voted for names that this node cannot resolve.
     pub(super) fn record_name_claims(&mut self, peer: MemberId, names: impl Iterator<Item = Name>) {
         let push_delay =

@@ -37,7 +37,7 @@ impl Engine {
         let counts = self.table.tallies.get_counts(handle);
         if counts[COMMIT] >= thresholds.commit_threshold || counts[DELIVERED] >= self.thresholds().feedback_threshold {
             if !self.table[handle].is_decided {
-                self.pulls.record_decision_time(self.now - self.table[handle].created_at.max(self.degraded_at));
+                self.overload.record_decision_time(self.now - self.table[handle].created_at.max(self.degraded_at));
             }
             self.decide_with_ancestors(handle);
         }
