@@ -1,9 +1,12 @@
 //! Backlogs of all senders after a stall of the whole network.
 
+use std::time::Duration;
+
 use clap::Parser;
 use nuhaven_harness::scenario::Operation::{Heal, Partition};
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Options, Simulation};
+use nuhaven_proto::roster::Quota;
 
 use crate::support::SimulationExt;
 
@@ -46,4 +49,29 @@ fn large_backlogs_of_64_senders_drain_near_the_budget() {
 #[test]
 fn many_small_messages_drain_near_the_budget() {
     assert_backlog_drains(run_partition("--nodes 20 --rate 800 --payload-size 100 --duration 6"));
+}
+
+/// Each of the first `sender_count` members of an idle network publishes 2 MiB at time 0.
+fn start_burst(sender_count: usize) -> Simulation {
+    let command = "simulate --network wan --nodes 32 --rate 160 --payload-size 65536 --duration 8";
+    let mut scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
+    scenario.publications.truncate(32 * sender_count);
+    for (index, publication) in scenario.publications.iter_mut().enumerate() {
+        (publication.at, publication.node, publication.links) = (Duration::ZERO, index % sender_count, Vec::new());
+    }
+    let quota = Quota { bytes_per_second: 1 << 20, burst_bytes: 8 << 20, ..Quota::HUB };
+    scenario.roles.iter_mut().for_each(|role| role.quota = quota);
+    scenario.duration = Duration::ZERO;
+    Simulation::new(scenario, Options::default()).unwrap()
+}
+
+#[test]
+fn bursts_of_all_senders_wait_on_their_disks() {
+    assert_backlog_drains(start_burst(32));
+}
+
+#[test]
+fn burst_of_one_sender_is_not_held_to_its_share() {
+    let max_latency_ms = start_burst(1).assert_all_delivered().latencies.latency_ms.max;
+    assert!(max_latency_ms < 1200.0, "max_latency_ms is {max_latency_ms}");
 }

@@ -3,14 +3,16 @@
 //! A sender admits nothing while its oldest message in flight is overdue. A stalled network therefore holds a few
 //! seconds of traffic, whatever the number of senders and the length of the stall, and the rest waits on their disks.
 //! Afterwards each sender starts with half of what it had in flight, and sends more while deliveries are fast.
-//! A sender that returns from an outage of its own does the same from a fixed limit.
+//! A sender that returns from an outage of its own does the same from a fixed limit, and one that begins a burst from
+//! its share of the roster's budget.
 
 use std::time::Duration;
 
 use super::Engine;
 use super::cache::MAX_CACHE_BYTES;
 use super::rate::Bucket;
-use crate::types::Seq;
+use crate::roster::Roster;
+use crate::types::{MemberId, Seq};
 
 /// The part of the delivery timeout that depends neither on the vote interval nor on this node's link.
 const BASE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -18,6 +20,13 @@ const BASE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const TOTAL_MIN_LIMIT: f64 = (MAX_CACHE_BYTES / 8) as f64;
 /// The limit during and after bulk catch-up.
 const RETURN_LIMIT: f64 = (4 << 20) as f64;
+/// A sender has no limit while it injects at most this share of its quota's rate, plus a small burst.
+const UNLIMITED_QUOTA_SHARE: f64 = 0.25;
+const UNLIMITED_BURST_SIZE: f64 = (256 << 10) as f64;
+/// After a larger burst, the limits of all members add up to this many seconds of the roster's budget.
+const INITIAL_BUDGET_SECONDS: f64 = 0.75;
+/// A sender that sees little other traffic for this long gets the limits of all members.
+const BURST_DETECTION_TIME: Duration = Duration::from_millis(300);
 /// The most that the limit grows while one window of messages is delivered.
 const MAX_GROWTH_PER_WINDOW: f64 = (1 << 20) as f64;
 /// A window is spread over this time, because the entry roots drop the copies of a burst that they cannot forward.
@@ -37,12 +46,16 @@ pub struct SendWindow {
     is_stalled: bool,
     refused_at: Duration,
     pacing_bucket: Bucket,
+    /// Injections above [`UNLIMITED_QUOTA_SHARE`] of the quota's rate.
+    burst_bucket: Bucket,
+    burst_started_at: Option<Duration>,
 }
 
 impl SendWindow {
     /// Records the first injection of a message that takes `size` in a cache.
     pub fn record_injection(&mut self, size: usize) {
         self.pacing_bucket.add(size as f64, self.limit.unwrap_or_default());
+        self.burst_bucket.add(size as f64, if self.limit.is_none() { f64::INFINITY } else { 0.0 });
     }
 
     fn is_full(&mut self, now: Duration, in_flight_size: usize) -> bool {
@@ -54,6 +67,10 @@ impl SendWindow {
     }
 }
 
+fn get_total_initial_limit(roster: &Roster) -> f64 {
+    roster.budget.bytes_per_second as f64 * INITIAL_BUDGET_SECONDS
+}
+
 impl Engine {
     /// Returns whether this node may admit its own message `seq`.
     pub(super) fn has_injection_room(&mut self, seq: Seq) -> bool {
@@ -63,6 +80,7 @@ impl Engine {
         if predecessor.is_some_and(|entry| !entry.is_admitted && !entry.is_decided) {
             return false;
         }
+        self.limit_burst();
         if self.send_window.is_full(self.now, self.outbox.in_flight_size) {
             self.send_window.refused_at = self.now;
             return false;
@@ -70,7 +88,22 @@ impl Engine {
         self.is_relay() || self.estimate_uplink_delay() < MAX_LEAF_UPLINK_DELAY
     }
 
+    /// Sets the limit to this node's share of the budget if it has begun a burst, because all senders may have.
+    fn limit_burst(&mut self) {
+        let get_quota_rate = |member: MemberId| self.roster.members[member.index()].quota.bytes_per_second as f64;
+        let (window, rate) = (&mut self.send_window, get_quota_rate(self.member_id) * UNLIMITED_QUOTA_SHARE);
+        if window.limit.is_none()
+            && window.burst_bucket.drain(self.now, rate) > UNLIMITED_BURST_SIZE + rate * PACING_BURST_SECONDS
+        {
+            let share = get_quota_rate(self.member_id) / self.roster.active_ids().map(get_quota_rate).sum::<f64>();
+            let limit = share * get_total_initial_limit(&self.roster);
+            (window.limit, window.refused_at) = (Some(limit.max(self.outbox.in_flight_size as f64)), self.now);
+            window.burst_started_at = Some(self.now);
+        }
+    }
+
     pub(super) fn maintain_send_window(&mut self) {
+        let is_alone = self.admission.get_pending_size() < self.outbox.in_flight_size as f64 + TOTAL_MIN_LIMIT / 2.0;
         let flight_time = self.outbox.get_first_injection_time().map(|injected_at| self.now - injected_at);
         let is_stalled = flight_time >= Some(self.get_delivery_timeout())
             && !self.catch_up.has_large_backlog
@@ -87,6 +120,11 @@ impl Engine {
             window.refused_at = self.now;
         } else if self.now >= window.refused_at + LIMIT_LIFETIME {
             window.limit = None;
+        }
+        if window.burst_started_at.take_if(|started_at| self.now >= *started_at + BURST_DETECTION_TIME).is_some()
+            && is_alone
+        {
+            window.limit = window.limit.map(|limit| limit.max(get_total_initial_limit(&self.roster)));
         }
     }
 
