@@ -46,8 +46,13 @@ fn list_round_sizes(false_lead: Option<u32>) -> Vec<usize> {
     })));
     let mut sizes = BTreeMap::new();
     while simulation.now() < Duration::from_secs(12) {
+        let previous = simulation.get_engine(node).get_status();
         simulation.run_for(Duration::from_millis(5));
-        let round_number = simulation.get_engine(node).get_status().counters.sync_rounds;
+        let status = simulation.get_engine(node).get_status();
+        let round_number = status.counters.sync_rounds;
+        if round_number > previous.counters.sync_rounds && previous.backlog_messages > 256 {
+            assert_ne!(status.backlog_messages, 0, "the start of round {round_number} dropped all targets");
+        }
         for (receiver, sender, query) in query_receiver.try_iter() {
             *sizes.entry((round_number, query.salt)).or_default() += 1;
             // This reply precedes the member's own, which is then ignored.

@@ -32,7 +32,7 @@ const ROUND_LEAD_COUNT: u64 = 2048;
 /// After bulk mode, rounds continue for this time and three vote intervals. By then the sample has delivered the last
 /// messages that no parent pushed.
 const HANDOVER_PERIOD: Duration = Duration::from_secs(1);
-/// Provisional targets are dropped when one slot has failed this many attempts, which takes about 2 s.
+/// Provisional targets are verified when one slot has failed this many attempts, which takes about 2 s.
 const MAX_PROVISIONAL_ATTEMPTS: u32 = 12;
 const FETCH_INTERVAL: Duration = Duration::from_millis(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,6 +50,8 @@ struct ChainTarget {
     next_fetch_index: u32,
     /// The slots below this were targets before the latest round, and are fetched first.
     older_end_index: u32,
+    /// One more than the highest index that was raised since the verification of provisional targets began.
+    verified_end_index: u32,
     recent_progress: u32,
     /// The last index that `feedback_threshold` members have pruned, and its id if they agree on one.
     floor: Option<(u32, Option<MessageId>)>,
@@ -78,6 +80,8 @@ pub struct CatchUp {
     has_gap: bool,
     /// Some targets come from a committee, whose majority may have lied.
     pub has_provisional_targets: bool,
+    /// The open round asks the whole sample whether the provisional targets are true.
+    is_verifying: bool,
     /// Size of the undelivered backlog messages in the log.
     pub held_bytes: u64,
     /// Number and total size of recent backlog messages.
@@ -168,7 +172,7 @@ impl Engine {
     pub(super) fn raise_target(&mut self, slot: Slot) {
         let next_index = self.frontier.get_next_index(slot);
         let catch_up = &mut self.catch_up;
-        if slot.index() < next_index || catch_up.is_target(slot) {
+        if slot.index() < next_index {
             return;
         }
         if catch_up.targets.is_empty() {
@@ -176,8 +180,26 @@ impl Engine {
             catch_up.has_provisional_targets = false;
         }
         let new_target = ChainTarget { next_index, next_fetch_index: next_index, ..ChainTarget::default() };
-        catch_up.targets.entry(slot.chain()).or_insert(new_target).last_index = slot.index();
-        catch_up.has_unfetched = true;
+        catch_up.has_unfetched |= !catch_up.is_target(slot);
+        let target = catch_up.targets.entry(slot.chain()).or_insert(new_target);
+        target.last_index = target.last_index.max(slot.index());
+        target.verified_end_index = target.verified_end_index.max(slot.index() + 1);
+    }
+
+    /// Drops what the whole sample has not confirmed. Busy sources also cause failed attempts, so the fetch goes on until then.
+    pub(super) fn drop_unverified_targets(&mut self) {
+        if !std::mem::take(&mut self.catch_up.is_verifying) {
+            return;
+        }
+        self.catch_up.targets.retain(|chain, target| {
+            if target.verified_end_index <= target.last_index {
+                self.fetcher
+                    .remove_range(chain.with_index(target.verified_end_index), chain.with_index(target.last_index));
+                target.last_index = target.verified_end_index.saturating_sub(1);
+                target.next_fetch_index = target.next_fetch_index.min(target.verified_end_index);
+            }
+            target.next_index < target.verified_end_index
+        });
     }
 
     /// Stores a fetched backlog message and asks the sample to confirm its id.
@@ -270,9 +292,9 @@ impl Engine {
         let has_false_targets = self.catch_up.has_provisional_targets
             && (is_stalled || self.fetcher.get_max_attempt_count() >= MAX_PROVISIONAL_ATTEMPTS);
         if has_false_targets && self.start_round() {
-            // The round restores the true targets.
-            self.catch_up.targets.clear();
-            self.fetcher.clear();
+            (self.catch_up.has_provisional_targets, self.catch_up.is_verifying) = (false, true);
+            self.catch_up.targets.values_mut().for_each(|target| target.verified_end_index = 0);
+            self.catch_up.progressed_at = self.now;
         } else if !self.is_round_open() {
             if self.catch_up.needs_round
                 && !has_false_targets

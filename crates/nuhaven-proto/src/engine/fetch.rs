@@ -21,7 +21,8 @@ const INITIAL_WINDOW: f32 = 256.0;
 /// The minimum on a relay's link, up to [`INITIAL_WINDOW`]. Liars and busy peers would otherwise shrink the window
 /// below the live rate.
 const MIN_RELAY_WINDOW_BYTES: f32 = (2 << 20) as f32;
-/// For this long after its start, the window holds at least what the configured link carries in [`START_FLIGHT_TIME`].
+/// In bulk mode the window holds at least what the configured link carries in [`START_FLIGHT_TIME`], until responses
+/// have queued for twice that time during this period. The link is then slower than configured.
 const START_PERIOD: Duration = Duration::from_millis(500);
 const START_FLIGHT_TIME: Duration = Duration::from_millis(140);
 const MAX_START_WINDOW: f32 = 1024.0;
@@ -116,11 +117,6 @@ impl Fetcher {
         }
     }
 
-    pub fn clear(&mut self) {
-        self.by_slot.clear();
-        self.sources.clear();
-    }
-
     pub fn remove_range(&mut self, first: Slot, last: Slot) {
         while let Some((&slot, _)) = self.by_slot.range(first..=last).next() {
             self.remove_slot(slot);
@@ -148,6 +144,10 @@ impl Engine {
             (fetcher.window, fetcher.queue_delay, fetcher.started_at) = (INITIAL_WINDOW, Duration::ZERO, self.now);
         }
         if self.catch_up.is_far_behind && self.now < fetcher.started_at + START_PERIOD {
+            // Refusals and queues at busy sources would shrink the window while the downlink has room.
+            if fetcher.queue_delay < START_FLIGHT_TIME * 2 {
+                fetcher.started_at = self.now;
+            }
             let byte_count = self.settings.uplink_bytes_per_second as f32 * START_FLIGHT_TIME.as_secs_f32();
             fetcher.window = fetcher.window.max(MAX_START_WINDOW.min(byte_count / mean_size));
         }

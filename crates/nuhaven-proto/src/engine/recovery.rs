@@ -86,6 +86,7 @@ impl Engine {
 
     pub(super) fn handle_round_complete(&mut self, is_truncated: bool) {
         self.catch_up.needs_round |= is_truncated;
+        self.drop_unverified_targets();
         if let Some(recovery) = self.recovery.as_mut().filter(|_| !is_truncated) {
             recovery.targets.get_or_insert_with(|| self.catch_up.list_targets());
         }
