@@ -20,9 +20,9 @@ def create_parser() -> argparse.ArgumentParser:
     prepare = commands.add_parser("prepare", help="write a relocatable federation directory")
     start = commands.add_parser("start", help="launch one host's nodes in the background")
     record = commands.add_parser("record", help="run clients against all nodes and record their traffic")
-    check = commands.add_parser("check", help="evaluate a record; the exit status is 1 on a violation")
+    check = commands.add_parser("check", help="evaluate a record; exit with 1 on a violation, 2 if it is invalid")
     local = commands.add_parser("local", help="prepare, start, record with faults and check, on loopback")
-    for command in (prepare, start, local):
+    for command in (prepare, start):
         command.add_argument("--binary", type=Path, required=True, help="the nuhaven executable")
     for command in (prepare, start, record):
         command.add_argument("--federation", type=Path, required=True, help="the federation directory")
@@ -49,6 +49,7 @@ def create_parser() -> argparse.ArgumentParser:
         help=f"KIND is one of {', '.join(FAULT_KINDS)}; Unix seconds; comma-separated hosts or nodes, or 'all'",
     )
     check.add_argument("--fault-file", type=Path, help="one --fault value per line")
+    local.add_argument("--binary", type=Path, nargs="+", required=True, help="each start of a node uses the next one")
     local.add_argument("--nodes", type=int, default=10)
     local.add_argument("--fault-kinds", nargs="*", choices=LOCAL_FAULT_KINDS, default=LOCAL_FAULT_KINDS)
     local.add_argument("--fault-interval", type=float, default=6, help="mean seconds between faults")
@@ -63,7 +64,7 @@ def print_verdict(record_directory: Path, faults: list[Fault] | None, as_json: b
         print(json.dumps(asdict(verdict)))
     else:
         print(verdict.format_text())
-    return int(bool(verdict.violations))
+    return verdict.get_exit_status()
 
 
 def run_command(arguments: argparse.Namespace) -> int:

@@ -17,6 +17,7 @@ from promise_check.history import (
     Lookup,
     Probe,
     Publish,
+    RecorderLoad,
     StreamError,
     load_history,
     parse_fault,
@@ -227,6 +228,28 @@ class CheckerTest(unittest.TestCase):
     def test_rejects_fault_without_outage(self) -> None:
         self.history.faults = [Fault("power_loss", 105, 105, ("a",))]
         self.assert_violations("coverage")
+
+    def set_recorder_load(self, nodes: str, running_time: float, waiting_time: float) -> None:
+        """Records one second of load for each element of `nodes`, consecutively."""
+        self.history.recorder_loads = [
+            RecorderLoad(node, start, start + 1, running_time, waiting_time) for start, node in enumerate(nodes, 120)
+        ]
+
+    def test_saturated_recorder_never_passes_and_excuses_only_time_limits(self) -> None:
+        self.set_recorder_load("aaaaaa", 0.1, 4)
+        self.assertEqual(check_history(self.history).get_exit_status(), 2)
+        self.delay_reply("c", 20)
+        self.assert_violations("totality_time", "latency")
+        self.assertEqual(check_history(self.history).get_exit_status(), 2)
+        self.remove_records("reply", "d")
+        self.assertEqual(check_history(self.history).get_exit_status(), 1)
+
+    def test_only_continuous_saturation_of_one_process_invalidates_a_failure(self) -> None:
+        self.assertEqual(check_history(self.history).get_exit_status(), 0)
+        self.delay_reply("c", 20)
+        for nodes, running_time, expected in (("aaaaaa", 1, 2), ("aaaaaa", 0.8, 1), ("aaaaabaaaaa", 1, 1)):
+            self.set_recorder_load(nodes, running_time, 0)
+            self.assertEqual(check_history(self.history).get_exit_status(), expected)
 
     def test_loads_record_and_resolves_fault_hosts(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from itertools import zip_longest
 
 from .history import NO_RESPONSE, NOT_SENT, Delivery, History, Publish
+from .saturation import check_saturation
 from .timing import check_timing
 from .verdict import Verdict
 
@@ -208,4 +209,5 @@ def check_history(history: History) -> Verdict:
     checker.check_lookups()
     checker.check_cursors()
     check_timing(history, checker.verdict)
+    check_saturation(history, checker.verdict)
     return checker.verdict

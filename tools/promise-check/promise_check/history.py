@@ -120,7 +120,18 @@ class FinalRead:
     node: str
 
 
-Event = Publish | Delivery | StreamError | Probe | Lookup | FinalRead
+@dataclass
+class RecorderLoad:
+    """The seconds that the threads of one node's client process ran, and waited for a CPU, from `start` to `end`."""
+
+    node: str
+    start: float
+    end: float
+    running_time: float
+    waiting_time: float
+
+
+Event = Publish | Delivery | StreamError | Probe | Lookup | FinalRead | RecorderLoad
 
 
 class EventWriter:
@@ -146,6 +157,7 @@ class History:
     probes: list[Probe] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
     final_reads: list[FinalRead] = field(default_factory=list)
+    recorder_loads: list[RecorderLoad] = field(default_factory=list)
 
     def has_lost_disk(self, node: str, start: float, end: float) -> bool:
         return any(
@@ -174,6 +186,7 @@ def load_history(directory: Path, faults: list[Fault] | None) -> History:
         "Probe": (Probe, history.probes),
         "Lookup": (Lookup, history.lookups),
         "FinalRead": (FinalRead, history.final_reads),
+        "RecorderLoad": (RecorderLoad, history.recorder_loads),
     }
     for node in nodes:
         with (directory / f"{node.name}.jsonl").open() as lines:

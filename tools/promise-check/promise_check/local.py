@@ -35,6 +35,7 @@ class FaultInjector:
         self.data_directory = data_directory
         self.nodes = load_nodes(federation)
         self.generator = random.Random(arguments.seed)
+        self.binaries = itertools.cycle(arguments.binary)
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.backups: dict[Node, Path] = {}
         self.faults: list[Fault] = []
@@ -42,7 +43,7 @@ class FaultInjector:
     def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             self.processes[node] = start_node(
-                self.arguments.binary, self.federation, node, self.data_directory, self.arguments.record
+                next(self.binaries), self.federation, node, self.data_directory, self.arguments.record
             )
 
     def signal_nodes(self, nodes: list[Node], signal_number: int) -> None:
@@ -119,7 +120,7 @@ def run_local(arguments: argparse.Namespace, workload: Workload) -> list[Fault]:
     with tempfile.TemporaryDirectory(dir=arguments.record) as temporary_directory:
         federation = Path(temporary_directory) / "federation"
         hosts = ["127.0.0.1"] * arguments.nodes
-        prepare_federation(arguments.binary, federation, hosts, arguments.base_port, arguments.mtu, "127.0.0.1")
+        prepare_federation(arguments.binary[0], federation, hosts, arguments.base_port, arguments.mtu, "127.0.0.1")
         injector = FaultInjector(arguments, federation, Path(temporary_directory) / "data")
         try:
             injector.start_nodes(injector.nodes)

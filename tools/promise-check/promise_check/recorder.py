@@ -19,6 +19,7 @@ from .clients import POLL_INTERVAL_SECONDS, NodeClients
 from .connection import Connection
 from .federation import MANIFEST_NAME, load_nodes
 from .history import EventWriter
+from .saturation import record_load
 
 PUBLISHERS_PER_NODE = 24
 CHECKPOINT_CLIENT_COUNT = 3
@@ -76,6 +77,7 @@ def run_clients(
     weights = [1 + index % 3 for index in range(len(nodes))]
     rate = workload.rate * weights[node_index] / sum(weights) / PUBLISHERS_PER_NODE
     end_time = time.time() + workload.duration
+    start_thread(partial(record_load, writer, node.name, end_time))
     generators = [random.Random(f"{workload.seed} {node.name} {index}") for index in range(PUBLISHERS_PER_NODE)]
     for thread in [start_thread(partial(clients.run_publisher, generator, rate, end_time)) for generator in generators]:
         thread.join()

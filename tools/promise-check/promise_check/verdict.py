@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 
 PRINTED_VIOLATION_COUNT = 3
+# A saturated recorder can cause violations of these promises by itself.
+TIMED_PROMISES = {"availability", "latency", "progress_time", "recovery_time", "totality_time"}
 
 
 @dataclass
@@ -10,11 +12,18 @@ class Verdict:
     check_counts: dict[str, int] = field(default_factory=dict)
     violations: dict[str, list[str]] = field(default_factory=dict)
     measurements: dict[str, object] = field(default_factory=dict)
+    is_recorder_saturated: bool = False
 
     def check_condition(self, promise: str, condition: bool, template: str, *values: object) -> None:
         self.check_counts[promise] = self.check_counts.get(promise, 0) + 1
         if not condition:
             self.violations.setdefault(promise, []).append(template.format(*values))
+
+    def get_exit_status(self) -> int:
+        """Returns 0 for a pass, 1 for a failure and 2 for an invalid run."""
+        if self.is_recorder_saturated and TIMED_PROMISES.issuperset(self.violations):
+            return 2
+        return int(bool(self.violations))
 
     def format_text(self) -> str:
         lines = [f"{name}: {value}" for name, value in self.measurements.items()]
@@ -22,5 +31,6 @@ class Verdict:
             violations = self.violations.get(promise, [])
             lines.append(f"{promise:<16}{check_count:>9} checks{len(violations):>7} violations")
             lines += [f"    {violation[:400]}" for violation in violations[:PRINTED_VIOLATION_COUNT]]
-        lines.append(f"FAIL: {', '.join(sorted(self.violations))}" if self.violations else "PASS")
+        results = ("PASS", f"FAIL: {', '.join(sorted(self.violations))}", "INVALID: the recorder needs more CPU time")
+        lines.append(results[self.get_exit_status()])
         return "\n".join(lines)
