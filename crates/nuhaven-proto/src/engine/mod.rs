@@ -341,7 +341,7 @@ impl Engine {
     }
 
     fn run_maintenance(&mut self) {
-        self.overload.decay_duplicates(self.now - self.maintained_at);
+        self.maintain_overload(self.now - self.maintained_at);
         self.maintained_at = self.now;
         self.maintain_liveness();
         self.maintain_parents();

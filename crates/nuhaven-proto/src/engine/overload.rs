@@ -25,6 +25,8 @@ pub struct Overload {
     /// Running median of the time from a message's arrival to its decision.
     decision_time: Duration,
     duplicate_level: f64,
+    /// Moving average of this node's uplink delay, over about a second.
+    pub uplink_delay: Duration,
     duplicate_buckets: [Bucket; MAX_STRIPE_COUNT],
 }
 
@@ -33,13 +35,15 @@ impl Overload {
         let factor = if sample > self.decision_time { 1.01 } else { 0.99 };
         self.decision_time = self.decision_time.mul_f32(factor).max(NOMINAL_FLIGHT_TIME);
     }
-
-    pub fn decay_duplicates(&mut self, elapsed_time: Duration) {
-        self.duplicate_level /= 1.0 + elapsed_time.as_secs_f64();
-    }
 }
 
 impl Engine {
+    pub(super) fn maintain_overload(&mut self, elapsed_time: Duration) {
+        let (decay, uplink_delay) = ((1.0 + elapsed_time.as_secs_f64()).recip(), self.estimate_uplink_delay());
+        self.overload.duplicate_level *= decay;
+        self.overload.uplink_delay = self.overload.uplink_delay.mul_f64(decay) + uplink_delay.mul_f64(1.0 - decay);
+    }
+
     /// Slow decisions mean that nodes or links are overloaded. Pushes and responses are then late rather than lost,
     /// and pulling them early would add to the load.
     pub(super) fn get_overload_delay(&self) -> Duration {

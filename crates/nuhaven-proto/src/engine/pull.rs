@@ -27,6 +27,7 @@ const BLOCKING_HEADER_DELAY: Duration = Duration::from_millis(200);
 const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(200);
 /// Time that a push gets after `feedback_threshold` members have echoed the message.
 const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(70);
+const MAX_RELAY_QUEUE_DELAY: Duration = Duration::from_millis(250);
 const MAX_CLAIMED_PULLS_PER_PEER: u16 = 256;
 /// A member whose claims lead to no header more often than this cannot start pulls.
 const FAILED_CLAIM_RATE: Rate = Rate::new(4.0, 32.0);
@@ -140,6 +141,11 @@ enum Need {
 }
 
 impl Engine {
+    /// This node's uplink queue is a sample of those at the two relays that a push passes.
+    fn get_popular_payload_delay(&self) -> Duration {
+        POPULAR_PAYLOAD_DELAY + (self.overload.uplink_delay * 2).min(MAX_RELAY_QUEUE_DELAY) + self.get_overload_delay()
+    }
+
     /// Records that `peer` voted for names that this node cannot resolve.
     pub(super) fn record_name_claims(&mut self, peer: MemberId, names: impl Iterator<Item = Name>) {
         let push_delay =
@@ -156,7 +162,7 @@ impl Engine {
             self.pulls.ensure_due(target, self.now + BLOCKING_HEADER_DELAY + self.get_overload_delay());
         }
         if claim_count == feedback_threshold {
-            let due_at = self.now + POPULAR_PAYLOAD_DELAY + self.get_overload_delay();
+            let due_at = self.now + self.get_popular_payload_delay();
             // Liars that echo a name early must not use up its attempts.
             if let Some(pull) =
                 self.pulls.by_target.get_mut(&target).filter(|pull| pull.is_header_only || pull.awaited.is_empty())
@@ -244,7 +250,7 @@ impl Engine {
         let delay = if !self.expects_push(Name::from_slot(entry.slot())) {
             Duration::ZERO
         } else if self.is_popular(handle) {
-            POPULAR_PAYLOAD_DELAY + self.get_overload_delay()
+            self.get_popular_payload_delay()
         } else {
             RARE_PAYLOAD_DELAY + self.get_overload_delay()
         };

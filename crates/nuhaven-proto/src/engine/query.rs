@@ -223,7 +223,8 @@ impl Engine {
             let ids: Option<Vec<_>> = voted().map(|(slot, _)| self.get_likely_id(slot)).collect();
             let Some(ids) = ids.filter(|ids| wire::hash_group(reply.salt, ids) == hash) else {
                 let needed = voted().filter(|&(slot, &votes)| {
-                    !self.frontier.contains(slot) && self.are_votes_needed(self.table.find_by_slot(slot), votes)
+                    !self.frontier.contains(slot)
+                        && (!self.has_evidence(slot) || self.are_votes_needed(self.table.find_by_slot(slot), votes))
                 });
                 unbound_slots.extend(needed.map(|(slot, _)| slot));
                 continue;

@@ -21,6 +21,8 @@ const LOAD_INTERVAL: Duration = Duration::from_millis(500);
 /// A stripe with more than this multiple of the mean load gets no large messages.
 const MAX_RELATIVE_STRIPE_LOAD: f64 = 1.15;
 const MAX_UPLINK_DELAY: Duration = Duration::from_millis(200);
+/// A relay dismisses children above this delay. A short peak must not, because each child then pulls for a while.
+const MAX_MEAN_UPLINK_DELAY: Duration = Duration::from_millis(250);
 const CHILD_RECOVERY_STEP: f64 = 0.2;
 const LOAD_DECAY: f64 = 0.8;
 /// A node whose uplink is slower than this and than the network-wide budget stays a leaf.
@@ -117,14 +119,11 @@ impl Engine {
         if self.table[handle].is_injected && self.is_relay() { self.relay.topology.get_roots(stripe) } else { &[] }
     }
 
-    /// Sends a queued message, unless its entry is gone. A congested relay skips what the recipients pull anyway.
+    /// Sends a queued message, unless its entry is gone. In a backlog, delivered messages are left to pulls.
     pub(super) fn push_entry(&mut self, handle: Handle, recipients: Recipients) {
         let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY;
-        let Some(entry) = self.table.get(handle) else { return };
-        if is_congested && (entry.is_closed || (self.is_popular(handle) && self.get_overload_delay().is_zero())) {
-            return;
-        }
-        let Some(message) = self.load_message(handle) else { return };
+        let is_needed = self.table.get(handle).is_some_and(|entry| !(entry.is_closed && is_congested));
+        let Some(message) = is_needed.then(|| self.load_message(handle)).flatten() else { return };
         let stripe = self.relay.topology.get_message_stripe(message.header());
         let roots = self.get_forwarded_roots(handle, stripe).iter().copied();
         let peers: Vec<_> = match recipients {
@@ -209,7 +208,7 @@ impl Engine {
 
     pub(super) fn maintain_children(&mut self) {
         // In a network-wide burst no other relay has room, and a dismissed child would have to pull the stripe.
-        let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY && self.get_overload_delay().is_zero();
+        let is_congested = self.overload.uplink_delay > MAX_MEAN_UPLINK_DELAY && self.get_overload_delay().is_zero();
         let (is_relay, relay) = (self.is_relay(), &mut self.relay);
         if !relay.load_timer.try_fire(self.now, LOAD_INTERVAL) {
             return;
