@@ -238,3 +238,5 @@ Three alternating runs each of 1fb3c04 and bc5d7d5:
 
 The 10-minute attack at bc5d7d5 shared its machine with simulations. It had no violation, a p99 of 2,134 ms, at most 200 MB of memory and 293 MB of disk.
 Schedules 1 to 10,000 have no violation at bc5d7d5 and at 802be29. Their slowest totality is 3.13 s.
+
+[cpu-overload.md](cpu-overload.md) has the causes of the collapses, and both rows at a later commit.
