@@ -56,7 +56,7 @@ one seed, no violation in any run:
 | a670999: pushes wait up to 8 s | 1,452, 2,126, 2,345 | 2.06, 3.85 |
 | 802be29: arrivals mark the network as busy; the send window stays open under light load | 1,545, 2,413, 3,631 | 2.13, 3.95 |
 
-Each step also holds other commits, and the cause is not isolated.
+Each step also holds other commits, and the cause is not isolated. [full-size-latency.md](full-size-latency.md) has the later analysis.
 
 ## Wrong guesses
 
