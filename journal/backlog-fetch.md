@@ -77,8 +77,39 @@ members. Together these save 41 MiB of control traffic per restart in the padded
 version. A committee that never lies would need about 128 members; instead, a stall or 12 failed attempts for one slot drop all targets and
 start a full round.
 
+## 26 nodes return at once
+
+`simulate --nodes 512 --full-quorums --rate 2000 --duration 15 --network wan --byzantine 0.2 --behavior mixed --faults crash`, one run per row.
+Returning nodes count in the last second, which sets the overall p99.
+
+| Version | p99, ms: overall; seconds 0 to 13 | Recovery, ms | Totality violations; slowest, ms |
+|---|---|---|---|
+| f02f2f4 | 4,006; 2,316 to 3,055 | 5,178 | 86; 6,984 |
+| Changes to pulls and relays, verified targets, and the last two options below | 3,084; 1,355 to 1,948 | 5,046 | 18; 5,714 |
+| fb3a2b2: a minimum window in bulk mode, without those options | 2,884; 1,534 to 2,035 | 4,276 | 3; 5,439 |
+
+The first row's p99 was 2.3 to 2.7 s before the crash, so that part was not caused by it. The middle row also had two send window options that were dropped.
+Traces of the returning nodes showed two causes:
+
+- They fetched 1,400 to 2,000 messages/s, no faster than the live rate. Refusals and queues at sources had shrunk the window to about 300 slots.
+  It now keeps 140 ms of the configured link in bulk mode, unless responses queue for twice that. A shorter run then fetched about 2,700 messages/s.
+- Twelve refusals of one slot looked like a lying committee. The node dropped all targets, left bulk mode and sent thousands of pulls. It now keeps
+  fetching while the whole sample verifies them.
+
+128 nodes on 130 Mbit/s were meant as a cheap model, but their sources had no spare capacity, so the figures mislead:
+
+| Option alone, on that model | Longest recovery, ms |
+|---|---|
+| None; verified targets | 4,502; 4,568 |
+| The minimum window | 4,213 |
+| A window that shrinks four times more slowly, and never on refusals | 7,969 |
+| Refusals raise a source's penalty four times faster | 8,632 |
+| Verified targets, and avoid a source for 150 ms after a refusal | 4,096 |
+| Verified targets, and hedge after fewer refusals | 4,509 |
+
+The last two were dropped. Their gain at 512 nodes was not isolated, and avoidance made `busy_sources_do_not_shrink_the_fetch_window_of_a_fast_link` miss its minimum request count.
+
 ## Open
 
-Busy relays refuse 10% to 45% of the requests. The first round still costs 13 MB at full size.
-With a sample of 512 on 200 Mbit/s, the p99 misses 2 s: it is 1.8 to 2.1 s before the restart, and up to 3.2 s in one second during catch-up.
-Queues at the sources then shrink the window, because it cannot tell them from a queue on its own downlink.
+**That run still breaks the 5 s limit three times.** Busy relays refuse about half of the requests. The first round still costs 13 MB at full size.
+The minimum window has no regression test, and was not measured on a link that is slower than configured.

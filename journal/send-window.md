@@ -61,6 +61,43 @@ so only 300 messages/s are spare.
 This still **misses** 2 s. A sender's chain is FIFO, and its backlog shrinks by only 100 to 200 messages/s while its clients add 470.
 Its uplink carries each message two to four times. One entry root per message would halve that, but each faulty root would then stall the chain; it was not tried.
 
+A simulated trace shows the limit. The sender signs nothing for 1.9 s, and then its uplink is full at about 700 messages/s: 7 MB/s of injections,
+8 MB/s of answers to pulls and 6 MB/s of pushes. Its messages take 1.0 to 1.7 s instead of 0.55. Simulated p99 in ms, one run per seed:
+
+| Version | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| fd565dd | 2,993 | 2,306 | 1,593 |
+| With a return limit of 8 MiB | 4,247 | | |
+| With growth of up to 4 MiB per window | 2,728 | | |
+| With no direct pushes to the sender's own stripe while it has a limit | 3,212 | 2,228 | |
+| With the last two | 2,583 | 1,939 | |
+| Those on ec7df9d, refusing pulls of common messages; of any second copy | 2,261; 3,653 | | |
+| Those two after the changes to pulls and relays; without them | 3,180; 3,164 | | |
+| fb3a2b2, with none of these | 3,195 | 1,707 | 2,161 |
+
+The gain did not survive the other changes, so none was kept, and the miss remains.
+
+## Bursts of all senders
+
+128 simulated nodes, otherwise as in "A network-wide burst" of `journal/relay-load.md`. Senders injected 10 s of traffic at once. Caches filled with messages
+whose ancestors were missing, and a node delivered 711 messages in the first 6 s.
+
+A sender now gets a limit when it exceeds a quarter of its quota's rate by 256 KiB: its quota's share of 0.75 s of the budget. Steady traffic never has one,
+so a peak that starts at once is not delayed. A fixed limit of 4 MiB was rejected by arithmetic: it holds back only the four busiest senders.
+
+| Version | p50, s | p99, s | Ingress ratio |
+|---|---|---|---|
+| 8e77325 | 5.8 | 13.4 | 1.75 |
+| 256 KiB, 1.5 s of the budget | 3.7 | 12.3 | 1.57 |
+| 128 KiB, 0.75 s | 2.7 | 12.0 | 1.51 |
+| After the changes to pulls and relays, without the limit | 5.5 | 13.1 | 1.76 |
+| The same with 256 KiB and 0.75 s, and the two options that the last section dropped | 2.4 | 11.4 | 1.57 |
+
+The final combination was not run on this trace. The links allow about 8.5 s. The cost: a lone burst of 2 MiB on an idle network of 32 nodes takes 1,017 ms instead
+of 777. It would take 1,735 if a sender that sees no other traffic did not get the whole 0.75 s.
+
+Open: with 200 ms per fsync at 128 nodes and 2,000 messages/s, fd565dd had a p99 of 12 s. The window probably takes slow disks for congestion.
+
 ## Slow deliveries with little in flight
 
 With 300 processes at 100 messages/s on a machine short of CPU, votes made every delivery slow, whatever the message rate. The window took that for congestion and kept halving.
