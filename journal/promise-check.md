@@ -130,3 +130,48 @@ It **failed** `totality_time` (67,481 of 294,600 deliveries over 5 s, at most 18
 The worst delay arose after the log: its node was seen 18 s behind when all hosts lost power, yet had no message to catch up on restart. The two-core client was at 94% CPU in one sample and the servers at 70% or less, so the client is the likely cause. A slow delivery stream is not excluded: the record was discarded before arrival times were compared with `delivered_at`.
 
 The `local` check at the same commit, run by an author on 32 cores, passed: 25,751 messages, a longest totality time of 1.72 s and a p99 of 0.20 s.
+
+### Was the client the cause?
+
+At about 943dbea, on loopback: 15 nodes at 300/s for 30 s, without faults, one run each. `taskset` restricted the recorder, and an unrestricted `curl` followed three
+nodes. A lag is the arrival time minus `delivered_at`.
+
+| Recorder's cores | Longest lag of the recorder | Of `curl` | Recorded p99 | Longest saturation | Violations |
+|---|---|---|---|---|---|
+| 32 | 0.07 s | 0.07 s | 0.21 s | 0 s | none |
+| 2 | 1.60 s | 0.06 s | 1.15 s | 7.6 s | none |
+| 1 | 20.86 s | 0.07 s | 20.28 s | 31.0 s | `latency`, `totality_time`, `progress_time` |
+
+A slow client alone gives delays of that size while the streams stay fast, and two cores have no reserve. The fourth check did not fail `progress_time` and its
+record is gone, so its cause remains an inference. The tool now reports more than 5 s of saturation as an invalid run, which applies to both restricted runs.
+That change has had no independent review. **No check on separate machines has passed since bc5d7d5.**
+
+## Fifth check, at df0686f
+
+Model-labelled, by a checker that wrote none of the product. It covers the first 12 promises of `docs/promises.md`, on loopback: no power loss, partitions, Byzantine
+members or storage faults. Each run is `local` at its defaults, and was not repeated.
+
+| Builds | Messages | Longest totality time | p99 | Violations |
+|---|---|---|---|---|
+| df0686f | 25,667 | 3.67 s | 0.33 s | **1 of 15,401 `lookups`** |
+| 0c140fe and df0686f, alternating at each start | 25,785 | 3.01 s | 0.22 s | none |
+
+**The failure: 202 `pending` for a saved message.** All nodes were killed as the sender answered 201, and the sender was wiped. Only two peers had delivered the message,
+so it was no target of the recovery. The sender restored it from peers into its outbox, and a lookup found it there. The node was `ready` 65 ms later, and
+delivered the message again after 183 ms. Nothing was lost. By reading, 0c140fe has the same path.
+
+**Old logs.** Five killed nodes each of 1fb3c04 and 0c140fe left 392 and 396 pending messages. Without peers, the old and the new build returned identical records.
+After a key rotation all pending messages were delivered once and in order, 184 and 190 of them signed again.
+
+**From the manual,** without the package or systemd: five agencies enrolled, added a sixth, revoked one and rotated a key, under load. All 7,354 accepted messages reached
+the remaining members and a subscriber that failed over twice.
+
+| Change since 0c140fe | Verdict, by reading |
+|---|---|
+| 1da7396, search of the stored log | Stricter. Every earlier violation remains one, at most under another name, and a loss counts at any age. |
+| b064aeb, `withhold-half` sends both damaged forms | About as strict. It no longer has rounds with only a truncated answer. |
+| Emulated delays start at the kernel's receive time | More realistic, but more lenient for a node that sleeps or lacks CPU. Latencies of real processes are not comparable across this change. |
+| Read-ahead and push queue unit tests, `bulk_mode.rs` | They follow a constant or a signature, or add an assertion. |
+
+The product changes showed no defect. A wrong guess: that an equivocated slot in a query group would keep an honest message's lost echoes from being counted.
+None of 48 scripted simulations showed it. 5e31a12 requests those echoes again anyway.
