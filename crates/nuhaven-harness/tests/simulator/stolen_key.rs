@@ -104,6 +104,8 @@ fn forged_message_that_recovery_pulls_from_peers_is_not_signed_again() {
     attack.wait_for_votes();
     apply_operations(&mut attack, &[Restart]);
     assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT + 1);
+    let (engine, reference) = (attack.simulation.get_engine(OWNER), forged.header().reference());
+    assert_eq!((engine.find_pending(reference.id), engine.is_from_client(reference)), (Some(reference), false));
     assert_rotation_delivers_only_publications(attack);
 }
 

@@ -141,8 +141,12 @@ async fn respond_with_delivery(
     if let Some((cursor, delivery)) = read_delivery().await? {
         return Ok(create_response(cursor, delivery));
     }
-    let (pending, state) =
-        api.handle.call(move |event_loop| (event_loop.engine().find_pending(id), event_loop.get_state())).await?;
+    let call = api.handle.call(move |event_loop| {
+        let pending = event_loop.engine().find_pending(id);
+        let is_restored = pending.is_some_and(|reference| !event_loop.engine().is_from_client(reference));
+        (pending.filter(|_| !is_restored), is_restored || event_loop.get_state() == NodeState::Recovering)
+    });
+    let (pending, is_recovering) = call.await?;
     // The message may have been delivered between the first read and the engine's answer.
     if let Some((cursor, delivery)) = read_delivery().await? {
         Ok(create_response(cursor, delivery))
@@ -150,7 +154,7 @@ async fn respond_with_delivery(
         Ok(create_receipt(api, reference, MessageState::Pending))
     } else if let Some(error) = api.handle.get_storage_error() {
         Err(ApiError::from_storage_error(error))
-    } else if state == NodeState::Recovering {
+    } else if is_recovering {
         Err(ApiError::new(503, "recovering", format!("the node is recovering and does not yet hold message {id}")))
     } else {
         Err(ApiError::new(404, "unknown_message", format!("message {id} is not delivered at this node, or is pruned")))

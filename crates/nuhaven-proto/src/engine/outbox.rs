@@ -204,7 +204,9 @@ impl Engine {
         damaged.is_empty()
     }
 
-    fn is_from_client(&self, reference: MessageRef) -> bool {
+    /// Returns whether a client of this log published the own message `reference`. Any other came from peers, and may
+    /// have been confirmed as saved before a disk loss.
+    pub fn is_from_client(&self, reference: MessageRef) -> bool {
         self.table.find(reference).is_some_and(|handle| self.table[handle].origin == Some(Origin::Client))
     }
 
