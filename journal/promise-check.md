@@ -155,10 +155,14 @@ members or storage faults. Each run is `local` at its defaults, and was not repe
 |---|---|---|---|---|
 | df0686f | 25,667 | 3.67 s | 0.33 s | **1 of 15,401 `lookups`** |
 | 0c140fe and df0686f, alternating at each start | 25,785 | 3.01 s | 0.22 s | none |
+| c712b40, which adds the fix below | 25,486 | 3.26 s | 0.31 s | none |
 
 **The failure: 202 `pending` for a saved message.** All nodes were killed as the sender answered 201, and the sender was wiped. Only two peers had delivered the message,
 so it was no target of the recovery. The sender restored it from peers into its outbox, and a lookup found it there. The node was `ready` 65 ms later, and
 delivered the message again after 183 ms. Nothing was lost. By reading, 0c140fe has the same path.
+
+Since c712b40 such a lookup gets 503. The window is rare, so the passing run says little about that; `own_message_restored_from_peers_is_not_reported_as_pending` tests it.
+By reading, a publish that repeats the saved key in that window can still get 202 if its timeout is short.
 
 **Old logs.** Five killed nodes each of 1fb3c04 and 0c140fe left 392 and 396 pending messages. Without peers, the old and the new build returned identical records.
 After a key rotation all pending messages were delivered once and in order, 184 and 190 of them signed again.

@@ -3,7 +3,7 @@
 use nuhaven_client::types::{Checkpoint, EvidenceList, LogEnd, Receipt, Status, StreamLine};
 use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_proto::message::{Draft, Evidence};
-use nuhaven_proto::storage::{Record, Storage};
+use nuhaven_proto::storage::{Origin, Record, Storage};
 use nuhaven_proto::types::{MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem};
 
@@ -133,6 +133,28 @@ fn equivocator_cannot_publish_and_its_evidence_is_listed() {
     assert_eq!((proof.sender.as_str(), proof.seq), ("node-0000", slot.seq.0));
     for version in [proof.first, proof.second] {
         assert_eq!(blake3::hash(&const_hex::decode(version.header).unwrap()).to_string(), version.id);
+    }
+}
+
+#[test]
+fn own_message_restored_from_peers_is_not_reported_as_pending() {
+    for (origin, expected_status) in [(Origin::Client, 202), (Origin::Peer, 503)] {
+        let mut network = Network::create(2, |_| {});
+        let node = &mut network.nodes[0];
+        let key = read_key(&node.config.key_file).unwrap();
+        let federation = read_roster(&node.config.roster_file).unwrap().roster().federation;
+        let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
+        let message = Draft { federation, slot, ..Draft::default() }.sign(&key).unwrap();
+        {
+            let config = nuhaven_store::Config::new(1);
+            let (mut writer, mut flusher, ..) = nuhaven_store::open(node.file_system.clone(), config).unwrap();
+            writer.append(Record::Origin(message.header().reference(), origin));
+            writer.append(Record::Message(&message));
+            writer.commit_batch();
+            flusher.flush_batches().unwrap();
+        }
+        node.start();
+        node.get(&format!("/v1/messages/{}", message.header().id())).expect_status(expected_status);
     }
 }
 
