@@ -60,3 +60,15 @@ A congested frame has about 680 bytes of names, 570 of bitmaps and 210 of hashes
   and so a simultaneous upgrade of all members, and was not built.
 
 `flood` at 3,000 nodes was stopped when a 125 GB machine ran out of memory. At 700 nodes on 190 Mbit/s, b4165aa had a p99 of 1,614 for `flood`, 1,442 for `withhold` and 1,274 for `lie`.
+
+## Result
+
+The report's figures at 5e31a12, which also has the changes of [cpu-overload.md](cpu-overload.md) and the senders' slow start. No run had a violation. Seed 2 was not used for tuning.
+
+| Seed | p50, p99, max ms | Ingress, egress ratio |
+|---|---|---|
+| 1, at 802be29 | 1,545, 2,413, 3,631 | 2.13, 3.95 |
+| 1 | 1,130, 1,790, 2,453 | 1.95, 3.63 |
+| 2 | 1,050, 1,406, 1,687 | 1.92, 3.66 |
+
+The egress ratio includes the seconds after the workload, in which throttled attackers spend their bursts, probably on a few stripes. During the workload it was about 2.7 in the runs of the first table.

@@ -240,3 +240,23 @@ The 10-minute attack at bc5d7d5 shared its machine with simulations. It had no v
 Schedules 1 to 10,000 have no violation at bc5d7d5 and at 802be29. Their slowest totality is 3.13 s.
 
 [cpu-overload.md](cpu-overload.md) has the causes of the collapses, and both rows at a later commit.
+
+## With the handling of CPU overload
+
+The same command with 10 s to drain, at c712b40 or the same engine, on machines without other load. Where a cell has three runs, the two commits alternated. The newer link emulation adds up to 5 ms less
+delay per packet, and the attackers and the harness got cheaper too. [cpu-overload.md](cpu-overload.md) has the runs next to other load, which are slower.
+
+| p99, ms | 50 x 2,000 | 300 x 100 | 300 x 100 at 0c140fe |
+|---|---|---|---|
+| `silent` | 1,482 | 1,085 | |
+| `drop` | 1,641 | 1,099 | |
+| `delay` | 1,638 | 1,410 | |
+| `equivocate` | 1,572 | 971, 934, 970 | –, –, 5,034 |
+| `withhold` | 1,909 | 1,116, 1,022, 1,062 | –, –, – |
+| `lie` | 1,737 | 1,140, 1,012, 1,023 | –, –, – |
+| `flood` | **2,077** | 1,750, 1,683, 1,778 | –, –, – |
+| `mixed` | 1,984 | 939, 949, 947 | –, –, – |
+
+No new run had a violation. In the one that missed 2 s, the wiped node needed 5.1 s, and its deliveries count from 5 s. It was not repeated.
+The 10-minute attack had a p99 of 1,267 ms, at most 172 MB and no violation. Schedules 1 to 10,000 had no violation at 5e31a12, and a slowest totality of 2.84 s.
+`bench-node` took 119, 102 and 95 µs at 0c140fe, and 110 in all three alternating runs of 5e31a12, so a small regression is not excluded.

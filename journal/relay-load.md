@@ -43,7 +43,7 @@ moved to time 0. The links allow a worst latency of about 8.5 s.
 
 Repeated votes (d9b2a88) doubled the vote bytes during the burst, and did no better on 300 real nodes, in one run each with different seeds. The last row has not had that test.
 **The defect remains**: some headers are known after 2 s and their payloads pulled after 12. Two unverified causes are that a chain's later messages fill
-its window, and that nothing pulls a missing `prev`. The cure is probably that senders start slowly, so that such a burst never enters the network.
+its window, and that nothing pulls a missing `prev`. The cure is probably that senders start slowly, so that such a burst never enters the network. [send-window.md](send-window.md#bursts-of-all-senders) has that result.
 
 ## Cost at full size
 
