@@ -68,7 +68,7 @@ impl Topology {
     /// takes fewer children, because its queue delays all of its descendants.
     pub fn get_max_child_count(&self, member: MemberId) -> usize {
         let stripe = self.get_relay_stripe(member);
-        let has_branches = self.relays[stripe].len() > MAX_SINGLE_LEVEL_RELAYS;
+        let has_branches = self.relays[stripe].len() > self.get_roots(stripe).len();
         let quarter_count = if has_branches && self.get_role(member, stripe) == Role::Root { 5 } else { 6 };
         self.stripe_count() * quarter_count / 4
     }

@@ -21,7 +21,7 @@ const RESERVED_BYTE_BURST: f64 = (16 << 20) as f64;
 /// A node catches up from its whole sample, so the pools of busy relays need not add up to more bytes per second.
 const MAX_SAMPLE_POOL_RATE: f64 = 1e9;
 /// Control replies overtake payloads. The pool closes when the transport's queue exceeds what pushes add by this much.
-const MAX_POOL_TRANSPORT_DELAY: Duration = Duration::from_millis(60);
+const POOL_DELAY_MARGIN: Duration = Duration::from_millis(50);
 const MAX_UPLINK_QUEUE_BYTES: f64 = (16 << 20) as f64;
 /// Approximate IP, UDP and transport bytes per packet.
 pub const PACKET_OVERHEAD: usize = 64;
@@ -239,7 +239,7 @@ impl Engine {
         if self.relay.children.is_empty() || !self.liveness.is_network_busy {
             pooled = pooled.max(uplink * 0.75 * cpu_factor);
         }
-        let is_allowed = (self.estimate_transport_delay() < MAX_POOL_TRANSPORT_DELAY + self.get_batch_interval() * 2
+        let is_allowed = (self.estimate_transport_delay() < self.get_max_push_transport_delay() + POOL_DELAY_MARGIN
             && self.peers.byte_pool.try_take(self.now, Rate::new(pooled, pooled / 4.0), size as f64))
             || self.peers[peer].byte_bucket.try_take(self.now, share, size as f64);
         self.counters.refused_requests += u64::from(!is_allowed);

@@ -95,9 +95,14 @@ impl Engine {
         }
     }
 
+    /// Returns the transport delay up to which pushes leave the queue.
+    pub(super) fn get_max_push_transport_delay(&self) -> Duration {
+        self.get_batch_interval() * 2 + TRANSPORT_QUEUE_MARGIN
+    }
+
     pub(super) fn poll_pushes(&mut self) {
         self.counters.expired_pushes += self.push_queue.drop_expired(self.now) as u64;
-        let max_delay = self.get_batch_interval() * 2 + TRANSPORT_QUEUE_MARGIN;
+        let max_delay = self.get_max_push_transport_delay();
         while self.estimate_transport_delay() < max_delay
             && let Some((handle, recipients)) = self.push_queue.pop()
         {

@@ -125,9 +125,9 @@ impl Engine {
         let is_needed = self.table.get(handle).is_some_and(|entry| !(entry.is_closed && is_congested));
         let Some(message) = is_needed.then(|| self.load_message(handle)).flatten() else { return };
         let stripe = self.relay.topology.get_message_stripe(message.header());
-        let roots = self.get_forwarded_roots(handle, stripe).iter().copied();
         let peers: Vec<_> = match recipients {
             Recipients::OtherRoots => {
+                let roots = self.get_forwarded_roots(handle, stripe).iter().copied();
                 roots.filter(|&root| self.now >= self.peers[root].forwarding_paused_until).collect()
             }
             Recipients::Children => self.relay.iter_children(stripe).collect(),
