@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use nuhaven_proto::engine::{Engine, Event, PublishError, Published};
+use nuhaven_proto::engine::{Engine, Event, PublishError, PublishState, Published};
 use nuhaven_proto::message::{Content, Header};
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
@@ -109,7 +109,9 @@ impl Client {
         for mut request in std::mem::take(&mut self.waiting) {
             request.content = request.content.or_else(|| self.create_content(environment, request.publication));
             match request.content.clone().map(&mut publish) {
-                Some(Ok(published)) => drop(self.pending.insert(published.reference.id, (request, published))),
+                Some(Ok(published)) if published.state != PublishState::Restored => {
+                    self.pending.insert(published.reference.id, (request, published));
+                }
                 None => self.waiting.push(request),
                 Some(Err(
                     error @ (PublishError::Invalid(_) | PublishError::Equivocated | PublishError::KeyReused(_)),
@@ -117,7 +119,7 @@ impl Client {
                     let (node, index) = (self.history.node, request.publication);
                     violations.add(Promise::Liveness, format_args!("node {node} refused publication {index}: {error}"));
                 }
-                Some(Err(_)) => {
+                Some(_) => {
                     self.retry_at = Some(now + RETRY_INTERVAL);
                     self.waiting.push(request);
                 }
@@ -144,7 +146,8 @@ impl Client {
 
     /// Confirms the retries whose idempotency key named a delivered message, once that delivery is durable.
     pub fn confirm_retries(&mut self, at: Duration, engine: &Engine) {
-        let is_saved = |published: &Published| published.is_delivered && published.batch <= engine.durable_batch();
+        let is_saved =
+            |published: &Published| published.state == PublishState::Saved && published.batch <= engine.durable_batch();
         for (id, (request, _)) in self.pending.extract_if(.., |_, (_, published)| is_saved(published)) {
             self.history.record_confirmation(at, request.publication, id);
         }

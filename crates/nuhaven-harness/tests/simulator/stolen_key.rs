@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot};
 use nuhaven_harness::simulator::Action;
+use nuhaven_proto::engine::PublishState;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 
@@ -105,7 +106,7 @@ fn forged_message_that_recovery_pulls_from_peers_is_not_signed_again() {
     apply_operations(&mut attack, &[Restart]);
     assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT + 1);
     let (engine, reference) = (attack.simulation.get_engine(OWNER), forged.header().reference());
-    assert_eq!((engine.find_pending(reference.id), engine.is_from_client(reference)), (Some(reference), false));
+    assert_eq!(engine.find_pending(reference.id), Some((reference, PublishState::Restored)));
     assert_rotation_delivers_only_publications(attack);
 }
 

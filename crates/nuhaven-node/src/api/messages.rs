@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use nuhaven_client::types::{self, MessageState, NodeState, Receipt};
-use nuhaven_proto::engine::PublishError;
+use nuhaven_proto::engine::{PublishError, PublishState};
 use nuhaven_proto::message::{Content, MAX_PAYLOAD_SIZE};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_store::{Cursor, Delivery};
@@ -141,20 +141,16 @@ async fn respond_with_delivery(
     if let Some((cursor, delivery)) = read_delivery().await? {
         return Ok(create_response(cursor, delivery));
     }
-    let call = api.handle.call(move |event_loop| {
-        let pending = event_loop.engine().find_pending(id);
-        let is_restored = pending.is_some_and(|reference| !event_loop.engine().is_from_client(reference));
-        (pending.filter(|_| !is_restored), is_restored || event_loop.get_state() == NodeState::Recovering)
-    });
-    let (pending, is_recovering) = call.await?;
+    let (pending, state) =
+        api.handle.call(move |event_loop| (event_loop.engine().find_pending(id), event_loop.get_state())).await?;
     // The message may have been delivered between the first read and the engine's answer.
     if let Some((cursor, delivery)) = read_delivery().await? {
         Ok(create_response(cursor, delivery))
-    } else if let Some(reference) = pending {
+    } else if let Some((reference, PublishState::Pending)) = pending {
         Ok(create_receipt(api, reference, MessageState::Pending))
     } else if let Some(error) = api.handle.get_storage_error() {
         Err(ApiError::from_storage_error(error))
-    } else if is_recovering {
+    } else if pending.is_some() || state == NodeState::Recovering {
         Err(ApiError::new(503, "recovering", format!("the node is recovering and does not yet hold message {id}")))
     } else {
         Err(ApiError::new(404, "unknown_message", format!("message {id} is not delivered at this node, or is pruned")))

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use nuhaven_client::types::MessageState;
-use nuhaven_proto::engine::{PublishError, Published};
+use nuhaven_proto::engine::{PublishError, PublishState, Published};
 use nuhaven_proto::types::{MessageId, MessageRef};
 use tokio::sync::oneshot;
 
@@ -36,7 +36,7 @@ struct Waiter {
 
 impl Waiters {
     pub fn insert(&mut self, published: Published, deadline: Duration, reply: oneshot::Sender<PublishOutcome>) {
-        let deadline = if published.is_delivered { Duration::ZERO } else { deadline };
+        let deadline = if published.state == PublishState::Saved { Duration::ZERO } else { deadline };
         self.next_scan = self.next_scan.min(deadline);
         self.by_id.entry(published.reference.id).or_default().push(Waiter { published, deadline, reply });
     }
@@ -82,10 +82,12 @@ impl Waiters {
     fn answer_if(&mut self, durable_batch: u64, predicate: impl Fn(&mut Waiter) -> bool) {
         self.by_id.retain(|_, waiters| {
             for Waiter { published, reply, .. } in waiters.extract_if(.., &predicate) {
-                let state = if published.is_delivered { MessageState::Saved } else { MessageState::Pending };
-                let is_durable = published.batch <= durable_batch;
-                let accepted = PublishOutcome::Accepted(published.reference, state);
-                let _ = reply.send(if is_durable { accepted } else { PublishOutcome::Unknown });
+                let _ = reply.send(match published.state {
+                    PublishState::Restored => PublishOutcome::Refused(PublishError::Recovering),
+                    _ if published.batch > durable_batch => PublishOutcome::Unknown,
+                    PublishState::Pending => PublishOutcome::Accepted(published.reference, MessageState::Pending),
+                    PublishState::Saved => PublishOutcome::Accepted(published.reference, MessageState::Saved),
+                });
             }
             !waiters.is_empty()
         });
@@ -100,7 +102,7 @@ mod tests {
 
     fn create_published(batch: u64) -> Published {
         let reference = MessageRef { id: MessageId([batch as u8; 32]), ..Default::default() };
-        Published { reference, batch, is_delivered: false }
+        Published { reference, batch, state: PublishState::Pending }
     }
 
     fn insert_waiter(waiters: &mut Waiters, published: Published) -> oneshot::Receiver<PublishOutcome> {
@@ -111,14 +113,16 @@ mod tests {
 
     #[test]
     fn confirms_nothing_before_its_batch_is_durable() {
-        for (is_delivered, state) in [(false, MessageState::Pending), (true, MessageState::Saved)] {
-            let (mut waiters, published) = (Waiters::default(), Published { is_delivered, ..create_published(5) });
+        for (state, expected) in
+            [(PublishState::Pending, MessageState::Pending), (PublishState::Saved, MessageState::Saved)]
+        {
+            let (mut waiters, published) = (Waiters::default(), Published { state, ..create_published(5) });
             let mut receiver = insert_waiter(&mut waiters, published);
             waiters.handle_timeouts(DEADLINE, 4);
             assert!(receiver.try_recv().is_err());
             assert!(waiters.next_deadline() > Some(DEADLINE));
             waiters.handle_timeouts(DEADLINE, 5);
-            assert_eq!(receiver.try_recv(), Ok(PublishOutcome::Accepted(published.reference, state)));
+            assert_eq!(receiver.try_recv(), Ok(PublishOutcome::Accepted(published.reference, expected)));
         }
     }
 

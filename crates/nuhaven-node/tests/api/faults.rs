@@ -2,9 +2,9 @@
 
 use nuhaven_client::types::{Checkpoint, EvidenceList, LogEnd, Receipt, Status, StreamLine};
 use nuhaven_node::files::{read_key, read_roster};
-use nuhaven_proto::message::{Draft, Evidence};
+use nuhaven_proto::message::{Content, Draft, Evidence};
 use nuhaven_proto::storage::{Origin, Record, Storage};
-use nuhaven_proto::types::{MemberId, Seq, Slot};
+use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem};
 
 use crate::network::{Network, RequestExt, UNKNOWN_ID};
@@ -144,7 +144,8 @@ fn own_message_restored_from_peers_is_not_reported_as_pending() {
         let key = read_key(&node.config.key_file).unwrap();
         let federation = read_roster(&node.config.roster_file).unwrap().roster().federation;
         let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
-        let message = Draft { federation, slot, ..Draft::default() }.sign(&key).unwrap();
+        let content = Content { key_hash: KeyHash::from_key(b"key"), ..Content::default() };
+        let message = Draft { federation, slot, content, ..Draft::default() }.sign(&key).unwrap();
         {
             let config = nuhaven_store::Config::new(1);
             let (mut writer, mut flusher, ..) = nuhaven_store::open(node.file_system.clone(), config).unwrap();
@@ -154,7 +155,15 @@ fn own_message_restored_from_peers_is_not_reported_as_pending() {
             flusher.flush_batches().unwrap();
         }
         node.start();
-        node.get(&format!("/v1/messages/{}", message.header().id())).expect_status(expected_status);
+        let path = format!("/v1/messages/{}", message.header().id());
+        node.get(&path).expect_status(expected_status);
+        node.post("/v1/messages?timeout_ms=0").header("idempotency-key", "key").expect_status(expected_status);
+        node.get(&path).expect_status(expected_status);
+
+        let request = node.post("/v1/messages?timeout_ms=50000").header("idempotency-key", "key");
+        let publisher = std::thread::spawn(|| request.expect_json::<Receipt>(201));
+        network.start_stopped_nodes();
+        assert_eq!(publisher.join().unwrap().id, message.header().id().to_string());
     }
 }
 

@@ -90,9 +90,17 @@ pub struct Published {
     pub reference: MessageRef,
     /// Nothing may be confirmed to the client until `Engine::durable_batch` reaches this number.
     pub batch: u64,
-    /// True if the idempotency key named a message that is saved once `batch` is durable. Otherwise the message is
-    /// pending once `batch` is durable, and saved at its [`Event::Delivered`].
-    pub is_delivered: bool,
+    pub state: PublishState,
+}
+
+/// What a client may be told about a message of this node. Every message is saved at its [`Event::Delivered`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PublishState {
+    Pending,
+    /// Undelivered and supplied by a peer. It may have been confirmed as saved before a disk loss, so a client gets
+    /// [`PublishError::Recovering`] instead of "pending".
+    Restored,
+    Saved,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

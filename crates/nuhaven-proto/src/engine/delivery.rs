@@ -2,7 +2,7 @@
 
 use super::table::Versions;
 use super::tally::Handle;
-use super::{Engine, Event, Published};
+use super::{Engine, Event, PublishState, Published};
 use crate::message::Header;
 use crate::storage::{DeliveryNotes, Gap, Record};
 use crate::types::{Slot, Votes};
@@ -45,7 +45,7 @@ impl Engine {
         };
         self.storage.append(Record::Delivery(&header, &notes));
         if let Some(reference) = original.filter(|_| slot.sender == self.member_id) {
-            let new = Published { reference, batch: self.commits.request_batch(), is_delivered: true };
+            let new = Published { reference, batch: self.commits.request_batch(), state: PublishState::Saved };
             self.output.events.push(Event::Replaced { old: header.id(), new });
         }
         if !self.table[handle].is_backlog && !self.is_recovering() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::cache::ENTRY_OVERHEAD;
 use super::tally::Handle;
-use super::{Engine, Event, Published};
+use super::{Engine, Event, PublishState, Published};
 use crate::message::Header;
 use crate::storage::{Origin, Record};
 use crate::types::{KeyHash, MessageId, MessageRef, Seq, Slot};
@@ -68,7 +68,7 @@ impl Outbox {
         }
     }
 
-    pub fn set_batch(&mut self, seq: Seq, batch: u64) {
+    fn set_batch(&mut self, seq: Seq, batch: u64) {
         self.messages.entry(seq).and_modify(|pending| pending.batch = batch);
     }
 
@@ -204,19 +204,28 @@ impl Engine {
         damaged.is_empty()
     }
 
-    /// Returns whether a client of this log published the own message `reference`. Any other came from peers, and may
-    /// have been confirmed as saved before a disk loss.
-    pub fn is_from_client(&self, reference: MessageRef) -> bool {
-        self.table.find(reference).is_some_and(|handle| self.table[handle].origin == Some(Origin::Client))
+    /// Returns the state of the own message `reference` until its delivery is durable.
+    pub(super) fn get_undelivered_state(&self, reference: MessageRef) -> PublishState {
+        let origin = self.table.find(reference).and_then(|handle| self.table[handle].origin);
+        if origin == Some(Origin::Client) { PublishState::Pending } else { PublishState::Restored }
+    }
+
+    /// Makes the restored message `reference` the replacement of a client's message with the same content.
+    fn adopt_restored(&mut self, reference: MessageRef) -> Option<Published> {
+        let handle = self.table.find(reference)?;
+        self.storage.append(Record::Origin(reference, *self.table[handle].origin.insert(Origin::Client)));
+        let batch = self.commits.request_batch();
+        self.outbox.set_batch(reference.slot.seq, batch);
+        Some(Published { reference, batch, state: PublishState::Pending })
     }
 
     fn replace_orphan(&mut self, reference: MessageRef, key_hash: KeyHash) -> Option<Published> {
         let copy = self.find_published(key_hash);
-        if copy.is_some_and(|copy| copy.is_delivered || self.is_from_client(copy.reference)) {
+        if copy.is_some_and(|copy| copy.state != PublishState::Restored) {
             return copy;
         }
         let handle = self.table.find(reference).filter(|&handle| !self.table[handle].is_decided)?;
-        if !self.is_from_client(reference) {
+        if self.get_undelivered_state(reference) == PublishState::Restored {
             tracing::warn!(id = %reference.id, "not signing a message again that was lost with a disk or signed with a stolen key");
             return None;
         }
@@ -224,7 +233,8 @@ impl Engine {
             tracing::error!(id = %reference.id, "every copy of a pending message is damaged; publish it again");
             return None;
         };
-        copy.and_then(|copy| self.adopt_published(copy, &content).ok()).or_else(|| {
+        let copy = copy.filter(|copy| self.check_content(copy.reference, &content).is_ok());
+        copy.and_then(|copy| self.adopt_restored(copy.reference)).or_else(|| {
             self.sign_message(content)
                 .inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again"))
                 .ok()

@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::budget::get_quota_rates;
 use super::rate::Bucket;
 use super::table::Body;
-use super::{Engine, PublishError, Published};
+use super::{Engine, PublishError, PublishState, Published};
 use crate::message::{Content, Draft, Header};
 use crate::storage::{Origin, Record};
 use crate::types::{KeyHash, MemberId, MessageRef, Now, Seq, Slot};
@@ -60,7 +60,7 @@ impl Engine {
         content.check_limits()?;
         self.check_outbox();
         if let Some(published) = self.find_published(content.key_hash) {
-            return self.adopt_published(published, &content);
+            return self.check_content(published.reference, &content).map(|()| published);
         }
         self.check_signing_key()?;
         if self.is_recovering() {
@@ -78,27 +78,13 @@ impl Engine {
         self.sign_message(content)
     }
 
-    /// Lets `published` answer a client's request for `content`, if it has that content.
-    pub(super) fn adopt_published(
-        &mut self,
-        mut published: Published,
-        content: &Content,
-    ) -> Result<Published, PublishError> {
-        let original = self.storage.read_message(published.reference).ok_or(PublishError::Recovering)?;
+    /// Checks that the stored message `reference` has `content`.
+    pub(super) fn check_content(&mut self, reference: MessageRef, content: &Content) -> Result<(), PublishError> {
+        let original = self.storage.read_message(reference).ok_or(PublishError::Recovering)?;
         let is_same = original.payload() == content.payload
             && original.header().content_type() == content.content_type
             && original.header().links().map(|link| link.id).eq(content.links.iter().map(|link| link.id));
-        if !is_same {
-            return Err(PublishError::KeyReused(published.reference.id));
-        }
-        if let Some(handle) = self.table.find(published.reference).filter(|_| !published.is_delivered)
-            && self.table[handle].origin.replace(Origin::Client) != Some(Origin::Client)
-        {
-            self.storage.append(Record::Origin(published.reference, Origin::Client));
-            published.batch = self.commits.request_batch();
-            self.outbox.set_batch(published.reference.slot.seq, published.batch);
-        }
-        Ok(published)
+        if is_same { Ok(()) } else { Err(PublishError::KeyReused(reference.id)) }
     }
 
     fn create_outbox_error(&self) -> PublishError {
@@ -112,10 +98,11 @@ impl Engine {
 
     pub(super) fn find_published(&mut self, key_hash: KeyHash) -> Option<Published> {
         if let Some(reference) = self.storage.find_by_key(self.member_id, key_hash) {
-            return Some(Published { reference, batch: self.commits.request_batch(), is_delivered: true });
+            return Some(Published { reference, batch: self.commits.request_batch(), state: PublishState::Saved });
         }
         let pending = self.outbox.find_by_key(key_hash)?;
-        Some(Published { reference: pending.header.reference(), batch: pending.batch, is_delivered: false })
+        let reference = pending.header.reference();
+        Some(Published { reference, batch: pending.batch, state: self.get_undelivered_state(reference) })
     }
 
     pub(super) fn check_signing_key(&self) -> Result<(), PublishError> {
@@ -178,7 +165,7 @@ impl Engine {
         self.outbox.insert(header, batch);
         self.signer.tail = Some(reference);
         self.counters.published_messages += 1;
-        Ok(Published { reference, batch, is_delivered: false })
+        Ok(Published { reference, batch, state: PublishState::Pending })
     }
 
     /// A slot above this process's last message is signed only if the key is stolen.

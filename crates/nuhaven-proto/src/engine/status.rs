@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Engine, NodeState, PeerStatus, Status};
+use super::{Engine, NodeState, PeerStatus, PublishState, Status};
 use crate::roster::RosterHistory;
 use crate::types::{MemberId, MessageId, MessageRef};
 
@@ -25,12 +25,12 @@ impl Engine {
     }
 
     /// Returns this node's own message with this id, unless its delivery is durable.
-    pub fn find_pending(&self, id: MessageId) -> Option<MessageRef> {
+    pub fn find_pending(&self, id: MessageId) -> Option<(MessageRef, PublishState)> {
         // A recovering node delivers again what it confirmed as saved before it lost its disk.
         let find_unsynced =
             || self.commits.unsynced_deliveries().find(|header| header.id() == id && !self.is_recovering());
         let reference = self.outbox.find_by_id(id).or_else(find_unsynced)?.reference();
-        (reference.slot.sender == self.member_id).then_some(reference)
+        (reference.slot.sender == self.member_id).then(|| (reference, self.get_undelivered_state(reference)))
     }
 
     pub fn state(&self) -> NodeState {
