@@ -47,6 +47,8 @@ pub enum Record<'a> {
     Message(&'a Message),
     /// A second copy of an open message, which replaces the first if that is damaged.
     Mirror(&'a Message),
+    /// A client's pending message whose slot goes to another version. It stays open as [`to_displaced_reference`].
+    Displaced(&'a Message),
     /// Releases an open message and the echo vote for it. Ready and commit votes stay.
     Discard(MessageRef),
     /// Adds to this node's votes for a version. Votes are exempt from retention until the slot is delivered.
@@ -63,9 +65,14 @@ pub enum Record<'a> {
     Roster(&'a Bytes),
     /// The first sequence number of an incarnation that this node opened. The last one is kept forever.
     Incarnation(Seq),
-    /// Precedes the other records of a version with this node as its sender, unless this node signs it. It is released
-    /// like the echo vote. [`Origin::Client`] overrides [`Origin::Peer`].
+    /// Precedes the other records of a version with this node as its sender, unless this node signs it, or follows its
+    /// replacement. It is released like the echo vote. [`Origin::Client`] overrides [`Origin::Peer`].
     Origin(MessageRef, Origin),
+}
+
+/// Returns the reference that reads and discards a [`Record::Displaced`]. No roster has version 0, so no delivery closes it.
+pub fn to_displaced_reference(MessageRef { slot, id }: MessageRef) -> MessageRef {
+    MessageRef { slot: Slot { seq: Seq::new(0, slot.seq.incarnation(), slot.index()), ..slot }, id }
 }
 
 /// How a node obtained an undelivered message that names it as the sender.
@@ -73,7 +80,7 @@ pub enum Record<'a> {
 pub enum Origin {
     /// One of its clients published it.
     Client,
-    /// It was signed before a disk loss, or with a stolen key.
+    /// It must not be signed again: it predates a disk loss, is signed with a stolen key, or has a replacement.
     Peer,
 }
 
@@ -101,6 +108,8 @@ pub struct Recovered {
     pub frontier: Frontier,
     /// Headers of the open messages.
     pub messages: Vec<Header>,
+    /// Headers of the messages of [`Record::Displaced`].
+    pub displaced_messages: Vec<Header>,
     /// This node's votes in undelivered slots.
     pub votes: Vec<(MessageRef, Votes)>,
     pub origins: BTreeMap<MessageRef, Origin>,

@@ -99,15 +99,19 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
         for ((reference, _), loaded) in requests.iter().zip(shared.load_messages(requests, true)) {
             if let Some(loaded) = loaded {
-                recovered.messages.push(loaded.header().to_detached());
+                let is_displaced = loaded.header().slot() != reference.slot;
+                let headers = if is_displaced { &mut recovered.displaced_messages } else { &mut recovered.messages };
+                headers.push(loaded.header().to_detached());
             } else {
                 tracing::warn!(id = %reference.id, "discarding a damaged undelivered message");
                 shared.state.write().log.open_versions.discard_message(*reference, Votes::NONE);
             }
         }
     }
-    recovered.messages.sort_by_cached_key(Header::reference);
-    recovered.messages.dedup_by_key(|header| header.id());
+    for headers in [&mut recovered.messages, &mut recovered.displaced_messages] {
+        headers.sort_by_cached_key(Header::reference);
+        headers.dedup_by_key(|header| header.id());
+    }
 
     let state = shared.state.read();
     recovered.frontier = state.log.frontier.clone();

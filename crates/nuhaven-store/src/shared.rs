@@ -9,6 +9,7 @@ use std::sync::{OnceLock, atomic::AtomicU64};
 
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
+use nuhaven_proto::storage::to_displaced_reference;
 use nuhaven_proto::types::MessageRef;
 use parking_lot::{Condvar, Mutex, RwLock};
 
@@ -230,8 +231,10 @@ impl Shared {
             for (&(_, location, index), [checksums, bytes]) in group.iter().zip(parts.as_chunks::<2>().0) {
                 if location.is_intact(checksums, bytes, with_payload) {
                     let references = [requests[index].0, to_mirror_reference(requests[index].0)];
-                    results[index] = decode_message(bytes.clone(), with_payload)
-                        .filter(|loaded| references.contains(&loaded.header().reference()));
+                    results[index] = decode_message(bytes.clone(), with_payload).filter(|loaded| {
+                        let reference = loaded.header().reference();
+                        references.contains(&reference) || references.contains(&to_displaced_reference(reference))
+                    });
                 }
             }
         }

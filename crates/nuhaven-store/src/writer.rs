@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
-use nuhaven_proto::storage::{Gap, Origin, Record, Storage};
+use nuhaven_proto::storage::{Gap, Origin, Record, Storage, to_displaced_reference};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
@@ -111,8 +111,13 @@ impl Writer {
     fn restore_from_mirror(&mut self, reference: MessageRef) -> Option<Message> {
         let message = self.read_open_message(to_mirror_reference(reference))?;
         tracing::warn!(id = %reference.id, "restoring a damaged undelivered message from its second copy");
-        self.append(Record::Message(&message));
+        self.append_message(reference, &message);
         Some(message)
+    }
+
+    fn append_message(&mut self, reference: MessageRef, message: &Message) {
+        self.overlay.messages.insert(reference, (self.batch, Some(message.clone())));
+        self.operations.push_back(Operation::Message(reference, message.clone()));
     }
 
     fn read_delivered_message(&self, reference: MessageRef) -> Option<Message> {
@@ -134,15 +139,20 @@ impl Writer {
 impl Storage for Writer {
     fn append(&mut self, record: Record<'_>) {
         let (overlay, batch) = (&mut self.overlay, self.batch);
-        if let Record::Message(message) | Record::Repair(message) = record {
-            overlay.messages.insert(message.header().reference(), (batch, Some(message.clone())));
-        }
-        self.operations.push_back(match record {
-            Record::Message(message) => Operation::Message(message.header().reference(), message.clone()),
+        let operation = match record {
+            Record::Message(message) => return self.append_message(message.header().reference(), message),
+            Record::Displaced(message) => {
+                let reference = to_displaced_reference(message.header().reference());
+                self.append_message(reference, message);
+                Operation::Message(to_mirror_reference(reference), message.clone())
+            }
             Record::Mirror(message) => {
                 Operation::Message(to_mirror_reference(message.header().reference()), message.clone())
             }
-            Record::Repair(message) => Operation::Repair(message.clone()),
+            Record::Repair(message) => {
+                overlay.messages.insert(message.header().reference(), (batch, Some(message.clone())));
+                Operation::Repair(message.clone())
+            }
             Record::Discard(reference) if overlay.deliveries.contains_key(&reference.slot) => return,
             Record::Discard(reference) => {
                 overlay.messages.insert(reference, (batch, None));
@@ -172,7 +182,8 @@ impl Storage for Writer {
             }
             Record::Roster(bytes) => Operation::Record(LogRecord::Permanent(PermanentRecord::Roster(bytes.clone()))),
             Record::Incarnation(seq) => Operation::Record(LogRecord::Incarnation(seq)),
-        });
+        };
+        self.operations.push_back(operation);
     }
 
     fn commit_batch(&mut self) -> u64 {

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot};
+use nuhaven_harness::scenario::format_content_type;
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::engine::PublishState;
 use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
 
 use crate::byzantine::{Attack, is_vote_packet};
-use crate::support::{Script, SimulationExt};
+use crate::support::{HONEST, Script, SimulationExt};
 
 const OWNER: usize = 0;
 const PENDING_COUNT: usize = 4;
@@ -28,12 +29,17 @@ fn start_without_votes(pending_at_ms: u64) -> Attack {
 
 /// Signs a successor of the saved message with the key of [`OWNER`], in the slot that `get_slot` derives from its `prev`.
 fn sign_with_stolen_key(attack: &Attack, get_slot: fn(Slot) -> Slot) -> Message {
-    let saved = attack.simulation.list_deliveries(OWNER).remove(0);
+    sign_after_delivery(attack, OWNER, get_slot, KeyHash::default())
+}
+
+/// The `prev` of the result is the last delivery at `node`.
+fn sign_after_delivery(attack: &Attack, node: usize, get_slot: fn(Slot) -> Slot, key_hash: KeyHash) -> Message {
+    let saved = attack.simulation.list_deliveries(node).pop().unwrap();
     let draft = Draft {
         federation: attack.simulation.roster().roster().federation,
         slot: get_slot(saved.slot),
         prev: Some(MessageRef { slot: saved.slot, id: saved.id }),
-        content: Content { payload: "forged".into(), ..Content::default() },
+        content: Content { payload: "forged".into(), key_hash, ..Content::default() },
         ..Draft::default()
     };
     draft.sign(&attack.simulation.scenario().derive_key(OWNER)).unwrap()
@@ -118,4 +124,73 @@ fn lost_message_that_a_client_publishes_again_is_signed_again() {
     let status = attack.simulation.get_engine(OWNER).get_status();
     assert_eq!((status.outbox_messages, status.counters.published_messages), (PENDING_COUNT, 0));
     assert_rotation_delivers_only_publications(attack);
+}
+
+/// The other nodes deliver forged messages with `key_hashes` in the first slots of the pending ones.
+fn displace_pending_messages(key_hashes: [KeyHash; 2]) -> Attack {
+    let mut attack = start_without_votes(1000);
+    attack.drop_packets(|packet| [packet.sender, packet.receiver].contains(&MemberId(OWNER as u16)));
+    attack.wait_for_votes();
+    for key_hash in key_hashes {
+        let forged = sign_after_delivery(&attack, 1, get_next_slot, key_hash);
+        attack.offer_message(&forged, HONEST.skip(1));
+        assert_eq!(attack.count_deliveries(&forged), HONEST.len() - 1);
+    }
+    attack.simulation.set_packet_filter(None);
+    attack
+}
+
+/// The client retries only its even publications after a restart, so the odd ones depend on the node alone.
+fn assert_rotation_delivers_displaced_messages_once(mut attack: Attack) {
+    attack.simulation.apply_action(&Action::RotateKey { node: OWNER });
+    attack.simulation.apply_action(&Action::SpreadRoster);
+    attack.simulation.run_for(Duration::from_secs(10));
+    apply_operations(&mut attack, &[Kill, Restart]);
+    for node in HONEST {
+        let publications =
+            Vec::from_iter(attack.simulation.list_deliveries(node).iter().map(|version| version.publication));
+        assert_eq!(publications, [Some(0), None, None, Some(1), Some(2), Some(3), Some(4)], "node {node}");
+    }
+    attack.simulation.run_for(Duration::from_secs(35));
+    assert_eq!(attack.simulation.get_reader(OWNER).get_statistics().open_message_count, 0);
+}
+
+#[test]
+fn displaced_messages_stay_pending_until_a_new_key_signs_them() {
+    let mut attack = displace_pending_messages([KeyHash([1; 16]), KeyHash([2; 16])]);
+    for operations in [&[][..], &[Kill, Restart]] {
+        apply_operations(&mut attack, operations);
+        assert_eq!(attack.simulation.list_deliveries(OWNER).len(), 3);
+        assert_eq!(attack.simulation.get_engine(OWNER).get_status().outbox_messages, PENDING_COUNT);
+    }
+    assert_rotation_delivers_displaced_messages_once(attack);
+}
+
+#[test]
+fn messages_displaced_during_recovery_are_signed_again() {
+    assert_rotation_delivers_displaced_messages_once(displace_pending_messages([KeyHash([1; 16]), KeyHash([2; 16])]));
+}
+
+#[test]
+fn forged_message_with_a_copied_idempotency_key_replaces_no_pending_one() {
+    let key_hashes = [1, 3].map(|publication| KeyHash::from_key(format_content_type(publication).as_bytes()));
+    assert_rotation_delivers_displaced_messages_once(displace_pending_messages(key_hashes));
+}
+
+#[test]
+fn message_is_not_signed_a_third_time_after_its_replacement_is_pruned() {
+    let script = Script::new().with_load(1000..1200, OWNER..OWNER + 1).with_load(6000..9000, 1..4);
+    let mut simulation = script.with_retention(3000).start();
+    simulation.set_packet_filter(Some(Box::new(|packet| packet.sender.index() != OWNER)));
+    simulation.apply_at(1500, Action::RotateKey { node: OWNER });
+    simulation.apply_action(&Action::SpreadRoster);
+    simulation.set_packet_filter(None);
+    simulation.run_until_ms(15_000);
+    let replacement = simulation.list_deliveries(OWNER).remove(0);
+    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, 4);
+    assert_eq!(simulation.get_reader(OWNER).find_by_id(replacement.id).unwrap(), None);
+    [Kill, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(15_000, operation, [OWNER]));
+    simulation.run_until_ms(20_000);
+    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, 0);
+    simulation.assert_all_delivered();
 }

@@ -5,7 +5,7 @@ use super::tally::Handle;
 use super::{Engine, Event, PublishState, Published};
 use crate::message::Header;
 use crate::storage::{DeliveryNotes, Gap, Record};
-use crate::types::{Slot, Votes};
+use crate::types::{MessageRef, Slot, Votes};
 
 impl Engine {
     pub(super) fn advance_decided(&mut self, handle: Handle) {
@@ -43,6 +43,7 @@ impl Engine {
             duplicate_of: original.map(|reference| reference.id),
             unverified_links,
         };
+        self.retain_displaced_message(header.reference());
         self.storage.append(Record::Delivery(&header, &notes));
         if let Some(reference) = original.filter(|_| slot.sender == self.member_id) {
             let new = Published { reference, batch: self.commits.request_batch(), state: PublishState::Saved };
@@ -70,6 +71,9 @@ impl Engine {
     pub(super) fn skip_history(&mut self, gap: Gap) {
         let first = gap.last.with_index(gap.first_index);
         tracing::warn!(?first, last = ?gap.last, "skipping history that no peer retains");
+        if let Some(id) = gap.last_id {
+            self.retain_displaced_message(MessageRef { slot: gap.last, id });
+        }
         self.storage.append(Record::Gap(gap));
         self.frontier.advance(gap.last, gap.last_id, None);
         self.summaries.record_advance(&self.frontier, gap.last);

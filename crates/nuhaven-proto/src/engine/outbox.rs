@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use super::cache::ENTRY_OVERHEAD;
 use super::tally::Handle;
-use super::{Engine, Event, PublishState, Published};
-use crate::message::Header;
-use crate::storage::{Origin, Record};
-use crate::types::{KeyHash, MessageId, MessageRef, Seq, Slot};
+use super::{Engine, Event, PublishError, PublishState, Published};
+use crate::message::{Header, Message};
+use crate::storage::{Origin, Record, to_displaced_reference};
+use crate::types::{KeyHash, MessageId, MessageRef, Seq};
 
 /// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
 /// log record is damaged.
@@ -24,6 +24,15 @@ pub struct Pending {
     pub batch: u64,
     /// When this process first sent it.
     injected_at: Option<Duration>,
+    /// Another holder of the key got its version of the slot delivered.
+    is_displaced: bool,
+}
+
+/// A message that has left the outbox because it cannot be echoed.
+struct Orphan {
+    header: Header,
+    stored_reference: MessageRef,
+    state: PublishState,
 }
 
 #[derive(Default)]
@@ -49,16 +58,36 @@ impl Outbox {
 
     pub fn insert(&mut self, header: Header, batch: u64) {
         let seq = header.slot().seq;
-        self.remove_range(seq, seq);
+        self.remove(seq);
         let latest = self.by_key.entry(header.key_hash()).or_default();
         *latest = seq.max(*latest);
         self.by_id.insert(header.id(), seq);
         self.byte_count += header.message_size();
-        self.messages.insert(seq, Pending { header, batch, injected_at: None });
+        self.messages.insert(seq, Pending { header, batch, injected_at: None, is_displaced: false });
     }
 
-    fn remove_range(&mut self, first: Seq, last: Seq) {
-        for (seq, Pending { header, injected_at, .. }) in self.messages.extract_if(first..=last, |_, _| true) {
+    pub fn insert_displaced(&mut self, header: Header, batch: u64) {
+        let seq = header.slot().seq;
+        self.insert(header, batch);
+        self.messages.entry(seq).and_modify(|pending| pending.is_displaced = true);
+    }
+
+    fn is_displaced(&self, MessageRef { slot, id }: MessageRef) -> bool {
+        self.messages.get(&slot.seq).is_some_and(|pending| pending.is_displaced && pending.header.id() == id)
+    }
+
+    /// Returns the reference under which the log holds the own message `reference`.
+    pub fn get_stored_reference(&self, reference: MessageRef) -> MessageRef {
+        if self.is_displaced(reference) { to_displaced_reference(reference) } else { reference }
+    }
+
+    fn remove(&mut self, seq: Seq) {
+        self.remove_if(seq, seq, |_| true);
+    }
+
+    fn remove_if(&mut self, first: Seq, last: Seq, predicate: impl Fn(&Pending) -> bool) {
+        let removed = self.messages.extract_if(first..=last, |_, pending| predicate(pending));
+        for (seq, Pending { header, injected_at, .. }) in removed {
             if self.by_key.get(&header.key_hash()) == Some(&seq) {
                 self.by_key.remove(&header.key_hash());
             }
@@ -119,14 +148,30 @@ impl Engine {
         if let Some(Pending { header, injected_at: Some(injected_at), .. }) = self.outbox.messages.get(&last) {
             self.grow_send_window(get_cache_size(header), self.now - *injected_at);
         }
-        if let Some(id) = self.outbox.messages.get(&last).map(|pending| pending.header.id())
-            && self
-                .get_delivered_id(Slot { sender: self.member_id, seq: last })
-                .is_some_and(|delivered| delivered != id)
+        self.outbox.remove_if(first, last, |pending| !pending.is_displaced);
+    }
+
+    /// Keeps a client's other message in the slot of `delivered` pending. Must precede the record that closes the slot.
+    pub(super) fn retain_displaced_message(&mut self, delivered: MessageRef) {
+        if delivered.slot.sender == self.member_id
+            && let Some(Pending { header, is_displaced: false, .. }) = self.outbox.messages.get(&delivered.slot.seq)
+            && header.id() != delivered.id
+            && self.get_undelivered_state(header.reference()) == PublishState::Pending
+            && let Some(message) = self.read_pending_message(header.reference())
         {
-            tracing::error!(%id, "another holder of this key has used the slot of a pending message; publish it again");
+            let header = message.header().to_detached();
+            tracing::warn!(id = %header.id(), "another holder of this key has used the slot of a pending message; rotate the key");
+            self.storage.append(Record::Displaced(&message));
+            self.commits.record_message(&message);
+            self.outbox.insert_displaced(header, self.commits.request_batch());
         }
-        self.outbox.remove_range(first, last);
+    }
+
+    fn read_pending_message(&mut self, stored_reference: MessageRef) -> Option<Message> {
+        self.storage.read_message(stored_reference).or_else(|| {
+            tracing::error!(id = %stored_reference.id, "every copy of a pending message is damaged; publish it again");
+            None
+        })
     }
 
     pub(super) fn reinject_outbox(&mut self) {
@@ -182,16 +227,26 @@ impl Engine {
         let is_kept = |header: &Header| {
             is_chain_echoable && chain.binary_search_by(|kept| header.slot().cmp(&kept.slot())).is_ok()
         };
-        let orphans: Vec<_> = self.outbox.headers().filter(|header| !is_kept(header)).cloned().collect();
+        let to_orphan = |header: &Header| Orphan {
+            header: header.clone(),
+            stored_reference: self.outbox.get_stored_reference(header.reference()),
+            state: self.get_undelivered_state(header.reference()),
+        };
+        let orphans: Vec<_> = self.outbox.headers().filter(|header| !is_kept(header)).map(to_orphan).collect();
         for orphan in &orphans {
-            self.outbox.remove_range(orphan.slot().seq, orphan.slot().seq);
+            self.outbox.remove(orphan.header.slot().seq);
             self.signer.close_incarnation();
         }
         for orphan in orphans {
-            if let Some(new) = self.replace_orphan(orphan.reference(), orphan.key_hash()) {
-                tracing::info!(old = ?orphan.slot(), new = ?new.reference.slot, "replaced a pending message");
-                self.output.events.push(Event::Replaced { old: orphan.id(), new });
+            let Some(new) = self.replace_orphan(&orphan) else { continue };
+            let old = orphan.header.reference();
+            // Without these records, a restart after `new` is pruned would sign the message once more.
+            if orphan.stored_reference != old {
+                self.storage.append(Record::Discard(orphan.stored_reference));
             }
+            self.storage.append(Record::Origin(old, Origin::Peer));
+            tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
+            self.output.events.push(Event::Replaced { old: old.id, new });
         }
     }
 
@@ -199,7 +254,7 @@ impl Engine {
     pub(super) fn try_load_orphans(&mut self) -> bool {
         let orphans = self.outbox.headers().filter(|header| !self.is_echo_allowed(header.slot()));
         let mut damaged: Vec<_> = orphans.filter_map(|header| self.table.find(header.reference())).collect();
-        damaged.retain(|&handle| self.load_message(handle).is_none());
+        damaged.retain(|&handle| !self.table[handle].is_closed && self.load_message(handle).is_none());
         damaged.iter().for_each(|&handle| self.pull_entry(handle));
         damaged.is_empty()
     }
@@ -207,7 +262,11 @@ impl Engine {
     /// Returns the state of the own message `reference` until its delivery is durable.
     pub(super) fn get_undelivered_state(&self, reference: MessageRef) -> PublishState {
         let origin = self.table.find(reference).and_then(|handle| self.table[handle].origin);
-        if origin == Some(Origin::Client) { PublishState::Pending } else { PublishState::Restored }
+        if origin == Some(Origin::Client) || self.outbox.is_displaced(reference) {
+            PublishState::Pending
+        } else {
+            PublishState::Restored
+        }
     }
 
     /// Makes the restored message `reference` the replacement of a client's message with the same content.
@@ -219,20 +278,23 @@ impl Engine {
         Some(Published { reference, batch, state: PublishState::Pending })
     }
 
-    fn replace_orphan(&mut self, reference: MessageRef, key_hash: KeyHash) -> Option<Published> {
-        let copy = self.find_published(key_hash);
+    fn replace_orphan(&mut self, Orphan { header, stored_reference, state }: &Orphan) -> Option<Published> {
+        let is_decided = self.table.find(header.reference()).is_some_and(|handle| self.table[handle].is_decided);
+        let needs_signature = *state == PublishState::Pending && !is_decided;
+        let content =
+            needs_signature.then(|| Some(self.read_pending_message(*stored_reference)?.to_content())).flatten();
+        // The holder of a stolen key can copy `key_hash` from the header.
+        let copy = self.find_published(header.key_hash()).filter(|copy| {
+            let result = content.as_ref().map(|content| self.check_content(copy.reference, content));
+            !matches!(result, Some(Err(PublishError::KeyReused(_))))
+        });
         if copy.is_some_and(|copy| copy.state != PublishState::Restored) {
             return copy;
         }
-        let handle = self.table.find(reference).filter(|&handle| !self.table[handle].is_decided)?;
-        if self.get_undelivered_state(reference) == PublishState::Restored {
-            tracing::warn!(id = %reference.id, "not signing a message again that was lost with a disk or signed with a stolen key");
-            return None;
+        if *state == PublishState::Restored && !is_decided {
+            tracing::warn!(id = %header.id(), "not signing a message again that is replaced, was lost with a disk or was signed with a stolen key");
         }
-        let Some(content) = self.load_message(handle).map(|message| message.to_content()) else {
-            tracing::error!(id = %reference.id, "every copy of a pending message is damaged; publish it again");
-            return None;
-        };
+        let content = content?;
         let copy = copy.filter(|copy| self.check_content(copy.reference, &content).is_ok());
         copy.and_then(|copy| self.adopt_restored(copy.reference)).or_else(|| {
             self.sign_message(content)
@@ -249,6 +311,7 @@ impl Engine {
         let slot = header.slot();
         let waited_since = entry.created_at.max(self.degraded_at);
         if !self.is_echo_allowed(slot)
+            || self.outbox.is_displaced(header.reference())
             || self.is_outdated_fork(header)
             || (self.now >= waited_since + STALL_TIMEOUT && (self.is_roster_depleted(slot) || !entry.has_body()))
         {

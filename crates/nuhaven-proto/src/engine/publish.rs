@@ -80,7 +80,8 @@ impl Engine {
 
     /// Checks that the stored message `reference` has `content`.
     pub(super) fn check_content(&mut self, reference: MessageRef, content: &Content) -> Result<(), PublishError> {
-        let original = self.storage.read_message(reference).ok_or(PublishError::Recovering)?;
+        let original =
+            self.storage.read_message(self.outbox.get_stored_reference(reference)).ok_or(PublishError::Recovering)?;
         let is_same = original.payload() == content.payload
             && original.header().content_type() == content.content_type
             && original.header().links().map(|link| link.id).eq(content.links.iter().map(|link| link.id));

@@ -47,7 +47,7 @@ impl Engine {
     }
 
     pub(super) fn restore_entries(&mut self, recovered: Recovered) {
-        let Recovered { messages, votes, origins, last_incarnation, .. } = recovered;
+        let Recovered { messages, displaced_messages, votes, origins, last_incarnation, .. } = recovered;
         let member_id = self.member_id;
         // Release 0.1.0 wrote no origin records, but no log has signed a message above its last incarnation.
         let get_origin = |reference: MessageRef| {
@@ -82,6 +82,7 @@ impl Engine {
             // The crash may have preceded their frame.
             self.commits.open.votes.push((handle, votes));
         }
+        displaced_messages.into_iter().for_each(|header| self.outbox.insert_displaced(header, 0));
     }
 
     pub(super) fn handle_round_complete(&mut self, is_truncated: bool) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::storage::{DeliveryNotes, Origin, Record, Storage};
+use nuhaven_proto::storage::{DeliveryNotes, Origin, Record, Storage, to_displaced_reference};
 use nuhaven_proto::types::{MemberId, Votes};
 use nuhaven_store::*;
 use rand::{RngExt, SeedableRng};
@@ -74,6 +74,27 @@ fn origins_survive_pruning_and_are_not_votes() {
     let recovered = TestStore::open(&disk, 2).recovered;
     assert_eq!(recovered.origins, [(received, Origin::Peer), (adopted, Origin::Client)].into());
     assert_eq!(recovered.votes, [(received, Votes::ECHO)]);
+}
+
+#[test]
+fn displaced_message_survives_the_delivery_of_its_slot_and_pruning_until_it_is_discarded() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
+    let message = create_message(create_slot(0, 0), 1000, vec![7; 100]);
+    let reference = to_displaced_reference(message.header().reference());
+    store.commit_records(&[Record::Message(&message), Record::Displaced(&message)]);
+    store.deliver_messages(&create_chain(0, 0..100, 3000));
+    assert!(store.writer.get_retention_floor(create_slot(0, 0)) > 0);
+
+    let mut store = TestStore::open(&disk, 2);
+    assert_eq!(
+        (&store.recovered.messages, &store.recovered.displaced_messages),
+        (&vec![], &vec![message.header().clone()])
+    );
+    assert_eq!(store.reader.get_statistics().open_message_count, 2);
+    assert_eq!(store.writer.read_message(reference).unwrap().bytes(), message.bytes());
+    store.commit_records(&[Record::Discard(reference)]);
+    assert_eq!(TestStore::open(&disk, 3).reader.get_statistics().open_message_count, 0);
 }
 
 #[test]
