@@ -66,7 +66,7 @@ Model-labelled, by reading each collection field of the engine, the transport an
 | Urgent query queue | Handles of removed entries stayed until their turn. A per-sender limit would slow catch-up, which queues thousands of one sender. It is now compacted at 16,384 handles above the table's size, and refuses nothing |
 | A recovering node's own tips | A stolen key could add any number, each with a scan of up to 262,144 indexes per pass. Now the highest 64, and 16,384 indexes each |
 | Stall checks | Handles of removed entries leave within one check interval, and the work budget limits their rate |
-| Samples of old rosters | Unsigned claims can load one per roster version, and their members become voters. Only the authorities add versions. Unchanged |
+| Samples of old rosters | Unsigned claims loaded one per roster version, and each load rebuilt the voters from all of them. Now they load up to 4, a further claim pulls its message first, and a load only adds voters. A member that signs under every version still loads one each, at about 7 KB: refusing those could block an honest sender's old messages |
 | Frontier, floors, evidence, archive | Grow forever, by the incarnation rate, by one piece per key and by rosters. Unchanged |
 | The transport's queues, gaps, parity groups and buffers; the store's overlay, cache and damage lists | Each has a limit of its own, or stops with the engine's input |
 

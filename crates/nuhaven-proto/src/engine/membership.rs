@@ -15,6 +15,8 @@ use crate::types::{MemberId, Now, Slot};
 use crate::wire::Packet;
 
 const ROSTER_GOSSIP_FANOUT: usize = 16;
+/// While this many old samples are in use, only a signed header puts another one in use.
+const MAX_CLAIMED_SAMPLES: usize = 4;
 
 impl Engine {
     /// Applies and spreads a roster. Returns the batch that makes it durable.
@@ -57,6 +59,14 @@ impl Engine {
         self.get_slot_sample(slot).thresholds
     }
 
+    /// Returns whether an unsigned claim may create a table entry in `slot`.
+    pub(super) fn can_claim_sample(&self, slot: Slot) -> bool {
+        let version = slot.seq.roster_version();
+        version >= self.roster.version
+            || self.old_samples.len() < MAX_CLAIMED_SAMPLES
+            || self.old_samples.contains_key(&version)
+    }
+
     /// Puts the sample of a known roster version in use, and returns its size.
     pub(super) fn load_sample(&mut self, version: u16) -> u16 {
         if version == self.roster.version {
@@ -64,8 +74,9 @@ impl Engine {
         }
         if !self.old_samples.contains_key(&version) {
             let roster = self.rosters.get(version).expect("the caller checked that the roster is known");
-            self.old_samples.insert(version, Sample::new(&self.key, roster));
-            self.update_voters();
+            let sample = Sample::new(&self.key, roster);
+            self.set_voters([&self.voters, sample.members()].concat());
+            self.old_samples.insert(version, sample);
         }
         self.old_samples[&version].thresholds.sample_size
     }
@@ -84,13 +95,14 @@ impl Engine {
     /// Subscribes to the union of the samples in use.
     pub(super) fn update_voters(&mut self) {
         let samples = [&self.sample].into_iter().chain(self.old_samples.values());
+        self.set_voters(samples.flat_map(Sample::members).copied().collect());
+    }
+
+    fn set_voters(&mut self, mut voters: Vec<MemberId>) {
         let mut unique = BTreeSet::new();
-        let members = samples.flat_map(Sample::members).copied();
-        let voters: Vec<_> = members
-            .filter(|&member| {
-                member != self.member_id && self.roster.get_active(member).is_some() && unique.insert(member)
-            })
-            .collect();
+        voters.retain(|&member| {
+            member != self.member_id && self.roster.get_active(member).is_some() && unique.insert(member)
+        });
         let previous = std::mem::replace(&mut self.voters, voters);
         let is_start_up = previous.is_empty();
         let mut changed: Vec<_> = unique.symmetric_difference(&previous.into_iter().collect()).copied().collect();
@@ -155,5 +167,43 @@ impl Engine {
         let peers = self.voters.sample(&mut self.rng, ROSTER_GOSSIP_FANOUT).copied().collect();
         self.send_probes(peers, None);
         self.restart_open_round();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Protocol;
+    use super::super::test_support::{create_key, create_time, poll_engine, start_engine};
+    use super::*;
+    use crate::message::Draft;
+    use crate::types::{Class, Seq};
+    use crate::wire::Target;
+
+    #[test]
+    fn unsigned_claims_load_a_bounded_number_of_samples_and_signed_messages_load_the_rest() {
+        let mut engine = start_engine(10, Default::default(), Default::default());
+        engine.recovery = None;
+        let (mut messages, sender) = (Vec::new(), MemberId(1));
+        for version in 1..=3 * MAX_CLAIMED_SAMPLES as u16 {
+            let slot = Slot { sender, seq: Seq::new(version, version.into(), 0) };
+            let draft = Draft { federation: engine.roster.federation, slot, ..Draft::default() };
+            messages.push(draft.sign(&create_key(1)).unwrap());
+            let roster = engine.rosters.current().create_successor([0; 32], |_| ()).unwrap();
+            engine.apply_roster(create_time(0), roster).unwrap();
+        }
+        engine.unload_unused_samples();
+        let claims = messages.iter().filter_map(|message| engine.record_id_claim(sender, message.header().reference()));
+        assert_eq!((claims.count(), engine.old_samples.len()), (MAX_CLAIMED_SAMPLES, MAX_CLAIMED_SAMPLES));
+
+        let message = messages.pop().unwrap();
+        let target = Target::Slot(message.header().slot());
+        let is_pull =
+            |bytes| matches!(Packet::decode(bytes), Some(Packet::Pull { targets, .. }) if targets.contains(&target));
+        let transmits = poll_engine(&mut engine, 1).transmits;
+        assert!(transmits.iter().any(|transmit| is_pull(&transmit.bytes)));
+        engine.handle_packet(create_time(2), sender, Class::Pull, message.bytes().clone());
+        poll_engine(&mut engine, 2);
+        assert!(engine.record_id_claim(sender, message.header().reference()).is_some());
+        assert_eq!(engine.old_samples.len(), MAX_CLAIMED_SAMPLES + 1);
     }
 }

@@ -188,6 +188,10 @@ impl Engine {
     }
 
     fn insert_claimed_entry(&mut self, peer: MemberId, reference: MessageRef) -> Option<Handle> {
+        if !self.can_claim_sample(reference.slot) {
+            self.record_slot_hint(peer, reference.slot, Duration::ZERO);
+            return None;
+        }
         let others = self.table.get_ambiguous(Name::from_slot(reference.slot));
         if others.iter().filter(|&&other| self.table[other].claimant == Some(peer)).count()
             >= MAX_CLAIMED_VERSIONS_PER_PEER
