@@ -41,3 +41,14 @@ everything, and a Byzantine node used at most 1.1 times the CPU of an honest one
 and 100, the nodes were starved of CPU, and every attacked run collapsed with liveness or totality violations (`silent` had a p99 of 7.3 s).
 The same 50-node scenarios, simulated for 8 s at ccdc2cb, had a p99 of 947 to 1,220 ms. Under starvation the ingress ratio rose from 1.3
 to as much as 8.6, with tens of thousands of pull timeouts per node, so overload makes itself worse.
+
+## Truncated and zeroed answers alone
+
+`withhold-half` chose its form by the round's parity until b064aeb, when its test saw no `invalid_signatures`. Reverting that commit at b4165aa reproduces the failure.
+The attackers got 4 pulls for 5 messages. Four answers were truncated and counted as malformed. One was zeroed, but its receiver had pulled and delivered that message
+meanwhile, and dropped the copy as a duplicate without hashing it. The node was right; the test depended on which answer won a race. The commit's explanation, that no
+zeroed payload was sent, was wrong.
+
+Sending both forms gets the attacker banned, so no run kept an attacker that only truncates. `serve-truncated` and `serve-zeroed` send one form each. They also advertise
+messages that only they hold, so no race decides whether an answer is checked. Adding them to the `withhold` family or to the random schedules was rejected, because
+that would change the attacks that every existing seed selects.

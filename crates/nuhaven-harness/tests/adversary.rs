@@ -166,3 +166,26 @@ fn real_nodes_tolerate_one_key_on_two_hosts() {
 fn real_nodes_tolerate_incomplete_packets() {
     assert_attack_is_tolerated(&run_behavior("withhold-fragment"), &["incomplete_packets"]);
 }
+
+/// A truncated message is malformed and causes no ban. A zeroed payload counts as an invalid signature.
+fn assert_each_damage_is_rejected_alone(get_report: impl Fn(&str) -> Value) {
+    for (behavior, expected_counter, other_counter) in [
+        ("serve-truncated", "malformed_packets", "invalid_signatures"),
+        ("serve-zeroed", "invalid_signatures", "malformed_packets"),
+    ] {
+        let report = get_report(behavior);
+        assert_attack_is_tolerated(&report, &["early_echo_frames", "half_payloads", expected_counter]);
+        assert_eq!(report["engine_counters"][other_counter], 0, "{other_counter} under {behavior}");
+        assert_eq!(report["delivered_everywhere"], report["published"]);
+    }
+}
+
+#[test]
+fn simulated_nodes_tolerate_each_damaged_form_alone() {
+    assert_each_damage_is_rejected_alone(|behavior| simulate_behavior(behavior, Options::default()));
+}
+
+#[test]
+fn real_nodes_tolerate_each_damaged_form_alone() {
+    assert_each_damage_is_rejected_alone(run_behavior);
+}

@@ -105,11 +105,17 @@ pub enum Behavior {
     FloodSnapshot,
     /// Send full vote frames for unknown messages
     FloodVotes,
+    /// Attract pulls and serve only truncated messages
+    ServeTruncated,
+    /// Attract pulls and serve only half-zeroed payloads
+    ServeZeroed,
 }
 
 impl Behavior {
     pub const FAMILIES: [Self; 7] =
         [Self::Equivocate, Self::Withhold, Self::Lie, Self::Flood, Self::Drop, Self::Delay, Self::Silent];
+    /// The two parts of `withhold-half`. No family and no random schedule uses them.
+    pub const STANDALONE_ATTACKS: [Self; 2] = [Self::ServeTruncated, Self::ServeZeroed];
 
     /// Returns the single attacks that this behavior consists of.
     pub fn list_attacks(self) -> Vec<Self> {
@@ -161,7 +167,10 @@ mod tests {
     #[test]
     fn mixed_assigns_every_attack_in_a_large_coalition_and_over_the_seeds_of_a_small_one() {
         let expected = BTreeSet::from_iter(Behavior::Mixed.list_attacks());
-        assert_eq!(expected.len(), Behavior::value_variants().len() - Behavior::FAMILIES.len());
+        assert_eq!(
+            expected.len(),
+            Behavior::value_variants().len() - Behavior::FAMILIES.len() - Behavior::STANDALONE_ATTACKS.len()
+        );
         assert_eq!(BTreeSet::from_iter(Behavior::Mixed.assign_attacks(70, 5)), expected);
         assert_eq!(BTreeSet::from_iter((0..35).flat_map(|seed| Behavior::Mixed.assign_attacks(2, seed))), expected);
     }

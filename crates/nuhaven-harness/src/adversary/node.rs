@@ -10,6 +10,7 @@ use nuhaven_proto::wire::Packet;
 
 use super::context::{Context, ROUND_INTERVAL};
 use super::equivocate::Equivocations;
+use super::withhold::Damage::{Truncated, Zeroed};
 use super::{Behavior, equivocate, flood, forge, lie, relay, transport, withhold};
 
 /// One attack. By default a node follows the network and answers probes, but casts no vote and relays nothing.
@@ -54,7 +55,11 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::DelayRead => Box::new(transport::SlowReader::default()),
         Behavior::EquivocateTwin => Box::new(equivocate::SecondHost::default()),
         Behavior::WithholdAll => Box::new(withhold::FirstEcho::new(withhold::Service::Nothing)),
-        Behavior::WithholdHalf => Box::new(withhold::FirstEcho::new(withhold::Service::Half)),
+        Behavior::WithholdHalf => Box::new(withhold::FirstEcho::new(withhold::Service::Half(&[Truncated, Zeroed]))),
+        Behavior::ServeTruncated => {
+            Box::new(withhold::FirstEcho::new_sole_holder(withhold::Service::Half(&[Truncated])))
+        }
+        Behavior::ServeZeroed => Box::new(withhold::FirstEcho::new_sole_holder(withhold::Service::Half(&[Zeroed]))),
         Behavior::WithholdSlow => Box::new(withhold::FirstEcho::new(withhold::Service::Slow)),
         Behavior::WithholdHeader => Box::new(withhold::FirstEcho::new(withhold::Service::Header)),
         Behavior::WithholdFragment => Box::new(transport::IncompletePackets),

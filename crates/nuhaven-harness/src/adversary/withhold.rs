@@ -18,17 +18,25 @@ const SLOW_SERVICE_DELAY: Duration = Duration::from_millis(70);
 /// What [`FirstEcho`] answers to a pull.
 pub enum Service {
     Nothing,
-    /// A truncated message, and then one whose second half is zeroed.
-    Half,
+    /// One copy of the message with each of these damages.
+    Half(&'static [Damage]),
     /// One payload per second, and a late "busy" for the rest.
     Slow,
     /// One payload per second, and only a late header for the rest.
     Header,
 }
 
+/// What happens to the second half of a payload.
+#[derive(PartialEq)]
+pub enum Damage {
+    Truncated,
+    Zeroed,
+}
+
 /// Echoes each message on arrival, with no signature check and no fsync, to attract pulls.
 pub struct FirstEcho {
     service: Service,
+    is_sole_holder: bool,
     pending_echoes: Vec<MessageRef>,
     next_frame_time: Duration,
     next_service_time: Duration,
@@ -36,22 +44,42 @@ pub struct FirstEcho {
 
 impl FirstEcho {
     pub fn new(service: Service) -> Self {
-        Self { service, pending_echoes: Vec::new(), next_frame_time: Duration::ZERO, next_service_time: Duration::ZERO }
+        Self {
+            service,
+            is_sole_holder: false,
+            pending_echoes: Vec::new(),
+            next_frame_time: Duration::ZERO,
+            next_service_time: Duration::ZERO,
+        }
+    }
+
+    /// Also advertises a message of its own in each round, so that it gets pulls that no other member can answer.
+    pub fn new_sole_holder(service: Service) -> Self {
+        Self { is_sole_holder: true, ..Self::new(service) }
+    }
+
+    fn send_echoes(&mut self, context: &mut Context) {
+        if context.now.monotonic >= self.next_frame_time && !self.pending_echoes.is_empty() {
+            let interval = ECHO_INTERVAL_PER_MEMBER * context.roster.thresholds.sample_size.into();
+            self.next_frame_time = context.now.monotonic + interval;
+            context.counters.increment("early_echo_frames");
+            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.pending_echoes), Votes::ECHO));
+        }
     }
 }
 
 impl Attack for FirstEcho {
     fn handle_message(&mut self, context: &mut Context, message: &Message) {
         self.pending_echoes.push(message.header().reference());
-        self.run_round(context);
+        self.send_echoes(context);
     }
 
     fn run_round(&mut self, context: &mut Context) {
-        if context.now.monotonic >= self.next_frame_time && !self.pending_echoes.is_empty() {
-            let interval = ECHO_INTERVAL_PER_MEMBER * context.roster.thresholds.sample_size.into();
-            self.next_frame_time = context.now.monotonic + interval;
-            context.counters.increment("early_echo_frames");
-            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.pending_echoes), Votes::ECHO));
+        self.send_echoes(context);
+        if self.is_sole_holder {
+            let (message, peer) = (context.sign_successor(1024), context.choose_honest_member());
+            context.send_slot_hint(peer, message.header().slot());
+            context.record_message(message);
         }
     }
 
@@ -63,14 +91,17 @@ impl Attack for FirstEcho {
         let messages: Vec<_> = context.recent_messages.iter().filter(is_requested).cloned().collect();
         match self.service {
             Service::Nothing => {}
-            Service::Half => {
+            Service::Half(damages) => {
                 for message in messages {
                     let size = message.bytes().len();
-                    let mut bytes = message.bytes()[..size - message.header().payload_size().div_ceil(2)].to_vec();
-                    context.send_bytes(peer, Class::Pull, bytes.clone().into());
-                    bytes.resize(size, 0);
                     context.counters.increment("half_payloads");
-                    context.send_bytes(peer, Class::Pull, bytes.into());
+                    for damage in damages {
+                        let mut bytes = message.bytes()[..size - message.header().payload_size().div_ceil(2)].to_vec();
+                        if *damage == Damage::Zeroed {
+                            bytes.resize(size, 0);
+                        }
+                        context.send_bytes(peer, Class::Pull, bytes.into());
+                    }
                 }
             }
             Service::Slow | Service::Header => {

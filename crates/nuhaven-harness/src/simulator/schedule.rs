@@ -124,6 +124,12 @@ impl Schedule {
     }
 }
 
+fn choose_behavior(rng: &mut impl RngExt) -> Behavior {
+    let mut behaviors = Behavior::value_variants().to_vec();
+    behaviors.retain(|behavior| !Behavior::STANDALONE_ATTACKS.contains(behavior));
+    *behaviors.choose(rng).expect("there are behaviors")
+}
+
 fn get_value_name(value: &impl ValueEnum) -> String {
     value.to_possible_value().expect("no value is skipped").get_name().to_owned()
 }
@@ -141,7 +147,7 @@ fn sample_settings(rng: &mut ChaCha8Rng, seed: u64) -> (ScenarioArguments, Optio
         node_count,
         seed,
         byzantine: *[0.0, 0.1, 0.2, 0.2].choose(rng).expect("the array is not empty"),
-        behavior: get_value_name(Behavior::value_variants().choose(rng).expect("there are behaviors")),
+        behavior: get_value_name(&choose_behavior(rng)),
         network: if rng.random_bool(0.8) { Network::Wan } else { Network::Lan },
         vote_interval_ms: rng.random_bool(0.3).then(|| rng.random_range(20..=125)),
         no_relay: rng.random_bool(0.1),
