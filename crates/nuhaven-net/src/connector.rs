@@ -31,8 +31,9 @@ pub struct Connector {
     pub next_attempt_time: Duration,
     /// An unauthenticated address that the next attempt also goes to.
     pub address_hint: Option<SocketAddr>,
-    newest_timestamp: u64,
-    /// Index 1 serves initiations above `newest_timestamp`. Index 0 serves the rest: replays, which therefore cannot
+    /// The highest timestamp received, plus one if that initiation was answered.
+    min_fresh_timestamp: u64,
+    /// Index 1 serves initiations from `min_fresh_timestamp`. Index 0 serves the rest: replays, which therefore cannot
     /// displace a new handshake, and a peer whose clock went backwards.
     responders: [Responder; 2],
 }
@@ -96,7 +97,10 @@ impl Connector {
             context.batch.push_copy(source, &pending.response);
             return Some(());
         }
-        let responder = &mut self.responders[usize::from(timestamp > self.newest_timestamp)];
+        let is_fresh = timestamp >= self.min_fresh_timestamp;
+        // A refused initiation counts too. After a restart, replays in ascending order would otherwise all be fresh.
+        self.min_fresh_timestamp = self.min_fresh_timestamp.max(timestamp);
+        let responder = &mut self.responders[usize::from(is_fresh)];
         let refill_time = responder.refill_time.max(context.now) + RESPONSE_INTERVAL;
         if refill_time > context.now + RESPONSE_INTERVAL * RESPONSE_BURST {
             return None;
@@ -106,8 +110,8 @@ impl Connector {
         let (response, cipher) = peer_key.create_response(&context.identity, &initiation)?;
         context.batch.push_copy(source, &response);
         responder.pending = Some(Box::new(PendingSession { timestamp, response, response_time: context.now, cipher }));
-        if timestamp > self.newest_timestamp {
-            self.newest_timestamp = timestamp;
+        if is_fresh {
+            self.min_fresh_timestamp = timestamp.saturating_add(1);
             // This handshake is expected to complete, which makes one in the other direction redundant.
             self.next_attempt_time = context.now + Duration::from_millis(RETRY_TIMEOUTS_MILLIS[0]);
         }

@@ -3,16 +3,18 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use nuhaven_proto::types::Class;
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE};
 use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::wire::{CLASSES, FRAGMENT_HEADER_SIZE, OutgoingFrame, WHOLE_HEADER_SIZE};
 
 /// Limits by class, for one peer and for all. A queue also may not exceed what is left of the total limit, so peers
-/// that do not drain their queues leave room for the others. An empty queue always accepts a packet.
+/// that do not drain their queues leave room for the others.
 const MAX_PEER_BYTES: [usize; 5] = [256 << 10, 2 << 20, 8 << 20, 8 << 20, 4 << 20];
 const MAX_TOTAL_BYTES: [usize; 5] = [32 << 20, 16 << 20, 32 << 20, 64 << 20, 32 << 20];
+/// A queue may hold this much even if nothing is left of the total.
+const MIN_PEER_BYTES: usize = MAX_PACKET_SIZE + ENTRY_OVERHEAD;
 /// Memory that is charged for a packet or a frame on top of its bytes.
 pub const ENTRY_OVERHEAD: usize = 64;
 /// The largest `Control` packet that is sent without repair. It fits in one datagram at the minimum MTU.
@@ -76,8 +78,10 @@ impl SendQueues {
         let index = class as usize;
         let queue = &mut self.queues[index];
         let size = packet.len() + ENTRY_OVERHEAD;
-        let limit = MAX_PEER_BYTES[index].min(MAX_TOTAL_BYTES[index].saturating_sub(context.memory.queued[index]));
-        if !queue.packets.is_empty() && queue.byte_count + size > limit {
+        let limit = MAX_TOTAL_BYTES[index]
+            .saturating_sub(context.memory.queued[index])
+            .clamp(MIN_PEER_BYTES, MAX_PEER_BYTES[index]);
+        if queue.byte_count + size > limit {
             context.counters.dropped_packets += 1;
             return;
         }

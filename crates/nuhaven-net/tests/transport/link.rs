@@ -144,3 +144,19 @@ fn saturated_uplink_is_paced_and_shared_among_classes_and_peers() {
         assert!(percent.abs_diff(expected_percent) <= 3, "node {receiver} received {percent}%");
     }
 }
+
+#[test]
+fn stalled_peers_that_fill_the_queues_leave_room_for_several_packets() {
+    let mut network = Network::new_connected(18, Config::default());
+    network.endpoints.retain(|index, _| *index < 2);
+    for receiver in 2..18 {
+        for _ in 0..100 {
+            network.send_packet(0, receiver, Class::Pull, 65_536);
+            network.run_for(1);
+        }
+    }
+    assert!(network.get_counters(0).queued_bytes >= 32 << 20);
+    let expected = [(); 20].map(|()| network.send_packet(0, 1, Class::Pull, 4000));
+    network.run_for(ROUND_TRIP_MILLIS);
+    assert!(network.delivered == expected, "{} of 20 packets were delivered", network.delivered.len());
+}

@@ -132,6 +132,24 @@ fn handshake_floods_are_limited_without_starving_the_named_member() {
 }
 
 #[test]
+fn ascending_replays_after_a_restart_delay_a_handshake_by_one_rate_interval_at_most() {
+    let mut network = Network::new(2, Config::default(), 0);
+    let create = |_| create_initiation(&create_key(1), MemberId(1), &network.roster, MemberId(0)).unwrap();
+    let captured: Vec<_> = (0..50).map(create).collect();
+    for millis in 0..4500 {
+        // Each replay is repeated until it is answered, so it takes the rate limit as soon as that allows one.
+        let is_answer = |datagram: &&Datagram| datagram.destination == get_address(9);
+        let answered_count = network.lock_medium().log.iter().filter(is_answer).count();
+        inject_datagram(&network, 9, 0, captured[answered_count].clone());
+        if millis % 100 == 50 {
+            network.send_packet(1, 0, Class::Control, 100);
+        }
+        network.run_for(1);
+    }
+    assert!(!network.delivered.is_empty());
+}
+
+#[test]
 fn wrong_key_or_federation_gets_no_session() {
     for key_index in [7, 1] {
         let mut network = Network::new(2, Config::default(), 0);
