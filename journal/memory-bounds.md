@@ -57,6 +57,22 @@ A node with an unlucky sample needs about 56 instead of 75 honest readies, and v
 320 messages against the limit's 16 times. The limit therefore ends growth when the fault model is exceeded; it does not make the worst case small.
 600 keys at the limit would take about 630 MB. A node at the limit still decides from commits and reports.
 
+### Measured size
+
+The 200 bytes were too low. A test program wrote a quarter of that worst case to a real log: 787,200 empty messages with a ready vote (one run, resident size, system allocator).
+
+| State | Bytes per message | 600 keys at the limit, scaled |
+|---|---|---|
+| The store, with its cache | 168 | 530 MB |
+| A map of the engine's type | 81 | 255 MB |
+| The store at start-up, which loads every open header | 668, and more with links | 2.1 GB |
+
+| Option | Verdict |
+|---|---|
+| The engine keeps only counts, and asks the store for votes | Not built. It leaves the store's share and the start-up peak |
+| Pack the store's record | Not built. Slot, id and location take 56 bytes, or 176 MB, and each checkpoint encodes them once more. The other limits leave 62 MB |
+| Move abandoned versions from the checkpoint to an index on disk | The only one that fits. It needs a new log format and a migration. Open |
+
 ## Second audit
 
 Model-labelled, by reading each collection field of the engine, the transport and the store.

@@ -96,3 +96,25 @@ has to limit its total.
 
 The first test with traffic across a rekeying lost 64 of 4,000 packets when both sides sent. After a simultaneous handshake each side sends on the
 other's second session, and the next handshake closed that one a round trip too early. A peer now keeps three sessions, and none is lost.
+
+## Audit
+
+Model-labelled, by reading the whole crate. Three defects were fixed.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A one-byte fragment at a high offset made the receiver zero 96 KiB | A datagram with 100 of them cost 140 to 158 µs, so 70 Mbit/s from one member took the engine's core | Fragments are appended and ordered once, on completion: 14 to 19 µs (test build, three alternating runs each). Their metadata is now charged too |
+| A queue's guarantee was one packet of any size | After 16 stalled peers had filled the `Pull` total, an honest one got 1 of 20 small packets | The guarantee is 96 KiB, so the worst case is unchanged |
+| After a restart, every captured initiation was the newest when replayed in ascending order | The member was refused for 3 s per capture. The existing test replayed in descending order | A refused initiation also raises the newest timestamp |
+
+A limit on fragments per datagram was rejected for the first one, since smaller datagrams keep most of the amplification.
+
+No defect was found in the replay window, parity, gap and report arithmetic, or the resolver. No nonce repeats: both ephemeral keys are new for every session, a
+repeated initiation gets the stored response without a second cipher, and a retransmission takes a new nonce. Resuming one memory snapshot twice would repeat them.
+
+Left as they are:
+
+- A new source address is not validated, and an unauthenticated datagram can direct one 75-byte initiation per retry to its source.
+- Send buffers have no hard total. With 600 stalled peers their limits add up to 176 + 281 MiB of queues and 128 + 56 MiB of retransmit buffers.
+- A retransmit record is charged for its fragment but keeps the whole packet. That adds a few packets per stalled session.
+- Reports bypass the uplink's pacing. One gap causes up to 8.
