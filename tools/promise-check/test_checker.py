@@ -251,6 +251,20 @@ class CheckerTest(unittest.TestCase):
             self.set_recorder_load(nodes, running_time, 0)
             self.assertEqual(check_history(self.history).get_exit_status(), expected)
 
+    def test_saturation_excuses_no_delay_outside_its_interval(self) -> None:
+        self.delay_reply("c", 20)
+        # The reply is missing from 120.5 to 140.5. In the second case the late burst itself saturates the recorder.
+        for start, end, expected in ((100, 110, 1), (140, 150, 1), (127, 141, 1), (122, 141, 2)):
+            with self.subTest(start=start):
+                self.history.recorder_loads = [RecorderLoad("c", start, end, 20, 0), RecorderLoad("c", end, 200, 0, 0)]
+                self.assertEqual(check_history(self.history).get_exit_status(), expected)
+
+    def test_saturation_excuses_no_outage_outside_its_interval(self) -> None:
+        self.history.recorder_loads = [RecorderLoad("a", 100, 110, 10, 0), RecorderLoad("a", 110, 200, 0, 0)]
+        for start, expected in ((150, 1), (104, 2)):
+            self.history.probes = [Probe("a", start, start + 5, None)]
+            self.assertEqual(check_history(self.history).get_exit_status(), expected)
+
     def test_loads_record_and_resolves_fault_hosts(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         (directory / "nodes.json").write_text(

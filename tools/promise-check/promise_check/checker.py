@@ -208,6 +208,6 @@ def check_history(history: History) -> Verdict:
         checker.check_attempts(attempts)
     checker.check_lookups()
     checker.check_cursors()
-    check_timing(history, checker.verdict)
+    check_timing(history, checker.verdict, excluded=[])
     check_saturation(history, checker.verdict)
     return checker.verdict

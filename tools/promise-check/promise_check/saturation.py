@@ -1,16 +1,19 @@
 """Measures whether the recorder had enough CPU time. Its own delay is part of every recorded time."""
 
 import contextlib
+import math
 import time
 from pathlib import Path
 
 from .history import EventWriter, History, RecorderLoad
-from .timing import TOTALITY_LIMIT_SECONDS, merge_intervals
+from .timing import TOTALITY_LIMIT_SECONDS, check_timing, merge_intervals
 from .verdict import Verdict
 
 SAMPLE_INTERVAL_SECONDS = 1
 # An interpreter runs one thread at a time, so a process that runs or waits for a CPU for this share has no reserve.
 SATURATED_SHARE = 0.9
+# A saturated recorder can cause violations of these promises by itself.
+TIMED_PROMISES = {"availability", "latency", "progress_time", "recovery_time", "totality_time"}
 
 
 def read_thread_times() -> dict[str, tuple[int, int]]:
@@ -38,17 +41,22 @@ def record_load(writer: EventWriter, node_name: str, end_time: float) -> None:
 
 
 def check_saturation(history: History, verdict: Verdict) -> None:
-    """A shorter saturation than the totality limit is normal while a client reads a whole log again."""
-    saturated = [
-        load
-        for load in history.recorder_loads
-        if load.running_time + load.waiting_time > SATURATED_SHARE * (load.end - load.start)
-    ]
-    durations = [
-        end - start
-        for node in history.nodes
-        for start, end in merge_intervals([(load.start, load.end) for load in saturated if load.node == node])
-    ]
-    longest = max(durations, default=0)
+    """A long saturation invalidates the run, unless the run has a violation that the saturation cannot explain."""
+    longest, excluded = 0.0, []
+    for node in history.nodes:
+        loads = [load for load in history.recorder_loads if load.node == node]
+        saturated = [
+            (load.start, load.end)
+            for load in loads
+            if load.running_time + load.waiting_time > SATURATED_SHARE * (load.end - load.start)
+        ]
+        for start, end in merge_intervals(saturated):
+            longest = max(longest, end - start)
+            # Sampling ends with the workload, so a saturation in the last sample has no known end.
+            excluded.append((start, math.inf if end == loads[-1].end else end))
     verdict.measurements[f"max recorder saturation (limit {TOTALITY_LIMIT_SECONDS} s)"] = round(longest, 2)
-    verdict.is_recorder_saturated = longest > TOTALITY_LIMIT_SECONDS
+    # A shorter saturation is normal while a client reads a whole log again.
+    if longest > TOTALITY_LIMIT_SECONDS:
+        unsaturated_verdict = Verdict()
+        check_timing(history, unsaturated_verdict, excluded)
+        verdict.is_invalid = set(verdict.violations) <= TIMED_PROMISES - set(unsaturated_verdict.violations)

@@ -55,7 +55,7 @@ def is_near(first: Interval, second: Interval) -> bool:
     return max(first[0], second[0]) - min(first[1], second[1]) <= FAULT_TIME_TOLERANCE_SECONDS
 
 
-def list_outages(history: History, node: str, verdict: Verdict) -> list[Interval]:
+def list_outages(history: History, node: str, verdict: Verdict, excluded: list[Interval]) -> list[Interval]:
     """When `node` was unreachable. Without a fault list, the node's own `cut_off` state stands for a partition."""
     if history.faults is None:
         return list_state_intervals(history, node, (None, "cut_off"))
@@ -63,7 +63,7 @@ def list_outages(history: History, node: str, verdict: Verdict) -> list[Interval
     faults = [fault for fault in history.faults if node in fault.targets]
     listed = [(fault.start, fault.end) for fault in faults]
     for outage in observed:
-        is_listed = any(is_near(outage, interval) for interval in listed)
+        is_listed = any(is_near(outage, interval) for interval in listed + excluded)
         verdict.check_condition("availability", is_listed, "{} did not answer during {}, without a fault", node, outage)
     for fault in faults:
         if fault.kind not in ("pause", "partition"):
@@ -100,10 +100,11 @@ def check_latency(verdict: Verdict, latencies: list[float]) -> None:
         verdict.check_condition("latency", p99 <= LATENCY_LIMIT_SECONDS, "p99 is {} s", p99)
 
 
-def check_timing(history: History, verdict: Verdict) -> None:
-    node_outages = {node: list_outages(history, node, verdict) for node in history.nodes}
+def check_timing(history: History, verdict: Verdict, excluded: list[Interval]) -> None:
+    """No time limit applies during the `excluded` intervals."""
+    node_outages = {node: list_outages(history, node, verdict, excluded) for node in history.nodes}
     quorum_outages = list_quorum_outages(node_outages)
-    outages = {node: merge_intervals(node_outages[node] + quorum_outages) for node in history.nodes}
+    outages = {node: merge_intervals(node_outages[node] + quorum_outages + excluded) for node in history.nodes}
     verdict.measurements["faults"] = {
         "listed": None if history.faults is None else dict(Counter(fault.kind for fault in history.faults)),
         "node_outages": sum(map(len, node_outages.values())),

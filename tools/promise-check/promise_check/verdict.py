@@ -3,8 +3,6 @@
 from dataclasses import dataclass, field
 
 PRINTED_VIOLATION_COUNT = 3
-# A saturated recorder can cause violations of these promises by itself.
-TIMED_PROMISES = {"availability", "latency", "progress_time", "recovery_time", "totality_time"}
 
 
 @dataclass
@@ -12,7 +10,7 @@ class Verdict:
     check_counts: dict[str, int] = field(default_factory=dict)
     violations: dict[str, list[str]] = field(default_factory=dict)
     measurements: dict[str, object] = field(default_factory=dict)
-    is_recorder_saturated: bool = False
+    is_invalid: bool = False
 
     def check_condition(self, promise: str, condition: bool, template: str, *values: object) -> None:
         self.check_counts[promise] = self.check_counts.get(promise, 0) + 1
@@ -21,9 +19,7 @@ class Verdict:
 
     def get_exit_status(self) -> int:
         """Returns 0 for a pass, 1 for a failure and 2 for an invalid run."""
-        if self.is_recorder_saturated and TIMED_PROMISES.issuperset(self.violations):
-            return 2
-        return int(bool(self.violations))
+        return 2 if self.is_invalid else int(bool(self.violations))
 
     def format_text(self) -> str:
         lines = [f"{name}: {value}" for name, value in self.measurements.items()]
