@@ -144,7 +144,7 @@ nodes. A lag is the arrival time minus `delivered_at`.
 
 A slow client alone gives delays of that size while the streams stay fast, and two cores have no reserve. The fourth check did not fail `progress_time` and its
 record is gone, so its cause remains an inference. The tool now reports more than 5 s of saturation as an invalid run, which applies to both restricted runs.
-That change has had no independent review. **No check on separate machines has passed since bc5d7d5.**
+The sixth check reviews that change. **No check on separate machines has passed since bc5d7d5.**
 
 ## Fifth check, at df0686f
 
@@ -179,3 +179,81 @@ the remaining members and a subscriber that failed over twice.
 
 The product changes showed no defect. A wrong guess: that an equivocated slot in a query group would keep an honest message's lost echoes from being counted.
 None of 48 scripted simulations showed it. 5e31a12 requests those echoes again anyway.
+
+## Sixth check, at 7e5c255 and 83b96e5
+
+Model-labelled, by a checker that wrote none of the product. It repeats the fourth check on five **virtual machines on one host**, not on separate machines.
+It has no network delay, Byzantine members, pruning or roster changes. Other jobs used the host's 32 cores at idle priority.
+
+### Method
+
+Each QEMU guest has its own Linux 6.1 kernel, an ext4 disk and three nodes. Nine nodes have `direct_writes = false`. The recorder runs outside the guests.
+A kernel did not boot under KVM, so the guests are emulated. Each has five CPUs and uses about 3.5 at 300 messages/s.
+
+- **Power loss** is SIGKILL of QEMU and of the nbdkit process that serves its disk. The disk is in memory, has a volatile write cache, and takes 1 ms to persist each 64 KiB.
+- **A partition** is a set of blackhole routing rules between the guests. Clients still reach every node.
+- **A control** starts each run. It overwrites three files and cuts the power. The synced write was always kept, and the unsynced buffered and `O_DIRECT` writes were lost.
+  Unlike the earlier checks, this one therefore tests fsync after direct writes.
+
+A second setup runs at native speed. Each host is a network namespace with one core and ext4 on a loop device in memory. Its power loss is a file system shutdown
+without a flush, which loses the control's buffered write and keeps the direct one.
+
+The *standard* schedule was reconstructed from the fourth check's node logs. In 80 s at 300/s, one host loses power at 6 s and all at 36 s, 3 nodes are cut off from 20 to 28 s,
+and 6 nodes from 53 to 63 s. Guests must boot, so their outages took about 9 and 7 s instead of 6 and 5.
+
+The *harsh* schedule draws hosts, times and the order of five faults:
+
+- power loss on all hosts, and again on several during their recovery;
+- power loss on the majority side of a partition;
+- one-way partitions in both directions;
+- a wiped disk, and power loss during its recovery;
+- power loss on all hosts with one wiped disk.
+
+On guests it runs 115 s at 300/s. One disk has 150 IOPS, and clock offsets range from -1 h to +24 h. A guest that is wiped alone also has its clock set back by 10 minutes.
+In namespaces it runs 90 s at 600/s, without throttling or clock offsets.
+
+### Results
+
+These are all runs with faults. In none was the recorder saturated for more than 2.1 s. Two earlier attempts ended at boot, and a calibration without faults passed.
+
+| Build | Setup | Schedule | Messages | Longest totality time | p99 | Violations |
+|---|---|---|---|---|---|---|
+| 7e5c255 | guests | standard | 17,248 | 4.47 s | 1.09 s | none |
+| 83b96e5 | guests | standard | 16,767 | 4.75 s | 1.23 s | none |
+| 83b96e5 | guests | standard | 17,488 | 4.67 s | 1.02 s | none |
+| 7e5c255 | namespaces | standard | 20,438 | 1.10 s | 0.23 s | none |
+| 7e5c255 | guests | harsh, seed 1 | 17,538 | 13.76 s | 5.21 s | **2 `idempotency`**, `latency`, `recovery_time`, `totality_time` |
+| 83b96e5 | guests | harsh, seed 1 | 16,490 | 13.04 s | 4.76 s | `latency`, `recovery_time`, `totality_time` |
+| 7e5c255 | namespaces | harsh, seed 2 | 48,929 | 4.68 s | 0.32 s | none |
+| 83b96e5 | namespaces | harsh, seed 3 | 49,338 | 7.90 s | 1.24 s | `recovery_time`, `totality_time` |
+| 7e5c255 without the log's fsync | guests | standard | 9,112 | | | 8,515 `durability`, 46,761 `cursors`, five other promises |
+| The same | namespaces | standard | 9,561 | | | 8,970 `durability`, 49,549 `cursors`, four other promises |
+
+The fourth check's failure did not recur. In the standard run at native speed, records arrived at most 0.54 s after their `delivered_at`, which supports the starved recorder as its cause.
+Without fsync, each run had 11 refused streams and six unreadable final logs.
+
+**The defect: 202 `pending` for a saved key.** A wiped sender had restored two of its messages from peers and was still recovering when their retries timed out after 2 s.
+The fifth check predicted this by reading. Nothing was lost. e9aea1a, written before this run, answers 503 instead, and the same schedule did not show the defect at 83b96e5.
+
+**The harsh schedule's time limits.** Every `totality_time` and `recovery_time` violation is at a wiped or the throttled host. The manual excludes a lack of CPU or disk speed from the limits.
+
+- A wiped host fetches the whole history for three nodes, and lacks CPU. A guest used 4.8 of 5 CPUs and took 12 to 14 s for 17,000 messages.
+  A namespace used 99% of its core and took 6 to 7 s for 42,000. Seed 2 passed because its last wipe came at 32,000 messages.
+- The throttled guest took up to 5.7 s after two power losses in a row.
+- While a wiped guest caught up, the throttled one streamed records up to 2.2 s after their `delivered_at`, instead of 0.2 s. The quorum needed its votes, and latency rose to 3 s at all nodes.
+  The likely cause is that reads for the catch-up compete with its commits. That was not isolated.
+
+The tool sets no limit on start-up time: an outage next to a listed fault is exempt for its whole length. In the first standard run of each setup, no outage
+ended more than 0.3 s after the nodes were launched, and the limits also hold when only the listed periods are exempt.
+
+### Review
+
+| Change | Verdict |
+|---|---|
+| A saturated recorder makes a run invalid | It cannot turn a failure into a pass, or hide a violation of a promise without a time limit. **But it could hide a failure as an invalid run.** Saturation at any time excused every time limit and every unexplained outage, even when the burst after a real stall caused it. |
+| e9aea1a, the simulator's client retries a restored message | Justified, by reading. A real client gets 503 there and retries. The API test gains three assertions. |
+| dceec29, truncated and zeroed answers alone | Stricter, by reading. It restores the case that b064aeb dropped, and changes no existing attack. |
+
+Since 83b96e5 the tool checks the time limits again with only the saturated periods exempt, and any remaining violation fails the run. Four new test cases failed before that change.
+A recorder on one core (namespaces, 25 s, no faults, p99 3.46 s) still gives an invalid run. One saturated process exempts its period at all nodes, so a real delay in that period
+still gives an invalid run. This change has had no independent review.
