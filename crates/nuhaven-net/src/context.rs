@@ -32,10 +32,15 @@ pub struct Context {
 /// Bytes held for all peers.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct MemoryUsage {
-    /// Send queues, by class.
-    pub queued: [usize; 5],
+    pub queued: usize,
     pub retransmit: usize,
     pub reassembly: usize,
+}
+
+impl MemoryUsage {
+    pub fn get_send_bytes(&self) -> usize {
+        self.queued + self.retransmit
+    }
 }
 
 impl Context {

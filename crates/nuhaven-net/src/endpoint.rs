@@ -1,6 +1,7 @@
 //! The transport's public interface, and the timers and scheduling of its peers.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::collections::{BTreeSet, BinaryHeap};
+use std::{cmp::Reverse, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
@@ -19,6 +20,8 @@ use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, Waker, w
 const MAX_DATAGRAMS_PER_CALL: u64 = 2048;
 const MAX_BYTES_PER_CALL: u64 = 4 << 20;
 const MAX_KEY_EXCHANGES_PER_CALL: u64 = 128;
+/// Limit of the send queues and retransmit buffers of all peers. A packet counts once for each of its peers.
+const MAX_SEND_BYTES: usize = 64 << 20;
 /// The state of this many peers stays in the CPU cache between queueing and sending.
 const VOTE_FRAMES_PER_FLUSH: usize = 32;
 
@@ -79,6 +82,7 @@ impl Endpoint {
         {
             self.table.context.counters.dropped_packets += 1;
         }
+        self.table.limit_send_bytes();
     }
 
     /// Empties `transmits` with [`Self::send`] and [`Self::flush`].
@@ -111,6 +115,7 @@ impl Endpoint {
                 peer.send_turn(context, turn);
             });
             table.scheduler.finish_turn(&table.context, turn);
+            table.limit_send_bytes();
             if table.context.batch.is_full() {
                 table.context.batch.send_to(now, socket.as_mut());
             }
@@ -168,7 +173,7 @@ impl Endpoint {
         let mut counters = context.counters;
         counters.sent.wire_bytes = context.batch.wire_bytes;
         counters.sent.datagrams = context.batch.datagram_count;
-        counters.queued_bytes = context.memory.queued.iter().sum::<usize>() as u64;
+        counters.queued_bytes = context.memory.queued as u64;
         counters.buffered_bytes = (context.memory.retransmit + context.memory.reassembly) as u64;
         counters
     }
@@ -199,7 +204,7 @@ impl PeerTable {
         }
         let peer = self.peers[id.index()].as_mut()?;
         let result = update(peer, &mut self.context);
-        for class in peer.get_sendable_classes(&self.context).iter() {
+        for class in peer.get_sendable_classes().iter() {
             if !peer.scheduled_classes.contains(class) {
                 peer.scheduled_classes = peer.scheduled_classes.with(class);
                 self.scheduler.push_peer(class, id);
@@ -275,6 +280,25 @@ impl PeerTable {
         counters.rejected_datagrams += (datagrams.iter().len() - accepted_count.unwrap_or(0)) as u64;
         if self.context.memory.reassembly > EVICTION_THRESHOLD_BYTES {
             self.evict_partial_packets();
+        }
+    }
+
+    /// Evicts the oldest data of all peers, so no peer can move ahead of one that drains its queues faster.
+    fn limit_send_bytes(&mut self) {
+        if self.context.memory.get_send_bytes() <= MAX_SEND_BYTES {
+            return;
+        }
+        let mut by_age: BinaryHeap<_> = (self.peers.iter().zip(0..=u16::MAX))
+            .filter_map(|(peer, id)| Some(Reverse((peer.as_ref()?.get_oldest_send_time()?, MemberId(id)))))
+            .collect();
+        while self.context.memory.get_send_bytes() > MAX_SEND_BYTES / 8 * 7
+            && let Some(Reverse((time, id))) = by_age.pop()
+        {
+            let next_time = self.update_peer(id, |peer, context| {
+                peer.evict_send_buffers(context, time);
+                peer.get_oldest_send_time()
+            });
+            by_age.extend(next_time.flatten().map(|time| Reverse((time, id))));
         }
     }
 

@@ -88,6 +88,18 @@ impl Peer {
         self.sessions.iter_mut().flatten().map(|session| &mut session.reassembly)
     }
 
+    /// The time since which the oldest packet or record has been in a send queue or a retransmit buffer.
+    pub fn get_oldest_send_time(&self) -> Option<Duration> {
+        let records = self.sessions.iter().flatten().map(|session| session.sender.get_oldest_time());
+        find_earliest(records.chain([self.queues.get_oldest_time()]))
+    }
+
+    /// Drops what entered a send queue or a retransmit buffer by `time`.
+    pub fn evict_send_buffers(&mut self, context: &mut Context, time: Duration) {
+        self.queues.evict_packets(context, time);
+        self.sessions.iter_mut().flatten().for_each(|session| session.sender.evict_records(context, time));
+    }
+
     pub fn prefetch_sessions(&self) {
         self.sessions.iter().flatten().for_each(|session| prefetch_value(&**session));
     }
@@ -119,10 +131,10 @@ impl Peer {
         }
     }
 
-    pub fn get_sendable_classes(&self, context: &Context) -> ClassSet {
+    pub fn get_sendable_classes(&self) -> ClassSet {
         let Some(session) = &self.sessions[0] else { return ClassSet::default() };
         let retransmissions = self.sessions.iter().flatten().filter_map(|session| session.next_retransmission_class());
-        retransmissions.fold(session.get_sendable_classes(context, &self.queues), ClassSet::with)
+        retransmissions.fold(session.get_sendable_classes(&self.queues), ClassSet::with)
     }
 
     pub fn send_turn(&mut self, context: &mut Context, turn: Turn) {

@@ -3,18 +3,14 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use nuhaven_proto::types::{Class, MAX_PACKET_SIZE};
+use nuhaven_proto::types::Class;
 use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::wire::{CLASSES, FRAGMENT_HEADER_SIZE, OutgoingFrame, WHOLE_HEADER_SIZE};
 
-/// Limits by class, for one peer and for all. A queue also may not exceed what is left of the total limit, so peers
-/// that do not drain their queues leave room for the others.
+/// Limits by class.
 const MAX_PEER_BYTES: [usize; 5] = [256 << 10, 2 << 20, 8 << 20, 8 << 20, 4 << 20];
-const MAX_TOTAL_BYTES: [usize; 5] = [32 << 20, 16 << 20, 32 << 20, 64 << 20, 32 << 20];
-/// A queue may hold this much even if nothing is left of the total.
-const MIN_PEER_BYTES: usize = MAX_PACKET_SIZE + ENTRY_OVERHEAD;
 /// Memory that is charged for a packet or a frame on top of its bytes.
 pub const ENTRY_OVERHEAD: usize = 64;
 /// The largest `Control` packet that is sent without repair. It fits in one datagram at the minimum MTU.
@@ -27,6 +23,13 @@ pub type Frames = SmallVec<[OutgoingFrame; 1]>;
 /// How long a packet may wait in a queue.
 pub fn get_max_age(class: Class) -> Duration {
     Duration::from_secs(if class == Class::Vote { 1 } else { 3 })
+}
+
+/// Frees unused capacity above `min_capacity`, which no limit counts.
+pub fn shrink_capacity<T>(deque: &mut VecDeque<T>, min_capacity: usize) {
+    if deque.capacity() > 4 * deque.len() {
+        deque.shrink_to(min_capacity.max(2 * deque.len()));
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,16 +81,13 @@ impl SendQueues {
         let index = class as usize;
         let queue = &mut self.queues[index];
         let size = packet.len() + ENTRY_OVERHEAD;
-        let limit = MAX_TOTAL_BYTES[index]
-            .saturating_sub(context.memory.queued[index])
-            .clamp(MIN_PEER_BYTES, MAX_PEER_BYTES[index]);
-        if queue.byte_count + size > limit {
+        if queue.byte_count + size > MAX_PEER_BYTES[index] {
             context.counters.dropped_packets += 1;
             return;
         }
         queue.packets.push_back((packet, context.now + get_max_age(class)));
         queue.byte_count += size;
-        context.memory.queued[index] += size;
+        context.memory.queued += size;
         self.non_empty = self.non_empty.with(class);
     }
 
@@ -159,6 +159,16 @@ impl SendQueues {
         self.non_empty.iter().map(|class| self.queues[class as usize].packets[0].1).min()
     }
 
+    /// The time at which the oldest packet was queued.
+    pub fn get_oldest_time(&self) -> Option<Duration> {
+        self.non_empty.iter().map(|class| self.queues[class as usize].packets[0].1 - get_max_age(class)).min()
+    }
+
+    /// Drops the packets that were queued by `time`.
+    pub fn evict_packets(&mut self, context: &mut Context, time: Duration) {
+        self.non_empty.iter().for_each(|class| self.drop_expired_in_class(context, class, time + get_max_age(class)));
+    }
+
     /// Drops the packets that expire by `time`.
     pub fn drop_expired(&mut self, context: &mut Context, time: Duration) {
         self.non_empty.iter().for_each(|class| self.drop_expired_in_class(context, class, time));
@@ -176,9 +186,9 @@ impl SendQueues {
         let (packet, _) = queue.packets.pop_front().expect("the queue is not empty");
         queue.offset = 0;
         queue.byte_count -= packet.len() + ENTRY_OVERHEAD;
-        context.memory.queued[class as usize] -= packet.len() + ENTRY_OVERHEAD;
+        context.memory.queued -= packet.len() + ENTRY_OVERHEAD;
+        shrink_capacity(&mut queue.packets, IDLE_CAPACITY);
         if queue.packets.is_empty() {
-            queue.packets.shrink_to(IDLE_CAPACITY);
             self.non_empty = self.non_empty.without(class);
         }
         packet

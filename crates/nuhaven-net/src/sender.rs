@@ -5,10 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use nuhaven_proto::types::Class;
 
 use crate::context::{Context, find_earliest};
-use crate::queue::{ENTRY_OVERHEAD, Frames, IDLE_CAPACITY};
+use crate::queue::{ENTRY_OVERHEAD, Frames, IDLE_CAPACITY, shrink_capacity};
 use crate::receiver::{MAX_REPAIR_ATTEMPTS, MAX_REPORTED_RANGE_COUNT};
-use crate::window::{Feedback, INITIAL_WINDOW, MAX_WINDOW, MIN_WINDOW, Window};
-use crate::wire::{MissingRanges, Prefix, REPORT_REQUEST_FLAG, Report};
+use crate::window::{Feedback, INITIAL_WINDOW, MAX_WINDOW, Window};
+use crate::wire::{MissingRanges, OutgoingFrame, Prefix, REPORT_REQUEST_FLAG, Report};
 
 /// A report is requested after this time, or after half a window of bytes.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -17,8 +17,8 @@ const TAIL_PROBE_DELAY: Duration = Duration::from_millis(20);
 const MAX_STREAM_GAP: Duration = Duration::from_millis(120);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RECORD_AGE: Duration = Duration::from_secs(3);
-/// A session's buffer may use what is left of this limit, clamped to `MIN_WINDOW..=2 * MAX_WINDOW`.
-const MAX_TOTAL_BYTES: usize = 128 << 20;
+/// Above this size, a session drops the records that a report has covered.
+const MAX_BUFFERED_BYTES: usize = 2 * MAX_WINDOW;
 /// Retransmissions spend credit, and each new byte earns half a byte. This bounds what false reports can cost.
 const MAX_RETRANSMIT_CREDIT: usize = 1 << 20;
 /// Bounds the work of one report.
@@ -32,6 +32,8 @@ pub struct Sender {
     first_in_flight: u32,
     buffered_bytes: usize,
     in_flight_bytes: usize,
+    /// By class, the packet id and the sequence number of the last frame that did not end its packet.
+    last_fragments: [Option<(u32, u32)>; 5],
     /// Sequence numbers to send again, each with the class that it is scheduled under.
     retransmissions: VecDeque<(u32, Class)>,
     retransmit_credit: usize,
@@ -53,6 +55,8 @@ pub struct Sender {
 struct Record {
     frames: Frames,
     size: usize,
+    /// The memory that removing this record frees.
+    memory_size: usize,
     expiry: Duration,
     attempt_count: u8,
     is_queued: bool,
@@ -66,6 +70,7 @@ impl Sender {
             first_in_flight: 0,
             buffered_bytes: 0,
             in_flight_bytes: 0,
+            last_fragments: [None; 5],
             retransmissions: VecDeque::new(),
             retransmit_credit: INITIAL_WINDOW,
             window: Window::default(),
@@ -90,13 +95,13 @@ impl Sender {
         Prefix { sequence: self.next_sequence(), round_trip_time: self.round_trip_time, group: 0 }
     }
 
-    pub fn is_window_open(&self, context: &Context) -> bool {
-        self.window.resume_time.is_none() && self.in_flight_bytes < self.get_window_size(context)
+    pub fn is_window_open(&self) -> bool {
+        self.window.resume_time.is_none() && self.in_flight_bytes < self.window.size()
     }
 
     /// Returns `REPORT_REQUEST_FLAG` if the datagram with `nonce` is to request a report, and 0 otherwise.
     pub fn poll_request_flag(&mut self, context: &Context, nonce: u32) -> u8 {
-        if context.now < self.next_request_time && self.bytes_since_request < self.get_window_size(context) / 2 {
+        if context.now < self.next_request_time && self.bytes_since_request < self.window.size() / 2 {
             return 0;
         }
         // An entry is kept until it is answered or overdue, so a long round trip is sampled too.
@@ -115,8 +120,9 @@ impl Sender {
     pub fn push_record(&mut self, context: &mut Context, frames: Frames) {
         let size = frames.iter().map(|frame| frame.range.len() + ENTRY_OVERHEAD).sum();
         let expiry = context.now + MAX_RECORD_AGE;
-        self.records.push_back(Record { frames, size, expiry, attempt_count: 0, is_queued: false });
-        context.memory.retransmit += size;
+        let memory_size = frames.iter().map(|frame| self.charge_frame(context, frame)).sum();
+        self.records.push_back(Record { frames, size, memory_size, expiry, attempt_count: 0, is_queued: false });
+        context.memory.retransmit += memory_size;
         self.buffered_bytes += size;
         self.in_flight_bytes += size;
         self.bytes_since_request += size;
@@ -129,7 +135,7 @@ impl Sender {
         self.probe_count = 0;
         self.window.pace_bytes(context.now, self.round_trip_time, size);
         context.paced_until = context.paced_until.max(self.window.resume_time.unwrap_or_default());
-        while self.first_sequence < self.first_in_flight && self.buffered_bytes > get_buffer_limit(context) {
+        while self.first_sequence < self.first_in_flight && self.buffered_bytes > MAX_BUFFERED_BYTES {
             self.pop_record(context);
         }
     }
@@ -190,18 +196,39 @@ impl Sender {
         while self.records.front().is_some_and(|record| record.expiry <= time) {
             self.pop_record(context);
         }
+        shrink_capacity(&mut self.records, IDLE_CAPACITY / 4);
         if self.records.is_empty() {
-            self.records.shrink_to(IDLE_CAPACITY / 4);
             self.retransmissions = VecDeque::new();
         }
     }
 
-    fn next_sequence(&self) -> u32 {
-        self.first_sequence + self.records.len() as u32
+    /// The time at which the oldest record was first sent.
+    pub fn get_oldest_time(&self) -> Option<Duration> {
+        self.records.front().map(|record| record.expiry - MAX_RECORD_AGE)
     }
 
-    fn get_window_size(&self, context: &Context) -> usize {
-        self.window.size().min(get_buffer_limit(context))
+    /// Drops the records that were first sent by `time`.
+    pub fn evict_records(&mut self, context: &mut Context, time: Duration) {
+        self.drop_expired(context, time + MAX_RECORD_AGE);
+    }
+
+    /// Returns the memory size of a frame of the next record. A fragment keeps its whole packet allocated, so the
+    /// packet's size moves from the record of the previous fragment to this one.
+    fn charge_frame(&mut self, context: &mut Context, frame: &OutgoingFrame) -> usize {
+        let fragment = (frame.range.end < frame.packet.len()).then_some((frame.packet_id, self.next_sequence()));
+        if let Some((packet_id, sequence)) = std::mem::replace(&mut self.last_fragments[frame.class as usize], fragment)
+            && frame.range.start > 0
+            && frame.packet_id == packet_id
+            && let Some(record) = self.records.get_mut(sequence.wrapping_sub(self.first_sequence) as usize)
+        {
+            record.memory_size -= frame.packet.len();
+            context.memory.retransmit -= frame.packet.len();
+        }
+        frame.packet.len() + size_of::<Record>()
+    }
+
+    fn next_sequence(&self) -> u32 {
+        self.first_sequence + self.records.len() as u32
     }
 
     fn sample_round_trip_time(&mut self, now: Duration, answered_nonce: u32) {
@@ -249,10 +276,6 @@ impl Sender {
         }
         self.first_sequence += 1;
         self.buffered_bytes -= record.size;
-        context.memory.retransmit -= record.size;
+        context.memory.retransmit -= record.memory_size;
     }
-}
-
-fn get_buffer_limit(context: &Context) -> usize {
-    MAX_TOTAL_BYTES.saturating_sub(context.memory.retransmit).clamp(MIN_WINDOW, 2 * MAX_WINDOW)
 }

@@ -21,7 +21,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Session {
     pub cipher: Cipher,
-    sender: Sender,
+    pub sender: Sender,
     receiver: Receiver,
     parity_decoder: ParityDecoder,
     pub reassembly: Reassembly,
@@ -102,8 +102,8 @@ impl Session {
     }
 
     /// The classes of `queues` that can be sent now.
-    pub fn get_sendable_classes(&self, context: &Context, queues: &SendQueues) -> ClassSet {
-        let is_sendable = |class: &Class| !queues.needs_repair(*class) || self.sender.is_window_open(context);
+    pub fn get_sendable_classes(&self, queues: &SendQueues) -> ClassSet {
+        let is_sendable = |class: &Class| !queues.needs_repair(*class) || self.sender.is_window_open();
         queues.iter_non_empty(ClassSet::ALL).filter(is_sendable).fold(ClassSet::default(), ClassSet::with)
     }
 
@@ -130,7 +130,7 @@ impl Session {
         let mut group = needs_parity.then(ParityGroup::default);
         while turn.has_budget(context) {
             let is_sequenced = queues.iter_non_empty(turn.classes).any(|class| queues.needs_repair(class))
-                && self.sender.is_window_open(context);
+                && self.sender.is_window_open();
             let frames = queues.take_frames(context, turn.classes, capacity, is_sequenced);
             if frames.is_empty() {
                 break;

@@ -2,8 +2,9 @@
 
 use std::{collections::HashSet, time::Duration};
 
+use bytes::Bytes;
 use nuhaven_net::Config;
-use nuhaven_proto::types::{Class, MAX_PACKET_SIZE};
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
 use rand::RngExt;
 
 use crate::network::{Network, ROUND_TRIP_MILLIS};
@@ -159,4 +160,40 @@ fn stalled_peers_that_fill_the_queues_leave_room_for_several_packets() {
     let expected = [(); 20].map(|()| network.send_packet(0, 1, Class::Pull, 4000));
     network.run_for(ROUND_TRIP_MILLIS);
     assert!(network.delivered == expected, "{} of 20 packets were delivered", network.delivered.len());
+}
+
+#[test]
+fn send_buffers_of_600_stalled_peers_are_bounded_and_displace_no_packet_of_a_draining_peer() {
+    let mut network = Network::new(602, Config::default(), 0);
+    (1..602).for_each(|index| drop(network.send_packet(index, 0, Class::Control, 1)));
+    network.run_for(3 * ROUND_TRIP_MILLIS);
+    network.endpoints.retain(|index, _| *index < 2);
+    network.delivered.clear();
+    let (bytes, mut expected, mut max_bytes) = (Bytes::from(vec![0; 65_536]), Vec::new(), 0);
+    // The stalled peers are sent 65 MB/s.
+    for step in 0..2400 {
+        let (peer, class) = (MemberId(2 + step % 600), CLASSES[1 + usize::from(step / 600)]);
+        network.endpoints.get_mut(&0).unwrap().send(network.now, Transmit { peer, class, bytes: bytes.clone() });
+        if step % 200 == 199 {
+            expected.extend([(); 8].map(|()| network.send_packet(0, 1, class, 65_536)));
+        }
+        network.run_for(1);
+        let counters = network.get_counters(0);
+        max_bytes = max_bytes.max(counters.queued_bytes + counters.buffered_bytes);
+    }
+    assert!((60 << 20..=64 << 20).contains(&max_bytes), "max_bytes is {max_bytes}");
+    network.run_for(7000);
+    assert!(network.delivered == expected, "{} of {} packets were delivered", network.delivered.len(), expected.len());
+    network.assert_idle();
+}
+
+#[test]
+fn one_buffered_fragment_is_charged_for_its_whole_packet() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.lose_datagram(50);
+    network.send_packet(0, 1, Class::Pull, 65_536);
+    network.run_for(ROUND_TRIP_MILLIS + 20);
+    let counters = network.get_counters(0);
+    assert_eq!(counters.retransmitted_datagrams, 1);
+    assert!((65_536..70_000).contains(&counters.buffered_bytes), "buffered_bytes is {}", counters.buffered_bytes);
 }
