@@ -1,8 +1,11 @@
 //! Encryption and replay protection of one session's datagrams.
 
+use std::ops::Range;
+
 use bytes::BufMut;
 use nuhaven_proto::types::MemberId;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::rand::{SystemRandom, generate};
 
 use crate::wire;
 
@@ -15,6 +18,8 @@ pub const CIPHER_OVERHEAD: usize = DATA_HEADER_SIZE + TAG_SIZE;
 const MAX_KEY_USAGE: u64 = 1 << 37;
 /// Usage that a datagram adds on top of its size. It limits a key to 2^30 nonces.
 const USAGE_PER_DATAGRAM: u64 = 128;
+/// Allows about 64 address challenges per session before a new handshake starts.
+const MAX_SKIPPED_NONCE_COUNT: u32 = 1 << 24;
 const REPLAY_WORD_COUNT: u32 = 32;
 
 /// `ring` stores its keys inline, so they are prefetched with the session. See `journal/cpu.md`.
@@ -51,6 +56,18 @@ impl Cipher {
 
     pub fn next_nonce(&self) -> u32 {
         self.next_nonce
+    }
+
+    /// Skips a random number of nonces and returns them. They count as key usage, which keeps nonces from wrapping.
+    pub fn skip_nonces(&mut self) -> Range<u32> {
+        let first_nonce = self.next_nonce;
+        if self.key_usage < MAX_KEY_USAGE {
+            let bytes = generate(&SystemRandom::new()).expect("the system has a random number generator").expose();
+            let count = u32::from_le_bytes(bytes) % MAX_SKIPPED_NONCE_COUNT;
+            self.next_nonce += count;
+            self.key_usage += u64::from(count) * USAGE_PER_DATAGRAM;
+        }
+        first_nonce..self.next_nonce
     }
 
     /// Makes [`Self::needs_rekey`] true after `byte_count` further bytes at the latest.

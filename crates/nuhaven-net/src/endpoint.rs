@@ -283,7 +283,7 @@ impl PeerTable {
         }
     }
 
-    /// Evicts the oldest data of all peers, so no peer can move ahead of one that drains its queues faster.
+    /// Evicts the oldest data of the peers that hold more than an equal share.
     fn limit_send_bytes(&mut self) {
         if self.context.memory.get_send_bytes() <= MAX_SEND_BYTES {
             return;
@@ -291,10 +291,15 @@ impl PeerTable {
         let mut by_age: BinaryHeap<_> = (self.peers.iter().zip(0..=u16::MAX))
             .filter_map(|(peer, id)| Some(Reverse((peer.as_ref()?.get_oldest_send_time()?, MemberId(id)))))
             .collect();
-        while self.context.memory.get_send_bytes() > MAX_SEND_BYTES / 8 * 7
+        let target_bytes = MAX_SEND_BYTES / 8 * 7;
+        let share_bytes = target_bytes / by_age.len();
+        while self.context.memory.get_send_bytes() > target_bytes
             && let Some(Reverse((time, id))) = by_age.pop()
         {
             let next_time = self.update_peer(id, |peer, context| {
+                if peer.count_send_bytes() <= share_bytes {
+                    return None;
+                }
                 peer.evict_send_buffers(context, time);
                 peer.get_oldest_send_time()
             });

@@ -4,8 +4,8 @@
 //! and [`Endpoint::wait`]. Every `now` is `Now::monotonic`.
 //!
 //! The endpoint owns a `scheduler` and one `peer` per member in use. A peer has send queues (`queue`), a `connector`
-//! that runs handshakes, and up to two sessions. A `session` is a `cipher`, the `sender` and `receiver` halves of loss
-//! repair, and `reassembly` buffers. Only `udp`, `waker` and `resolver` perform I/O.
+//! that runs handshakes, an address `validator`, and up to three sessions. A `session` is a `cipher`, the `sender` and
+//! `receiver` halves of loss repair, and `reassembly` buffers. Only `udp`, `waker` and `resolver` perform I/O.
 
 mod batch;
 mod cipher;
@@ -26,6 +26,7 @@ mod sender;
 mod session;
 mod socket;
 mod udp;
+mod validator;
 mod waker;
 mod window;
 mod wire;

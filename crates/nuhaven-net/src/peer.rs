@@ -15,6 +15,7 @@ use crate::queue::{ClassSet, SendQueues, get_max_age};
 use crate::reassembly::Reassembly;
 use crate::scheduler::Turn;
 use crate::session::Session;
+use crate::validator::AddressValidator;
 use crate::wire;
 
 /// A datagram that no session authenticates causes a probe if the peer has been silent for this long.
@@ -29,6 +30,7 @@ pub struct Peer {
     /// may send on the second, which must outlive the next rekeying.
     sessions: [Option<Box<Session>>; 3],
     connector: Connector,
+    validator: AddressValidator,
     queues: SendQueues,
     /// Handshake attempts stop after this time.
     demand_until: Duration,
@@ -51,6 +53,7 @@ impl Peer {
             member,
             sessions: [None, None, None],
             connector: Connector::default(),
+            validator: AddressValidator::default(),
             queues: SendQueues::default(),
             demand_until: Duration::ZERO,
             last_received: Duration::ZERO,
@@ -94,6 +97,11 @@ impl Peer {
         find_earliest(records.chain([self.queues.get_oldest_time()]))
     }
 
+    pub fn count_send_bytes(&self) -> usize {
+        let retransmit_bytes: usize = self.sessions.iter().flatten().map(|session| session.sender.memory_bytes).sum();
+        retransmit_bytes + self.queues.count_memory_bytes()
+    }
+
     /// Drops what entered a send queue or a retransmit buffer by `time`.
     pub fn evict_send_buffers(&mut self, context: &mut Context, time: Duration) {
         self.queues.evict_packets(context, time);
@@ -132,12 +140,17 @@ impl Peer {
     }
 
     pub fn get_sendable_classes(&self) -> ClassSet {
-        let Some(session) = &self.sessions[0] else { return ClassSet::default() };
+        let Some(session) = self.sessions[0].as_ref().filter(|_| !self.validator.is_pending()) else {
+            return ClassSet::default();
+        };
         let retransmissions = self.sessions.iter().flatten().filter_map(|session| session.next_retransmission_class());
         retransmissions.fold(session.get_sendable_classes(&self.queues), ClassSet::with)
     }
 
     pub fn send_turn(&mut self, context: &mut Context, turn: Turn) {
+        if self.validator.is_pending() {
+            return;
+        }
         self.sessions.iter_mut().flatten().for_each(|session| session.send_retransmissions(context, turn));
         if let Some(session) = &mut self.sessions[0] {
             session.send_queued(context, &mut self.queues, turn);
@@ -178,9 +191,13 @@ impl Peer {
                         handler(class, packet);
                     }
                 };
-                session.handle_plaintext(context, decrypted.nonce, &plaintext[..decrypted.plaintext_size], handler);
+                let plaintext = &plaintext[..decrypted.plaintext_size];
+                let request_nonce = session.handle_plaintext(context, decrypted.nonce, plaintext, handler);
+                if let Some(request_nonce) = request_nonce.filter(|_| index == 0) {
+                    self.validator.handle_report(context, session, request_nonce);
+                }
                 if decrypted.is_newest && session.address != source {
-                    self.set_address(source);
+                    self.set_address(context, source);
                 }
             }
             _ => return None,
@@ -191,12 +208,18 @@ impl Peer {
 
     pub fn next_deadline(&self) -> Option<Duration> {
         let sessions = self.sessions.iter().flatten().map(|session| session.next_deadline());
-        find_earliest(sessions.chain([self.queues.next_deadline(), self.get_handshake_deadline(), self.close_time]))
+        let retries = [self.get_handshake_deadline(), self.get_challenge_deadline()];
+        find_earliest(sessions.chain(retries).chain([self.queues.next_deadline(), self.close_time]))
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.queues.drop_expired(context, context.now);
         self.sessions.iter_mut().flatten().for_each(|session| session.handle_timeout(context));
+        if self.get_challenge_deadline().is_some_and(|deadline| deadline <= context.now)
+            && let Some(session) = &mut self.sessions[0]
+        {
+            self.validator.send_challenge(context, session);
+        }
         if self.get_handshake_deadline().is_some_and(|deadline| deadline <= context.now) {
             if let Some(session) = &self.sessions[0] {
                 self.connector.address_hint.get_or_insert(session.address);
@@ -204,6 +227,10 @@ impl Peer {
             self.connector.prepare_key(context, self.id, &self.member);
             self.connector.send_initiation(context, &self.member);
         }
+    }
+
+    fn get_challenge_deadline(&self) -> Option<Duration> {
+        self.validator.get_retry_time().filter(|deadline| *deadline < self.demand_until)
     }
 
     fn get_handshake_deadline(&self) -> Option<Duration> {
@@ -257,11 +284,14 @@ impl Peer {
             oldest.drop_expired(context, Duration::MAX);
         }
         self.queues.reset_offsets();
-        self.set_address(address);
+        self.set_address(context, address);
     }
 
-    fn set_address(&mut self, address: SocketAddr) {
+    fn set_address(&mut self, context: &mut Context, address: SocketAddr) {
         self.sessions.iter_mut().flatten().for_each(|session| session.address = address);
+        if let Some(session) = &mut self.sessions[0] {
+            self.validator.check_address(context, session, &self.member);
+        }
         self.update_address_state();
     }
 

@@ -101,6 +101,10 @@ impl SendQueues {
         queues.map(|queue| queue.byte_count - queue.offset).sum()
     }
 
+    pub fn count_memory_bytes(&self) -> usize {
+        self.queues.iter().map(|queue| queue.byte_count).sum()
+    }
+
     /// Whether the first packet of a non-empty queue must travel in sequenced datagrams.
     pub fn needs_repair(&self, class: Class) -> bool {
         match class {

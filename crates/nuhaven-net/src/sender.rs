@@ -31,6 +31,8 @@ pub struct Sender {
     /// Records from this sequence number on are in flight: no report has covered them.
     first_in_flight: u32,
     buffered_bytes: usize,
+    /// The sum of the records' `memory_size`.
+    pub memory_bytes: usize,
     in_flight_bytes: usize,
     /// By class, the packet id and the sequence number of the last frame that did not end its packet.
     last_fragments: [Option<(u32, u32)>; 5],
@@ -69,6 +71,7 @@ impl Sender {
             first_sequence: 0,
             first_in_flight: 0,
             buffered_bytes: 0,
+            memory_bytes: 0,
             in_flight_bytes: 0,
             last_fragments: [None; 5],
             retransmissions: VecDeque::new(),
@@ -99,6 +102,11 @@ impl Sender {
         self.window.resume_time.is_none() && self.in_flight_bytes < self.window.size()
     }
 
+    /// Makes the next sequenced datagram or probe request a report.
+    pub fn force_request(&mut self) {
+        self.next_request_time = Duration::ZERO;
+    }
+
     /// Returns `REPORT_REQUEST_FLAG` if the datagram with `nonce` is to request a report, and 0 otherwise.
     pub fn poll_request_flag(&mut self, context: &Context, nonce: u32) -> u8 {
         if context.now < self.next_request_time && self.bytes_since_request < self.window.size() / 2 {
@@ -123,6 +131,7 @@ impl Sender {
         let memory_size = frames.iter().map(|frame| self.charge_frame(context, frame)).sum();
         self.records.push_back(Record { frames, size, memory_size, expiry, attempt_count: 0, is_queued: false });
         context.memory.retransmit += memory_size;
+        self.memory_bytes += memory_size;
         self.buffered_bytes += size;
         self.in_flight_bytes += size;
         self.bytes_since_request += size;
@@ -223,6 +232,7 @@ impl Sender {
         {
             record.memory_size -= frame.packet.len();
             context.memory.retransmit -= frame.packet.len();
+            self.memory_bytes -= frame.packet.len();
         }
         frame.packet.len() + size_of::<Record>()
     }
@@ -277,5 +287,6 @@ impl Sender {
         self.first_sequence += 1;
         self.buffered_bytes -= record.size;
         context.memory.retransmit -= record.memory_size;
+        self.memory_bytes -= record.memory_size;
     }
 }

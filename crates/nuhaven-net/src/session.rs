@@ -65,18 +65,18 @@ impl Session {
         self.sender.unanswered_since.is_some_and(|request_time| request_time + RESPONSE_TIMEOUT <= now)
     }
 
-    /// Handles the plaintext of the authenticated datagram with `nonce`.
+    /// Handles the plaintext of the authenticated datagram with `nonce`. Returns the `request_nonce` of a report.
     pub fn handle_plaintext(
         &mut self,
         context: &mut Context,
         nonce: u32,
         plaintext: &[u8],
         handler: &mut impl FnMut(Class, Bytes),
-    ) {
+    ) -> Option<u32> {
         self.sender.unanswered_since = None;
         let Some((plaintext, is_report_requested)) = Plaintext::parse(plaintext) else {
             context.counters.rejected_datagrams += 1;
-            return;
+            return None;
         };
         if is_report_requested {
             self.receiver.request_report(context.now, nonce);
@@ -97,8 +97,12 @@ impl Session {
                 self.receiver.advance_to(context.now, first, first.sequence + u32::from(first.group));
             }
             Plaintext::Probe(prefix) => self.receiver.advance_to(context.now, prefix, prefix.sequence),
-            Plaintext::Report(report, missing) => self.sender.handle_report(context, report, missing),
+            Plaintext::Report(report, missing) => {
+                self.sender.handle_report(context, report, missing);
+                return Some(report.request_nonce);
+            }
         }
+        None
     }
 
     /// The classes of `queues` that can be sent now.
@@ -241,6 +245,7 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use nuhaven_proto::keys::NodeKey;
+    use nuhaven_proto::roster::{Member, Quota};
     use nuhaven_proto::types::{FederationId, MAX_PACKET_SIZE, MemberId};
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
@@ -251,6 +256,7 @@ mod tests {
     use crate::handshake::tests::create_ciphers;
     use crate::resolver::Resolver;
     use crate::scheduler::Scheduler;
+    use crate::validator::AddressValidator;
     use crate::wire::{CLASSES, OutgoingFrame, Report};
 
     static PACKET: [u8; MAX_PACKET_SIZE + 100] = [9; MAX_PACKET_SIZE + 100];
@@ -344,6 +350,21 @@ mod tests {
             queues.drop_expired(context, Duration::MAX);
             assert_eq!(context.memory, MemoryUsage::default(), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn guessed_nonces_validate_no_address_and_never_wrap_the_nonce() {
+        let (Fixture { context, session, .. }, mut validator) = (&mut Fixture::new(), AddressValidator::default());
+        let member = Member::new("peer", NodeKey::from_seed([1; 32]).public_keys(), Vec::new(), Quota::DEFAULT);
+        validator.check_address(context, session, &member);
+        for _ in 0..2000 {
+            let next_nonce = session.cipher.next_nonce();
+            // The second guess was correct until the first one replaced the challenge.
+            validator.handle_report(context, session, next_nonce);
+            validator.handle_report(context, session, next_nonce - 1);
+            assert!(validator.is_pending() && session.cipher.next_nonce() >= next_nonce);
+        }
+        assert!(session.cipher.needs_rekey());
     }
 
     #[test]

@@ -181,6 +181,18 @@ fn send_buffers_of_600_stalled_peers_are_bounded_and_displace_no_packet_of_a_dra
         let counters = network.get_counters(0);
         max_bytes = max_bytes.max(counters.queued_bytes + counters.buffered_bytes);
     }
+    network.run_for(1000);
+    // A burst of 157 MB does not evict an older packet that is within its peer's share.
+    expected.push(network.send_packet(0, 1, Class::Push, 65_536));
+    network.now += Duration::from_millis(1);
+    for peer in (0..2400).map(|step| MemberId(2 + step % 600)) {
+        network
+            .endpoints
+            .get_mut(&0)
+            .unwrap()
+            .send(network.now, Transmit { peer, class: Class::Pull, bytes: bytes.clone() });
+    }
+    max_bytes = max_bytes.max(network.get_counters(0).queued_bytes + network.get_counters(0).buffered_bytes);
     assert!((60 << 20..=64 << 20).contains(&max_bytes), "max_bytes is {max_bytes}");
     network.run_for(7000);
     assert!(network.delivered == expected, "{} of {} packets were delivered", network.delivered.len(), expected.len());

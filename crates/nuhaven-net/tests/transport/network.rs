@@ -45,6 +45,8 @@ pub struct Medium {
     pub jitter: Duration,
     /// Indexes into `log` of datagrams to lose.
     pub lost_indexes: Vec<usize>,
+    /// The source address that replaces each key in sent datagrams.
+    pub spoofed_sources: HashMap<SocketAddr, SocketAddr>,
     /// Every datagram that an endpoint has sent.
     pub log: Vec<Datagram>,
     pub random: ChaCha8Rng,
@@ -62,8 +64,9 @@ struct MemorySocket(SocketAddr, Arc<Mutex<Medium>>);
 impl Socket for MemorySocket {
     fn send(&mut self, now: Duration, batch: &[Datagrams<'_>]) {
         let medium = &mut *self.1.lock().unwrap();
+        let source = *medium.spoofed_sources.get(&self.0).unwrap_or(&self.0);
         for (destination, bytes) in batch.iter().flat_map(|group| group.iter().map(|bytes| (group.address, bytes))) {
-            let datagram = Datagram { source: self.0, destination, bytes: bytes.to_vec() };
+            let datagram = Datagram { source, destination, bytes: bytes.to_vec() };
             if !medium.random.random_bool(medium.loss_probability) && !medium.lost_indexes.contains(&medium.log.len()) {
                 for _ in 0..=u8::from(medium.random.random_bool(medium.duplicate_probability)) {
                     let delay =
@@ -111,6 +114,7 @@ impl Network {
             duplicate_probability: 0.0,
             jitter: Duration::ZERO,
             lost_indexes: Vec::new(),
+            spoofed_sources: HashMap::new(),
             log: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             in_flight: HashMap::new(),
