@@ -35,6 +35,14 @@ const FORMAT_VERSION: u8 = 1;
 /// Lets one system call read many small blocks.
 const READ_AHEAD_SIZE: u64 = 16 << 10;
 const SEARCH_WINDOW_SIZE: u64 = 1 << 20;
+/// Only a checkpoint can be much larger than this.
+const MAX_PART_SIZE: u64 = 16 << 20;
+
+/// Splits a file range at the multiples of [`MAX_PART_SIZE`], which are sector boundaries.
+pub fn split_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    (range.start / MAX_PART_SIZE..range.end.div_ceil(MAX_PART_SIZE))
+        .map(move |index| range.start.max(index * MAX_PART_SIZE)..range.end.min((index + 1) * MAX_PART_SIZE))
+}
 
 /// Writes and syncs a block at file offset `offset`, and returns its size.
 pub fn write_block(
@@ -147,8 +155,7 @@ impl<'a> BlockReader<'a> {
         // A write starts after the previous one is synced, so a block that is followed by any byte is complete.
         let is_torn = frame.end_offset() > self.remaining.end
             || frame.end_offset() == self.remaining.end
-                && count_zero_sectors(frame.offset, &[self.read_range(self.remaining.clone())?])
-                    > frame.zero_sector_count;
+                && self.count_remaining_zero_sectors()? > frame.zero_sector_count;
         if is_torn { Ok(None) } else { self.finish_block(frame).map(Some) }
     }
 
@@ -164,12 +171,27 @@ impl<'a> BlockReader<'a> {
         ];
         let mut patches = Vec::new();
         for (offset, expected) in copies {
-            if self.read_range(offset..offset + expected.len() as u64)? != expected {
+            if !self.has_contents(offset, expected)? {
                 tracing::warn!(file = %self.file, offset, "one copy of a block's metadata is damaged");
                 patches.push(Patch { file: self.file, offset, chunks: vec![expected.clone()] });
             }
         }
         Ok(patches)
+    }
+
+    fn has_contents(&mut self, offset: u64, expected: &[u8]) -> Result<bool, StoreError> {
+        for part in split_range(offset..offset + expected.len() as u64) {
+            if !expected[(part.start - offset) as usize..].starts_with(&self.read_range(part)?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn count_remaining_zero_sectors(&mut self) -> Result<u32, StoreError> {
+        split_range(self.remaining.clone())
+            .map(|part| Ok(count_zero_sectors(part.start, &[self.read_range(part)?])))
+            .sum()
     }
 
     fn finish_block(&mut self, frame: Frame) -> Result<Block, StoreError> {

@@ -81,8 +81,9 @@ pub struct StoredDelivery {
     pub notes: DeliveryNotes,
 }
 
-/// The address of a stored message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The address of a stored message. It has no padding, because every open message has one in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C, packed(2))]
 pub struct Location {
     /// Log offset. Its width is fixed, so that the size of a block's metadata does not depend on it.
     #[serde(with = "postcard::fixint::le")]

@@ -5,14 +5,18 @@ use std::{cmp::Reverse, ops::Range};
 
 use nuhaven_proto::message::{Evidence, Header};
 use nuhaven_proto::storage::Recovered;
-use nuhaven_proto::types::Votes;
+use nuhaven_proto::types::{MessageRef, Votes};
 
-use crate::block::{BlockReader, Patch, write_block};
+use crate::block::{BlockReader, Patch, split_range, write_block};
 use crate::index::{run::Run, table};
-use crate::record::{LogRecord, PermanentRecord, encode_metadata};
+use crate::open_versions::OpenVersions;
+use crate::record::{Location, LogRecord, PermanentRecord, encode_metadata};
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::{Checkpoint, Epoch, Segment, State};
 use crate::{Config, FileId, FileSystem, StoreError};
+
+/// Above this number of ready votes, start-up reads none of their messages. Most of them may be abandoned.
+const MAX_READY_HEADER_COUNT: usize = 16_384;
 
 /// The result of reading a log without changing it.
 pub struct Replay {
@@ -62,10 +66,11 @@ pub fn recover_log(file_system: &dyn FileSystem, config: &Config) -> Result<(Sta
     // After a failed fsync, Linux keeps the unwritten pages in its cache and marks them clean. Only another write
     // brings them to the disk.
     let active = state.active_segment();
-    let chunks = vec![file_system.read_range(active.file(), last_block.clone())?];
-    for patch in [Patch { file: active.file(), offset: last_block.start, chunks }].iter().chain(&patches) {
-        patch.write_to(file_system)?;
+    for part in split_range(last_block) {
+        let (file, offset) = (active.file(), part.start);
+        Patch { file, offset, chunks: vec![file_system.read_range(file, part)?] }.write_to(file_system)?;
     }
+    patches.iter().try_for_each(|patch| patch.write_to(file_system))?;
 
     let expected_sizes = list_expected_files(&state);
     for (&file, &size) in &files {
@@ -94,7 +99,7 @@ pub fn list_expected_files(state: &State) -> BTreeMap<FileId, u64> {
 /// Reads and checks the open messages, and discards the damaged ones.
 pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recovered {
     let mut recovered = Recovered::default();
-    let mut open_messages: Vec<_> = shared.state.read().log.open_versions.messages().collect();
+    let mut open_messages = list_messages_to_read(&shared.state.read().log.open_versions);
     open_messages.sort_unstable_by_key(|(_, location)| location.offset);
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
         for ((reference, _), loaded) in requests.iter().zip(shared.load_messages(requests, true)) {
@@ -117,7 +122,8 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
     recovered.frontier = state.log.frontier.clone();
     recovered.last_incarnation = state.log.last_incarnation;
     recovered.origins = state.log.open_versions.origins().collect();
-    recovered.votes = state.log.open_versions.votes().collect();
+    recovered.votes.reserve_exact(state.log.open_versions.votes().count());
+    recovered.votes.extend(state.log.open_versions.votes());
     recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
         match record {
@@ -129,6 +135,11 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
         }
     }
     recovered
+}
+
+fn list_messages_to_read(versions: &OpenVersions) -> Vec<(MessageRef, Location)> {
+    let ready_count = versions.votes().filter(|(_, votes)| votes.contains(Votes::READY)).count();
+    versions.filter_messages(|votes| ready_count <= MAX_READY_HEADER_COUNT || !votes.contains(Votes::READY)).collect()
 }
 
 fn create_log(file_system: &dyn FileSystem, config: &Config) -> Result<State, StoreError> {
@@ -150,6 +161,7 @@ fn replay_segment(file_system: &dyn FileSystem, file: FileId, size: u64) -> Resu
     let log = Some(block.decode_metadata()?).filter(Checkpoint::is_valid).ok_or_else(|| block.to_error())?;
     let mut state = State::new(block.salt(), log, block.range().end);
     let (mut last_block, mut patches) = (block.range(), reader.find_patches(&block)?);
+    drop(block);
     while let Some(block) = reader.read_block_unless_torn()? {
         last_block = block.range();
         if !state.apply_block(last_block.end - last_block.start, block.decode_metadata::<Vec<LogRecord>>()?) {

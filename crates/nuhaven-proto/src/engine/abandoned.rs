@@ -93,6 +93,7 @@ impl Engine {
     }
 
     /// Records the abandoned versions of the log, and removes those from the arguments that must not be loaded.
+    /// Adds the headers of the other ready votes, which the log may have omitted.
     pub(super) fn restore_abandoned(&mut self, messages: &mut Vec<Header>, votes: &mut Vec<(MessageRef, Votes)>) {
         for &(reference, votes) in votes.iter() {
             self.try_record_abandoned(reference, votes);
@@ -103,7 +104,16 @@ impl Engine {
                 |reference: MessageRef| reference.slot.sender == self.member_id || !abandoned.contains_key(&reference);
             messages.retain(|header| is_loaded(header.reference()));
             votes.retain(|&(reference, _)| is_loaded(reference));
+            votes.shrink_to_fit();
         }
+        let omitted_headers: Vec<_> = (votes.iter())
+            .filter(|(reference, votes)| {
+                votes.contains(Votes::READY) && messages.binary_search_by_key(reference, Header::reference).is_err()
+            })
+            .filter_map(|&(reference, _)| Some(self.storage.read_message(reference)?.header().to_detached()))
+            .collect();
+        messages.extend(omitted_headers);
+        messages.sort_by_key(Header::reference);
     }
 
     /// Forgets the versions of the delivered or skipped slots `first..=last`.

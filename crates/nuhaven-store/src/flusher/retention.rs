@@ -17,6 +17,9 @@ use crate::{FileId, StoreError};
 /// The active segment is closed when its first delivery has reached this fraction of `max_age`.
 const SEGMENTS_PER_MAX_AGE: u64 = 8;
 
+/// Bounds the memory for copying a segment's open messages.
+const MAX_RELOCATION_COUNT: usize = 16_384;
+
 /// Open messages count as exempt for one to two times this long after their delivery.
 const OPEN_PEAK_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -172,13 +175,19 @@ impl Flusher {
         if segment.end_offset() > state.get_min_needed_offset() {
             return Ok(false);
         }
-        let messages =
-            state.log.open_versions.messages().filter(|(_, location)| location.offset < segment.end_offset());
-        let mut relocations: VecDeque<_> =
-            messages.map(|(reference, location)| Operation::Relocation(reference, location)).collect();
         drop(state);
-        while !relocations.is_empty() {
-            self.append_block(&mut relocations)?;
+        loop {
+            let mut relocations: VecDeque<_> = (self.shared.state.read().log.open_versions.messages())
+                .filter(|(_, location)| location.offset < segment.end_offset())
+                .take(MAX_RELOCATION_COUNT)
+                .map(|(reference, location)| Operation::Relocation(reference, location))
+                .collect();
+            if relocations.is_empty() {
+                break;
+            }
+            while !relocations.is_empty() {
+                self.append_block(&mut relocations)?;
+            }
         }
         self.shared.state.write().log.segments.remove(0);
         self.shared.file_system.remove_file(segment.file())?;

@@ -4,5 +4,6 @@ mod cursors;
 mod damage;
 mod disk;
 mod model;
+mod open_versions;
 mod retention;
 mod support;
