@@ -1,6 +1,7 @@
 //! What the engine requires of the log.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,15 @@ pub trait Storage: Send {
 
     /// Returns the id of the retained delivery in `slot`.
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId>;
+
+    /// Returns true only if [`Self::read_message`] would read no file now.
+    fn is_message_in_memory(&self, reference: MessageRef) -> bool;
+
+    /// Returns true only if [`Self::get_delivered_id`] would read no file now.
+    fn is_id_in_memory(&self, slot: Slot) -> bool;
+
+    /// Reads a monotonic clock that advances during file reads. Only differences are meaningful.
+    fn read_clock(&self) -> Duration;
 
     /// Returns the first retained delivery of `sender` with this idempotency key.
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef>;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
@@ -15,6 +16,7 @@ use crate::record::{
     to_mirror_reference,
 };
 use crate::shared::Shared;
+use crate::state::State;
 
 /// Queues and maps that a burst has grown shrink back to this capacity.
 pub(crate) const RETAINED_CAPACITY: usize = 2048;
@@ -89,6 +91,10 @@ impl Writer {
             self.shared.failure.get_or_init(|| error.to_string());
             None
         })
+    }
+
+    fn find_active_index(&self, state: &State, slot: Slot) -> Option<usize> {
+        state.active_index.find_index(Key::Slot(slot), Key::Slot(slot).compute_hash(self.shared.salt))
     }
 
     fn load_message(&self, reference: MessageRef, location: Location) -> Option<Message> {
@@ -220,6 +226,27 @@ impl Storage for Writer {
         self.evict_durable_batches();
         let pending = self.overlay.deliveries.get(&slot).map(|(_, id)| *id);
         pending.or_else(|| Some(self.find_durable_delivery(Key::Slot(slot))?.1.reference.id))
+    }
+
+    fn is_message_in_memory(&self, reference: MessageRef) -> bool {
+        let state = self.shared.state.read();
+        let location = state.log.open_versions.get_location(reference).or_else(|| {
+            let index = self.find_active_index(&state, reference.slot)?;
+            Some(state.active_index.get_entry(index).as_delivery()?.location)
+        });
+        matches!(self.overlay.messages.get(&reference), Some((_, Some(_))))
+            || location.is_some_and(|location| state.cache.get(location.offset).is_some())
+    }
+
+    fn is_id_in_memory(&self, slot: Slot) -> bool {
+        let state = self.shared.state.read();
+        self.overlay.deliveries.contains_key(&slot)
+            || self.find_active_index(&state, slot).is_some()
+            || state.log.pruned_floors.contains(slot)
+    }
+
+    fn read_clock(&self) -> Duration {
+        self.shared.file_system.read_clock()
     }
 
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{Record, Recovered, Storage};
@@ -113,6 +114,18 @@ impl Storage for ObservedStorage {
 
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.writer.get_delivered_id(slot)
+    }
+
+    fn is_message_in_memory(&self, reference: MessageRef) -> bool {
+        self.writer.is_message_in_memory(reference)
+    }
+
+    fn is_id_in_memory(&self, slot: Slot) -> bool {
+        self.writer.is_id_in_memory(slot)
+    }
+
+    fn read_clock(&self) -> Duration {
+        self.writer.read_clock()
     }
 
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {

@@ -7,7 +7,7 @@ use nuhaven_proto::engine::{Engine, Event, NodeState, Output, Protocol, Setup};
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::{Roster, RosterHistory, SignedRoster};
 use nuhaven_proto::types::{MemberId, Now, Transmit};
-use nuhaven_store::{Config, MemoryFileSystem, StoreError};
+use nuhaven_store::{Config, FileSystem, MemoryFileSystem, StoreError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -84,7 +84,8 @@ impl Node {
             member,
             key: scenario.derive_key(index),
             configured_roster: environment.first_rosters.current().clone(),
-            file_system: MemoryFileSystem::with_pool(environment.string_pool.clone()),
+            file_system: MemoryFileSystem::with_pool(environment.string_pool.clone())
+                .with_read_time(Duration::from_micros(environment.options.read_micros.into())),
             snapshot: None,
             is_disk_full: false,
             clock_offset_micros: 0,
@@ -274,6 +275,7 @@ impl Node {
     fn poll_engine(&mut self, time: Nanos, now: Now, environment: &Environment) {
         let Some(process) = &mut self.process else { return };
         let at = environment.to_schedule_time(time);
+        let read_clock_start = self.file_system.read_clock();
         if let Some(batch) = process.durable_batch.take() {
             self.monitor.iter().for_each(|monitor| monitor.lock().handle_durable(batch));
             process.protocol.engine().handle_durable(batch);
@@ -307,7 +309,8 @@ impl Node {
         if self.first_ready_at.is_none() && process.protocol.engine().state() == NodeState::Ready {
             self.first_ready_at = Some(time);
         }
-        process.earliest_poll = time + Nanos::from(environment.options.poll_interval_ms) * MILLISECOND;
+        let read_time = to_nanos(self.file_system.read_clock() - read_clock_start);
+        process.earliest_poll = time + read_time.max(Nanos::from(environment.options.poll_interval_ms) * MILLISECOND);
         process.sleep_end = process.started_at + to_nanos(process.protocol.engine().next_batch_time());
         process.poll_at = Nanos::MAX;
         process.request_poll(process.started_at.saturating_add(to_nanos(process.protocol.next_deadline())));

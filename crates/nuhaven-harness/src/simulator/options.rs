@@ -12,6 +12,9 @@ pub struct Options {
     /// Mean time of a log write with its fsync
     #[arg(long, default_value_t = 2, value_name = "MS")]
     pub fsync_ms: u16,
+    /// Time for which each file read blocks the engine. There is no page cache
+    #[arg(long, default_value_t = 0, value_name = "MICROSECONDS")]
+    pub read_micros: u32,
     /// Minimum time between two polls of one engine
     #[arg(long, default_value_t = 5, value_name = "MS", value_parser = value_parser!(u16).range(1..))]
     pub poll_interval_ms: u16,

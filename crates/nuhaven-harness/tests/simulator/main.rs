@@ -10,6 +10,7 @@ mod model;
 mod pulls;
 mod rosters;
 mod rules;
+mod slow_disks;
 mod stalls;
 mod stolen_key;
 mod support;

@@ -5,13 +5,19 @@ use std::time::Duration;
 
 use super::rate::Pacer;
 use super::tally::{Handle, Voter};
-use super::{Engine, Event};
+use super::{Engine, Event, retry};
 use crate::message::{Header, Message};
 use crate::types::Votes;
 
 const MAX_BATCHES_IN_FLIGHT: usize = 128;
 /// Received messages that wait for the disk. The outbox limit bounds this node's own.
 const MAX_UNSYNCED_BYTES: usize = 48 << 20;
+
+/// The fixed timeouts allow for commits that take this long.
+const NOMINAL_COMMIT_TIME: Duration = Duration::from_millis(40);
+const MAX_COMMIT_TIME: Duration = Duration::from_secs(2);
+/// The number of batches in the moving average of the commit time.
+const COMMIT_SAMPLE_COUNT: u32 = 16;
 
 /// What must not leave the node before a batch is durable.
 #[derive(Default)]
@@ -22,6 +28,7 @@ pub struct Batch {
     /// A vote frame is sent when this batch is durable.
     ends_frame: bool,
     message_bytes: usize,
+    committed_at: Duration,
 }
 
 #[derive(Default)]
@@ -34,6 +41,8 @@ pub struct Commits {
     in_flight: VecDeque<(u64, Batch)>,
     /// The `message_bytes` of `open` and `in_flight`.
     unsynced_bytes: usize,
+    /// Moving average of the time from the commit of a batch until it is durable.
+    commit_time: Duration,
     pub last_committed: u64,
     pub last_durable: u64,
     /// The batch of the latest gap record.
@@ -58,6 +67,11 @@ impl Commits {
     pub fn unsynced_deliveries(&self) -> impl Iterator<Item = &Header> {
         let batches = self.in_flight.iter().map(|(_, batch)| batch).chain([&self.open]);
         batches.flat_map(|batch| &batch.deliveries).map(|(_, header)| header)
+    }
+
+    /// Returns how much a slow disk adds to each vote. This node's disk stands in for those of its sample.
+    pub fn get_disk_delay(&self) -> Duration {
+        self.commit_time.saturating_sub(NOMINAL_COMMIT_TIME)
     }
 
     pub fn is_frame_due(&self, now: Duration) -> bool {
@@ -121,7 +135,7 @@ impl Engine {
         if commits.has_records && !commits.record_pacer.try_start(now, record_interval) {
             commits.record_pacer.ready_at = now + record_interval;
         }
-        let batch = Batch { ends_frame, ..std::mem::take(&mut commits.open) };
+        let batch = Batch { ends_frame, committed_at: now, ..std::mem::take(&mut commits.open) };
         commits.has_unframed_votes = !ends_frame && (commits.has_unframed_votes || !batch.votes.is_empty());
         commits.has_records = false;
         commits.last_committed = self.storage.commit_batch();
@@ -132,6 +146,8 @@ impl Engine {
         let last_durable = self.commits.last_durable;
         while let Some((_, batch)) = self.commits.in_flight.pop_front_if(|(number, _)| *number <= last_durable) {
             self.commits.unsynced_bytes -= batch.message_bytes;
+            let commit_time = (self.now - batch.committed_at).min(MAX_COMMIT_TIME);
+            retry::update_queue_delay(&mut self.commits.commit_time, commit_time, COMMIT_SAMPLE_COUNT);
             for handle in batch.own_messages {
                 if let Some(entry) = self.table.get_mut(handle) {
                     entry.is_unsynced = false;

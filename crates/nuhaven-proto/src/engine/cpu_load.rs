@@ -51,7 +51,9 @@ impl CpuLoad {
 
 impl Engine {
     /// Reports how the driver's thread has spent the time since the last report.
-    pub fn record_cpu_usage(&mut self, usage: CpuUsage) {
+    pub fn record_cpu_usage(&mut self, mut usage: CpuUsage) {
+        // These reads have their own limit. As waiting time, they would let any member lengthen the vote interval.
+        usage.idle_time += std::mem::take(&mut self.read_budget.unreported_time);
         self.cpu_load.record_usage(usage);
         self.admission.quota_factor = self.cpu_load.get_rate_factor();
     }

@@ -24,14 +24,15 @@ impl Engine {
         let undelivered_prev = header.prev().map(|prev| prev.slot).filter(|&slot| !self.frontier.contains(slot));
         let dependency = undelivered_prev.or_else(|| self.find_undelivered_link(&header));
         self.set_dependency(handle, dependency);
-        if dependency.is_none() {
-            self.deliver_message(handle, header);
+        if dependency.is_none()
+            && let Some(check) = self.check_links(handle, &header)
+        {
+            self.deliver_message(handle, header, check.unverified_links);
         }
     }
 
-    fn deliver_message(&mut self, handle: Handle, header: Header) {
+    fn deliver_message(&mut self, handle: Handle, header: Header, unverified_links: u64) {
         let slot = header.slot();
-        let unverified_links = self.check_links(handle, &header).unverified_links;
         self.frontier.advance(slot, Some(header.id()), header.prev().map(|prev| prev.slot));
         self.summaries.record_advance(&self.frontier, slot);
         // An honest sender repeats an idempotency key only across a fork.

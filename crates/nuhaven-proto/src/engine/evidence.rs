@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
+use super::read_budget::ReadAccount;
 use crate::message::{Evidence, Header};
 use crate::storage::Record;
 use crate::topology::mix;
@@ -55,21 +56,22 @@ impl Engine {
             && self.get_signing_key(slot).is_some_and(|key| self.evidence.contains_key(&key))
     }
 
-    /// Compares a verified header with the other versions of its slot.
-    pub(super) fn detect_equivocation(&mut self, header: &Header) {
+    /// Compares a verified header from `peer` with the other versions of its slot.
+    pub(super) fn detect_equivocation(&mut self, peer: MemberId, header: &Header) {
         if !self.has_evidence(header.slot())
-            && let Some(first) = self.find_conflicting_header(header.reference())
+            && let Some(first) = self.find_conflicting_header(ReadAccount::Lookups(peer), header.reference())
         {
             self.add_evidence(&first, header);
         }
     }
 
-    fn find_conflicting_header(&mut self, MessageRef { slot, id }: MessageRef) -> Option<Header> {
+    fn find_conflicting_header(&mut self, account: ReadAccount, MessageRef { slot, id }: MessageRef) -> Option<Header> {
         let mut headers = self.table.get_versions(slot).iter().filter_map(|&handle| self.table[handle].header.as_ref());
         if let Some(other) = headers.find(|other| other.id() != id) {
             return Some(other.clone());
         }
-        let delivered_id = self.get_delivered_id(slot).filter(|&delivered_id| delivered_id != id)?;
+        let delivered_id = self.try_get_delivered_id(account, slot).ok()?.filter(|&delivered_id| delivered_id != id)?;
+        // This read is not charged, because its result is evidence, which ends the checks for the key.
         Some(self.storage.read_message(MessageRef { slot, id: delivered_id })?.header().clone())
     }
 

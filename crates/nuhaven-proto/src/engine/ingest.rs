@@ -186,9 +186,9 @@ impl Engine {
         self.drop_parent(peer);
     }
 
-    fn accept_arrival(&mut self, Arrival { class, header, message, .. }: Arrival) {
+    fn accept_arrival(&mut self, Arrival { peer, class, header, message }: Arrival) {
         let reference = header.reference();
-        self.detect_equivocation(&header);
+        self.detect_equivocation(peer, &header);
         if self.table.list_alternatives(Name::from_slot(reference.slot)).len() >= MAX_UNCLAIMED_VERSIONS
             && self.table.find(reference).is_none()
             && !(class == Class::Pull && self.catch_up.is_target(reference.slot))

@@ -107,8 +107,13 @@ impl Engine {
         {
             self.injector.pending.pop_first();
         }
-        let (now, timeout) =
-            (self.now, CONFIRMATION_TIMEOUT + self.estimate_uplink_delay() + self.get_overload_delay());
+        let (now, timeout) = (
+            self.now,
+            CONFIRMATION_TIMEOUT
+                + self.estimate_uplink_delay()
+                + self.get_overload_delay()
+                + self.commits.get_disk_delay() * 2,
+        );
         let is_overdue = |injection: &Injection| {
             let exponent = (injection.attempt_count + 2 * u32::from(injection.is_confirmed)).min(MAX_BACKOFF_EXPONENT);
             now >= injection.sent_at + timeout * (1 << exponent)

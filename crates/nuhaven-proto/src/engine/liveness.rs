@@ -92,11 +92,15 @@ impl Engine {
         if probe.salt.is_some() && !self.try_charge_work(peer, 10 + self.roster.members.len() / 100) {
             return;
         }
+        // A reply without a header would state that this node holds none.
+        let Ok(latest_header) = (if probe.is_recovering { self.find_latest_header(peer) } else { Ok(None) }) else {
+            return;
+        };
         let reply = ProbeReply {
             roster_version: self.roster.version,
             frontier_digest: probe.salt.map(|salt| (salt, self.compute_frontier_digest(salt))),
             evidence_digest: self.evidence.digest,
-            latest_header: probe.is_recovering.then(|| self.find_latest_header(peer)).flatten(),
+            latest_header,
         };
         self.send_reply(peer, &Packet::ProbeReply(reply));
     }

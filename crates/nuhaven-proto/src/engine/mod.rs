@@ -7,7 +7,7 @@
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `retry`, `serve` |
 //! | Own messages | `publish`, `outbox`, `send_window` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
-//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `overload`, `peers`, `rate` |
+//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `overload`, `peers`, `rate`, `read_budget` |
 //! | Rosters | `membership`, `revocation` |
 
 mod abandoned;
@@ -40,6 +40,7 @@ mod push_queue;
 mod query;
 mod query_queue;
 mod rate;
+mod read_budget;
 mod reannounce;
 mod recovery;
 mod relay;
@@ -157,6 +158,7 @@ pub struct Engine {
     push_queue: push_queue::PushQueue,
     queries: query::Queries,
     query_queue: query_queue::QueryQueue,
+    read_budget: read_budget::ReadBudget,
     reannouncer: reannounce::Reannouncer,
     recovery: Option<recovery::Recovery>,
     relay: relay::Relay,
@@ -232,6 +234,7 @@ impl Engine {
             push_queue: Default::default(),
             queries: Default::default(),
             query_queue: Default::default(),
+            read_budget: Default::default(),
             reannouncer: Default::default(),
             send_window: Default::default(),
             sync: Default::default(),
@@ -357,6 +360,7 @@ impl Engine {
         self.request_overdue_groups();
         self.reannounce_open_entries();
         self.check_stalls();
+        self.maintain_read_budget();
         self.check_outbox();
         self.mirror_pending_messages();
         self.poll_damaged();

@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::budget::get_quota_rates;
 use super::rate::Bucket;
+use super::read_budget::{ReadAccount, ReadRefused};
 use super::table::Body;
 use super::{Engine, PublishError, PublishState, Published};
 use crate::message::{Content, Draft, Header};
@@ -197,15 +198,16 @@ impl Engine {
     }
 
     /// Returns the highest header signed by `sender` that this node holds.
-    pub(super) fn find_latest_header(&mut self, sender: MemberId) -> Option<Bytes> {
+    pub(super) fn find_latest_header(&mut self, sender: MemberId) -> Result<Option<Bytes>, ReadRefused> {
         let tracked =
             self.table.range(Slot::range_of(sender)).rev().find_map(|handle| self.table[handle].header.clone());
         match self.get_latest_delivered(sender) {
             Some(slot) if tracked.as_ref().is_none_or(|header| header.slot() < slot.chain()) => {
-                let reference = MessageRef { slot, id: self.get_delivered_id(slot)? };
-                Some(self.storage.read_message(reference)?.header().bytes().clone())
+                let Some(id) = self.get_delivered_id(slot) else { return Ok(None) };
+                let message = self.try_read_message(ReadAccount::Lookups(sender), MessageRef { slot, id })?;
+                Ok(message.map(|message| message.header().bytes().clone()))
             }
-            _ => tracked.map(|header| header.bytes().clone()),
+            _ => Ok(tracked.map(|header| header.bytes().clone())),
         }
     }
 

@@ -10,6 +10,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::peers::{INITIAL_ROUND_TRIP_TIME, Peer};
 use super::rate::{Pacer, Rate};
+use super::read_budget::ReadAccount;
 use super::retry::{self, Hedge};
 use super::tally::{ECHO, Handle};
 use super::{Engine, HashMap};
@@ -180,7 +181,11 @@ impl Engine {
         let entry = &self.table[handle];
         if entry.header.is_none()
             && !entry.is_contested
-            && !(entry.is_closed && self.get_delivered_id(reference.slot).is_none_or(|id| id == reference.id))
+            && !(entry.is_closed
+                && self
+                    .try_get_delivered_id(ReadAccount::Lookups(peer), reference.slot)
+                    .unwrap_or_default()
+                    .is_none_or(|id| id == reference.id))
         {
             self.record_claim(peer, Target::Exact(reference), Duration::ZERO);
         }

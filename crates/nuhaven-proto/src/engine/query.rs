@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::Engine;
 use super::ingest::LOOKUP_WORK;
+use super::read_budget::{ReadAccount, ReadRefused};
 use super::sync::MIN_LARGE_SAMPLE_SIZE;
 use super::table::Table;
 use super::tally::{Handle, Voter};
@@ -31,6 +32,8 @@ struct OutstandingQuery {
     sent_at: Duration,
     /// Sorted.
     responders: Vec<MemberId>,
+    /// Responders that could not look up all slots. They do not count toward a failed query.
+    partial_count: usize,
     /// Members that were asked again for explicit ids.
     explicit_responders: Vec<MemberId>,
 }
@@ -99,6 +102,7 @@ impl Engine {
             handles: slots.iter().map(|&slot| self.table.find_by_slot(slot)).collect(),
             slots,
             responders,
+            partial_count: 0,
             sent_at: self.now,
             explicit_responders: Vec::new(),
         });
@@ -114,10 +118,18 @@ impl Engine {
             self.set_subscription(peer, true);
         }
         let mut reply = VoteReply { salt: query.salt, votes: Vec::new(), hashes: Vec::new(), explicit: Vec::new() };
+        // The end of a run decides its ancestors, so it has the first claim on the read budget.
+        let runs = query.slots.chunk_by(|&slot, &next| next == slot.with_index(slot.index() + 1));
+        let mut run_ends: VecDeque<_> =
+            runs.filter_map(<[_]>::last).map(|&slot| (slot, self.list_durable_votes(peer, slot))).collect();
+        let mut is_partial = false;
         for slots in query.slots.chunks(GROUP_SIZE) {
             let mut ids = SmallVec::<[_; GROUP_SIZE]>::new();
             for &slot in slots {
-                let versions = self.list_durable_votes(slot);
+                let run_end = run_ends.pop_front_if(|(end, _)| *end == slot);
+                let result = run_end.map_or_else(|| self.list_durable_votes(peer, slot), |(_, result)| result);
+                is_partial |= result.is_err();
+                let versions = result.unwrap_or_default();
                 match versions[..] {
                     [(reference, votes)] if !query.is_explicit => {
                         ids.push(reference.id.0);
@@ -134,6 +146,7 @@ impl Engine {
             }
             reply.hashes.extend((!query.is_explicit).then(|| wire::hash_group(query.salt, &ids)));
         }
+        reply.votes.extend((is_partial && !query.is_explicit).then_some(Votes::NONE));
         reply.explicit.truncate(MAX_EXPLICIT_VOTES);
         self.send_reply(peer, &Packet::VoteReply(reply));
     }
@@ -164,34 +177,36 @@ impl Engine {
         is_unknown
     }
 
-    fn list_durable_votes(&mut self, slot: Slot) -> SmallVec<[(MessageRef, Votes); 1]> {
+    fn list_durable_votes(
+        &mut self,
+        peer: MemberId,
+        slot: Slot,
+    ) -> Result<SmallVec<[(MessageRef, Votes); 1]>, ReadRefused> {
         if self.commits.last_gap > self.commits.last_durable && slot.index() < self.storage.get_retention_floor(slot) {
-            return SmallVec::new();
+            return Ok(SmallVec::new());
         }
         let entries = self.table.get_versions(slot).iter().map(|&handle| &self.table[handle]);
         if self.frontier.contains(slot)
             && !entries.clone().any(|entry| entry.is_delivered && !entry.is_delivery_durable)
         {
-            return self
-                .get_delivered_id(slot)
-                .map(|id| (MessageRef { slot, id }, Votes::DELIVERED))
-                .into_iter()
-                .collect();
+            let id = self.try_get_delivered_id(ReadAccount::Lookups(peer), slot)?;
+            return Ok(id.map(|id| (MessageRef { slot, id }, Votes::DELIVERED)).into_iter().collect());
         }
-        entries
+        Ok(entries
             .filter(|entry| !entry.durable_votes.is_empty())
             .map(|entry| (entry.reference, entry.durable_votes))
             .chain(self.abandoned.iter_versions(slot).filter(|&(reference, _)| self.table.find(reference).is_none()))
-            .collect()
+            .collect())
     }
 
     pub(super) fn handle_vote_reply(&mut self, peer: MemberId, reply: VoteReply) {
         let Some(index) = self.queries.outstanding.iter().position(|query| query.salt == reply.salt) else { return };
         let query = &mut self.queries.outstanding[index];
-        let is_first_reply = match query.responders.binary_search(&peer) {
-            Err(position) if self.peers[peer].is_voter && reply.votes.len() == query.slots.len() => {
+        let is_complete_reply = match query.responders.binary_search(&peer) {
+            Err(position) if self.peers[peer].is_voter && reply.votes.len() >= query.slots.len() => {
                 query.responders.insert(position, peer);
-                true
+                query.partial_count += usize::from(reply.votes.len() > query.slots.len());
+                reply.votes.len() == query.slots.len()
             }
             _ if reply.votes.is_empty() && query.explicit_responders.contains(&peer) => {
                 query.explicit_responders.retain(|&member| member != peer);
@@ -199,7 +214,7 @@ impl Engine {
             }
             _ => return,
         };
-        let (slots, responder_count) = (std::mem::take(&mut query.slots), query.responders.len());
+        let (slots, responder_count) = (std::mem::take(&mut query.slots), query.responders.len() - query.partial_count);
         // The present estimate may include a pause or an outage.
         if self.now - query.sent_at < self.peers[peer].round_trip_time() {
             self.peers[peer].record_round_trip(self.now - query.sent_at);
@@ -243,7 +258,7 @@ impl Engine {
                 &Packet::VoteQuery(VoteQuery { salt: reply.salt, slots: unbound_slots, is_explicit: true }),
             );
         }
-        if is_first_reply && responder_count == usize::from(self.thresholds().commit_threshold) {
+        if is_complete_reply && responder_count == usize::from(self.thresholds().commit_threshold) {
             slots.iter().for_each(|&slot| self.record_failed_query(slot));
         }
         self.queries.outstanding[index].slots = slots;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Engine;
 use super::budget::Standing;
+use super::read_budget::ReadAccount;
 use super::table::LinkCheck;
 use super::tally::{COMMIT, DELIVERED, ECHO, Handle, MAX_ENTRY_COUNT, READY};
 use crate::message::Header;
@@ -90,7 +91,7 @@ impl Engine {
         };
         self.set_dependency(handle, dependency);
         if dependency.is_none()
-            && !self.check_links(handle, &header).has_mismatch
+            && self.check_links(handle, &header).is_some_and(|check| !check.has_mismatch)
             && !self.was_key_retired(header.slot())
             && !self.is_outdated_fork(&header)
         {
@@ -202,34 +203,40 @@ impl Engine {
 
     /// Returns the id that is delivered in `slot`, unless the slot is open or pruned.
     pub(super) fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
-        let chain = self.frontier.get_chain(slot).filter(|chain| chain.last >= slot)?;
+        self.get_tracked_delivered_id(slot).unwrap_or_else(|| self.storage.get_delivered_id(slot))
+    }
+
+    /// Returns the result of [`Self::get_delivered_id`], unless only the log has it.
+    pub(super) fn get_tracked_delivered_id(&self, slot: Slot) -> Option<Option<MessageId>> {
+        let Some(chain) = self.frontier.get_chain(slot).filter(|chain| chain.last >= slot) else { return Some(None) };
         if chain.last == slot {
-            return chain.last_id;
+            return Some(chain.last_id);
         }
-        match self.table.get_versions(slot).iter().find(|&&handle| self.table[handle].is_delivered) {
-            Some(&handle) => Some(*self.table.get_id(handle)),
-            None => self.storage.get_delivered_id(slot),
-        }
+        let handle = self.table.get_versions(slot).iter().find(|&&handle| self.table[handle].is_delivered)?;
+        Some(Some(*self.table.get_id(*handle)))
     }
 
     pub(super) fn find_undelivered_link(&self, header: &Header) -> Option<Slot> {
         header.links().map(|link| link.slot).find(|&slot| !self.frontier.contains(slot))
     }
 
-    /// Compares the ids of the links, whose slots must all be delivered, with the delivered ids.
-    pub(super) fn check_links(&mut self, handle: Handle, header: &Header) -> LinkCheck {
-        if let Some(check) = self.table[handle].link_check {
-            return check;
-        }
-        let mut check = LinkCheck::default();
-        for (index, link) in header.links().enumerate() {
-            let delivered_id = self.get_delivered_id(link.slot);
+    /// Compares the ids of the links, whose slots must all be delivered, with the delivered ids. Returns `None` if
+    /// the check waits for the read budget, which then marks the entry as changed.
+    pub(super) fn check_links(&mut self, handle: Handle, header: &Header) -> Option<LinkCheck> {
+        for (index, link) in header.links().enumerate().skip(self.table[handle].link_check.checked_count.into()) {
+            let Ok(delivered_id) = self.try_get_delivered_id(ReadAccount::Links(header.slot().sender), link.slot)
+            else {
+                self.read_budget.deferred_entries.insert(handle);
+                return None;
+            };
+            let check = &mut self.table[handle].link_check;
+            check.checked_count += 1;
             if delivered_id != Some(link.id) {
                 check.unverified_links |= 1 << index;
                 check.has_mismatch |= delivered_id.is_some();
             }
         }
-        *self.table[handle].link_check.insert(check)
+        Some(self.table[handle].link_check)
     }
 
     pub(super) fn set_dependency(&mut self, handle: Handle, dependency: Option<Slot>) {

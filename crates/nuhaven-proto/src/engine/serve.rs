@@ -6,6 +6,8 @@ use bytes::Bytes;
 
 use super::Engine;
 use super::ingest::LOOKUP_WORK;
+use super::read_budget::ReadAccount;
+use super::table::Body;
 use super::tally::Handle;
 use crate::message::Message;
 use crate::storage::Record;
@@ -30,7 +32,7 @@ impl Engine {
         let (mut headers, mut header_bytes, mut unavailable) = (Vec::new(), 0, Vec::new());
         let mut has_capacity = self.try_charge_bytes(peer, 0);
         for target in targets {
-            match has_capacity.then(|| self.load_target(target, is_header_only)).flatten() {
+            match has_capacity.then(|| self.load_target(peer, target, is_header_only)).flatten() {
                 Some(bytes) if is_header_only => {
                     header_bytes += bytes.len();
                     has_capacity = header_bytes < MAX_PACKET_SIZE / 2;
@@ -53,11 +55,14 @@ impl Engine {
         }
     }
 
-    fn load_target(&mut self, target: Target, is_header_only: bool) -> Option<Bytes> {
+    fn load_target(&mut self, peer: MemberId, target: Target, is_header_only: bool) -> Option<Bytes> {
+        let account = ReadAccount::Pulls(peer);
         let reference = match target {
             Target::Exact(reference) => reference,
             Target::Name(name) => self.table[self.table.find_by_name(name)?].reference,
-            Target::Slot(slot) if self.frontier.contains(slot) => MessageRef { slot, id: self.get_delivered_id(slot)? },
+            Target::Slot(slot) if self.frontier.contains(slot) => {
+                MessageRef { slot, id: self.try_get_delivered_id(account, slot).ok()?? }
+            }
             Target::Slot(slot) => self.table[self.table.find_by_slot(slot)?].reference,
         };
         let message = match self.table.find(reference).map(|handle| (handle, &self.table[handle])) {
@@ -66,10 +71,12 @@ impl Engine {
                 return entry.header.as_ref().map(|header| header.bytes().clone());
             }
             Some((handle, entry)) if !entry.is_closed => {
-                self.try_count_copy(handle).then(|| self.load_message(handle))??
+                let is_in_memory = !matches!(entry.body, Body::Stored) || self.storage.is_message_in_memory(reference);
+                self.try_count_copy(handle)
+                    .then(|| self.try_read(account, is_in_memory, |engine| engine.load_message(handle)).ok()?)??
             }
             _ => (is_header_only || self.has_uplink_room(COMMON_COPY_COUNT))
-                .then(|| self.storage.read_message(reference))??,
+                .then(|| self.try_read_message(account, reference).ok()?)??,
         };
         Some(if is_header_only { message.header().bytes() } else { message.bytes() }.clone())
     }

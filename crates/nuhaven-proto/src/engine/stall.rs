@@ -29,7 +29,9 @@ impl Engine {
     }
 
     fn get_check_interval(&self) -> Duration {
-        MIN_CHECK_INTERVAL.max(self.vote_interval() * 4) + self.get_overload_delay().min(MAX_CHECK_DELAY)
+        MIN_CHECK_INTERVAL.max(self.vote_interval() * 4)
+            + self.get_overload_delay().min(MAX_CHECK_DELAY)
+            + self.commits.get_disk_delay() * 2
     }
 
     pub(super) fn check_stalls(&mut self) {
@@ -48,6 +50,10 @@ impl Engine {
         let entry = &self.table[handle];
         let age = self.now - entry.created_at;
         if age < EVICTABLE_LIFETIME || entry.is_decided || self.catch_up.is_target(reference.slot) {
+            return false;
+        }
+        // The link check would start over.
+        if self.read_budget.deferred_entries.contains(&handle) {
             return false;
         }
         // A sender that works off a long outbox would otherwise have to inject every message twice.

@@ -47,8 +47,7 @@ pub struct Entry {
     pub claimant: Option<MemberId>,
     /// The slot whose echo or delivery this entry waits for.
     pub dependency: Option<Slot>,
-    /// Set when the link ids have been compared with the delivered ones.
-    pub link_check: Option<LinkCheck>,
+    pub link_check: LinkCheck,
     /// Counted in its sender's window.
     pub is_admitted: bool,
     /// Received from its sender for forwarding to the other roots.
@@ -76,6 +75,8 @@ pub struct Entry {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkCheck {
+    /// The number of links whose ids have been compared with the delivered ones.
+    pub checked_count: u8,
     pub unverified_links: u64,
     pub has_mismatch: bool,
 }

@@ -29,6 +29,18 @@ impl Storage for NullStorage {
         None
     }
 
+    fn is_message_in_memory(&self, _: MessageRef) -> bool {
+        true
+    }
+
+    fn is_id_in_memory(&self, _: Slot) -> bool {
+        true
+    }
+
+    fn read_clock(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn find_by_key(&mut self, _: MemberId, _: KeyHash) -> Option<MessageRef> {
         None
     }

@@ -133,7 +133,8 @@ pub struct VoteQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteReply {
     pub salt: Nonce,
-    /// One element per queried slot; empty for an explicit query.
+    /// One element per queried slot; empty for an explicit query. One further element marks a partial reply, in which
+    /// a slot without votes may not have been looked up.
     pub votes: Vec<Votes>,
     /// For each [`GROUP_SIZE`] slots, the hash of the ids of those with votes.
     pub hashes: Vec<GroupHash>,

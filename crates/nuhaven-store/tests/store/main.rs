@@ -5,5 +5,6 @@ mod damage;
 mod disk;
 mod model;
 mod open_versions;
+mod reads;
 mod retention;
 mod support;

@@ -3,7 +3,8 @@
 mod content;
 mod pool;
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -20,12 +21,19 @@ use crate::{FileId, FileSystem};
 pub struct MemoryFileSystem {
     disk: Arc<Mutex<Disk>>,
     pool: Option<StringPool>,
+    read_time: Duration,
+    read_count: Arc<AtomicU32>,
 }
 
 impl MemoryFileSystem {
     /// Creates a file system that compresses log blocks against `pool`.
     pub fn with_pool(pool: StringPool) -> Self {
-        Self { disk: Arc::default(), pool: Some(pool) }
+        Self { pool: Some(pool), ..Self::default() }
+    }
+
+    /// Makes each read advance [`FileSystem::read_clock`] by `read_time`.
+    pub fn with_read_time(self, read_time: Duration) -> Self {
+        Self { read_time, ..self }
     }
 
     /// Drops or tears unsynced writes and directory operations. Drop the store first.
@@ -42,7 +50,7 @@ impl MemoryFileSystem {
 
     /// An independent copy.
     pub fn take_snapshot(&self) -> Self {
-        Self { disk: Arc::new(Mutex::new(self.disk.lock().clone())), pool: self.pool.clone() }
+        Self { disk: Arc::new(Mutex::new(self.disk.lock().clone())), ..self.clone() }
     }
 
     /// Replaces all files with those of `snapshot`. The capacity and the operation limit stay.
@@ -116,12 +124,17 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
+        self.read_count.fetch_add(1, Relaxed);
         let mut disk = self.disk.lock();
         let content = &disk.get_inode(file)?.content;
         if range.end > content.size() {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(content.read_range(range))
+    }
+
+    fn read_clock(&self) -> Duration {
+        self.read_time * self.read_count.load(Relaxed)
     }
 
     fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {
