@@ -42,6 +42,9 @@ pub trait Storage: Send {
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
 
+    /// Returns the versions of `slot` with a ready vote, and all their votes. It sees only durable records, and reads no file.
+    fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)>;
+
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 
@@ -116,11 +119,11 @@ pub struct Gap {
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
     pub frontier: Frontier,
-    /// Headers of the open messages.
+    /// Headers of the open messages, sorted by reference. A log with many ready votes omits the headers of those.
     pub messages: Vec<Header>,
     /// Headers of the messages of [`Record::Displaced`].
     pub displaced_messages: Vec<Header>,
-    /// This node's votes in undelivered slots.
+    /// This node's votes in undelivered slots, sorted by reference.
     pub votes: Vec<(MessageRef, Votes)>,
     pub origins: BTreeMap<MessageRef, Origin>,
     pub evidence: Vec<Evidence>,

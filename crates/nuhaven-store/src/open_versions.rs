@@ -93,6 +93,11 @@ impl OpenVersions {
         })
     }
 
+    pub fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
+        let versions = self.iter_slot(slot).filter(|version| version.votes.contains(Votes::READY));
+        versions.map(|version| (MessageRef { slot, id: version.id }, version.votes.without(ORIGIN_BITS))).collect()
+    }
+
     pub fn get_location(&self, reference: MessageRef) -> Option<Location> {
         self.iter_slot(reference.slot).find(|version| version.id == reference.id)?.get_location()
     }

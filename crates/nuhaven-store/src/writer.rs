@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::storage::{Gap, Origin, Record, Storage, to_displaced_reference};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot, Votes};
 use smallvec::SmallVec;
 
 use crate::index::Key;
@@ -262,6 +262,10 @@ impl Storage for Writer {
         let log = &self.shared.state.read().log;
         let durable_floor = log.pruned_floors.get_floor(slot).max(log.gap_floors.get_floor(slot));
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
+    }
+
+    fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
+        self.shared.state.read().log.open_versions.list_ready_versions(slot)
     }
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {

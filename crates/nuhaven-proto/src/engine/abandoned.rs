@@ -1,16 +1,16 @@
 //! Bounds the versions that this node is ready for and that can never be echoed again.
 //!
 //! Byzantine votes can complete such a version's feedback at any time, so its votes and payload stay in the log. Its
-//! table entry is *unloaded*: queries are answered from a small record, and a new vote or copy loads the entry again.
+//! table entry is *unloaded*: queries are answered from the log's index, and a new vote or copy loads the entry again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::Engine;
 use super::table::Body;
 use super::tally::{Handle, READY, Voter};
 use crate::message::Header;
 use crate::params::Thresholds;
-use crate::types::{MessageId, MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 
 /// From this count, this node becomes ready for a key's messages only by feedback. Totality needs no other ready vote.
 const MAX_VERSIONS_PER_KEY: usize = 64;
@@ -21,23 +21,26 @@ const MAX_LOADED_VERSIONS: usize = 4096;
 
 #[derive(Default)]
 pub struct Abandoned {
-    durable_votes: BTreeMap<MessageRef, Votes>,
+    /// Sorted, with one element per version. Only the log holds the ids and the votes.
+    sequences_by_sender: BTreeMap<MemberId, Vec<Seq>>,
+    version_count: usize,
     counts_by_key: BTreeMap<Option<[u8; 32]>, usize>,
 }
 
-fn get_reference_range(first: Slot, last: Slot) -> std::ops::RangeInclusive<MessageRef> {
-    MessageRef { slot: first, id: MessageId([0; 32]) }..=MessageRef { slot: last, id: MessageId([u8::MAX; 32]) }
-}
-
-impl Abandoned {
-    pub fn iter_versions(&self, slot: Slot) -> impl Iterator<Item = (MessageRef, Votes)> {
-        self.durable_votes.range(get_reference_range(slot, slot)).map(|(&reference, &votes)| (reference, votes))
-    }
+fn find_indexes(sequences: &[Seq], first: Slot, last: Slot) -> Range<usize> {
+    sequences.partition_point(|&seq| seq < first.seq)..sequences.partition_point(|&seq| seq <= last.seq)
 }
 
 impl Engine {
+    /// Returns the abandoned versions of `slot` with their durable votes, whether they are loaded or not.
+    pub(super) fn iter_abandoned(&self, slot: Slot) -> impl Iterator<Item = (MessageRef, Votes)> + use<> {
+        let sequences = self.abandoned.sequences_by_sender.get(&slot.sender);
+        let is_recorded = sequences.is_some_and(|sequences| sequences.binary_search(&slot.seq).is_ok());
+        if is_recorded { self.storage.list_ready_versions(slot) } else { Vec::new() }.into_iter()
+    }
+
     pub(super) fn has_too_many_abandoned(&self, slot: Slot) -> bool {
-        self.abandoned.durable_votes.len() >= MAX_VERSIONS_PER_KEY
+        self.abandoned.version_count >= MAX_VERSIONS_PER_KEY
             && self.abandoned.counts_by_key.get(&self.get_signing_key(slot)) >= Some(&MAX_VERSIONS_PER_KEY)
     }
 
@@ -60,15 +63,28 @@ impl Engine {
     /// Returns false, and records nothing, unless `votes` has a ready vote and the slot can never be echoed again.
     pub(super) fn try_record_abandoned(&mut self, reference: MessageRef, votes: Votes) -> bool {
         let is_abandoned = votes.contains(Votes::READY) && !self.is_echo_allowed(reference.slot);
-        if is_abandoned && self.abandoned.durable_votes.insert(reference, votes).is_none() {
-            let key = self.get_signing_key(reference.slot);
-            let count = self.abandoned.counts_by_key.entry(key).or_default();
-            *count += 1;
-            if *count == MAX_VERSIONS_PER_KEY {
-                tracing::warn!(sender = %reference.slot.sender, count, "a member has abandoned many voted messages");
-            }
+        if is_abandoned {
+            self.record_abandoned(reference.slot, self.storage.list_ready_versions(reference.slot).len());
         }
         is_abandoned
+    }
+
+    /// Raises the recorded number of versions of `slot` to `version_count`.
+    fn record_abandoned(&mut self, slot: Slot, version_count: usize) {
+        let key_count = self.abandoned.counts_by_key.entry(self.get_signing_key(slot)).or_default();
+        let sequences = self.abandoned.sequences_by_sender.entry(slot.sender).or_default();
+        let indexes = find_indexes(sequences, slot, slot);
+        for _ in indexes.len()..version_count {
+            if sequences.len() == sequences.capacity() {
+                sequences.reserve_exact(sequences.len() / 8 + 1);
+            }
+            sequences.insert(indexes.end, slot.seq);
+            self.abandoned.version_count += 1;
+            *key_count += 1;
+            if *key_count == MAX_VERSIONS_PER_KEY {
+                tracing::warn!(sender = %slot.sender, count = key_count, "a member has abandoned many voted messages");
+            }
+        }
     }
 
     /// Members with many ready votes stay loaded, because their repeated announcements load the others' entries.
@@ -77,13 +93,16 @@ impl Engine {
         let feedback_threshold = self.get_slot_thresholds(entry.slot()).feedback_threshold;
         let has_support =
             entry.votes.contains(Votes::COMMIT) || self.table.tallies.get_counts(handle)[READY] >= feedback_threshold;
-        entry.votes == entry.durable_votes && (!has_support || self.abandoned.durable_votes.len() > MAX_LOADED_VERSIONS)
+        entry.votes == entry.durable_votes && (!has_support || self.abandoned.version_count > MAX_LOADED_VERSIONS)
     }
 
     /// Gives a new entry the votes and the body that it had when it was unloaded. It stays evictable.
     pub(super) fn load_abandoned(&mut self, handle: Handle) {
+        let reference = self.table[handle].reference;
+        let Some((_, votes)) = self.iter_abandoned(reference.slot).find(|(other, _)| *other == reference) else {
+            return;
+        };
         let entry = &mut self.table[handle];
-        let Some(&votes) = self.abandoned.durable_votes.get(&entry.reference) else { return };
         (entry.votes, entry.durable_votes, entry.is_relayed) = (votes, votes, true);
         if let Some(message) = self.storage.read_message(entry.reference) {
             (entry.header, entry.body) = (Some(message.header().to_detached()), Body::Stored);
@@ -95,13 +114,17 @@ impl Engine {
     /// Records the abandoned versions of the log, and removes those from the arguments that must not be loaded.
     /// Adds the headers of the other ready votes, which the log may have omitted.
     pub(super) fn restore_abandoned(&mut self, messages: &mut Vec<Header>, votes: &mut Vec<(MessageRef, Votes)>) {
-        for &(reference, votes) in votes.iter() {
-            self.try_record_abandoned(reference, votes);
+        for versions in votes.chunk_by(|first, second| first.0.slot == second.0.slot) {
+            let ready_count = versions.iter().filter(|(_, votes)| votes.contains(Votes::READY)).count();
+            if ready_count > 0 && !self.is_echo_allowed(versions[0].0.slot) {
+                self.record_abandoned(versions[0].0.slot, ready_count);
+            }
         }
-        let abandoned = &self.abandoned.durable_votes;
-        if abandoned.len() > MAX_LOADED_VERSIONS {
-            let is_loaded =
-                |reference: MessageRef| reference.slot.sender == self.member_id || !abandoned.contains_key(&reference);
+        if self.abandoned.version_count > MAX_LOADED_VERSIONS {
+            let is_loaded = |reference: MessageRef| {
+                reference.slot.sender == self.member_id
+                    || self.iter_abandoned(reference.slot).all(|(other, _)| other != reference)
+            };
             messages.retain(|header| is_loaded(header.reference()));
             votes.retain(|&(reference, _)| is_loaded(reference));
             votes.shrink_to_fit();
@@ -118,7 +141,9 @@ impl Engine {
 
     /// Forgets the versions of the delivered or skipped slots `first..=last`.
     pub(super) fn remove_abandoned(&mut self, first: Slot, last: Slot) {
-        let count = self.abandoned.durable_votes.extract_if(get_reference_range(first, last), |_, _| true).count();
+        let Some(sequences) = self.abandoned.sequences_by_sender.get_mut(&last.sender) else { return };
+        let count = sequences.drain(find_indexes(sequences, first, last)).count();
+        self.abandoned.version_count -= count;
         if count > 0 {
             let key_count = self.abandoned.counts_by_key.entry(self.get_signing_key(last)).or_default();
             *key_count = key_count.saturating_sub(count);
@@ -132,7 +157,6 @@ mod tests {
     use super::*;
     use crate::engine::Settings;
     use crate::storage::Recovered;
-    use crate::types::MemberId;
 
     #[test]
     fn key_at_the_limit_gets_no_vote_before_the_decision() {

@@ -195,7 +195,7 @@ impl Engine {
         Ok(entries
             .filter(|entry| !entry.durable_votes.is_empty())
             .map(|entry| (entry.reference, entry.durable_votes))
-            .chain(self.abandoned.iter_versions(slot).filter(|&(reference, _)| self.table.find(reference).is_none()))
+            .chain(self.iter_abandoned(slot).filter(|&(reference, _)| self.table.find(reference).is_none()))
             .collect())
     }
 

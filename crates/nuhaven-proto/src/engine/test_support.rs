@@ -7,7 +7,7 @@ use crate::keys::NodeKey;
 use crate::message::Message;
 use crate::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
 use crate::storage::{Record, Recovered, Storage};
-use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
+use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Votes};
 use crate::verify::BatchVerifier;
 
 /// Counts batches and stores nothing.
@@ -47,6 +47,10 @@ impl Storage for NullStorage {
 
     fn get_retention_floor(&mut self, _: Slot) -> u32 {
         0
+    }
+
+    fn list_ready_versions(&self, _: Slot) -> Vec<(MessageRef, Votes)> {
+        Vec::new()
     }
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {

@@ -1,13 +1,17 @@
 //! Logs with many undelivered messages.
 
-use nuhaven_proto::storage::{Gap, Record, Storage};
-use nuhaven_proto::types::{MessageRef, Seq, Slot, Votes};
+use nuhaven_proto::engine::{Engine, Settings, Setup};
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
+use nuhaven_proto::storage::{Gap, Record};
+use nuhaven_proto::types::{MessageRef, Now, Seq, Slot, Votes};
+use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_store::{Config, MemoryFileSystem};
 
 use crate::support::*;
 
 #[test]
-fn start_omits_the_headers_of_many_ready_votes_and_keeps_their_messages() {
+fn start_omits_the_headers_of_many_ready_votes_and_the_engine_reads_those_that_it_loads() {
     let disk = MemoryFileSystem::default();
     let mut store = TestStore::try_open(disk.clone(), Config::new(1)).unwrap();
     let messages = create_chain(0, 0..2, 10);
@@ -17,11 +21,30 @@ fn start_omits_the_headers_of_many_ready_votes_and_keeps_their_messages() {
     let create_record =
         |index| Record::Votes(MessageRef { slot: create_slot(1, index), ..Default::default() }, Votes::READY);
     store.commit_records(&(0..20_000).map(create_record).collect::<Vec<_>>());
+    // Supersedes the incarnation of those votes.
+    let last = Slot { seq: Seq::new(1, 2, 0), ..create_slot(1, 0) };
+    store.commit_records(&[Record::Gap(Gap { first_index: 0, last, last_id: None })]);
 
-    let mut store = TestStore::open(&disk, 2);
+    let store = TestStore::open(&disk, 2);
     assert_eq!(store.recovered.votes.len(), 20_002);
     assert_eq!(store.recovered.messages, [messages[1].header().clone()]);
-    assert_eq!(store.writer.read_message(messages[0].header().reference()).as_ref(), Some(&messages[0]));
+
+    let keys = [1, 2, 3, 4].map(|seed| NodeKey::from_seed([seed; 32]));
+    let members = keys.iter().enumerate().map(|(index, key)| {
+        Member::new(format!("node-{index}"), key.public_keys(), vec![format!("node-{index}.invalid:1")], Quota::DEFAULT)
+    });
+    let roster = SignedRoster::create_single_authority([0; 32], members.collect(), Budget::DEFAULT).unwrap();
+    let setup = Setup {
+        settings: Settings::default(),
+        key: keys[0].clone(),
+        rosters: RosterHistory::new(roster, &[]).unwrap(),
+        recovered: store.recovered,
+        storage: Box::new(store.writer),
+        verifier: Box::new(BatchVerifier::new([0; 32])),
+        seed: [0; 32],
+    };
+    let status = Engine::new(Now::default(), setup).unwrap().get_status();
+    assert_eq!((status.tracked_messages, status.outbox_messages), (2, 2));
 }
 
 #[test]
