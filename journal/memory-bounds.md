@@ -14,8 +14,7 @@ the limits, not measured.
 
 Unchanged: evictable entries 48 MiB, closed entries 32,768, vote cells 34 MB, unbound groups about 25 MB, claimed pulls 256
 per peer (about 50 MB), a round's claims about 30 MB, 64 outstanding queries. Stall checks and query queues hold a few bytes
-per recent entry. With the store's cache these add up to about 450 MB before the transport's send buffers, so 512 MB is not
-proved for all attacks at once.
+per recent entry. See [the sum](#sum-of-all-limits).
 
 Evicting the oldest partial packet was rejected: one small fragment reserves 96 KiB, so 500 datagrams would flush every honest
 packet. To win by fill rate, an attacker must really send the bytes.
@@ -67,11 +66,75 @@ The 200 bytes were too low. A test program wrote a quarter of that worst case to
 | A map of the engine's type | 81 | 255 MB |
 | The store at start-up, which loads every open header | 668, and more with links | 2.1 GB |
 
+The store's example `abandoned_memory` then measured the whole worst case: 3,148,800 messages in a 2.4 GB log, a real engine and mimalloc.
+Each row includes those above it. The log format is unchanged, and the first and last versions each opened the other's log.
+
+| Change | Start-up peak, MB | Runs |
+|---|---|---|
+| None (1b01c4b) | 2,199 to 2,239 | 6 |
+| Sorted buckets of 56-byte versions; checkpoints decoded without a list and compared in 16 MiB parts | 2,047 | 1 |
+| Above 16,384 ready votes the store reads none of their headers, and the engine reads those that it loads | 617 | 1 |
+| The engine keeps 8 bytes per version, and asks the store for ids and votes (154c018) | 362 to 370 | 4 |
+
+| Other figures | Before | After |
+|---|---|---|
+| Resident after start-up, with `MIMALLOC_PURGE_DELAY=0` (one run) | 641 MB | 221 MB |
+| Peak of the store alone while it writes the log (one run) | 576 MB | 395 MB |
+| Peak with an unthrottled scrub, which reads each checkpoint whole | Hidden by start-up | 522 to 524 MB; 419 MB without the purge delay |
+| Start-up time on a busy machine | 7 to 14 s | 1.5 to 2.9 s |
+| Disk thread per message in the example `benchmark`, three alternating runs | 9.8 to 10.9 µs | 11.8 to 12.1 µs |
+
+The CPU cost was not profiled. A bucket is an allocation, where the hash map held a slot's first version inline.
+
 | Option | Verdict |
 |---|---|
-| The engine keeps only counts, and asks the store for votes | Not built. It leaves the store's share and the start-up peak |
-| Pack the store's record | Not built. Slot, id and location take 56 bytes, or 176 MB, and each checkpoint encodes them once more. The other limits leave 62 MB |
-| Move abandoned versions from the checkpoint to an index on disk | The only one that fits. It needs a new log format and a migration. Open |
+| Store runs of a chain as ranges | Rejected. Feedback needs no vote for `prev`, so the adversary chooses how dense the votes are. For the same reason, a bucket's key omits the incarnation |
+| Truncated ids in memory | Rejected. A vote without a message has no record to read the id from once its segment is deleted, and each checkpoint needs all ids |
+| The engine keeps only counts | Rejected. It saves 25 MB, but the engine could not tell whether it has counted a version |
+| Write and read checkpoints as streams | Not built. It would remove the peaks of 180 MB per reader, and changes how torn blocks are detected |
+| Move abandoned versions from the checkpoint to an index on disk | The only one that makes the state small. It needs a new log format and a migration. Open |
+
+Two mistakes. Retention now copies open messages in parts of 16,384 until none is left. The first bucket code refused every update of a slot inside the frontier,
+so that loop never ended on a corrupted checkpoint; the store's damage test found it. Also, the format fixture pins the order of a checkpoint's versions, although no reader
+depends on it. They are written from the highest slot so that the fixture stays unchanged.
+
+## Send buffers
+
+Totals per class with a minimum per peer allowed 640 MiB. In the mock network, 600 stalled peers that were sent 157 MB held 165 MB; now they hold at most 64 MiB.
+The accounting was also wrong: one unreported fragment was charged 1.2 KB and kept its 64 KiB packet allocated.
+
+| Eviction order | Verdict, by reasoning |
+|---|---|
+| Largest holder first | Rejected. An honest peer in catch-up holds more than each of 600 attackers |
+| Longest without progress first | Rejected. An attacker reports one datagram every few milliseconds, more often than an honest peer |
+| Oldest data first | Built first (3f2175e). The reply bursts of 600 members are 150 MB, which would evict every honest packet |
+| The same, but never within an equal share | Chosen. Above its share, an honest peer can still lose packets during such a burst |
+
+Counting a shared packet once would need a lookup by address per packet, and was not built. With address validation, `transport_cost` gave 674 and 715 µs per MB of large
+pushes, against 549 and 618 before, and 6.8 and 8.6 µs per vote frame, against 6.1 and 8.3 (two runs each, on a busy machine).
+
+## Address validation
+
+| Option | Verdict |
+|---|---|
+| New challenge and response datagrams | Rejected. Released nodes would not answer |
+| A handshake that goes only to the new address | Rejected. A responder keeps one fresh initiation, so a parallel one to the roster's addresses can leave a dead session |
+| A report request after up to 2^24 skipped nonces | Chosen. The code that answers it is unchanged since 0.1.0. More bits would exhaust a key in a few address changes |
+| A byte credit before validation | Rejected. Alternating between two addresses renews it |
+| Trust resolved DNS names | Rejected. A member can point its name at the third party |
+
+## Sum of all limits
+
+Calculated, except for the abandoned votes. Clients' buffers, the outbox and the allocator's overhead are not included.
+
+| State | MB |
+|---|---|
+| Send buffers 67, reassembly 50, sessions with their gaps and parity groups 35 | 152 |
+| Admitted entries 90, evictable 50, closed about 20, vote cells 34 | 194 |
+| Unbound groups 25, claimed pulls 50, a round's claims 30 | 105 |
+| Messages that wait for the disk 50, the store's cache 50 | 100 |
+| Subtotal | 551 |
+| With 600 keys at the limit of abandoned votes | 772, and 1,075 at the scrub's peak |
 
 ## Second audit
 
