@@ -96,7 +96,7 @@ so a peak that starts at once is not delayed. A fixed limit of 4 MiB was rejecte
 The final combination was not run on this trace. The links allow about 8.5 s. The cost: a lone burst of 2 MiB on an idle network of 32 nodes takes 1,017 ms instead
 of 777. It would take 1,735 if a sender that sees no other traffic did not get the whole 0.75 s.
 
-Open: with 200 ms per fsync at 128 nodes and 2,000 messages/s, fd565dd had a p99 of 12 s. The window probably takes slow disks for congestion.
+With 200 ms per fsync at 128 nodes and 2,000 messages/s, fd565dd had a p99 of 12 s. `journal/slow-disks.md` continues from there.
 
 ## Slow deliveries with little in flight
 

@@ -12,9 +12,8 @@ use super::tally::Handle;
 use crate::message::Message;
 use crate::types::{MemberId, MessageId, MessageRef, Slot};
 
-/// The shares of time for requests and for link checks. The budgets are separate, so requests cannot postpone an echo.
-const REQUEST_TIME_SHARE: f64 = 0.25;
-const LINK_TIME_SHARE: f64 = 0.15;
+/// Requests and link checks each get this share of time. Their budgets are separate, so requests cannot postpone an echo.
+const TIME_SHARE: f64 = 0.25;
 /// A read starts only below this level of its budget. The account with the highest usage gets half of it.
 const BURST_SECONDS: f64 = 0.15;
 /// Limits the effect of a pause of the process during a read.
@@ -55,22 +54,22 @@ struct FairBudget {
 }
 
 impl ReadBudget {
-    fn get_budget(&mut self, account: ReadAccount) -> (&mut FairBudget, f64) {
+    fn get_budget(&mut self, account: ReadAccount) -> &mut FairBudget {
         match account {
-            ReadAccount::Links(_) => (&mut self.links, LINK_TIME_SHARE),
-            _ => (&mut self.requests, REQUEST_TIME_SHARE),
+            ReadAccount::Links(_) => &mut self.links,
+            _ => &mut self.requests,
         }
     }
 
     fn has_room(&mut self, now: Duration, account: ReadAccount) -> bool {
-        let (budget, time_share) = self.get_budget(account);
+        let budget = self.get_budget(account);
         let relative_usage = budget.usages.get(&account).map_or(0.0, |usage| usage / budget.max_usage);
-        budget.bucket.drain(now, time_share) < BURST_SECONDS * (1.0 - relative_usage / 2.0)
+        budget.bucket.drain(now, TIME_SHARE) < BURST_SECONDS * (1.0 - relative_usage / 2.0)
     }
 
     fn charge_time(&mut self, account: ReadAccount, read_time: Duration) {
         self.unreported_time += read_time;
-        let (budget, _) = self.get_budget(account);
+        let budget = self.get_budget(account);
         budget.bucket.add(read_time.as_secs_f64(), MAX_LEVEL_SECONDS);
         let usage = budget.usages.entry(account).or_insert(MIN_USAGE_SECONDS);
         *usage += read_time.as_secs_f64();
