@@ -48,8 +48,9 @@ struct ChainTarget {
     last_index: u32,
     next_index: u32,
     next_fetch_index: u32,
-    /// The slots below this were targets before the latest round, and are fetched first.
-    older_end_index: u32,
+    /// The end of the targets before each of the last rounds. Slots of older rounds are fetched first. With fewer
+    /// rounds than overlap, busy incarnations would keep overtaking the single message of a quiet one.
+    round_end_indexes: [u32; 4],
     /// One more than the highest index that was raised since the verification of provisional targets began.
     verified_end_index: u32,
     recent_progress: u32,
@@ -63,6 +64,11 @@ struct ChainTarget {
 impl ChainTarget {
     fn backlog(&self) -> u64 {
         (self.last_index + 1 - self.next_index).into()
+    }
+
+    fn end_round(&mut self) {
+        self.round_end_indexes.rotate_right(1);
+        self.round_end_indexes[0] = self.last_index + 1;
     }
 
     fn first_fetch_index(&self) -> u32 {
@@ -266,7 +272,10 @@ impl Engine {
             let end_index = (target.last_index + 1).min(first_index + lookahead);
             candidates.extend((target.next_fetch_index.max(first_index)..end_index).take(room).map(|index| {
                 let distance = (u64::from(2 * (index - first_index) + 1) << 20) / u64::from(lookahead);
-                ((index >= target.older_end_index, distance), chain.with_index(index))
+                (
+                    (target.round_end_indexes.iter().filter(|&&end| end <= index).count(), distance),
+                    chain.with_index(index),
+                )
             }));
         }
         if candidates.len() > room {
@@ -302,7 +311,7 @@ impl Engine {
                 && self.start_follow_up_round()
             {
                 self.catch_up.needs_round = self.now < self.catch_up.handover_end;
-                self.catch_up.targets.values_mut().for_each(|target| target.older_end_index = target.last_index + 1);
+                self.catch_up.targets.values_mut().for_each(ChainTarget::end_round);
             } else if (is_stalled || self.catch_up.needs_floors) && self.start_round() {
                 (self.catch_up.needs_floors, self.catch_up.progressed_at) = (false, self.now);
             }
@@ -391,5 +400,24 @@ impl Engine {
         };
         self.catch_up.has_gap = true;
         self.skip_history(Gap { first_index: head.index(), last, last_id });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::test_support::{create_reference, start_engine};
+    use super::*;
+
+    #[test]
+    fn single_message_of_an_old_round_precedes_a_busy_incarnation_of_a_later_round() {
+        let mut engine = start_engine(4, Default::default(), Default::default());
+        let [quiet_slot, busy_slot] =
+            [(1, 0), (2, 10_000)].map(|(sender, index)| create_reference(sender, 1, index).slot);
+        for slot in [quiet_slot, busy_slot] {
+            engine.raise_target(slot);
+            engine.catch_up.targets.values_mut().for_each(ChainTarget::end_round);
+        }
+        let slots = engine.take_slots_to_fetch();
+        assert!(slots.contains(&quiet_slot) && !slots.contains(&busy_slot));
     }
 }

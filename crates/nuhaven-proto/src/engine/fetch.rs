@@ -35,8 +35,10 @@ pub const SLOTS_PER_REQUEST: usize = 12;
 const SLOT_COST: Duration = Duration::from_millis(8);
 /// The penalty of a source that was never asked, and the samples of the penalty for each failed slot.
 const INITIAL_PENALTY: Duration = Duration::from_millis(250);
-const REFUSAL_PENALTY: Duration = Duration::from_millis(500);
 const TIMEOUT_PENALTY: Duration = Duration::from_secs(3);
+/// Above the cost of a good source with many outstanding slots, or a large window would return to the refusers.
+const REFUSAL_PENALTY: Duration = Duration::from_millis(1500);
+const AVOIDANCE_COST: Duration = Duration::from_millis(500);
 /// Refusals of a slot after which each further one counts as half a timeout, because few members may hold it.
 const MAX_UNHEDGED_ATTEMPTS: u32 = 6;
 /// Limits how much a slow random member lengthens the timeout of a hedged attempt.
@@ -251,7 +253,7 @@ impl Engine {
         let is_unusable = peer.heard_at.is_none() || !peer.is_responsive(self.now) || self.now < peer.banned_until;
         peer.round_trip_time()
             + source.map_or(INITIAL_PENALTY, |source| source.penalty + outstanding_cost * source.outstanding_count)
-            + REFUSAL_PENALTY * peer.is_avoided(self.now).into()
+            + AVOIDANCE_COST * peer.is_avoided(self.now).into()
             + TIMEOUT_PENALTY * 2 * is_unusable.into()
     }
 

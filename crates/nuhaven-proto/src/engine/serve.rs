@@ -75,8 +75,12 @@ impl Engine {
                 self.try_count_copy(handle)
                     .then(|| self.try_read(account, is_in_memory, |engine| engine.load_message(handle)).ok()?)??
             }
-            _ => (is_header_only || self.has_uplink_room(COMMON_COPY_COUNT))
-                .then(|| self.try_read_message(account, reference).ok()?)??,
+            _ => {
+                // A member in bulk catch-up has no other source than pulls, and one refused message delays thousands.
+                let copy_count = if self.peers[peer].has_unsubscribed { 0 } else { COMMON_COPY_COUNT };
+                (is_header_only || self.has_uplink_room(copy_count))
+                    .then(|| self.try_read_message(account, reference).ok()?)??
+            }
         };
         Some(if is_header_only { message.header().bytes() } else { message.bytes() }.clone())
     }
