@@ -225,7 +225,6 @@ impl Engine {
         }
         pull.claimants[word_index] |= bit;
         pull.claim_count += 1;
-        let (claim_count, is_earlier) = (pull.claim_count, self.now + delay < pull.due_at);
         if !pull.holders.contains(&peer) {
             if pull.holders.len() == MAX_HOLDER_COUNT {
                 pull.holders.swap_remove(1 + usize::from(pull.claim_count) % (MAX_HOLDER_COUNT - 1));
@@ -236,10 +235,7 @@ impl Engine {
                 pull.holders.swap(0, last_index);
             }
         }
-        if is_earlier && matches!(target, Target::Name(_)) {
-            self.pulls.ensure_due(target, self.now + delay);
-        }
-        claim_count
+        pull.claim_count
     }
 
     /// Pulls what the entry lacks.
