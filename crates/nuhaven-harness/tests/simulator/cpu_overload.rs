@@ -109,7 +109,21 @@ fn queried_incarnations_are_not_pulled_beyond_the_limit() {
         attack.run_step();
     }
     attack.wait_for_votes();
-    // 64 are admitted and 4 wait. A few more were requested before those arrived.
+    // 3 are admitted and 4 wait. A few more were requested before those arrived.
     let pulled_count = attack.simulation.get_engine(0).get_status().counters.pulled_messages;
-    assert!((68..76).contains(&pulled_count), "pulled_count {pulled_count}");
+    assert!((7..15).contains(&pulled_count), "pulled_count {pulled_count}");
+}
+
+#[test]
+fn only_overloaded_node_queries_the_votes_that_it_loses() {
+    let mut simulation = start_simulation("--rate 100 --duration 12 --behavior silent");
+    let node = simulation.scenario().honest_nodes().next().unwrap();
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        (packet.receiver.index(), packet.class) != (node, Class::Vote)
+    })));
+    for step in 0..2 * STEP_COUNT {
+        simulation.run_until_ms(step * STEP.as_millis() as u64);
+        simulation.get_engine(node).record_cpu_usage(CpuUsage { elapsed_time: STEP, ..CpuUsage::default() });
+    }
+    simulation.assert_all_delivered();
 }

@@ -28,6 +28,9 @@ const FULL_VOTE_INTERVAL: Duration = Duration::from_millis(125);
 const FULL_SAMPLE_SIZE: u32 = 512;
 /// Above about 65 messages/s this makes the interval grow to its full length.
 const INTERVAL_PER_VOTE: Duration = Duration::from_millis(5);
+/// The mean uplink delay above this is added to the interval, which at most doubles. Slow votes have long bitmaps, so
+/// frames would otherwise take the most bandwidth when payloads lack it.
+const TOLERATED_UPLINK_DELAY: Duration = Duration::from_millis(40);
 const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How many subscribers hold a message when they receive its entry.
@@ -38,6 +41,8 @@ enum Spread {
     Early,
     /// Some may never get it.
     Rare,
+    /// Its sender may be flooding, so quotas keep some of these messages from most subscribers.
+    Suspect,
 }
 
 #[derive(Default)]
@@ -76,6 +81,7 @@ impl Engine {
     pub(super) fn vote_interval(&self) -> Duration {
         let interval = self.settings.vote_interval.unwrap_or_else(|| {
             let interval = self.settings.get_base_vote_interval(self.thresholds().sample_size);
+            let interval = interval + self.overload.uplink_delay.saturating_sub(TOLERATED_UPLINK_DELAY).min(interval);
             self.announcer.transmission_time.clamp(interval, MAX_VOTE_INTERVAL)
         });
         interval + self.cpu_load.delay
@@ -186,7 +192,7 @@ impl Engine {
             let group_size = match age_class[0].0 {
                 Spread::Common => GROUP_SIZE,
                 Spread::Early => SMALL_GROUP_SIZE,
-                Spread::Rare => entries.len().div_ceil(AGE_CLASS_SIZE / SMALL_GROUP_SIZE),
+                Spread::Rare | Spread::Suspect => entries.len().div_ceil(AGE_CLASS_SIZE / SMALL_GROUP_SIZE),
             };
             groups.extend(entries.chunks(group_size).map(<[_]>::to_vec));
         }
@@ -196,7 +202,9 @@ impl Engine {
     fn estimate_spread(&self, entry: &Entry) -> Spread {
         let topology = &self.relay.topology;
         let is_relayed = |header| topology.get_message_stripe(header) == topology.get_relay_stripe(self.member_id);
-        if entry.is_rare || self.is_sender_suspect(entry.slot()) {
+        if self.is_sender_suspect(entry.slot()) || self.admission.is_heavy(&self.roster, entry.slot().sender) {
+            Spread::Suspect
+        } else if entry.is_rare {
             Spread::Rare
         } else if entry.slot().sender == self.member_id || entry.header.as_ref().is_some_and(is_relayed) {
             Spread::Early

@@ -22,6 +22,14 @@ const OVERDRAFT_SHARE: f64 = 0.1;
 const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
 /// Incarnations that are not explained by a roster change or an exhausted index.
 const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 64.0);
+/// Those that open while another incarnation of their sender is undelivered. A sender can give each stripe other forks,
+/// which multiplies its quota, and every node pulls the headers of all that are echoed.
+const CONCURRENT_INCARNATION_RATE: Rate = Rate::new(0.2, 2.0);
+/// While the network is contended, a message may have two undelivered predecessors plus this time of its sender's rate.
+/// A relay sees the other stripes late, so its own admissions alone would allow that rate in every stripe.
+const CONTENDED_WINDOW_SECONDS: f64 = 4.0;
+/// A sender is heavy above this share of its fair rate.
+const HEAVY_SHARE: f64 = 0.5;
 
 /// Every incarnation is remembered forever, so its rate falls with the square of a sender's count divided by this.
 const INCARNATION_COUNT_SCALE: f64 = 64.0;
@@ -48,12 +56,13 @@ struct Account {
     /// Admissions, decaying with a time constant of one second.
     demand: Pair,
     throttled_until: Duration,
-    /// Admissions, draining at [`Admission::quota_factor`] of the quota.
+    /// Admissions, draining at [`Standing::quota_factor`] of the quota.
     admitted: [Bucket; 2],
     incarnations: Bucket,
+    concurrent_incarnations: Bucket,
 }
 
-/// Why a message may exceed some limits.
+/// What raises or lowers the limits of a message.
 #[derive(Clone, Copy)]
 pub struct Standing {
     /// Undelivered messages before this one in its incarnation.
@@ -62,12 +71,12 @@ pub struct Standing {
     pub is_popular: bool,
     /// The incarnations that the sender has delivered from.
     pub incarnation_count: u32,
+    /// The share of its quota that a sender may sustain while the network is contended. Below 1 while CPU time is short.
+    pub quota_factor: f64,
 }
 
 pub struct Admission {
     accounts: Vec<Account>,
-    /// The share of its quota that a sender may sustain while the network is contended. Below 1 while CPU time is short.
-    pub quota_factor: f64,
     /// Every sender's fair rate as a multiple of its quota.
     fair_level: Pair,
     admitted_since_update: Pair,
@@ -88,6 +97,10 @@ pub fn get_quota_rates(quota: &Quota) -> [Rate; 2] {
         Rate::new(quota.messages_per_second.into(), quota.burst_messages.into()),
         Rate::new(quota.bytes_per_second as f64, quota.burst_bytes as f64),
     ]
+}
+
+pub fn sum_quota_byte_rates(roster: &Roster) -> f64 {
+    roster.active_ids().map(|id| roster.members[id.index()].quota.bytes_per_second as f64).sum()
 }
 
 fn get_budget(roster: &Roster) -> Pair {
@@ -116,7 +129,6 @@ impl Admission {
         let (accounts, admitted_since_update, updated_at, overdraft, total) = Default::default();
         Self {
             accounts,
-            quota_factor: 1.0,
             fair_level: [f64::INFINITY; 2],
             admitted_since_update,
             updated_at,
@@ -134,10 +146,8 @@ impl Admission {
     }
 
     pub fn set_pending_byte_limit(&mut self, roster: &Roster, retention_bytes: u64) {
-        let total_rate: f64 =
-            roster.active_ids().map(|id| roster.members[id.index()].quota.bytes_per_second as f64).sum();
         self.pending_byte_limit = (retention_bytes / RETENTION_DIVISOR).max(MIN_PENDING_BYTE_LIMIT) as f64;
-        self.pending_share_seconds = self.pending_byte_limit / total_rate;
+        self.pending_share_seconds = self.pending_byte_limit / sum_quota_byte_rates(roster);
     }
 
     /// Returns whether the message is within its sender's window, and records the unmet demand if it is not.
@@ -189,18 +199,24 @@ impl Admission {
         let overdraft_rate = Rate::new(budget[1] * OVERDRAFT_SHARE, budget[1] * OVERDRAFT_SHARE);
         let is_sustainable = [0, 1].map(|unit| {
             let rate = quota[unit].per_second;
-            account.admitted[unit].drain(now, rate * self.quota_factor) < rate || self.quota_factor == 1.0
+            account.admitted[unit].drain(now, rate * standing.quota_factor) < rate || standing.quota_factor == 1.0
         });
+        let window = 2.0 + get_fair_rate(0).min(quota[0].per_second * standing.quota_factor) * CONTENDED_WINDOW_SECONDS;
         let is_within_share = standing.is_popular
             || !is_contended.contains(&true)
-            || ((0..2).all(|unit| account.demand[unit] <= get_fair_rate(unit) && is_sustainable[unit])
+            || (f64::from(standing.predecessor_count) <= window
+                && (0..2).all(|unit| account.demand[unit] <= get_fair_rate(unit) && is_sustainable[unit])
                 && (cost[1] <= get_fair_rate(1) || self.overdraft.try_take(now, overdraft_rate, cost[1])));
         if !is_within_share {
             account.throttled_until = now + THROTTLE_MEMORY;
             return false;
         }
         let incarnation_rate = get_incarnation_rate(standing.incarnation_count.saturating_sub(roster.version.into()));
-        if (is_fork || is_restart(header)) && !account.incarnations.try_take(now, incarnation_rate, 1.0) {
+        let is_concurrent = account.pending_incarnation_count > 0.0 && !standing.is_popular;
+        if (is_fork || is_restart(header))
+            && ((is_concurrent && !account.concurrent_incarnations.try_take(now, CONCURRENT_INCARNATION_RATE, 1.0))
+                || !account.incarnations.try_take(now, incarnation_rate, 1.0))
+        {
             return false;
         }
         for (unit, cost) in cost.iter().enumerate() {
@@ -219,6 +235,12 @@ impl Admission {
     /// Returns the memory that all admitted, undelivered messages would take in a cache.
     pub fn get_pending_size(&self) -> f64 {
         self.pending_memory + self.pending_bytes
+    }
+
+    /// Returns whether `sender` is so near its fair rate that other members may throttle it.
+    pub fn is_heavy(&self, roster: &Roster, sender: MemberId) -> bool {
+        let (account, quota) = (&self.accounts[sender.index()], get_quota_rates(&roster.members[sender.index()].quota));
+        (0..2).any(|unit| account.demand[unit] > quota[unit].per_second * self.fair_level[unit].min(1.0) * HEAVY_SHARE)
     }
 
     pub fn is_throttled(&self, now: Duration, sender: MemberId) -> bool {
@@ -323,7 +345,8 @@ mod tests {
             let (mut admission, header, other) = (Admission::new(), sign_header(0, index), sign_header(1, 1));
             admission.grow(2);
             (0..other_count).for_each(|_| admission.reserve(&other));
-            let standing = Standing { predecessor_count: index, is_popular: false, incarnation_count: 0 };
+            let standing =
+                Standing { predecessor_count: index, is_popular: false, incarnation_count: 0, quota_factor: 1.0 };
             let times = (0..300).map(Duration::from_secs);
             times.filter(|&now| admission.try_admit(now, roster.roster(), &header, standing, false)).count()
         };
@@ -346,7 +369,7 @@ mod tests {
             draft.prev = Some(MessageRef { slot: draft.slot.with_index(0), ..MessageRef::default() });
             draft.content.payload = vec![0; 64 << 10].into();
             let message = draft.sign(key).unwrap();
-            let standing = Standing { predecessor_count: 1, is_popular: true, incarnation_count: 0 };
+            let standing = Standing { predecessor_count: 1, is_popular: true, incarnation_count: 0, quota_factor: 1.0 };
             (0..40)
                 .filter(|_| admission.try_admit(Duration::ZERO, roster.roster(), message.header(), standing, false))
                 .count()

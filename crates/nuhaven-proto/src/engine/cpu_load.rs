@@ -6,17 +6,23 @@
 
 use std::time::Duration;
 
-use super::{CpuUsage, Engine};
+use super::{CpuUsage, Engine, PAUSE_THRESHOLD};
 
 const SMOOTHING_TIME: Duration = Duration::from_millis(250);
-/// One long iteration, such as a pause of the process, is not an overload.
+/// A long iteration with less running time than this is a pause of the process, and not an overload.
+const MAX_PAUSED_RUNNING_SHARE: f64 = 0.01;
+/// Limits the effect of one long iteration.
 const MAX_SAMPLE_WEIGHT: f64 = 1.0 / 3.0;
 /// The shares of time that the driver may run, and wait for a CPU, without causing a delay.
 const TOLERATED_RUNNING_SHARE: f64 = 0.5;
 const TOLERATED_WAITING_SHARE: f64 = 0.05;
-/// The delay is this time multiplied by the share of time above the tolerated ones. It stays well below
-/// `FRAME_SILENCE_TIMEOUT`, so subscribers do not probe an overloaded voter.
+/// The delay is this time multiplied by the share of time above the tolerated ones.
 const DELAY_PER_EXCESS_SHARE: Duration = Duration::from_millis(500);
+/// The square of the excess waiting share is added with this weight. On a saturated host a node with little work waits
+/// only briefly, yet its frames starve the busier nodes, which the quorum needs.
+const SQUARED_WAITING_WEIGHT: f64 = 30.0;
+/// Well below `FRAME_SILENCE_TIMEOUT`, so subscribers do not probe an overloaded voter.
+const MAX_DELAY: Duration = Duration::from_millis(475);
 /// The delay at which [`CpuLoad::get_rate_factor`] is one half.
 const HALF_RATE_DELAY: Duration = Duration::from_millis(35);
 const MIN_RATE_FACTOR: f64 = 0.125;
@@ -35,7 +41,8 @@ impl CpuLoad {
     }
 
     fn record_usage(&mut self, CpuUsage { elapsed_time, running_time, idle_time }: CpuUsage) {
-        if elapsed_time.is_zero() {
+        let is_pause = elapsed_time > PAUSE_THRESHOLD && running_time < elapsed_time.mul_f64(MAX_PAUSED_RUNNING_SHARE);
+        if elapsed_time.is_zero() || is_pause {
             return;
         }
         let weight = elapsed_time.div_duration_f64(elapsed_time + SMOOTHING_TIME).min(MAX_SAMPLE_WEIGHT);
@@ -43,9 +50,11 @@ impl CpuLoad {
         for (share, time) in [(&mut self.running_share, running_time), (&mut self.waiting_share, waiting_time)] {
             *share += weight * (time.div_duration_f64(elapsed_time).min(1.0) - *share);
         }
-        let excess_share =
-            (self.running_share - TOLERATED_RUNNING_SHARE).max(0.0) + self.waiting_share - TOLERATED_WAITING_SHARE;
-        self.delay = DELAY_PER_EXCESS_SHARE.mul_f64(excess_share.max(0.0));
+        let excess_waiting = self.waiting_share - TOLERATED_WAITING_SHARE;
+        let excess_share = (self.running_share - TOLERATED_RUNNING_SHARE).max(0.0)
+            + excess_waiting
+            + SQUARED_WAITING_WEIGHT * excess_waiting.max(0.0).powi(2);
+        self.delay = DELAY_PER_EXCESS_SHARE.mul_f64(excess_share.max(0.0)).min(MAX_DELAY);
     }
 }
 
@@ -55,7 +64,6 @@ impl Engine {
         // These reads have their own limit. As waiting time, they would let any member lengthen the vote interval.
         usage.idle_time += std::mem::take(&mut self.read_budget.unreported_time);
         self.cpu_load.record_usage(usage);
-        self.admission.quota_factor = self.cpu_load.get_rate_factor();
     }
 
     pub(super) fn get_batch_interval(&self) -> Duration {
@@ -78,7 +86,7 @@ mod tests {
     #[test]
     fn delay_follows_waiting_time_and_high_utilization() {
         let mut load = CpuLoad::default();
-        let iterations = [[45, 4, 51], [10, 45, 45], [100, 0, 0], [0, 100, 0], [0, 0, 0], [45, 4, 51]];
+        let iterations = [[45, 4, 51], [10, 15, 75], [100, 0, 0], [0, 100, 0], [0, 0, 0], [45, 4, 51]];
         assert_eq!(iterations.map(|times| record_iterations(&mut load, 40, times)), [0, 200, 225, 475, 475, 0]);
         assert_eq!(load.get_rate_factor(), 1.0);
     }

@@ -25,6 +25,8 @@ mod cpu_load;
 mod delivery;
 mod evidence;
 mod fetch;
+#[cfg(test)]
+mod flood_tests;
 mod ingest;
 mod inject;
 mod liveness;

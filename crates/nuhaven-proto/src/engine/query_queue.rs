@@ -25,6 +25,8 @@ const MAX_QUERIES_PER_INTERVAL: usize = 8;
 const ROUTINE_INTERVAL_PER_VOTER: Duration = Duration::from_millis(6);
 /// Routine queries may use this fraction of the uplink time that urgent ones may.
 const ROUTINE_UPLINK_DIVISOR: u32 = 10;
+/// A node that is slower than its voters loses votes, and needs an urgent query for them within the limit of totality.
+const MAX_URGENT_CPU_BACKOFF: Duration = Duration::from_millis(500);
 /// A lack of CPU time postpones routine queries this many times longer than urgent ones.
 const ROUTINE_BACKOFF_FACTOR: u32 = 4;
 /// Routine queries that a node on an idle network may send ahead of that rate.
@@ -158,14 +160,18 @@ impl Engine {
     pub(super) fn poll_queries(&mut self) {
         let queue = &self.query_queue;
         let is_empty = queue.urgent.by_sender.is_empty() && queue.routine.by_sender.is_empty();
-        if is_empty || self.now < queue.due_at + self.get_cpu_backoff() || self.is_awaiting_replies() {
+        if is_empty
+            || self.now < queue.due_at + self.get_cpu_backoff().min(MAX_URGENT_CPU_BACKOFF)
+            || self.is_awaiting_replies()
+        {
             return;
         }
         let is_busy = self.liveness.is_network_busy && !self.is_catching_up();
         let busy_limit_factor = (BUSY_LIMIT_SAMPLE_SIZE / u32::from(self.thresholds().sample_size).max(1)).max(1);
         let (mut interval, mut max_slot_count) = (URGENT_INTERVAL.min(self.vote_interval() * 2), MAX_QUERY_SLOTS);
         if is_busy {
-            let full_interval = self.vote_interval() * FRAMES_PER_BUSY_QUERY + self.get_overload_delay();
+            let full_interval =
+                (self.vote_interval() - self.cpu_load.delay) * FRAMES_PER_BUSY_QUERY + self.get_overload_delay();
             interval = interval.max(full_interval / busy_limit_factor);
             max_slot_count = max_slot_count.min(MAX_BUSY_QUERY_SLOTS * busy_limit_factor as usize);
         } else if self.fetcher.len() > 0 {

@@ -9,10 +9,11 @@
 use std::time::Duration;
 
 use super::Engine;
+use super::budget::sum_quota_byte_rates;
 use super::cache::MAX_CACHE_BYTES;
 use super::rate::Bucket;
 use crate::roster::Roster;
-use crate::types::{MemberId, Seq};
+use crate::types::Seq;
 
 /// The part of the delivery timeout that depends neither on the vote interval nor on this node's link.
 const BASE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,12 +91,12 @@ impl Engine {
 
     /// Sets the limit to this node's share of the budget if it has begun a burst, because all senders may have.
     fn limit_burst(&mut self) {
-        let get_quota_rate = |member: MemberId| self.roster.members[member.index()].quota.bytes_per_second as f64;
-        let (window, rate) = (&mut self.send_window, get_quota_rate(self.member_id) * UNLIMITED_QUOTA_SHARE);
+        let quota_rate = self.roster.members[self.member_id.index()].quota.bytes_per_second as f64;
+        let (window, rate) = (&mut self.send_window, quota_rate * UNLIMITED_QUOTA_SHARE);
         if window.limit.is_none()
             && window.burst_bucket.drain(self.now, rate) > UNLIMITED_BURST_SIZE + rate * PACING_BURST_SECONDS
         {
-            let share = get_quota_rate(self.member_id) / self.roster.active_ids().map(get_quota_rate).sum::<f64>();
+            let share = quota_rate / sum_quota_byte_rates(&self.roster);
             let limit = share * get_total_initial_limit(&self.roster);
             (window.limit, window.refused_at) = (Some(limit.max(self.outbox.in_flight_size as f64)), self.now);
             window.burst_started_at = Some(self.now);

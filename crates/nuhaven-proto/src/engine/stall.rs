@@ -11,7 +11,7 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(300);
 /// Checks run in FIFO order, so one that overload has delayed also delays all later ones.
 const MAX_CHECK_DELAY: Duration = Duration::from_millis(500);
 /// An entry of this age is queried even if votes still trickle in.
-const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
+pub const MAX_UNQUERIED_AGE: Duration = Duration::from_secs(2);
 /// Queries of an entry are this far apart, or an eighth of its age if that is more.
 const MIN_QUERY_BACKOFF: Duration = Duration::from_millis(600);
 const MAX_QUERY_BACKOFF: Duration = Duration::from_secs(600);

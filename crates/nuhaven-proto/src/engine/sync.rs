@@ -16,6 +16,8 @@ use super::Engine;
 use super::compare::list_claims;
 use super::peers::RESPONSE_TIMEOUT;
 use super::rate::Timer;
+use super::stall::MAX_UNQUERIED_AGE;
+use super::tally::Handle;
 use crate::types::{MemberId, MessageId, Slot};
 use crate::wire::{FrontierQuery, FrontierReply, Nonce, Packet};
 
@@ -289,6 +291,12 @@ impl Engine {
         let mut unknown_count = 0;
         for slot in claims {
             let head = slot.with_index(self.frontier.get_next_index(slot));
+            // The newest slot is usually too young for a query, and a decision of the oldest decides no other.
+            let is_overdue = |&handle: &Handle| self.now >= self.table[handle].created_at + MAX_UNQUERIED_AGE;
+            let last_overdue = self.table.range(head..=slot).rfind(is_overdue);
+            if let Some(handle) = last_overdue {
+                self.record_delivery_hint(handle);
+            }
             for slot in [head, slot] {
                 match self.table.find_by_slot(slot) {
                     Some(handle) => self.record_delivery_hint(handle),

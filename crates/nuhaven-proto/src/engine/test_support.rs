@@ -10,19 +10,27 @@ use crate::storage::{Record, Recovered, Storage};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Votes};
 use crate::verify::BatchVerifier;
 
-/// Counts batches and stores nothing.
-struct NullStorage(u64);
+/// Counts batches and keeps only messages.
+#[derive(Default)]
+struct MessageStorage {
+    last_batch: u64,
+    messages: Vec<Message>,
+}
 
-impl Storage for NullStorage {
-    fn append(&mut self, _: Record<'_>) {}
-
-    fn commit_batch(&mut self) -> u64 {
-        self.0 += 1;
-        self.0
+impl Storage for MessageStorage {
+    fn append(&mut self, record: Record<'_>) {
+        if let Record::Message(message) = record {
+            self.messages.push(message.clone());
+        }
     }
 
-    fn read_message(&mut self, _: MessageRef) -> Option<Message> {
-        None
+    fn commit_batch(&mut self) -> u64 {
+        self.last_batch += 1;
+        self.last_batch
+    }
+
+    fn read_message(&mut self, reference: MessageRef) -> Option<Message> {
+        self.messages.iter().find(|message| message.header().reference() == reference).cloned()
     }
 
     fn get_delivered_id(&mut self, _: Slot) -> Option<MessageId> {
@@ -82,7 +90,7 @@ pub fn start_engine(member_count: u8, settings: Settings, recovered: Recovered) 
         key: create_key(0),
         rosters: RosterHistory::new(roster, &[]).unwrap(),
         recovered,
-        storage: Box::new(NullStorage(0)),
+        storage: Box::new(MessageStorage::default()),
         verifier: Box::new(BatchVerifier::new([0; 32])),
         seed: [0; 32],
     };

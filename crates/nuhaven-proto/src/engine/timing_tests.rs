@@ -82,3 +82,14 @@ fn delay_within_two_long_vote_intervals_is_not_a_pause() {
         assert_eq!(engine.counters.sync_rounds, expected_round_count);
     }
 }
+
+#[test]
+fn queued_uplink_at_most_doubles_the_vote_interval() {
+    let mut engine = start_engine(MEMBER_COUNT, Settings::default(), Recovered::default());
+    let base_interval = engine.vote_interval();
+    let extensions = [40, 60, 1000].map(|delay_ms| {
+        engine.overload.uplink_delay = Duration::from_millis(delay_ms);
+        engine.vote_interval() - base_interval
+    });
+    assert_eq!(extensions, [Duration::ZERO, Duration::from_millis(20), base_interval]);
+}
