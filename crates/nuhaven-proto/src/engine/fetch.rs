@@ -43,6 +43,8 @@ const AVOIDANCE_COST: Duration = Duration::from_millis(500);
 const MAX_UNHEDGED_ATTEMPTS: u32 = 6;
 /// Limits how much a slow random member lengthens the timeout of a hedged attempt.
 const MAX_HEDGE_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(120);
+/// Timeouts allow for a round trip this much longer than the shortest one. A liar chooses its own round-trip time.
+const MAX_ROUND_TRIP_SPREAD: Duration = Duration::from_millis(300);
 
 /// The state of one requested slot.
 #[derive(Default)]
@@ -263,7 +265,8 @@ impl Engine {
             return fetch.attempt_count == 0 || self.now >= fetch.sent_at + backoff;
         }
         let source_round_trip_time = fetch.last_source.map(|source| self.peers[source].round_trip_time());
-        let max_round_trip_time = source_round_trip_time.unwrap_or_default() + MAX_HEDGE_ROUND_TRIP_EXCESS;
+        let max_round_trip_time = (source_round_trip_time.unwrap_or_default() + MAX_HEDGE_ROUND_TRIP_EXCESS)
+            .min(self.liveness.min_reply_time.unwrap_or_default() + MAX_ROUND_TRIP_SPREAD);
         fetch.awaited.iter().all(|member| {
             let round_trip_time = self.peers[*member].round_trip_time().min(max_round_trip_time);
             let timeout = retry::get_timeout(round_trip_time, self.fetcher.queue_delay, fetch.timeout_count);
@@ -289,5 +292,25 @@ impl Engine {
             self.fetcher.finish_request(slot, member, TIMEOUT_PENALTY);
         }
         hedge_width
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::test_support::{create_reference, start_engine};
+    use super::*;
+
+    #[test]
+    fn slow_source_does_not_lengthen_its_timeout_to_seconds() {
+        let mut engine = start_engine(2, Default::default(), Default::default());
+        engine.record_reply_time(Duration::from_millis(20));
+        engine.peers[MemberId(1)].record_round_trip(Duration::from_secs(3));
+        engine.fetcher.insert_slot(create_reference(1, 1, 0).slot);
+        let attempt_counts = [0, 500, 600].map(|at_ms| {
+            engine.now = Duration::from_millis(at_ms);
+            engine.send_fetch_requests();
+            engine.fetcher.get_max_attempt_count()
+        });
+        assert_eq!(attempt_counts, [1, 1, 2]);
     }
 }
