@@ -127,3 +127,15 @@ fn only_overloaded_node_queries_the_votes_that_it_loses() {
     }
     simulation.assert_all_delivered();
 }
+
+#[test]
+fn rounds_continue_after_a_partition_for_the_messages_in_flight() {
+    let mut simulation = start_simulation("--rate 100 --duration 9 --behavior silent --faults partition --fault-at 1");
+    let nodes: Vec<_> = simulation.scenario().honest_nodes().collect();
+    let [before, after, end] = [5000, 8000, 9000].map(|at_ms| {
+        simulation.run_until_ms(at_ms);
+        nodes.iter().map(|&node| simulation.get_engine(node).get_status().counters.sync_rounds).max().unwrap()
+    });
+    assert!(after >= before + 3 && end == after, "sync_rounds {before}, {after}, {end}");
+    simulation.assert_all_delivered();
+}

@@ -29,8 +29,8 @@ const SIZE_SAMPLE_COUNT: u64 = 256;
 const MAX_SMALL_BACKLOG: u64 = 512;
 /// In bulk mode the next round starts when this many slots are left to request, so the downlink does not become idle.
 const ROUND_LEAD_COUNT: u64 = 2048;
-/// After bulk mode, rounds continue for this time and three vote intervals. By then the sample has delivered the last
-/// messages that no parent pushed.
+/// After an outage or bulk mode, rounds continue for this time and three vote intervals. By then the sample has
+/// delivered the last messages whose pushes or votes this node missed.
 const HANDOVER_PERIOD: Duration = Duration::from_secs(1);
 /// Provisional targets are verified when one slot has failed this many attempts, which takes about 2 s.
 const MAX_PROVISIONAL_ATTEMPTS: u32 = 12;
@@ -334,8 +334,7 @@ impl Engine {
             || (unrequested_count > MAX_LIVE_BACKLOG && self.now < self.degraded_at + RETURN_PERIOD)
             || (unrequested_count > 0 && self.catch_up.is_far_behind);
         if is_far_behind {
-            (self.catch_up.needs_round, self.catch_up.handover_end) =
-                (true, self.now + HANDOVER_PERIOD + self.vote_interval() * 3);
+            self.extend_handover();
         }
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, unrequested_count, "switching between live traffic and bulk catch-up");
@@ -343,6 +342,12 @@ impl Engine {
             self.refresh_parents();
             self.notify_other_roots();
         }
+    }
+
+    /// Requests further rounds for [`HANDOVER_PERIOD`].
+    pub(super) fn extend_handover(&mut self) {
+        (self.catch_up.needs_round, self.catch_up.handover_end) =
+            (true, self.now + HANDOVER_PERIOD + self.vote_interval() * 3);
     }
 
     fn check_chain_heads(&mut self) {

@@ -18,9 +18,10 @@ const TOLERATED_RUNNING_SHARE: f64 = 0.5;
 const TOLERATED_WAITING_SHARE: f64 = 0.05;
 /// The delay is this time multiplied by the share of time above the tolerated ones.
 const DELAY_PER_EXCESS_SHARE: Duration = Duration::from_millis(500);
-/// The square of the excess waiting share is added with this weight. On a saturated host a node with little work waits
-/// only briefly, yet its frames starve the busier nodes, which the quorum needs.
-const SQUARED_WAITING_WEIGHT: f64 = 30.0;
+/// The square of the waiting share above this one is added with this weight. On a saturated host a node with little
+/// work waits only briefly, yet its frames starve the busier nodes, which the quorum needs.
+const SATURATED_WAITING_SHARE: f64 = 0.1;
+const SQUARED_WAITING_WEIGHT: f64 = 40.0;
 /// Well below `FRAME_SILENCE_TIMEOUT`, so subscribers do not probe an overloaded voter.
 const MAX_DELAY: Duration = Duration::from_millis(475);
 /// The delay at which [`CpuLoad::get_rate_factor`] is one half.
@@ -50,10 +51,9 @@ impl CpuLoad {
         for (share, time) in [(&mut self.running_share, running_time), (&mut self.waiting_share, waiting_time)] {
             *share += weight * (time.div_duration_f64(elapsed_time).min(1.0) - *share);
         }
-        let excess_waiting = self.waiting_share - TOLERATED_WAITING_SHARE;
         let excess_share = (self.running_share - TOLERATED_RUNNING_SHARE).max(0.0)
-            + excess_waiting
-            + SQUARED_WAITING_WEIGHT * excess_waiting.max(0.0).powi(2);
+            + (self.waiting_share - TOLERATED_WAITING_SHARE)
+            + SQUARED_WAITING_WEIGHT * (self.waiting_share - SATURATED_WAITING_SHARE).max(0.0).powi(2);
         self.delay = DELAY_PER_EXCESS_SHARE.mul_f64(excess_share.max(0.0)).min(MAX_DELAY);
     }
 }
@@ -86,15 +86,17 @@ mod tests {
     #[test]
     fn delay_follows_waiting_time_and_high_utilization() {
         let mut load = CpuLoad::default();
-        let iterations = [[45, 4, 51], [10, 15, 75], [100, 0, 0], [0, 100, 0], [0, 0, 0], [45, 4, 51]];
-        assert_eq!(iterations.map(|times| record_iterations(&mut load, 40, times)), [0, 200, 225, 475, 475, 0]);
+        let iterations = [[45, 4, 51], [10, 20, 70], [100, 0, 0], [0, 100, 0], [0, 0, 0], [45, 4, 51]];
+        assert_eq!(iterations.map(|times| record_iterations(&mut load, 40, times)), [0, 275, 225, 475, 475, 0]);
         assert_eq!(load.get_rate_factor(), 1.0);
     }
 
     #[test]
     fn delay_after_a_pause_ends_within_600_ms() {
         let mut load = CpuLoad::default();
-        assert!(record_iterations(&mut load, 1, [0, 60_000, 0]) < 150);
+        assert_eq!(record_iterations(&mut load, 1, [0, 60_000, 0]), 0);
+        // A short pause cannot be told from starvation.
+        assert_eq!(record_iterations(&mut load, 1, [0, 1400, 0]), 475);
         assert_eq!(record_iterations(&mut load, 30, [2, 0, 18]), 0);
     }
 }

@@ -256,6 +256,7 @@ impl Engine {
         if self.start_round() {
             self.refresh_parents();
             self.reinject_outbox();
+            self.extend_handover();
         }
     }
 }
