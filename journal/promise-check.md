@@ -257,3 +257,37 @@ ended more than 0.3 s after the nodes were launched, and the limits also hold wh
 Since 83b96e5 the tool checks the time limits again with only the saturated periods exempt, and any remaining violation fails the run. Four new test cases failed before that change.
 A recorder on one core (namespaces, 25 s, no faults, p99 3.46 s) still gives an invalid run. One saturated process exempts its period at all nodes, so a real delay in that period
 still gives an invalid run. This change has had no independent review.
+
+## Seventh check, at ea61cb2
+
+Model-labelled, by a checker that wrote none of the product. The setups are those of the sixth check, on one host and without Byzantine members. Each run was made once.
+
+| Run | Messages | Longest totality time | p99 | Violations |
+|---|---|---|---|---|
+| Guests, standard | 17,851 | 4.93 s | 0.99 s | none |
+| Namespaces, harsh, seed 3 | 49,526 | 7.24 s | 1.07 s | **6 `recovery_time` (6.33 s), 7,117 `totality_time`** |
+| `local`, alternating 7e5c255 and ea61cb2 | 25,700 | 1.66 s | 0.22 s | none |
+
+**The harsh run still fails.** All violations are at the three nodes of one host, after its two late wipes. They fetch the whole history on one core, which ran for 4.91 of 5 sampled seconds.
+With each wipe exempt until its nodes are `ready`, the same record has no violation and a totality time of 1.10 s. The guests passed with a margin of only 0.07 s.
+
+Two scripted checks with four nodes passed:
+
+- Two nodes of each build, with `localhost` in the roster, delivered all 320 messages, across kills of an old node, a new node and all four.
+- Nodes of 7e5c255 were killed under load, after 117 responses with 202 and a segment change. The new build delivered all 2,681 accepted messages, and kept the earlier
+  records, their cursors and the sampled idempotency keys. A second restart and a downgrade did too.
+
+### Review
+
+Reading the product changes since 7e5c255 showed no data loss, wrong answer, panic or unbounded state. It showed one incompatibility, which no run tested: an older node
+discards a partial vote reply, so its catch-up from upgraded members with slow disks can stall.
+
+| Change | Verdict, by reading |
+|---|---|
+| 83b96e5, saturation exemption | Stricter. It only turns invalid runs into failures. |
+| `queried_incarnations_are_not_pulled_beyond_the_limit` | Stricter: 7..15 instead of 68..76. A new unit test covers the limit of 64. |
+| `delay_follows_waiting_time_and_high_utilization` | As strict. One input and its exact result follow the new curve. |
+| `delay_after_a_pause_ends_within_600_ms` | Stricter for a long pause. **Weaker for a short one**, which now causes a delay of 475 ms, where any pause caused less than 150. The 600 ms remain. |
+| `wiped_node_catches_up_from_slow_disks_without_stalling_votes` | New, and the manual excludes slow disks from the 5 s. At ea61cb2 it is too lenient: it accepts any totality violation at any node, a false gap too. |
+| Simulator client, disk model and schedules, `withhold-half` | As strict. Reads take no time by default, seeds draw the same behaviors, and both damaged forms are sent. |
+| Waiter, behavior count and restored message tests, test storage and network | As strict, or with more assertions. |
