@@ -81,6 +81,8 @@ fn wiped_node_catches_up_from_slow_disks_without_stalling_votes() {
     simulation.apply_operation_at(9000, Operation::Kill, [15]);
     simulation.apply_operation_at(9000, Operation::Wipe, [15]);
     simulation.apply_operation_at(ATTACK_MS.start, Operation::Restart, [15]);
+    simulation.run_until_ms(ATTACK_MS.start + 30_000);
+    assert_eq!(simulation.list_deliveries(15).len(), 140);
     let report = simulation.finish();
     assert_latency_during_attack(&report);
     // A message costs its source about 100 ms, so the backlog does not arrive within the 5 s of totality.
