@@ -109,7 +109,36 @@ Traces of the returning nodes showed two causes:
 
 The last two were dropped. Their gain at 512 nodes was not isolated, and avoidance made `busy_sources_do_not_shrink_the_fetch_window_of_a_fast_link` miss its minimum request count.
 
+## Refusals and starved slots
+
+Under `flood`, sources with 60 ms of uplink queue refused about half of the requests, and some slots needed 12 attempts. 50 real nodes, p99 in ms:
+
+| Variant | Runs |
+|---|---|
+| None | 2,151, 2,102, 2,493, 2,112 |
+| **Members in bulk mode are served up to 240 ms** | 1,719, 1,813, 1,698 |
+| All requests by slot are; this is also what attackers get if they claim bulk mode | 1,962 |
+| The same with twice the pool | 1,906, 2,014 |
+| Earlier hedging and three times the refusal penalty | 2,178, 1,617 |
+
+The simulator showed none of this at 50 nodes. At 512, the passing run of c712b40 had been luck: changes unrelated to catch-up turned it into 2,217 violations, because uplinks were full. The run of the last section, seed 1:
+
+| Variant | p99, ms | Recovery, ms | Violations; slowest, ms |
+|---|---|---|---|
+| None | 3,301 | 6,625 | 2,217; 6,625 |
+| Served up to 240 ms | 3,836 | 4,524 | 53; 5,989 |
+| Up to 120 ms, and the higher penalty | 3,178 | 4,133 | 0; 4,750 |
+| The same, and the uplink queue lengthens the vote interval | 2,663 | 3,668 | 1; 5,144 |
+| Up to 240 ms, and that interval | 2,684 | 4,004 | 0; 4,453 |
+| The same with twice the extension | 2,877 | 3,837 | 0; 4,578 |
+| **Up to 240 ms, that interval, and the higher penalty** | 2,726 | 3,694 | 0; 4,538 |
+
+The longer interval cuts congested frames from about 6.5 to 5 MB/s. Seed 2 still had 8 violations without the penalty and 2 with it: a quiet sender's single message was requested 5 s late,
+because each round put newer slots of busy senders in its class. Slots now keep the order of four rounds. Seeds 1 to 3 then had no violation, a p99 of 2,733, 3,159 and 2,250,
+recoveries of 3,859, 4,018 and 3,498, and a slowest totality of 4,785, 4,852 and 4,894. Several of those slowest slots took 4 s for three attempts, probably at a source that had inflated its
+round-trip time. Timeouts now limit that time; the three runs were not repeated afterwards.
+
 ## Open
 
-**That run still breaks the 5 s limit three times.** Busy relays refuse about half of the requests. The first round still costs 13 MB at full size.
+**The margin to 5 s is about 0.1 s.** The first round still costs 13 MB at full size.
 The minimum window has no regression test, and was not measured on a link that is slower than configured.

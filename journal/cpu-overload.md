@@ -103,3 +103,47 @@ Ten minutes earlier, at 241a5e9, `withhold` had 1,226 and `flood` 1,583, both wi
 - **Nodes at normal priority**, to use the 13% of idle time: 5,153 and 5,093, against 5,506 and 2,443.
 
 **Open.** `lie` still causes 1.9 million timed-out targets and `withhold` 0.9 million. The engine thread still reads the disk itself. Nothing here was run on separate hosts.
+
+## Floods on too few cores
+
+The `flood` run that broke totality was no accident. With `taskset` to 22 or 24 cores, 7e5c255 collapsed in three of five runs, and had a p99 of 7.4 and 7.6 s in the others.
+Per-second counters of a scratch build showed four causes:
+
+- **A quota applied once per stripe.** A root sees the other stripes late, so each admitted a flooder's whole rate, and each admitted other forks. Every node then pulled up to 760 headers/s.
+- **Flood messages shared vote groups with honest ones**, because a leaf behind a throttling relay never throttles.
+- **The delay was too gentle.** Nodes with little work waited 15 to 30% of the time and kept sending frames, while the attack's victims ran once per second. The quorum needs the victims.
+- **A slow node loses votes**, and its queries were 5 s apart. Hints named only a chain's oldest and newest slot, so a query decided almost nothing.
+
+p99 of single runs, beside other jobs; one of them took 27 GB by mistake during part of the 22-core series. The rows are not cumulative unless they say so.
+
+| Change | 24 cores | 22 cores |
+|---|---|---|
+| None | –*, 7,429 | 7,604, –*, –* |
+| A limit on concurrent forks | 6,810* | |
+| Separate groups for heavy senders | 6,237 | |
+| Both | 5,287 | |
+| A window of predecessors | | 17,095*, 7,535* |
+| Forks and window | | 11,533*, –* |
+| All three | 3,868 | 7,981*, 6,089 |
+| All three, and urgent queries postponed by at most 500 ms; the base from here | | 11,007* |
+| 12 or 25 instead of 5 ms per point | | 4,846; 3,576 |
+| A delay that decays over 3 s | | 4,781 |
+| A squared term from 5%; from 15% | | 3,613; 6,643 |
+| The first, with later header pulls for suspect senders | | 4,737 |
+
+The squared term now starts at 10%, because starting at 5% cost `withhold` on 32 cores 2,239 against 1,747. Its price: a pause under 1.5 s gives the full delay for up to 600 ms.
+A wrong guess was that victims spend their time on replies. Their profile is flat, and only 40% above the others'.
+
+One 32-core run then took 5,050 ms for totality, and its report was lost. With the checker's limit lowered for diagnosis, nearly all slow deliveries were at healed nodes, for messages
+delivered just after their round. Further rounds removed those. A Byzantine fork still took 3.3 s in one of three runs.
+
+Alternating runs on a quiet machine, none with a violation:
+
+| `flood`, p99 | 7e5c255 | ea61cb2 |
+|---|---|---|
+| 300 x 100 | 3,150, 1,538, 1,502 | 1,540, 1,506, 1,462 |
+| 300 x 100 on 22 cores | 2,094, 3,184, 2,327 | 1,930, 1,953, 1,864 |
+| 50 x 2,000 | 1,535, 2,072, 2,009 | 1,599, 1,669, 1,703 |
+
+The first old run was also the first on its machine, which probably explains it. On the machine with slow page faults, the new engine had 2,340, 2,414 and 2,498, and the old one 2,525 to 5,235.
+Touching memory at start-up would hide that stall from the test and gain a real node about 100 ms once, so it was not built.

@@ -260,3 +260,15 @@ delay per packet, and the attackers and the harness got cheaper too. [cpu-overlo
 No new run had a violation. In the one that missed 2 s, the wiped node needed 5.1 s, and its deliveries count from 5 s. It was not repeated.
 The 10-minute attack had a p99 of 1,267 ms, at most 172 MB and no violation. Schedules 1 to 10,000 had no violation at 5e31a12, and a slowest totality of 2.84 s.
 `bench-node` took 119, 102 and 95 µs at 0c140fe, and 110 in all three alternating runs of 5e31a12, so a small regression is not excluded.
+
+## With limits on flood amplification
+
+The same command at ea61cb2 on a quiet machine. No run had a violation or a refused read. The one miss of 2 s was not repeated or traced.
+
+| p99, ms | `silent` | `drop` | `delay` | `equivocate` | `withhold` | `lie` | `flood`, worst of three | `mixed` |
+|---|---|---|---|---|---|---|---|---|
+| 50 x 2,000 | 1,447 | 1,703 | 1,520 | 1,528 | 1,456 | **2,046** | 1,703 | 1,575 |
+| 300 x 100 | 857 | 993 | 1,012 | 1,161 | 1,180 | 1,147 | 1,540 | 1,061 |
+
+Schedules 1 to 10,000 had no violation. Their slowest totality rose to 3.78 s, which was not traced.
+The 10-minute attack had no violation, a p99 of 1,338 ms, at most 162 MB of memory and 293 MB of disk.
