@@ -78,3 +78,5 @@ The report's figures at 5e31a12, which also has the changes of [cpu-overload.md]
 | 2 | 1,050, 1,406, 1,687 | 1.92, 3.66 |
 
 The egress ratio includes the seconds after the workload, in which throttled attackers spend their bursts, probably on a few stripes. During the workload it was about 2.7 in the runs of the first table.
+
+At ea61cb2, seed 1 had a p50 of 1,159, a p99 of 1,644, ratios of 1.94 and 3.63, and no violation. Seed 2 was not repeated.
