@@ -79,12 +79,16 @@ impl Settings {
 
 impl Engine {
     pub(super) fn vote_interval(&self) -> Duration {
-        let interval = self.settings.vote_interval.unwrap_or_else(|| {
+        self.get_uplink_vote_interval() + self.cpu_load.delay
+    }
+
+    /// Returns the vote interval without the CPU delay.
+    pub(super) fn get_uplink_vote_interval(&self) -> Duration {
+        self.settings.vote_interval.unwrap_or_else(|| {
             let interval = self.settings.get_base_vote_interval(self.thresholds().sample_size);
             let interval = interval + self.overload.uplink_delay.saturating_sub(TOLERATED_UPLINK_DELAY).min(interval);
             self.announcer.transmission_time.clamp(interval, MAX_VOTE_INTERVAL)
-        });
-        interval + self.cpu_load.delay
+        })
     }
 
     /// Shortens a batching interval while there is little to batch, as far as the packet rate of a full-size sample.

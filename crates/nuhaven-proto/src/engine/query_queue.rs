@@ -170,8 +170,7 @@ impl Engine {
         let busy_limit_factor = (BUSY_LIMIT_SAMPLE_SIZE / u32::from(self.thresholds().sample_size).max(1)).max(1);
         let (mut interval, mut max_slot_count) = (URGENT_INTERVAL.min(self.vote_interval() * 2), MAX_QUERY_SLOTS);
         if is_busy {
-            let full_interval =
-                (self.vote_interval() - self.cpu_load.delay) * FRAMES_PER_BUSY_QUERY + self.get_overload_delay();
+            let full_interval = self.get_uplink_vote_interval() * FRAMES_PER_BUSY_QUERY + self.get_overload_delay();
             interval = interval.max(full_interval / busy_limit_factor);
             max_slot_count = max_slot_count.min(MAX_BUSY_QUERY_SLOTS * busy_limit_factor as usize);
         } else if self.fetcher.len() > 0 {
