@@ -50,6 +50,7 @@ A requester's backoff after refusals leaves some of the budget unused. Limiting 
 - Lookups of idempotency keys have no budget: one per publish, and one per delivery from a forked sender. Neither has the reload of an abandoned version, nor the `prev` of a fork.
 - A node with a slow disk and a cold index falls behind on a sender that keeps citing random old slots, and on the messages that cite that sender.
 - The simulator has no page cache. At 2,000 messages/s and 1 ms per read, the workload's own index lookups overload every node once a segment closes: the p99 was 21 s before, and 59 s with 15% for link checks.
+  With a wipe, that run never drained and reported liveness, totality and **durability** violations, which were not traced.
   Five real processes with small segments at 1,000/s refused no read.
 - Neither the simulator nor the preloaded library lets reads delay fsyncs, as a limit on IOPS does.
 
