@@ -20,6 +20,8 @@ pub const ENTRY_OVERHEAD: usize = 1024;
 /// Closed entries stay so that the names in late vote frames still resolve.
 const CLOSED_ENTRY_LIFETIME: Duration = Duration::from_secs(4);
 const MAX_CLOSED_ENTRIES: usize = 32_768;
+/// A node in bulk mode ignores vote frames, and needs closed entries only to check recent links without the log.
+const MAX_BULK_CLOSED_ENTRIES: usize = 4096;
 
 #[derive(Default)]
 pub struct Cache {
@@ -146,8 +148,9 @@ impl Engine {
     }
 
     pub(super) fn expire_closed_entries(&mut self) {
+        let max_count = if self.catch_up.is_far_behind { MAX_BULK_CLOSED_ENTRIES } else { MAX_CLOSED_ENTRIES };
         while let Some(&(expires_at, handle)) = self.cache.closed.front()
-            && (expires_at <= self.now || self.cache.closed.len() > MAX_CLOSED_ENTRIES)
+            && (expires_at <= self.now || self.cache.closed.len() > max_count)
         {
             self.cache.closed.pop_front();
             if self.table.contains(handle) {

@@ -12,6 +12,8 @@ use crate::types::Votes;
 const MAX_BATCHES_IN_FLIGHT: usize = 128;
 /// Received messages that wait for the disk. The outbox limit bounds this node's own.
 const MAX_UNSYNCED_BYTES: usize = 48 << 20;
+/// A batch of this size is committed at once. Waiting would save few fsyncs, and hold more memory.
+const FULL_BATCH_BYTES: usize = 1 << 20;
 
 /// The fixed timeouts allow for commits that take this long.
 const NOMINAL_COMMIT_TIME: Duration = Duration::from_millis(40);
@@ -122,7 +124,8 @@ impl Engine {
         let ends_frame = commits.needs_frame() && commits.frame_pacer.try_start(now, vote_interval);
         let is_publish_due =
             !commits.open.own_messages.is_empty() && commits.publish_pacer.try_start(now, batch_interval);
-        let is_record_due = commits.has_records && now >= commits.record_pacer.ready_at;
+        let is_record_due = commits.has_records
+            && (now >= commits.record_pacer.ready_at || commits.open.message_bytes >= FULL_BATCH_BYTES);
         if !(ends_frame || is_publish_due || is_record_due) {
             return;
         }
