@@ -13,6 +13,8 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(250);
 const MAX_PAUSED_RUNNING_SHARE: f64 = 0.01;
 /// Limits the effect of one long iteration.
 const MAX_SAMPLE_WEIGHT: f64 = 1.0 / 3.0;
+/// Limits the rise of the waiting share in one iteration. A pause delays a single iteration, and an overload many.
+const MAX_WAITING_SHARE_RISE: f64 = 0.1;
 /// The shares of time that the driver may run, and wait for a CPU, without causing a delay.
 const TOLERATED_RUNNING_SHARE: f64 = 0.5;
 const TOLERATED_WAITING_SHARE: f64 = 0.05;
@@ -48,9 +50,11 @@ impl CpuLoad {
         }
         let weight = elapsed_time.div_duration_f64(elapsed_time + SMOOTHING_TIME).min(MAX_SAMPLE_WEIGHT);
         let waiting_time = elapsed_time.saturating_sub(running_time + idle_time);
+        let max_waiting_share = self.waiting_share + MAX_WAITING_SHARE_RISE;
         for (share, time) in [(&mut self.running_share, running_time), (&mut self.waiting_share, waiting_time)] {
             *share += weight * (time.div_duration_f64(elapsed_time).min(1.0) - *share);
         }
+        self.waiting_share = self.waiting_share.min(max_waiting_share);
         let excess_share = (self.running_share - TOLERATED_RUNNING_SHARE).max(0.0)
             + (self.waiting_share - TOLERATED_WAITING_SHARE)
             + SQUARED_WAITING_WEIGHT * (self.waiting_share - SATURATED_WAITING_SHARE).max(0.0).powi(2);
@@ -95,8 +99,11 @@ mod tests {
     fn delay_after_a_pause_ends_within_600_ms() {
         let mut load = CpuLoad::default();
         assert_eq!(record_iterations(&mut load, 1, [0, 60_000, 0]), 0);
-        // A short pause cannot be told from starvation.
-        assert_eq!(record_iterations(&mut load, 1, [0, 1400, 0]), 475);
-        assert_eq!(record_iterations(&mut load, 30, [2, 0, 18]), 0);
+        for pause_ms in [100, 400, 1400] {
+            assert_eq!(record_iterations(&mut load, 40, [45, 4, 51]), 0);
+            assert!(record_iterations(&mut load, 1, [0, pause_ms, 0]) < 150, "pause_ms is {pause_ms}");
+            assert!((0..30).all(|_| record_iterations(&mut load, 1, [2, 0, 18]) < 150), "pause_ms is {pause_ms}");
+            assert_eq!(load.delay, Duration::ZERO);
+        }
     }
 }
