@@ -254,7 +254,7 @@ impl Engine {
         let rate = Rate::new(bytes_per_second, bytes_per_second * 4.0);
         let state = &mut self.peers[peer];
         if !state.is_voter
-            || self.catch_up.is_far_behind
+            || self.catch_up.declines_votes
             || !state.frame_bucket.try_take(self.now, rate, (bytes.len() + 128) as f64)
         {
             return;

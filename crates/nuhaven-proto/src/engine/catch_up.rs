@@ -97,7 +97,11 @@ pub struct CatchUp {
     progressed_at: Duration,
     handover_end: Duration,
     pub has_large_backlog: bool,
+    /// Bulk mode: this node declines pushes.
     pub is_far_behind: bool,
+    /// True in bulk mode and the first handover period after it. Only rounds and queries then decide messages.
+    pub declines_votes: bool,
+    bulk_mode_end: Duration,
     /// The last round did not cover everything, so another follows when its targets are reached.
     pub needs_round: bool,
     /// A message that no peer serves may have been pruned since the last round.
@@ -223,7 +227,7 @@ impl Engine {
     /// Returns whether a pull of the undecided `target` would take the downlink from older messages, which this node is
     /// fetching or about to find. Its own pending messages are exempt, because no round finds them.
     pub(super) fn is_left_to_catch_up(&self, target: Target) -> bool {
-        (self.catch_up.is_far_behind || self.is_first_round_open())
+        (self.catch_up.declines_votes || self.is_first_round_open())
             && !matches!(target, Target::Slot(slot) if slot.sender == self.member_id)
     }
 
@@ -327,27 +331,40 @@ impl Engine {
     }
 
     /// With a large backlog the node stops receiving live traffic, and uses its whole downlink for the oldest messages.
-    /// It returns when rounds no longer find enough to keep the downlink busy.
+    /// It returns when rounds no longer find enough to keep the downlink busy. Pushes return first and vote frames later,
+    /// because the downlink cannot carry both beside the messages whose pushes this node has just missed.
     fn update_bulk_mode(&mut self, unrequested_count: u64) {
         let lookahead = self.catch_up.get_lookahead(self.settings.retention_bytes / RETENTION_DIVISOR);
         let is_far_behind = unrequested_count > 2 * lookahead
             || (unrequested_count > MAX_LIVE_BACKLOG && self.now < self.degraded_at + RETURN_PERIOD)
             || (unrequested_count > 0 && self.catch_up.is_far_behind);
         if is_far_behind {
+            self.catch_up.bulk_mode_end = self.now;
+        }
+        let declines_votes = self.catch_up.declines_votes
+            && !self.catch_up.targets.is_empty()
+            && self.now < self.catch_up.bulk_mode_end + self.get_handover_period()
+            || is_far_behind;
+        if declines_votes {
             self.extend_handover();
+        }
+        if std::mem::replace(&mut self.catch_up.declines_votes, declines_votes) != declines_votes {
+            self.send_probes(self.voters.clone(), None);
         }
         if std::mem::replace(&mut self.catch_up.is_far_behind, is_far_behind) != is_far_behind {
             tracing::info!(is_far_behind, unrequested_count, "switching between live traffic and bulk catch-up");
-            self.send_probes(self.voters.clone(), None);
             self.refresh_parents();
             self.notify_other_roots();
         }
     }
 
-    /// Requests further rounds for [`HANDOVER_PERIOD`].
+    fn get_handover_period(&self) -> Duration {
+        HANDOVER_PERIOD + self.vote_interval() * 3
+    }
+
+    /// Requests further rounds for one handover period.
     pub(super) fn extend_handover(&mut self) {
-        (self.catch_up.needs_round, self.catch_up.handover_end) =
-            (true, self.now + HANDOVER_PERIOD + self.vote_interval() * 3);
+        (self.catch_up.needs_round, self.catch_up.handover_end) = (true, self.now + self.get_handover_period());
     }
 
     fn check_chain_heads(&mut self) {
@@ -424,5 +441,22 @@ mod tests {
         }
         let slots = engine.take_slots_to_fetch();
         assert!(slots.contains(&quiet_slot) && !slots.contains(&busy_slot));
+    }
+
+    #[test]
+    fn votes_return_one_handover_period_after_pushes_or_with_the_last_target() {
+        for (elapsed_ms, has_targets, expected) in [(500, true, true), (1500, true, false), (500, false, false)] {
+            let mut engine = start_engine(4, Default::default(), Default::default());
+            let target = create_reference(1, 1, 10_000).slot;
+            engine.raise_target(target);
+            engine.update_bulk_mode(10_000);
+            assert!(engine.catch_up.is_far_behind && engine.catch_up.declines_votes);
+            engine.now = Duration::from_millis(elapsed_ms);
+            if !has_targets {
+                engine.catch_up.record_progress(engine.now, target);
+            }
+            engine.update_bulk_mode(0);
+            assert_eq!((engine.catch_up.is_far_behind, engine.catch_up.declines_votes), (false, expected));
+        }
     }
 }

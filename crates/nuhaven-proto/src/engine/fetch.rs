@@ -147,7 +147,7 @@ impl Engine {
         if fetcher.by_slot.is_empty() && (fetcher.window == 0.0 || self.now >= fetcher.responded_at + WINDOW_LIFETIME) {
             (fetcher.window, fetcher.queue_delay, fetcher.started_at) = (INITIAL_WINDOW, Duration::ZERO, self.now);
         }
-        if self.catch_up.is_far_behind && self.now < fetcher.started_at + START_PERIOD {
+        if self.catch_up.declines_votes && self.now < fetcher.started_at + START_PERIOD {
             // Refusals and queues at busy sources would shrink the window while the downlink has room.
             if fetcher.queue_delay < START_FLIGHT_TIME * 2 {
                 fetcher.started_at = self.now;
@@ -267,12 +267,15 @@ impl Engine {
         let source_round_trip_time = fetch.last_source.map(|source| self.peers[source].round_trip_time());
         let max_round_trip_time = (source_round_trip_time.unwrap_or_default() + MAX_HEDGE_ROUND_TRIP_EXCESS)
             .min(self.liveness.min_reply_time.unwrap_or_default() + MAX_ROUND_TRIP_SPREAD);
+        // The last requests of a backlog cannot fill the downlink, so queueing does not explain a late response.
+        let usage = (2.0 * self.fetcher.len() as f32 / self.fetcher.window).min(1.0);
         fetch.awaited.iter().all(|member| {
             let round_trip_time = self.peers[*member].round_trip_time().min(max_round_trip_time);
-            let timeout = retry::get_timeout(round_trip_time, self.fetcher.queue_delay, fetch.timeout_count);
+            let timeout =
+                retry::get_timeout(round_trip_time, self.fetcher.queue_delay.mul_f32(usage), fetch.timeout_count);
             // A source that still sends earlier messages gets up to twice the time.
             let responded_at = self.fetcher.sources[member].responded_at;
-            self.now >= responded_at.clamp(fetch.sent_at, fetch.sent_at + timeout) + timeout
+            self.now >= responded_at.clamp(fetch.sent_at, fetch.sent_at + timeout.mul_f32(usage)) + timeout
         })
     }
 

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use super::Engine;
 use super::budget::Standing;
-use super::test_support::{create_key, create_reference, start_engine};
-use crate::message::{Draft, Message};
+use super::test_support::{create_key, create_reference, create_time, start_engine};
+use super::{Engine, Protocol};
+use crate::message::{Draft, Evidence, Message};
 use crate::storage::Record;
 use crate::types::{Class, MemberId, Votes};
-use crate::wire::{Target, VoteFrame};
+use crate::wire::{Packet, Target, VoteFrame, VoteQuery, hash_group};
 
 fn sign_message(sender: u8, incarnation: u32, index: u32) -> Message {
     let slot = create_reference(sender.into(), incarnation, index).slot;
@@ -80,4 +80,25 @@ fn busy_relay_serves_history_only_to_members_in_bulk_catch_up() {
         engine.handle_pull(MemberId(1), vec![Target::Exact(message.header().reference())], false);
         assert_eq!(engine.output.transmits.pop().unwrap().class == Class::Pull, expected, "queue_ms is {queue_ms}");
     }
+}
+
+#[test]
+fn vote_reply_keeps_an_equivocator_out_of_the_group_hash() {
+    let mut engine = start_engine(4, Default::default(), Default::default());
+    let [honest, contested] = [1, 2].map(|sender| sign_message(sender, 1, 0).header().clone());
+    let evidence = Evidence { first: contested.clone(), second: contested.clone() };
+    engine.evidence.insert(create_key(2).public_keys().signing, evidence);
+    for header in [&honest, &contested] {
+        let handle = engine.find_or_insert(header.reference(), MemberId(0)).unwrap();
+        engine.table[handle].durable_votes = Votes::ECHO;
+    }
+    let query =
+        VoteQuery { salt: Default::default(), slots: vec![honest.slot(), contested.slot()], is_explicit: false };
+    engine.handle_packet(create_time(0), MemberId(3), Class::Control, Packet::VoteQuery(query).encode());
+    let Some(Packet::VoteReply(reply)) = Packet::decode(&engine.output.transmits.pop().unwrap().bytes) else {
+        panic!("the last packet is not a VoteReply");
+    };
+    assert_eq!(reply.votes, [Votes::ECHO, Votes::NONE]);
+    assert_eq!(reply.hashes, [hash_group(reply.salt, &[honest.id().0])]);
+    assert_eq!(reply.explicit, [(contested.reference(), Votes::ECHO)]);
 }

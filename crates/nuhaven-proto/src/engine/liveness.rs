@@ -69,7 +69,7 @@ impl Engine {
 
     pub(super) fn send_probes(&mut self, peers: Vec<MemberId>, salt: Option<Nonce>) {
         for peer in peers {
-            let is_subscribed = self.peers[peer].is_voter && !self.catch_up.is_far_behind;
+            let is_subscribed = self.peers[peer].is_voter && !self.catch_up.declines_votes;
             let is_recovering = self.is_recovering() && salt.is_some();
             let probe = Probe { roster_version: self.roster.version, is_subscribed, is_recovering, salt };
             let state = &mut self.peers[peer];

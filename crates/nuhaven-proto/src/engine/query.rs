@@ -131,7 +131,8 @@ impl Engine {
                 is_partial |= result.is_err();
                 let versions = result.unwrap_or_default();
                 match versions[..] {
-                    [(reference, votes)] if !query.is_explicit => {
+                    // The peer may hold another version from an equivocator, which would unbind the whole group.
+                    [(reference, votes)] if !query.is_explicit && !self.has_evidence(slot) => {
                         ids.push(reference.id.0);
                         reply.votes.push(votes);
                     }
@@ -169,7 +170,7 @@ impl Engine {
         let entry = self.table.find_by_slot(slot).map(|handle| &self.table[handle]);
         let is_unknown = entry.is_none();
         if !entry.is_some_and(|entry| entry.has_body())
-            && !self.catch_up.is_far_behind
+            && !self.catch_up.declines_votes
             && !self.catch_up.is_target(slot)
         {
             self.record_claim(peer, Target::Slot(slot), delay);
@@ -221,6 +222,7 @@ impl Engine {
         }
         for &(reference, votes) in &reply.explicit {
             if slots.binary_search(&reference.slot).is_ok()
+                && self.needs_explicit_votes(reference.slot, votes)
                 && let Some(handle) = self.record_id_claim(peer, reference)
             {
                 self.table.tallies.count_votes(handle, votes, &Voter::new(peer, &self.sample, &self.old_samples));
@@ -239,7 +241,8 @@ impl Engine {
             let Some(ids) = ids.filter(|ids| wire::hash_group(reply.salt, ids) == hash) else {
                 let needed = voted().filter(|&(slot, &votes)| {
                     !self.frontier.contains(slot)
-                        && (!self.has_evidence(slot) || self.are_votes_needed(self.table.find_by_slot(slot), votes))
+                        && self.table.find_by_slot(slot).is_none_or(|handle| !self.table[handle].is_decided)
+                        && self.needs_explicit_votes(slot, votes)
                 });
                 unbound_slots.extend(needed.map(|(slot, _)| slot));
                 continue;
@@ -262,6 +265,11 @@ impl Engine {
             slots.iter().for_each(|&slot| self.record_failed_query(slot));
         }
         self.queries.outstanding[index].slots = slots;
+    }
+
+    /// An equivocator can have a version per voter, so its ids are needed only with votes that can advance the slot.
+    fn needs_explicit_votes(&self, slot: Slot, votes: Votes) -> bool {
+        !self.has_evidence(slot) || self.are_votes_needed(self.table.find_by_slot(slot), votes)
     }
 
     fn get_likely_id(&mut self, slot: Slot) -> Option<[u8; 32]> {

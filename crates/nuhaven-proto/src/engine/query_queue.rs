@@ -243,6 +243,11 @@ impl Engine {
             if entry.is_decided || entry.is_closed || entry.is_unsynced {
                 continue;
             }
+            // The fetch brings the signed version. Replies cannot match an id that a liar has claimed in the meantime,
+            // so every voter would be asked for explicit ids.
+            if entry.header.is_none() && self.catch_up.is_target(slot) {
+                continue;
+            }
             // The decision of a backlog message decides its ancestors, so only the end of a run is queried at first.
             let successor = slot.with_index(slot.index() + 1);
             let is_covered = entry.stall.query_count == 1
@@ -274,6 +279,18 @@ mod tests {
         }
         assert_eq!(engine.select_query_slots(MAX_QUERY_SLOTS), expected_slots);
         assert_eq!(engine.query_queue.urgent.handle_count, 0);
+    }
+
+    #[test]
+    fn unsigned_id_is_not_queried_while_its_slot_is_a_catch_up_target() {
+        let mut engine = start_engine(4, Default::default(), Default::default());
+        let [target, other] = [0, 1].map(|index| create_reference(1, 1, index));
+        engine.raise_target(target.slot);
+        for reference in [target, other] {
+            let handle = engine.record_id_claim(MemberId(2), reference).unwrap();
+            engine.queue_query(handle, true);
+        }
+        assert_eq!(engine.select_query_slots(MAX_QUERY_SLOTS), [other.slot]);
     }
 
     #[test]

@@ -154,7 +154,7 @@ impl Engine {
 
     pub(super) fn is_relay(&self) -> bool {
         self.settings.is_relay
-            && !self.catch_up.is_far_behind
+            && !self.catch_up.declines_votes
             && self.settings.uplink_bytes_per_second >= self.roster.budget.bytes_per_second.min(MIN_RELAY_UPLINK)
     }
 

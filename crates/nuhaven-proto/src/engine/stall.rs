@@ -95,7 +95,7 @@ impl Engine {
             return self.raise_target(dependency);
         }
         // A root still receives its stripe. Those messages stay in the cache in case the next round makes them targets.
-        if self.catch_up.is_far_behind && entry.cache_charge.is_some() && !self.catch_up.is_target(slot) {
+        if self.catch_up.declines_votes && entry.cache_charge.is_some() && !self.catch_up.is_target(slot) {
             return;
         }
         if !entry.has_body() && entry.header.is_some() {

@@ -307,7 +307,7 @@ impl Engine {
                 }
             }
         }
-        if unknown_count == 0 || self.catch_up.is_far_behind {
+        if unknown_count == 0 || self.catch_up.declines_votes {
             return;
         }
         let required_count = MAX_LEADING_MEMBERS.min(self.thresholds().feedback_threshold.into());
