@@ -264,23 +264,29 @@ impl Engine {
         let is_full = self.table.len() > MAX_ENTRY_COUNT / 2 || catch_up.held_bytes > 3 * lookahead_bytes;
         let mut candidates = Vec::new();
         catch_up.has_unfetched = false;
-        for (chain, target) in
-            catch_up.targets.iter().filter(|(_, target)| target.next_fetch_index <= target.last_index)
-        {
-            catch_up.has_unfetched = true;
-            let lookahead = 2
-                + total_lookahead * target.backlog() / total_backlog
-                + total_lookahead * u64::from(target.recent_progress) / total_progress.max(total_lookahead / 4);
-            let lookahead = if is_full { 1 } else { lookahead as u32 };
-            let first_index = target.first_fetch_index();
-            let end_index = (target.last_index + 1).min(first_index + lookahead);
-            candidates.extend((target.next_fetch_index.max(first_index)..end_index).take(room).map(|index| {
-                let distance = (u64::from(2 * (index - first_index) + 1) << 20) / u64::from(lookahead);
-                (
-                    (target.round_end_indexes.iter().filter(|&&end| end <= index).count(), distance),
-                    chain.with_index(index),
-                )
-            }));
+        let targets: Vec<_> = catch_up.targets.iter().collect();
+        for targets in targets.chunk_by(|(first, _), (second, _)| first.sender == second.sender) {
+            // An incarnation is delivered after the earlier ones of its sender, so it gets the share that they leave.
+            let share =
+                total_lookahead * targets.iter().map(|(_, target)| target.backlog()).sum::<u64>() / total_backlog;
+            let mut used_share = 0;
+            for (chain, target) in targets {
+                let (first_index, offset) = (target.first_fetch_index(), used_share);
+                used_share = share.min(offset + u64::from((target.last_index + 1).saturating_sub(first_index)));
+                catch_up.has_unfetched |= target.next_fetch_index <= target.last_index;
+                let lookahead = 2
+                    + share
+                    + total_lookahead * u64::from(target.recent_progress) / total_progress.max(total_lookahead / 4);
+                let slot_count = if is_full { 1 } else { (lookahead - offset) as u32 };
+                let end_index = (target.last_index + 1).min(first_index + slot_count);
+                candidates.extend((target.next_fetch_index.max(first_index)..end_index).take(room).map(|index| {
+                    let distance = ((2 * (offset + u64::from(index - first_index)) + 1) << 20) / lookahead;
+                    (
+                        (target.round_end_indexes.iter().filter(|&&end| end <= index).count(), distance),
+                        chain.with_index(index),
+                    )
+                }));
+            }
         }
         if candidates.len() > room {
             candidates.select_nth_unstable(room);
@@ -429,6 +435,15 @@ impl Engine {
 mod tests {
     use super::super::test_support::{create_reference, start_engine};
     use super::*;
+
+    #[test]
+    fn earlier_incarnation_takes_the_window_and_a_later_one_keeps_two_slots() {
+        let mut engine = start_engine(4, Default::default(), Default::default());
+        [1, 2].into_iter().for_each(|incarnation| engine.raise_target(create_reference(1, incarnation, 20_000).slot));
+        let batches = std::iter::repeat_with(|| engine.take_slots_to_fetch()).take_while(|slots| !slots.is_empty());
+        let incarnations: Vec<_> = batches.flatten().map(|slot| slot.seq.incarnation()).collect();
+        assert!(incarnations.is_sorted() && incarnations.ends_with(&[1, 2, 2]));
+    }
 
     #[test]
     fn single_message_of_an_old_round_precedes_a_busy_incarnation_of_a_later_round() {

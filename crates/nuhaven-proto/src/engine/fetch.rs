@@ -41,6 +41,8 @@ const REFUSAL_PENALTY: Duration = Duration::from_millis(1500);
 const AVOIDANCE_COST: Duration = Duration::from_millis(500);
 /// Refusals of a slot after which each further one counts as half a timeout, because few members may hold it.
 const MAX_UNHEDGED_ATTEMPTS: u32 = 6;
+/// Limits the backoff of a refused slot to 40 ms while later messages arrive, because all of those wait for it.
+const MAX_BUSY_BACKOFF_EXPONENT: u32 = 2;
 /// Limits how much a slow random member lengthens the timeout of a hedged attempt.
 const MAX_HEDGE_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(120);
 /// Timeouts allow for a round trip this much longer than the shortest one. A liar chooses its own round-trip time.
@@ -203,8 +205,10 @@ impl Engine {
     /// Requests the slots that are new, refused or timed out.
     pub(super) fn send_fetch_requests(&mut self) {
         let due = self.fetcher.by_slot.iter().filter(|(_, fetch)| self.is_attempt_due(fetch));
-        let (retried, new): (Vec<_>, Vec<_>) =
+        let (mut retried, new): (Vec<_>, Vec<_>) =
             due.map(|(&slot, _)| slot).partition(|&slot| self.fetcher.get_attempt_count(slot) > Some(0));
+        // A busy source serves the start of a request and refuses the rest.
+        retried.sort_by_cached_key(|&slot| Reverse(self.fetcher.get_attempt_count(slot)));
         // One late message delays thousands, so retries go to the best sources even if those are loaded.
         self.request_slots(&retried, SLOT_COST / 8);
         self.request_slots(&new, SLOT_COST);
@@ -261,7 +265,9 @@ impl Engine {
 
     fn is_attempt_due(&self, fetch: &Fetch) -> bool {
         if fetch.awaited.is_empty() {
-            let backoff = retry::get_refusal_backoff(fetch.attempt_count / 2);
+            let is_overtaken = self.fetcher.is_busy(self.now) && !self.catch_up.has_floor;
+            let max_exponent = if is_overtaken { MAX_BUSY_BACKOFF_EXPONENT } else { u32::MAX };
+            let backoff = retry::get_refusal_backoff(max_exponent.min(fetch.attempt_count / 2));
             return fetch.attempt_count == 0 || self.now >= fetch.sent_at + backoff;
         }
         let source_round_trip_time = fetch.last_source.map(|source| self.peers[source].round_trip_time());

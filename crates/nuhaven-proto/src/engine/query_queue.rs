@@ -174,7 +174,10 @@ impl Engine {
             interval = interval.max(full_interval / busy_limit_factor);
             max_slot_count = max_slot_count.min(MAX_BUSY_QUERY_SLOTS * busy_limit_factor as usize);
         } else if self.fetcher.len() > 0 {
-            interval = interval.max(FETCHING_INTERVAL_PER_VOTER * self.voters.len() as u32);
+            // Fetched messages stay in memory until a query confirms them.
+            interval = interval
+                .min(self.get_uplink_vote_interval())
+                .max(FETCHING_INTERVAL_PER_VOTER * self.voters.len() as u32);
         }
         let (mut transmission_time, routine_due_at) = (Duration::ZERO, self.query_queue.routine_due_at);
         for _ in 0..if is_busy { 1 } else { MAX_QUERIES_PER_INTERVAL } {
