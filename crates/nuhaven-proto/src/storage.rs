@@ -1,7 +1,6 @@
 //! What the engine requires of the log.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,17 +26,18 @@ pub trait Storage: Send {
     /// Returns the id of the retained delivery in `slot`.
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId>;
 
-    /// Returns true only if [`Self::read_message`] would read no file now.
-    fn is_message_in_memory(&self, reference: MessageRef) -> bool;
-
-    /// Returns true only if [`Self::get_delivered_id`] would read no file now.
-    fn is_id_in_memory(&self, slot: Slot) -> bool;
-
-    /// Reads a monotonic clock that advances during file reads. Only differences are meaningful.
-    fn read_clock(&self) -> Duration;
-
     /// Returns the first retained delivery of `sender` with this idempotency key.
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef>;
+
+    /// Answers `lookup` without reading a file, which the three methods above may do.
+    fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory>;
+
+    /// Queues `lookups` for the background reader, which sees only durable records. The caller bounds their number.
+    /// The driver reports the results of one owner in order, through `Engine::handle_lookup`.
+    fn start_lookups(&mut self, owner: LookupOwner, lookups: &[Lookup]);
+
+    /// Removes the queued lookups of `owner`.
+    fn cancel_lookups(&mut self, owner: LookupOwner);
 
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
@@ -52,6 +52,94 @@ pub trait Storage: Send {
     fn detach_header(&self, message: &Message) -> Header {
         message.header().to_detached()
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// The reference of the retained delivery in a slot.
+    Id(Slot),
+    /// The reference of a sender's first retained delivery with an idempotency key. The log must have none before the
+    /// given position, which is 0 or comes from [`Found::NothingBefore`].
+    Key(MemberId, KeyHash, u64),
+    /// An open or delivered message.
+    Message(MessageRef),
+    /// The message of the retained delivery in a slot.
+    Delivery(Slot),
+}
+
+/// The result of a [`Lookup`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// The subject is unknown, pruned or damaged.
+    Nothing,
+    /// The background reader found no match for a [`Lookup::Key`] before this position of the delivery log.
+    NothingBefore(u64),
+    Reference(MessageRef),
+    Message(Box<Message>),
+}
+
+impl Found {
+    pub fn get_reference(&self) -> Option<MessageRef> {
+        if let Self::Reference(reference) = self { Some(*reference) } else { None }
+    }
+
+    pub fn get_id(&self) -> Option<MessageId> {
+        self.get_reference().map(|reference| reference.id)
+    }
+
+    pub fn into_message(self) -> Option<Message> {
+        if let Self::Message(message) = self { Some(*message) } else { None }
+    }
+
+    pub fn into_header(self) -> Option<Header> {
+        self.into_message().map(|message| message.header().to_detached())
+    }
+}
+
+impl From<Option<MessageRef>> for Found {
+    fn from(reference: Option<MessageRef>) -> Self {
+        reference.map_or(Self::Nothing, Self::Reference)
+    }
+}
+
+impl From<Option<Message>> for Found {
+    fn from(message: Option<Message>) -> Self {
+        message.map(Box::new).map_or(Self::Nothing, Self::Message)
+    }
+}
+
+/// The answer needs a file read.
+#[derive(Debug, PartialEq, Eq)]
+pub struct NotInMemory;
+
+/// Each purpose gets an equal share of the background reader's lookups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// For this node's own votes and deliveries.
+    Check,
+    /// Apart from pulls, because any member can serve a backlog message, but many must confirm it.
+    Query,
+    Pull,
+}
+
+impl Purpose {
+    pub const COUNT: usize = 3;
+}
+
+/// Identifies what waits for a background lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LookupOwner {
+    pub purpose: Purpose,
+    /// The member that caused the lookup. Members get equal shares of each purpose.
+    pub member: MemberId,
+    pub number: u64,
+}
+
+#[derive(Debug)]
+pub struct FinishedLookup {
+    pub owner: LookupOwner,
+    pub lookup: Lookup,
+    pub found: Found,
 }
 
 #[derive(Clone, Copy, Debug)]

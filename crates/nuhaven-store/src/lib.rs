@@ -4,7 +4,7 @@
 //!
 //! - the [`Writer`] queues records on the engine thread and answers the engine's reads;
 //! - the [`Flusher`] is the only one that changes files: it writes, syncs, indexes, prunes and scrubs;
-//! - the [`Reader`] serves the durable delivery log to any number of threads.
+//! - the [`Reader`] serves the durable delivery log to any number of threads, and runs the writer's queued lookups.
 //!
 //! The crate starts no thread and reads no clock, and its behavior depends only on its inputs. `docs/storage.md`
 //! describes the files and the recovery rules.
@@ -15,6 +15,7 @@ mod cursor;
 mod file_system;
 mod flusher;
 mod index;
+mod lookup_queue;
 mod open_versions;
 mod reader;
 mod record;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::storage::{FinishedLookup, Found, Lookup};
 use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 
 use crate::index::Key;
@@ -126,6 +127,33 @@ impl Reader {
             return Err(ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() });
         }
         Ok(state.get_cursor(position?.max(state.positions().start)))
+    }
+
+    /// Blocks until the writer has queued a lookup. Returns false once the writer is dropped.
+    pub fn wait_for_lookup(&self) -> bool {
+        let mut queue = self.shared.lookups.lock();
+        self.shared.lookups_changed.wait_while(&mut queue, |queue| queue.is_empty() && !queue.is_closed);
+        !queue.is_closed
+    }
+
+    /// Runs the writer's next queued lookup, if there is one. Results are in order only if one thread calls it.
+    pub fn run_lookup(&self) -> Option<FinishedLookup> {
+        let shared = &*self.shared;
+        let (owner, lookup) = shared.lookups.lock().pop()?;
+        let found = match lookup {
+            Lookup::Id(slot) => shared.find_and_load_index(slot).map(|(_, delivery)| delivery.reference).into(),
+            Lookup::Key(sender, key_hash, _) => {
+                let end_position = shared.state.read().positions().end;
+                let reference = shared.find_reference(Key::Idempotency(sender, key_hash));
+                reference.map_or(Found::NothingBefore(end_position), Found::Reference)
+            }
+            Lookup::Message(reference @ MessageRef { slot, id }) => shared
+                .read_open_message(reference)
+                .or_else(|| shared.read_delivered_message(shared.find_and_load_index(slot), Some(id)))
+                .into(),
+            Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot), None).into(),
+        };
+        Some(FinishedLookup { owner, lookup, found })
     }
 
     pub fn get_statistics(&self) -> Statistics {

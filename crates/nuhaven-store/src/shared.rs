@@ -9,12 +9,13 @@ use std::sync::{OnceLock, atomic::AtomicU64};
 
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
-use nuhaven_proto::storage::to_displaced_reference;
-use nuhaven_proto::types::MessageRef;
+use nuhaven_proto::storage::{NotInMemory, to_displaced_reference};
+use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::block::BlockReader;
-use crate::index::{Key, page::PageFile, table};
+use crate::index::{Key, MemoryIndex, page::PageFile, recent::LoadedIndexes, table};
+use crate::lookup_queue::LookupQueue;
 use crate::record::{Location, LogRecord, StoredDelivery, StoredEntry, to_mirror_reference};
 use crate::state::{Segment, State};
 use crate::writer::Queue;
@@ -31,8 +32,11 @@ pub struct Shared {
     pub file_system: Box<dyn FileSystem>,
     pub salt: u64,
     pub state: RwLock<State>,
+    pub loaded_indexes: Mutex<LoadedIndexes>,
     pub queue: Mutex<Queue>,
     pub queue_changed: Condvar,
+    pub lookups: Mutex<LookupQueue>,
+    pub lookups_changed: Condvar,
     pub durable_batch: AtomicU64,
     /// Once it is set, nothing more is written.
     pub failure: OnceLock<String>,
@@ -81,8 +85,11 @@ impl Shared {
             file_system,
             salt: state.salt,
             state: state.into(),
+            loaded_indexes: Mutex::default(),
             queue: Mutex::default(),
             queue_changed: Condvar::new(),
+            lookups: Mutex::default(),
+            lookups_changed: Condvar::new(),
             durable_batch: 0.into(),
             failure: OnceLock::new(),
             damage: Mutex::default(),
@@ -93,28 +100,60 @@ impl Shared {
         }
     }
 
+    /// Like [`Self::find_delivery`] without a file read, given that the log has no match before `first_position`.
+    pub fn try_find_delivery(
+        &self,
+        key: Key,
+        first_position: u64,
+    ) -> Result<Option<(u64, StoredDelivery)>, NotInMemory> {
+        let hash = key.compute_hash(self.salt);
+        let (memory_match, unsearched) = self.state.read().search_memory(key, hash);
+        if unsearched.start.max(first_position) >= unsearched.end {
+            return Ok(memory_match);
+        }
+        let loaded = self.loaded_indexes.lock();
+        let mut retained =
+            loaded.segments.iter().filter(|(position, _)| key.is_unique() && unsearched.contains(position));
+        retained.find_map(|(position, index)| index.find_delivery(key, hash, *position)).map(Some).ok_or(NotInMemory)
+    }
+
+    /// Finds the delivery in `slot`, and loads the index of its segment once many lookups there have read files.
+    pub fn find_and_load_index(&self, slot: Slot) -> Option<(u64, StoredDelivery)> {
+        self.try_find_delivery(Key::Slot(slot), 0).unwrap_or_else(|NotInMemory| {
+            let (position, delivery) = self.find_delivery_or_fail(Key::Slot(slot))?;
+            let segment =
+                self.state.read().indexed_segments().copied().find(|segment| segment.positions().contains(&position));
+            if let Some(segment) = segment.filter(|segment| self.loaded_indexes.lock().record_lookup(segment))
+                && let Ok(index) = self.load_index(&segment)
+            {
+                self.loaded_indexes.lock().push_segment(segment.first_position, index);
+            }
+            Some((position, delivery))
+        })
+    }
+
+    /// Reads the table of a closed segment with one read.
+    pub fn load_index(&self, segment: &Segment) -> Result<MemoryIndex, StoreError> {
+        let mut index = MemoryIndex::default();
+        index.reset(self.salt);
+        self.read_stored_entries(segment.positions())?.into_iter().flatten().for_each(|entry| index.push(entry));
+        Ok(index)
+    }
+
     /// Returns the first retained delivery with `key`, and its position.
     pub fn find_delivery(&self, key: Key) -> Result<Option<(u64, StoredDelivery)>, StoreError> {
         let hash = key.compute_hash(self.salt);
-        let is_unique = !matches!(key, Key::Idempotency(..));
         let state = self.state.read();
-        if matches!(key, Key::Slot(slot) if !state.log.frontier.contains(slot)) {
-            return Ok(None);
-        }
-        let active_match = state.active_index.find_index(key, hash).and_then(|index| {
-            let delivery = state.active_index.get_entry(index).as_delivery()?.clone();
-            Some((state.active_segment().first_position + index as u64, delivery))
-        });
-        if is_unique && active_match.is_some()
-            || matches!(key, Key::Slot(slot) if state.log.pruned_floors.contains(slot))
-        {
-            return Ok(active_match);
+        let (memory_match, unsearched) = state.search_memory(key, hash);
+        if unsearched.is_empty() {
+            return Ok(memory_match);
         }
         let runs = state.runs.clone();
         drop(state);
+        let runs = &runs[..runs.partition_point(|run| run.positions.start < unsearched.end)];
         for index in 0..runs.len() {
             // Most lookups of a unique key are for recent history.
-            let run = &runs[if is_unique { runs.len() - 1 - index } else { index }];
+            let run = &runs[if key.is_unique() { runs.len() - 1 - index } else { index }];
             let candidates = match run.find_positions(&*self.file_system, self.salt, hash) {
                 Ok(positions) => positions.into_iter().map(|position| position..position + 1).collect(),
                 Err(_) if !self.state.read().runs.contains(run) => return self.find_delivery(key),
@@ -131,7 +170,52 @@ impl Shared {
                 }
             }
         }
-        Ok(active_match)
+        Ok(memory_match)
+    }
+
+    /// The engine takes `None` for "no such delivery", so a failed lookup stops the store before anything that
+    /// follows from it becomes durable.
+    pub fn find_delivery_or_fail(&self, key: Key) -> Option<(u64, StoredDelivery)> {
+        self.find_delivery(key).unwrap_or_else(|error| {
+            self.failure.get_or_init(|| error.to_string());
+            None
+        })
+    }
+
+    pub fn find_reference(&self, key: Key) -> Option<MessageRef> {
+        self.find_delivery_or_fail(key).map(|(_, delivery)| delivery.reference)
+    }
+
+    pub fn read_open_message(&self, reference: MessageRef) -> Option<Message> {
+        let mut failed_location = None;
+        // Retention may move the message during the read.
+        loop {
+            let location = self.state.read().log.open_versions.get_location(reference);
+            let message = self.load_message(reference, location.filter(|_| location != failed_location)?);
+            if message.is_some() {
+                return message;
+            }
+            failed_location = location;
+        }
+    }
+
+    /// Reads the message of a delivery that a search has `found`, unless it has another id than `expected_id`.
+    pub fn read_delivered_message(
+        &self,
+        found: Option<(u64, StoredDelivery)>,
+        expected_id: Option<MessageId>,
+    ) -> Option<Message> {
+        let (position, delivery) =
+            found.filter(|(_, delivery)| expected_id.is_none_or(|id| id == delivery.reference.id))?;
+        let message = self.load_message(delivery.reference, delivery.location);
+        if message.is_none() {
+            self.report_damaged_message(delivery.reference, position);
+        }
+        message
+    }
+
+    fn load_message(&self, reference: MessageRef, location: Location) -> Option<Message> {
+        self.load_messages(&[(reference, location)], true).pop()??.into_message()
     }
 
     /// Returns the first retained entry in `positions` that satisfies `predicate`, and its position.

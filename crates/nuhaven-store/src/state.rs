@@ -11,9 +11,10 @@ use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
-use crate::index::{MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
+use crate::index::recent::RecentIndexes;
+use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
 use crate::open_versions::OpenVersions;
-use crate::record::{LogRecord, ORIGIN_BITS, PermanentRecord, StoredEntry, to_mirror_reference};
+use crate::record::{LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference};
 use crate::{Cursor, FileId};
 
 /// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
@@ -121,6 +122,7 @@ pub struct State {
     pub checkpoint_size: u64,
     /// The entries of the active segment.
     pub active_index: MemoryIndex,
+    pub recent_indexes: RecentIndexes,
     /// The permanent records of the active segment.
     pub unarchived: Vec<PermanentRecord>,
     /// Disjoint and ascending. They cover the retained entries of the closed segments.
@@ -136,7 +138,37 @@ impl State {
         state
     }
 
-    pub fn start_segment(&mut self, checkpoint_size: u64) {
+    /// Starts the next segment, and keeps the index of the active one in memory.
+    pub fn close_segment(&mut self, checkpoint_size: u64) {
+        let index = std::mem::take(&mut self.active_index);
+        self.active_index = self.recent_indexes.push_segment(self.active_segment().first_position, index);
+        self.start_segment(checkpoint_size);
+    }
+
+    /// Returns the first retained delivery with `key` that memory holds, with its position. Also returns the earlier
+    /// positions that may have another, and that only the index files cover.
+    pub fn search_memory(&self, key: Key, hash: u64) -> (Option<(u64, StoredDelivery)>, Range<u64>) {
+        if matches!(key, Key::Slot(slot) if !self.log.frontier.contains(slot) || self.log.pruned_floors.contains(slot))
+        {
+            return (None, 0..0);
+        }
+        let RecentIndexes { segments, key_filter } = &self.recent_indexes;
+        let (oldest_position, active_position) = (self.positions().start, self.active_segment().first_position);
+        let closed = segments.iter().map(|(position, index)| (*position, index));
+        let indexes = closed.chain([(active_position, &self.active_index)]);
+        let retained = indexes.filter(|(position, _)| *position >= oldest_position);
+        let mut matches = retained.filter_map(|(position, index)| index.find_delivery(key, hash, position));
+        let found = if key.is_unique() { matches.next_back() } else { matches.next() };
+        let end = match segments.front() {
+            _ if key.is_unique() && found.is_some() => 0,
+            None => active_position,
+            Some(_) if !key.is_unique() && !key_filter.may_contain(hash) => key_filter.first_position,
+            Some((position, _)) => *position,
+        };
+        (found, oldest_position..end)
+    }
+
+    fn start_segment(&mut self, checkpoint_size: u64) {
         let previous = self.log.segments.last().copied().unwrap_or_default();
         self.log.segments.push(Segment {
             offset: previous.end_offset(),

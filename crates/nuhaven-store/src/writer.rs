@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
-use nuhaven_proto::storage::{Gap, Origin, Record, Storage, to_displaced_reference};
+use nuhaven_proto::storage::{
+    Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, Storage, to_displaced_reference,
+};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot, Votes};
 use smallvec::SmallVec;
 
@@ -16,7 +17,6 @@ use crate::record::{
     to_mirror_reference,
 };
 use crate::shared::Shared;
-use crate::state::State;
 
 /// Queues and maps that a burst has grown shrink back to this capacity.
 pub(crate) const RETAINED_CAPACITY: usize = 2048;
@@ -84,38 +84,47 @@ impl Writer {
         }
     }
 
-    /// The engine takes `None` for "no such delivery", so a failed lookup stops the store before anything that
-    /// follows from it becomes durable.
-    fn find_durable_delivery(&self, key: Key) -> Option<(u64, StoredDelivery)> {
-        self.shared.find_delivery(key).unwrap_or_else(|error| {
-            self.shared.failure.get_or_init(|| error.to_string());
-            None
-        })
-    }
-
-    fn find_active_index(&self, state: &State, slot: Slot) -> Option<usize> {
-        state.active_index.find_index(Key::Slot(slot), Key::Slot(slot).compute_hash(self.shared.salt))
-    }
-
-    fn load_message(&self, reference: MessageRef, location: Location) -> Option<Message> {
-        self.shared.load_messages(&[(reference, location)], true).pop()??.into_message()
-    }
-
-    fn read_open_message(&self, reference: MessageRef) -> Option<Message> {
-        let mut failed_location = None;
-        // Retention may move the message during the read.
-        loop {
-            let location = self.shared.state.read().log.open_versions.get_location(reference);
-            let message = self.load_message(reference, location.filter(|_| location != failed_location)?);
-            if message.is_some() {
-                return message;
-            }
-            failed_location = location;
+    fn try_find_by_slot(&self, slot: Slot) -> Result<Option<MessageRef>, NotInMemory> {
+        match self.find_pending_delivery(slot) {
+            None => Ok(self.shared.try_find_delivery(Key::Slot(slot), 0)?.map(|(_, delivery)| delivery.reference)),
+            pending => Ok(pending),
         }
     }
 
+    fn try_read_message(&self, reference: MessageRef) -> Result<Option<Message>, NotInMemory> {
+        let open_location = match self.find_pending_message(reference) {
+            Some(Some(message)) => return Ok(Some(message)),
+            Some(None) => None,
+            None => self.shared.state.read().log.open_versions.get_location(reference),
+        };
+        let location = match open_location {
+            Some(location) => location,
+            None => match self.shared.try_find_delivery(Key::Slot(reference.slot), 0)? {
+                Some((_, delivery)) if delivery.reference == reference => delivery.location,
+                _ => return Ok(None),
+            },
+        };
+        self.shared.state.read().cache.get(location.offset).cloned().map(Some).ok_or(NotInMemory)
+    }
+
+    fn find_pending_delivery(&self, slot: Slot) -> Option<MessageRef> {
+        Some(MessageRef { slot, id: self.overlay.deliveries.get(&slot)?.1 })
+    }
+
+    fn find_pending_key(&self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {
+        self.find_pending_delivery(*self.overlay.keys.get(&(sender, key_hash))?.first()?)
+    }
+
+    /// Returns `Some(None)` if the overlay discards or closes the message, and `None` if it has no effect on it.
+    fn find_pending_message(&self, reference: MessageRef) -> Option<Option<Message>> {
+        let slot = reference.slot;
+        let is_closed = self.overlay.deliveries.get(&slot).is_some_and(|(_, id)| *id != reference.id)
+            || self.list_pending_gaps(slot).any(|gap| (gap.first_index..=gap.last.index()).contains(&slot.index()));
+        if is_closed { Some(None) } else { self.overlay.messages.get(&reference).map(|(_, message)| message.clone()) }
+    }
+
     fn restore_from_mirror(&mut self, reference: MessageRef) -> Option<Message> {
-        let message = self.read_open_message(to_mirror_reference(reference))?;
+        let message = self.shared.read_open_message(to_mirror_reference(reference))?;
         tracing::warn!(id = %reference.id, "restoring a damaged undelivered message from its second copy");
         self.append_message(reference, &message);
         Some(message)
@@ -124,17 +133,6 @@ impl Writer {
     fn append_message(&mut self, reference: MessageRef, message: &Message) {
         self.overlay.messages.insert(reference, (self.batch, Some(message.clone())));
         self.operations.push_back(Operation::Message(reference, message.clone()));
-    }
-
-    fn read_delivered_message(&self, reference: MessageRef) -> Option<Message> {
-        let (position, delivery) = self
-            .find_durable_delivery(Key::Slot(reference.slot))
-            .filter(|(_, delivery)| delivery.reference == reference)?;
-        let message = self.load_message(reference, delivery.location);
-        if message.is_none() {
-            self.shared.report_damaged_message(reference, position);
-        }
-        message
     }
 
     fn list_pending_gaps(&self, slot: Slot) -> impl Iterator<Item = &Gap> {
@@ -211,51 +209,53 @@ impl Storage for Writer {
 
     fn read_message(&mut self, reference: MessageRef) -> Option<Message> {
         self.evict_durable_batches();
-        let slot = reference.slot;
-        let is_closed = self.overlay.deliveries.get(&slot).is_some_and(|(_, id)| *id != reference.id)
-            || self.list_pending_gaps(slot).any(|gap| (gap.first_index..=gap.last.index()).contains(&slot.index()));
-        let message = match self.overlay.messages.get(&reference) {
-            _ if is_closed => None,
-            Some((_, message)) => message.clone(),
-            None => self.read_open_message(reference).or_else(|| self.restore_from_mirror(reference)),
-        };
-        message.or_else(|| self.read_delivered_message(reference))
+        let message = self.find_pending_message(reference).unwrap_or_else(|| {
+            self.shared.read_open_message(reference).or_else(|| self.restore_from_mirror(reference))
+        });
+        message.or_else(|| {
+            self.shared.read_delivered_message(
+                self.shared.find_delivery_or_fail(Key::Slot(reference.slot)),
+                Some(reference.id),
+            )
+        })
     }
 
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.evict_durable_batches();
-        let pending = self.overlay.deliveries.get(&slot).map(|(_, id)| *id);
-        pending.or_else(|| Some(self.find_durable_delivery(Key::Slot(slot))?.1.reference.id))
-    }
-
-    fn is_message_in_memory(&self, reference: MessageRef) -> bool {
-        let state = self.shared.state.read();
-        let location = state.log.open_versions.get_location(reference).or_else(|| {
-            let index = self.find_active_index(&state, reference.slot)?;
-            Some(state.active_index.get_entry(index).as_delivery()?.location)
-        });
-        matches!(self.overlay.messages.get(&reference), Some((_, Some(_))))
-            || location.is_some_and(|location| state.cache.get(location.offset).is_some())
-    }
-
-    fn is_id_in_memory(&self, slot: Slot) -> bool {
-        let state = self.shared.state.read();
-        self.overlay.deliveries.contains_key(&slot)
-            || self.find_active_index(&state, slot).is_some()
-            || state.log.pruned_floors.contains(slot)
-    }
-
-    fn read_clock(&self) -> Duration {
-        self.shared.file_system.read_clock()
+        Some(self.find_pending_delivery(slot).or_else(|| self.shared.find_reference(Key::Slot(slot)))?.id)
     }
 
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {
         self.evict_durable_batches();
-        let durable = self.find_durable_delivery(Key::Idempotency(sender, key_hash));
-        durable.map(|(_, delivery)| delivery.reference).or_else(|| {
-            let slot = *self.overlay.keys.get(&(sender, key_hash))?.first()?;
-            Some(MessageRef { slot, id: self.overlay.deliveries.get(&slot)?.1 })
+        let durable = self.shared.find_reference(Key::Idempotency(sender, key_hash));
+        durable.or_else(|| self.find_pending_key(sender, key_hash))
+    }
+
+    fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory> {
+        self.evict_durable_batches();
+        Ok(match lookup {
+            Lookup::Id(slot) => self.try_find_by_slot(slot)?.into(),
+            Lookup::Key(sender, key_hash, first_position) => {
+                let durable = self.shared.try_find_delivery(Key::Idempotency(sender, key_hash), first_position)?;
+                durable
+                    .map(|(_, delivery)| delivery.reference)
+                    .or_else(|| self.find_pending_key(sender, key_hash))
+                    .into()
+            }
+            Lookup::Message(reference) => self.try_read_message(reference)?.into(),
+            Lookup::Delivery(slot) => {
+                self.try_find_by_slot(slot)?.map_or(Ok(None), |reference| self.try_read_message(reference))?.into()
+            }
         })
+    }
+
+    fn start_lookups(&mut self, owner: LookupOwner, lookups: &[Lookup]) {
+        self.shared.lookups.lock().push(owner, lookups);
+        self.shared.lookups_changed.notify_one();
+    }
+
+    fn cancel_lookups(&mut self, owner: LookupOwner) {
+        self.shared.lookups.lock().remove(owner);
     }
 
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {
@@ -277,5 +277,7 @@ impl Drop for Writer {
     fn drop(&mut self) {
         self.shared.queue.lock().is_closed = true;
         self.shared.queue_changed.notify_one();
+        self.shared.lookups.lock().is_closed = true;
+        self.shared.lookups_changed.notify_one();
     }
 }

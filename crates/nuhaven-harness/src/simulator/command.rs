@@ -25,7 +25,7 @@ pub struct Arguments {
     #[command(flatten)]
     options: Options,
     /// Run this many random fault schedules on small networks, with consecutive seeds from --seed. Each seed
-    /// determines all other options
+    /// determines all other options except --read-micros
     #[arg(long, value_name = "N", conflicts_with_all = ["node_count", "rate", "duration", "byzantine", "behavior", "network", "trace"])]
     schedules: Option<std::num::NonZeroU32>,
 }
@@ -52,7 +52,7 @@ pub fn run_command(arguments: &Arguments, is_json: bool) -> anyhow::Result<ExitC
         .with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
     tracing_subscriber::fmt().with_env_filter(filter.from_env()?).without_time().with_writer(std::io::stderr).init();
     if let Some(count) = arguments.schedules {
-        return run_schedules(arguments.scenario.seed, count.get(), is_json);
+        return run_schedules(arguments.scenario.seed, count.get(), arguments.options.read_micros, is_json);
     }
     // The heap grows until the run ends, so returning free pages to the kernel would only cause page faults.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
@@ -67,11 +67,12 @@ pub fn run_command(arguments: &Arguments, is_json: bool) -> anyhow::Result<ExitC
     report.print(is_json)
 }
 
-fn run_schedules(first_seed: u64, count: u32, is_json: bool) -> anyhow::Result<ExitCode> {
+fn run_schedules(first_seed: u64, count: u32, read_micros: u32, is_json: bool) -> anyhow::Result<ExitCode> {
     let progress_bar = ProgressBar::new(count.into());
     let run_schedule = |offset: u32| {
         let seed = first_seed.wrapping_add(offset.into());
-        let schedule = Schedule::from_seed(seed);
+        let mut schedule = Schedule::from_seed(seed);
+        schedule.options.read_micros = read_micros;
         let features = schedule.features.clone();
         // The thread's name puts the seed into a panic message.
         let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(|| schedule.run())?;

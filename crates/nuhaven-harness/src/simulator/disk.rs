@@ -1,23 +1,22 @@
-//! The product's log on an in-memory file system, with a write latency in virtual time.
+//! The product's log on an in-memory file system, with read and write latencies in virtual time.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use nuhaven_proto::message::{Header, Message};
-use nuhaven_proto::storage::{Record, Recovered, Storage};
+use nuhaven_proto::storage::{FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot, Votes};
 use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer};
 use parking_lot::Mutex;
 
 use super::monitor::Monitor;
-use super::time::{Nanos, SECOND};
+use super::time::{Nanos, SECOND, to_nanos};
 
 const MAINTENANCE_INTERVAL: Nanos = SECOND;
 
 pub type SharedMonitor = Option<Arc<Mutex<Monitor>>>;
 
-/// Takes the place of the daemon's disk thread.
+/// Takes the place of the daemon's disk and lookup threads.
 pub struct Disk {
     pub reader: Reader,
     flusher: Flusher,
@@ -26,6 +25,10 @@ pub struct Disk {
     started_batch: u64,
     /// End of the write in progress, or `Nanos::MAX`.
     write_end: Nanos,
+    /// The lookup in progress, with the end of its reads.
+    lookup: Option<(Nanos, FinishedLookup)>,
+    /// The results that the engine has not been told of.
+    pub finished_lookups: Vec<FinishedLookup>,
     maintenance_at: Nanos,
     has_failed: bool,
 }
@@ -39,13 +42,21 @@ impl Disk {
     ) -> Result<(Self, Box<dyn Storage>, Recovered), StoreError> {
         let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system.clone(), config)?;
         let committed_batch = Arc::<AtomicU64>::default();
-        let storage = ObservedStorage { writer, committed_batch: committed_batch.clone(), monitor, string_pool };
+        let storage = ObservedStorage {
+            writer,
+            file_system: file_system.clone(),
+            committed_batch: committed_batch.clone(),
+            monitor,
+            string_pool,
+        };
         let disk = Self {
             reader,
             flusher,
             committed_batch,
             started_batch: 0,
             write_end: Nanos::MAX,
+            lookup: None,
+            finished_lookups: Vec::new(),
             maintenance_at: 0,
             has_failed: false,
         };
@@ -54,6 +65,21 @@ impl Disk {
 
     pub fn write_end(&self) -> Nanos {
         self.write_end
+    }
+
+    /// The time at which the next write or lookup ends, or `Nanos::MAX`.
+    pub fn next_event(&self) -> Nanos {
+        self.lookup.as_ref().map_or(self.write_end, |(end, _)| self.write_end.min(*end))
+    }
+
+    /// Finishes the lookups that end by `time`. They run one at a time.
+    pub fn advance_lookups(&mut self, time: Nanos, file_system: &MemoryFileSystem) {
+        while self.lookup.as_ref().is_none_or(|(end, _)| *end <= time) {
+            self.finished_lookups.extend(self.lookup.take().map(|(_, result)| result));
+            let started_at = file_system.read_clock();
+            let Some(result) = self.reader.run_lookup() else { return };
+            self.lookup = Some((time + to_nanos(file_system.read_clock() - started_at), result));
+        }
     }
 
     /// Starts to write the committed batches, unless a write is in progress.
@@ -83,6 +109,7 @@ impl Disk {
 /// Forwards to the product's writer, and reports records and commits to the simulator.
 struct ObservedStorage {
     writer: Writer,
+    file_system: MemoryFileSystem,
     committed_batch: Arc<AtomicU64>,
     monitor: SharedMonitor,
     string_pool: StringPool,
@@ -91,7 +118,7 @@ struct ObservedStorage {
 impl Storage for ObservedStorage {
     fn append(&mut self, record: Record<'_>) {
         if let Some(monitor) = &self.monitor {
-            monitor.lock().handle_record(record, &mut self.writer);
+            self.file_system.run_untimed(|| monitor.lock().handle_record(record, &mut self.writer));
         }
         match record {
             Record::Roster(bytes) => self.writer.append(Record::Roster(&self.string_pool.intern_string(bytes))),
@@ -116,16 +143,16 @@ impl Storage for ObservedStorage {
         self.writer.get_delivered_id(slot)
     }
 
-    fn is_message_in_memory(&self, reference: MessageRef) -> bool {
-        self.writer.is_message_in_memory(reference)
+    fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory> {
+        self.writer.try_look_up(lookup)
     }
 
-    fn is_id_in_memory(&self, slot: Slot) -> bool {
-        self.writer.is_id_in_memory(slot)
+    fn start_lookups(&mut self, owner: LookupOwner, lookups: &[Lookup]) {
+        self.writer.start_lookups(owner, lookups);
     }
 
-    fn read_clock(&self) -> Duration {
-        self.writer.read_clock()
+    fn cancel_lookups(&mut self, owner: LookupOwner) {
+        self.writer.cancel_lookups(owner);
     }
 
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {

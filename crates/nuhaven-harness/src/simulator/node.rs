@@ -7,7 +7,7 @@ use nuhaven_proto::engine::{Engine, Event, NodeState, Output, Protocol, Setup};
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::{Roster, RosterHistory, SignedRoster};
 use nuhaven_proto::types::{MemberId, Now, Transmit};
-use nuhaven_store::{Config, FileSystem, MemoryFileSystem, StoreError};
+use nuhaven_store::{Config, MemoryFileSystem, StoreError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -221,7 +221,7 @@ impl Node {
         let mut first_arrival = Nanos::MAX;
         loop {
             let running = self.process.as_ref().filter(|process| !process.is_paused);
-            let process_time = running.map_or(Nanos::MAX, |process| process.poll_at.min(process.disk.write_end()));
+            let process_time = running.map_or(Nanos::MAX, |process| process.poll_at.min(process.disk.next_event()));
             let time = self.transport.next_event().min(process_time.max(start));
             if time >= end {
                 return time.min(first_arrival);
@@ -231,7 +231,7 @@ impl Node {
             if self.transport.has_packets() {
                 process.request_poll(time);
             }
-            if process.poll_at.min(process.disk.write_end()) <= time
+            if process.poll_at.min(process.disk.next_event()) <= time
                 && let Err(error) = self.run_process(time, environment)
             {
                 self.engine_counters.add("storage_failures", 1);
@@ -267,6 +267,10 @@ impl Node {
         let fsync_time = Nanos::from(environment.options.fsync_ms) * MILLISECOND;
         if let Some(process) = &mut self.process {
             process.disk.start_write(|| time + fsync_time / 2 + self.rng.random_range(0..=fsync_time));
+            process.disk.advance_lookups(time, &self.file_system);
+            if !process.disk.finished_lookups.is_empty() {
+                process.request_poll(time);
+            }
         }
         Ok(())
     }
@@ -287,6 +291,9 @@ impl Node {
                 monitor.lock().handle_packet(&packet);
             }
             process.protocol.handle_packet(now, packet.sender, packet.class, packet.bytes);
+        }
+        for result in process.disk.finished_lookups.drain(..) {
+            process.protocol.engine().handle_lookup(now, result);
         }
         if let Some(client) = &mut self.client {
             client.publish_due(time, environment, &mut self.violations, |content| {
@@ -310,6 +317,9 @@ impl Node {
             self.first_ready_at = Some(time);
         }
         let read_time = to_nanos(self.file_system.read_clock() - read_clock_start);
+        if read_time > 0 {
+            self.engine_counters.add("blocking_read_micros", read_time / 1000);
+        }
         process.earliest_poll = time + read_time.max(Nanos::from(environment.options.poll_interval_ms) * MILLISECOND);
         process.sleep_end = process.started_at + to_nanos(process.protocol.engine().next_batch_time());
         process.poll_at = Nanos::MAX;

@@ -12,7 +12,7 @@ pub struct Options {
     /// Mean time of a log write with its fsync
     #[arg(long, default_value_t = 2, value_name = "MS")]
     pub fsync_ms: u16,
-    /// Time for which each file read blocks the engine. There is no page cache
+    /// Time for which each file read blocks the lookup thread or the engine. There is no page cache
     #[arg(long, default_value_t = 0, value_name = "MICROSECONDS")]
     pub read_micros: u32,
     /// Minimum time between two polls of one engine

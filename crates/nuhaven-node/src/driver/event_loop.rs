@@ -1,12 +1,13 @@
 //! The loop of the engine thread.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::{Arc, atomic::Ordering, mpsc::Receiver};
 use std::{thread, time::Duration};
 
 use nuhaven_client::types::{Heartbeat, NodeState};
 use nuhaven_net::Endpoint;
 use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol};
 use nuhaven_proto::message::Content;
+use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
@@ -14,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::cpu_meter::CpuMeter;
 use super::waiters::{PublishOutcome, Waiters};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
-use super::{Clock, Job, Shared};
+use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
 
 /// Keeps a burst of client requests from delaying peer traffic.
 const MAX_JOBS_PER_ITERATION: usize = 256;
@@ -118,7 +119,7 @@ impl EventLoop {
         }
     }
 
-    pub(super) fn run(mut self, mut jobs: mpsc::Receiver<Job>) {
+    pub(super) fn run(mut self, mut jobs: mpsc::Receiver<Job>, lookups: Receiver<FinishedLookup>) {
         let (mut limiter, mut meter) = (WakeLimiter::default(), CpuMeter::start());
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             self.now = self.clock.now();
@@ -131,6 +132,10 @@ impl EventLoop {
                 self.engine().handle_durable(durable_batch);
             }
             let has_more_packets = is_online && self.receive_packets();
+            lookups
+                .try_iter()
+                .take(MAX_FINISHED_LOOKUPS)
+                .for_each(|result| self.protocol.engine().handle_lookup(self.now, result));
             let mut job_count = 0;
             for job in std::iter::from_fn(|| jobs.try_recv().ok()).take(MAX_JOBS_PER_ITERATION) {
                 job(&mut self);

@@ -1,4 +1,4 @@
-//! The engine thread, the disk thread, and the handle through which HTTP tasks reach them.
+//! The engine, disk and lookup threads, and the handle through which HTTP tasks reach them.
 
 mod cpu_meter;
 mod event_loop;
@@ -6,6 +6,7 @@ mod waiters;
 mod wake_limiter;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant, SystemTime};
@@ -16,12 +17,15 @@ use nuhaven_client::types::{Heartbeat, NodeState};
 use nuhaven_net::{Endpoint, Waker};
 use nuhaven_proto::engine::Protocol;
 use nuhaven_proto::roster::Roster;
+use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::Now;
 use nuhaven_store::{Cursor, Flusher, Reader, StoreError};
 use tokio::sync::{mpsc, oneshot, watch};
 pub use waiters::PublishOutcome;
 
 const MAX_QUEUED_JOBS: usize = 1024;
+/// Bounds the messages between the lookup thread and the engine thread at 8.6 MB.
+const MAX_FINISHED_LOOKUPS: usize = 128;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 type Job = Box<dyn FnOnce(&mut EventLoop) + Send>;
@@ -97,7 +101,7 @@ impl Handle {
 
 pub struct Threads {
     shared: Arc<Shared>,
-    handles: [JoinHandle<()>; 2],
+    handles: [JoinHandle<()>; 3],
 }
 
 impl Threads {
@@ -126,8 +130,14 @@ pub fn start(
         log_end: watch::Sender::new(reader.get_end_cursor()),
     });
     let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
-    let event_loop = EventLoop::new(protocol, endpoint, reader, shared.clone(), clock);
-    let engine = thread::Builder::new().name("engine".into()).spawn(|| event_loop.run(job_receiver))?;
+    let event_loop = EventLoop::new(protocol, endpoint, reader.clone(), shared.clone(), clock);
+    let (results, result_receiver) = sync_channel(MAX_FINISHED_LOOKUPS);
+    let engine =
+        thread::Builder::new().name("engine".into()).spawn(|| event_loop.run(job_receiver, result_receiver))?;
+    let (waker, engine_thread) = (shared.waker.clone(), engine.thread().clone());
+    let lookup = thread::Builder::new()
+        .name("lookup".into())
+        .spawn(move || run_lookups(&reader, &results, &waker, &engine_thread))?;
     let (disk_shared, engine_thread) = (shared.clone(), engine.thread().clone());
     let disk = thread::Builder::new().name("disk".into()).spawn(move || {
         if let Err(error) = flush_log(flusher, &disk_shared, &engine_thread, clock) {
@@ -137,7 +147,7 @@ pub fn start(
             tracing::error!(%error, "storage failed; the node serves only reads until it is restarted");
         }
     })?;
-    Ok((Handle { jobs, shared: shared.clone() }, Threads { shared, handles: [engine, disk] }))
+    Ok((Handle { jobs, shared: shared.clone() }, Threads { shared, handles: [engine, disk, lookup] }))
 }
 
 struct Shared {
@@ -153,6 +163,19 @@ struct Shared {
 struct StorageFailure {
     message: String,
     time: Duration,
+}
+
+/// Runs until the engine thread drops the log writer. With one read at a time, a write waits behind at most one.
+fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, waker: &Waker, engine_thread: &Thread) {
+    while reader.wait_for_lookup() {
+        // A busy engine takes the results with its next batch, unless the disk would be idle until then.
+        if let Some(Err(TrySendError::Full(result))) = reader.run_lookup().map(|result| results.try_send(result)) {
+            engine_thread.unpark();
+            // It fails only if the engine thread has exited.
+            let _ = results.send(result);
+        }
+        waker.wake();
+    }
 }
 
 /// Runs until the engine thread drops the log writer.

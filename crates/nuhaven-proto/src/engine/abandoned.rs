@@ -10,6 +10,7 @@ use super::table::Body;
 use super::tally::{Handle, READY, Voter};
 use crate::message::Header;
 use crate::params::Thresholds;
+use crate::storage::{Found, Lookup};
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 
 /// From this count, this node becomes ready for a key's messages only by feedback. Totality needs no other ready vote.
@@ -104,10 +105,17 @@ impl Engine {
         };
         let entry = &mut self.table[handle];
         (entry.votes, entry.durable_votes, entry.is_relayed) = (votes, votes, true);
-        if let Some(message) = self.storage.read_message(entry.reference) {
-            (entry.header, entry.body) = (Some(message.header().to_detached()), Body::Stored);
-        }
         self.table.tallies.count_votes(handle, votes, &Voter::new(self.member_id, &self.sample, &self.old_samples));
+        let lookup = Lookup::Message(reference);
+        let found = self.storage.try_look_up(lookup).ok().or_else(|| self.start_check(handle, lookup));
+        self.restore_abandoned_body(handle, found.unwrap_or(Found::Nothing));
+    }
+
+    pub(super) fn restore_abandoned_body(&mut self, handle: Handle, found: Found) {
+        let entry = &mut self.table[handle];
+        if let Some(header) = found.into_header().filter(|_| !entry.is_closed) {
+            (entry.header, entry.body) = (Some(header), Body::Stored);
+        }
         self.update_name(handle);
     }
 

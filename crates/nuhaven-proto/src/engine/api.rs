@@ -170,6 +170,7 @@ pub struct Counters {
     pub invalid_signatures: u64,
     pub malformed_packets: u64,
     pub refused_requests: u64,
+    pub background_reads: u64,
     pub refused_reads: u64,
     pub expired_pushes: u64,
     pub pull_requests: u64,

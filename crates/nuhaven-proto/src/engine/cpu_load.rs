@@ -64,9 +64,7 @@ impl CpuLoad {
 
 impl Engine {
     /// Reports how the driver's thread has spent the time since the last report.
-    pub fn record_cpu_usage(&mut self, mut usage: CpuUsage) {
-        // These reads have their own limit. As waiting time, they would let any member lengthen the vote interval.
-        usage.idle_time += std::mem::take(&mut self.read_budget.unreported_time);
+    pub fn record_cpu_usage(&mut self, usage: CpuUsage) {
         self.cpu_load.record_usage(usage);
     }
 

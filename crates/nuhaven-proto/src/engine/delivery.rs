@@ -24,20 +24,25 @@ impl Engine {
         let undelivered_prev = header.prev().map(|prev| prev.slot).filter(|&slot| !self.frontier.contains(slot));
         let dependency = undelivered_prev.or_else(|| self.find_undelivered_link(&header));
         self.set_dependency(handle, dependency);
-        if dependency.is_none()
-            && let Some(check) = self.check_links(handle, &header)
-        {
-            self.deliver_message(handle, header, check.unverified_links);
+        // An honest sender repeats an idempotency key only across a fork.
+        let is_forked = self.is_forked_after(&header);
+        let original = if is_forked { self.poll_original(handle, &header) } else { Ok(None) };
+        if let (Some(check), Ok(original), None) = (self.check_links(handle, &header), original, dependency) {
+            self.deliver_message(handle, header, check.unverified_links, original);
         }
     }
 
-    fn deliver_message(&mut self, handle: Handle, header: Header, unverified_links: u64) {
+    /// Returns whether the sender's history may have several tips once `header` is delivered.
+    fn is_forked_after(&self, header: &Header) -> bool {
+        let sender = header.slot().sender;
+        self.summaries.get_summary(sender).is_forked
+            || header.prev().map(|prev| prev.slot) < self.get_latest_delivered(sender)
+    }
+
+    fn deliver_message(&mut self, handle: Handle, header: Header, unverified_links: u64, original: Option<MessageRef>) {
         let slot = header.slot();
         self.frontier.advance(slot, Some(header.id()), header.prev().map(|prev| prev.slot));
         self.summaries.record_advance(&self.frontier, slot);
-        // An honest sender repeats an idempotency key only across a fork.
-        let is_forked = self.summaries.get_summary(slot.sender).is_forked;
-        let original = is_forked.then(|| self.storage.find_by_key(slot.sender, header.key_hash())).flatten();
         let notes = DeliveryNotes {
             delivered_at_micros: self.unix_micros,
             is_late: self.is_superseded(slot),

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
-use super::read_budget::ReadAccount;
+use super::deferred::Request;
 use crate::message::{Evidence, Header};
-use crate::storage::Record;
+use crate::storage::{Lookup, NotInMemory, Record};
 use crate::topology::mix;
 use crate::types::{Class, MemberId, MessageRef, Seq, Slot};
 use crate::wire::Packet;
@@ -58,21 +58,28 @@ impl Engine {
 
     /// Compares a verified header from `peer` with the other versions of its slot.
     pub(super) fn detect_equivocation(&mut self, peer: MemberId, header: &Header) {
-        if !self.has_evidence(header.slot())
-            && let Some(first) = self.find_conflicting_header(ReadAccount::Lookups(peer), header.reference())
-        {
-            self.add_evidence(&first, header);
+        let MessageRef { slot, id } = header.reference();
+        if self.has_evidence(slot) {
+            return;
+        }
+        let mut headers = self.table.get_versions(slot).iter().filter_map(|&handle| self.table[handle].header.as_ref());
+        if let Some(other) = headers.find(|other| other.id() != id) {
+            return self.add_evidence(&other.clone(), header);
+        }
+        if !self.try_get_delivered_id(slot).is_ok_and(|delivered_id| delivered_id.is_none_or(|other| other == id)) {
+            let lookup = Lookup::Delivery(slot);
+            match self.storage.try_look_up(lookup) {
+                Ok(found) => self.compare_headers(found.into_header(), header),
+                Err(NotInMemory) => self.defer_request(peer, Request::Comparison(header.to_detached()), &[lookup]),
+            }
         }
     }
 
-    fn find_conflicting_header(&mut self, account: ReadAccount, MessageRef { slot, id }: MessageRef) -> Option<Header> {
-        let mut headers = self.table.get_versions(slot).iter().filter_map(|&handle| self.table[handle].header.as_ref());
-        if let Some(other) = headers.find(|other| other.id() != id) {
-            return Some(other.clone());
+    /// Compares a verified header with the delivered one of its slot.
+    pub(super) fn compare_headers(&mut self, delivered: Option<Header>, header: &Header) {
+        if let Some(first) = delivered.filter(|first| first.id() != header.id() && !self.has_evidence(header.slot())) {
+            self.add_evidence(&first, header);
         }
-        let delivered_id = self.try_get_delivered_id(account, slot).ok()?.filter(|&delivered_id| delivered_id != id)?;
-        // This read is not charged, because its result is evidence, which ends the checks for the key.
-        Some(self.storage.read_message(MessageRef { slot, id: delivered_id })?.header().clone())
     }
 
     fn add_evidence(&mut self, first: &Header, second: &Header) {

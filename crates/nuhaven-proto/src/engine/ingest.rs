@@ -18,6 +18,7 @@ const MAX_UNCLAIMED_VERSIONS: usize = 16;
 const AMBIGUITY_MEMORY: Duration = Duration::from_secs(60);
 const SIGNATURE_WORK: usize = 25;
 pub const LOOKUP_WORK: usize = 2;
+pub const READ_WORK: usize = 5;
 
 struct Arrival {
     peer: MemberId,

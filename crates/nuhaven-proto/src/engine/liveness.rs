@@ -6,8 +6,10 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::Engine;
+use super::deferred::Request;
 use super::peers::{INITIAL_ROUND_TRIP_TIME, ProbeSeries, RESPONSE_TIMEOUT};
 use super::rate::Timer;
+use crate::message::Header;
 use crate::types::{Class, MemberId};
 use crate::wire::{Nonce, Packet, Probe, ProbeReply};
 
@@ -92,15 +94,18 @@ impl Engine {
         if probe.salt.is_some() && !self.try_charge_work(peer, 10 + self.roster.members.len() / 100) {
             return;
         }
-        // A reply without a header would state that this node holds none.
-        let Ok(latest_header) = (if probe.is_recovering { self.find_latest_header(peer) } else { Ok(None) }) else {
-            return;
-        };
+        match if probe.is_recovering { self.find_latest_header(peer) } else { Ok(None) } {
+            Ok(latest_header) => self.send_probe_reply(peer, probe.salt, latest_header),
+            Err(lookup) => self.defer_request(peer, Request::Probe(probe.salt), &[lookup]),
+        }
+    }
+
+    pub(super) fn send_probe_reply(&mut self, peer: MemberId, salt: Option<Nonce>, latest_header: Option<Header>) {
         let reply = ProbeReply {
             roster_version: self.roster.version,
-            frontier_digest: probe.salt.map(|salt| (salt, self.compute_frontier_digest(salt))),
+            frontier_digest: salt.map(|salt| (salt, self.compute_frontier_digest(salt))),
             evidence_digest: self.evidence.digest,
-            latest_header,
+            latest_header: latest_header.map(|header| header.bytes().clone()),
         };
         self.send_reply(peer, &Packet::ProbeReply(reply));
     }

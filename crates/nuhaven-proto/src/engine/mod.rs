@@ -2,12 +2,12 @@
 //!
 //! | Concern | Modules |
 //! |---|---|
-//! | Broadcast rules | `rules`, `delivery`, `evidence`, `table`, `tally` |
+//! | Broadcast rules | `rules`, `checks`, `delivery`, `evidence`, `table`, `tally` |
 //! | Votes on the wire | `announce`, `reannounce`, `binding`, `query`, `query_queue`, `stall` |
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `retry`, `serve` |
 //! | Own messages | `publish`, `outbox`, `send_window` |
 //! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
-//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `overload`, `peers`, `rate`, `read_budget` |
+//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `deferred`, `overload`, `peers`, `rate` |
 //! | Rosters | `membership`, `revocation` |
 
 mod abandoned;
@@ -18,10 +18,12 @@ mod budget;
 mod cache;
 mod catch_up;
 mod cells;
+mod checks;
 mod chunked_vec;
 mod commit;
 mod compare;
 mod cpu_load;
+mod deferred;
 mod delivery;
 mod evidence;
 mod fetch;
@@ -42,7 +44,6 @@ mod push_queue;
 mod query;
 mod query_queue;
 mod rate;
-mod read_budget;
 mod reannounce;
 mod recovery;
 mod relay;
@@ -148,8 +149,10 @@ pub struct Engine {
     binding: binding::Binding,
     cache: cache::Cache,
     catch_up: catch_up::CatchUp,
+    checks: checks::Checks,
     commits: commit::Commits,
     cpu_load: cpu_load::CpuLoad,
+    deferred_requests: deferred::DeferredRequests,
     fetcher: fetch::Fetcher,
     ingest: ingest::Ingest,
     injector: inject::Injector,
@@ -160,7 +163,6 @@ pub struct Engine {
     push_queue: push_queue::PushQueue,
     queries: query::Queries,
     query_queue: query_queue::QueryQueue,
-    read_budget: read_budget::ReadBudget,
     reannouncer: reannounce::Reannouncer,
     recovery: Option<recovery::Recovery>,
     relay: relay::Relay,
@@ -226,8 +228,10 @@ impl Engine {
             announcer: Default::default(),
             cache: Default::default(),
             catch_up: Default::default(),
+            checks: Default::default(),
             commits: Default::default(),
             cpu_load: Default::default(),
+            deferred_requests: Default::default(),
             fetcher: Default::default(),
             injector: Default::default(),
             liveness: Default::default(),
@@ -236,7 +240,6 @@ impl Engine {
             push_queue: Default::default(),
             queries: Default::default(),
             query_queue: Default::default(),
-            read_budget: Default::default(),
             reannouncer: Default::default(),
             send_window: Default::default(),
             sync: Default::default(),
@@ -362,7 +365,8 @@ impl Engine {
         self.request_overdue_groups();
         self.reannounce_open_entries();
         self.check_stalls();
-        self.maintain_read_budget();
+        self.maintain_checks();
+        self.expire_deferred_requests();
         self.check_outbox();
         self.mirror_pending_messages();
         self.poll_damaged();

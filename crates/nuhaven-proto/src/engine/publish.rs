@@ -7,11 +7,10 @@ use rand::RngExt;
 
 use super::budget::get_quota_rates;
 use super::rate::Bucket;
-use super::read_budget::{ReadAccount, ReadRefused};
 use super::table::Body;
 use super::{Engine, PublishError, PublishState, Published};
 use crate::message::{Content, Draft, Header};
-use crate::storage::{Origin, Record};
+use crate::storage::{Found, Lookup, Origin, Record};
 use crate::types::{KeyHash, MemberId, MessageRef, Now, Seq, Slot};
 
 /// Incarnation numbers count ticks of the wall clock since 2026-01-01, which lasts until 2058.
@@ -197,17 +196,16 @@ impl Engine {
         Ok((Slot { sender, seq }, self.outbox.last().map(Header::reference).max(latest_delivered)))
     }
 
-    /// Returns the highest header signed by `sender` that this node holds.
-    pub(super) fn find_latest_header(&mut self, sender: MemberId) -> Result<Option<Bytes>, ReadRefused> {
+    /// Returns the highest header signed by `sender` that this node holds, or the lookup that reads it.
+    pub(super) fn find_latest_header(&mut self, sender: MemberId) -> Result<Option<Header>, Lookup> {
         let tracked =
             self.table.range(Slot::range_of(sender)).rev().find_map(|handle| self.table[handle].header.clone());
         match self.get_latest_delivered(sender) {
             Some(slot) if tracked.as_ref().is_none_or(|header| header.slot() < slot.chain()) => {
-                let Some(id) = self.get_delivered_id(slot) else { return Ok(None) };
-                let message = self.try_read_message(ReadAccount::Lookups(sender), MessageRef { slot, id })?;
-                Ok(message.map(|message| message.header().bytes().clone()))
+                let lookup = Lookup::Delivery(slot);
+                self.storage.try_look_up(lookup).map(Found::into_header).or(Err(lookup))
             }
-            _ => Ok(tracked.map(|header| header.bytes().clone())),
+            _ => Ok(tracked),
         }
     }
 

@@ -10,7 +10,6 @@ use smallvec::{SmallVec, smallvec};
 
 use super::peers::{INITIAL_ROUND_TRIP_TIME, Peer};
 use super::rate::{Pacer, Rate};
-use super::read_budget::ReadAccount;
 use super::retry::{self, Hedge};
 use super::tally::{ECHO, Handle};
 use super::{Engine, HashMap};
@@ -182,10 +181,7 @@ impl Engine {
         if entry.header.is_none()
             && !entry.is_contested
             && !(entry.is_closed
-                && self
-                    .try_get_delivered_id(ReadAccount::Lookups(peer), reference.slot)
-                    .unwrap_or_default()
-                    .is_none_or(|id| id == reference.id))
+                && self.try_get_delivered_id(reference.slot).unwrap_or_default().is_none_or(|id| id == reference.id))
         {
             self.record_claim(peer, Target::Exact(reference), Duration::ZERO);
         }

@@ -1,6 +1,6 @@
 //! Vote snapshots: asks the sample for its votes and delivery reports in given slots, and answers such queries.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -8,12 +8,13 @@ use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 
 use super::Engine;
-use super::ingest::LOOKUP_WORK;
-use super::read_budget::{ReadAccount, ReadRefused};
+use super::deferred::Request;
+use super::ingest::{LOOKUP_WORK, READ_WORK};
 use super::sync::MIN_LARGE_SAMPLE_SIZE;
 use super::table::Table;
 use super::tally::{Handle, Voter};
 use crate::params::Thresholds;
+use crate::storage::{Lookup, NotInMemory};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_EXPLICIT_VOTES, Nonce, Packet, Target, VoteQuery, VoteReply};
 
@@ -23,6 +24,9 @@ const MAX_OUTSTANDING_QUERIES: usize = 64;
 const HINT_DELAY: Duration = Duration::from_millis(50);
 /// A queried incarnation is not pulled while this many of its sender's wait for admission.
 const MAX_THROTTLED_INCARNATIONS: usize = 4;
+
+/// The delivered ids that have been looked up for a query. They may leave the store's memory while it waits.
+pub type LoadedIds = BTreeMap<Slot, Option<MessageId>>;
 
 struct OutstandingQuery {
     salt: Nonce,
@@ -68,6 +72,19 @@ fn try_count_group(
     let mut batch = table.tallies.open_batch(voter);
     voted.into_iter().for_each(|(handle, votes)| batch.add_votes(handle, votes));
     true
+}
+
+/// Orders sorted `slots` so that a partial reply is most useful. The end of a run decides its ancestors, so the ends
+/// come first. Incarnations take turns, because the oldest run of any of them can block the deliveries of all others.
+fn order_lookups(slots: &[Slot]) -> Vec<Lookup> {
+    let mut ranked = Vec::with_capacity(slots.len());
+    for chain in slots.chunk_by(|slot, next| slot.chain() == next.chain()) {
+        for (run_index, run) in chain.chunk_by(|slot, next| next.index() == slot.index() + 1).enumerate() {
+            ranked.extend(run.iter().rev().enumerate().map(|(distance, &slot)| (distance, run_index, slot)));
+        }
+    }
+    ranked.sort_unstable();
+    ranked.into_iter().map(|(_, _, slot)| Lookup::Id(slot)).collect()
 }
 
 impl Engine {
@@ -117,19 +134,35 @@ impl Engine {
         if !self.peers[peer].has_unsubscribed {
             self.set_subscription(peer, true);
         }
+        let (mut loaded_ids, mut missing_slots) = (Vec::new(), Vec::new());
+        for &slot in &query.slots {
+            if self.frontier.contains(slot) {
+                match self.try_get_delivered_id(slot) {
+                    Ok(id) => loaded_ids.push((slot, id)),
+                    Err(NotInMemory) => missing_slots.push(slot),
+                }
+            } else if self.is_echo_allowed(slot) && self.may_be_admitted(slot) {
+                self.record_slot_hint(peer, slot, HINT_DELAY);
+            }
+        }
+        let loaded_ids = LoadedIds::from_iter(loaded_ids);
+        if !missing_slots.is_empty() && self.try_charge_work(peer, missing_slots.len() * READ_WORK) {
+            self.defer_request(peer, Request::VoteQuery(query, loaded_ids), &order_lookups(&missing_slots));
+        } else {
+            self.send_vote_reply(peer, &query, &loaded_ids);
+        }
+    }
+
+    /// The reply is partial if the id of a delivered slot is neither in `loaded_ids` nor in memory.
+    pub(super) fn send_vote_reply(&mut self, peer: MemberId, query: &VoteQuery, loaded_ids: &LoadedIds) {
         let mut reply = VoteReply { salt: query.salt, votes: Vec::new(), hashes: Vec::new(), explicit: Vec::new() };
-        // The end of a run decides its ancestors, so it has the first claim on the read budget.
-        let runs = query.slots.chunk_by(|&slot, &next| next == slot.with_index(slot.index() + 1));
-        let mut run_ends: VecDeque<_> =
-            runs.filter_map(<[_]>::last).map(|&slot| (slot, self.list_durable_votes(peer, slot))).collect();
         let mut is_partial = false;
         for slots in query.slots.chunks(GROUP_SIZE) {
             let mut ids = SmallVec::<[_; GROUP_SIZE]>::new();
             for &slot in slots {
-                let run_end = run_ends.pop_front_if(|(end, _)| *end == slot);
-                let result = run_end.map_or_else(|| self.list_durable_votes(peer, slot), |(_, result)| result);
-                is_partial |= result.is_err();
-                let versions = result.unwrap_or_default();
+                let versions = self.list_durable_votes(slot, loaded_ids);
+                is_partial |= versions.is_err();
+                let versions = versions.unwrap_or_default();
                 match versions[..] {
                     // The peer may hold another version from an equivocator, which would unbind the whole group.
                     [(reference, votes)] if !query.is_explicit && !self.has_evidence(slot) => {
@@ -140,9 +173,6 @@ impl Engine {
                         reply.votes.extend((!query.is_explicit).then_some(Votes::NONE));
                         reply.explicit.extend(versions);
                     }
-                }
-                if !self.frontier.contains(slot) && self.is_echo_allowed(slot) && self.may_be_admitted(slot) {
-                    self.record_slot_hint(peer, slot, HINT_DELAY);
                 }
             }
             reply.hashes.extend((!query.is_explicit).then(|| wire::hash_group(query.salt, &ids)));
@@ -180,9 +210,9 @@ impl Engine {
 
     fn list_durable_votes(
         &mut self,
-        peer: MemberId,
         slot: Slot,
-    ) -> Result<SmallVec<[(MessageRef, Votes); 1]>, ReadRefused> {
+        loaded_ids: &LoadedIds,
+    ) -> Result<SmallVec<[(MessageRef, Votes); 1]>, NotInMemory> {
         if self.commits.last_gap > self.commits.last_durable && slot.index() < self.storage.get_retention_floor(slot) {
             return Ok(SmallVec::new());
         }
@@ -190,7 +220,7 @@ impl Engine {
         if self.frontier.contains(slot)
             && !entries.clone().any(|entry| entry.is_delivered && !entry.is_delivery_durable)
         {
-            let id = self.try_get_delivered_id(ReadAccount::Lookups(peer), slot)?;
+            let id = loaded_ids.get(&slot).copied().map_or_else(|| self.try_get_delivered_id(slot), Ok)?;
             return Ok(id.map(|id| (MessageRef { slot, id }, Votes::DELIVERED)).into_iter().collect());
         }
         Ok(entries
@@ -274,7 +304,7 @@ impl Engine {
 
     fn get_likely_id(&mut self, slot: Slot) -> Option<[u8; 32]> {
         let id = self.table.find_by_slot(slot).map(|handle| *self.table.get_id(handle));
-        id.or_else(|| self.get_delivered_id(slot)).map(|id| id.0)
+        id.or_else(|| self.try_get_delivered_id(slot).ok()?).map(|id| id.0)
     }
 
     /// A backlog message that the sample repeatedly fails to confirm needs this node's votes after all.

@@ -120,10 +120,11 @@ impl Engine {
     }
 
     /// Sends a queued message, unless its entry is gone. In a backlog, delivered messages are left to pulls.
+    /// So is a message that has left memory.
     pub(super) fn push_entry(&mut self, handle: Handle, recipients: Recipients) {
         let is_congested = self.estimate_uplink_delay() > MAX_UPLINK_DELAY;
         let is_needed = self.table.get(handle).is_some_and(|entry| !(entry.is_closed && is_congested));
-        let Some(message) = is_needed.then(|| self.load_message(handle)).flatten() else { return };
+        let Some(Ok(message)) = is_needed.then(|| self.try_load_message(handle)).flatten() else { return };
         let stripe = self.relay.topology.get_message_stripe(message.header());
         let peers: Vec<_> = match recipients {
             Recipients::OtherRoots => {

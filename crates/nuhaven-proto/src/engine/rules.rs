@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use super::Engine;
 use super::budget::Standing;
-use super::read_budget::ReadAccount;
-use super::table::LinkCheck;
 use super::tally::{COMMIT, DELIVERED, ECHO, Handle, MAX_ENTRY_COUNT, READY};
 use crate::message::Header;
-use crate::storage::Record;
+use crate::storage::{Lookup, NotInMemory, Record};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
 /// Above this table size only the first undelivered message of a chain is admitted.
@@ -86,12 +84,12 @@ impl Engine {
             return;
         }
         let dependency = match header.prev() {
-            Some(prev) if !self.has_echoed_or_delivered(prev) => Some(prev.slot),
+            Some(prev) if !self.has_echoed_or_delivered(handle, prev) => Some(prev.slot),
             _ => self.find_undelivered_link(&header),
         };
         self.set_dependency(handle, dependency);
-        if dependency.is_none()
-            && self.check_links(handle, &header).is_some_and(|check| !check.has_mismatch)
+        if self.check_links(handle, &header).is_some_and(|check| !check.has_mismatch)
+            && dependency.is_none()
             && !self.was_key_retired(header.slot())
             && !self.is_outdated_fork(&header)
         {
@@ -194,20 +192,25 @@ impl Engine {
         counts[ECHO].max(counts[READY]) >= self.get_slot_thresholds(self.table[handle].slot()).feedback_threshold
     }
 
-    fn has_echoed_or_delivered(&mut self, reference: MessageRef) -> bool {
-        if self.frontier.contains(reference.slot) {
-            return self.get_delivered_id(reference.slot) == Some(reference.id);
+    fn has_echoed_or_delivered(&mut self, handle: Handle, prev: MessageRef) -> bool {
+        if self.frontier.contains(prev.slot) {
+            return self.check_delivered_prev(handle, prev);
         }
-        self.table.find(reference).is_some_and(|handle| self.table[handle].votes.contains(Votes::ECHO))
+        self.table.find(prev).is_some_and(|prev| self.table[prev].votes.contains(Votes::ECHO))
     }
 
-    /// Returns the id that is delivered in `slot`, unless the slot is open or pruned.
+    /// Returns the id that is delivered in `slot`, unless the slot is open or pruned. It may read a file, so no peer
+    /// may cause a call.
     pub(super) fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.get_tracked_delivered_id(slot).unwrap_or_else(|| self.storage.get_delivered_id(slot))
     }
 
+    pub(super) fn try_get_delivered_id(&mut self, slot: Slot) -> Result<Option<MessageId>, NotInMemory> {
+        self.get_tracked_delivered_id(slot).map_or_else(|| Ok(self.storage.try_look_up(Lookup::Id(slot))?.get_id()), Ok)
+    }
+
     /// Returns the result of [`Self::get_delivered_id`], unless only the log has it.
-    pub(super) fn get_tracked_delivered_id(&self, slot: Slot) -> Option<Option<MessageId>> {
+    fn get_tracked_delivered_id(&self, slot: Slot) -> Option<Option<MessageId>> {
         let Some(chain) = self.frontier.get_chain(slot).filter(|chain| chain.last >= slot) else { return Some(None) };
         if chain.last == slot {
             return Some(chain.last_id);
@@ -218,25 +221,6 @@ impl Engine {
 
     pub(super) fn find_undelivered_link(&self, header: &Header) -> Option<Slot> {
         header.links().map(|link| link.slot).find(|&slot| !self.frontier.contains(slot))
-    }
-
-    /// Compares the ids of the links, whose slots must all be delivered, with the delivered ids. Returns `None` if
-    /// the check waits for the read budget, which then marks the entry as changed.
-    pub(super) fn check_links(&mut self, handle: Handle, header: &Header) -> Option<LinkCheck> {
-        for (index, link) in header.links().enumerate().skip(self.table[handle].link_check.checked_count.into()) {
-            let Ok(delivered_id) = self.try_get_delivered_id(ReadAccount::Links(header.slot().sender), link.slot)
-            else {
-                self.read_budget.deferred_entries.insert(handle);
-                return None;
-            };
-            let check = &mut self.table[handle].link_check;
-            check.checked_count += 1;
-            if delivered_id != Some(link.id) {
-                check.unverified_links |= 1 << index;
-                check.has_mismatch |= delivered_id.is_some();
-            }
-        }
-        Some(self.table[handle].link_check)
     }
 
     pub(super) fn set_dependency(&mut self, handle: Handle, dependency: Option<Slot>) {

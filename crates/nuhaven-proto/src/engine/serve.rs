@@ -1,20 +1,20 @@
 //! Answers pull requests, and repairs damaged log records with the answers of others.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::Engine;
-use super::ingest::LOOKUP_WORK;
-use super::read_budget::ReadAccount;
+use super::deferred::Request;
+use super::ingest::{LOOKUP_WORK, READ_WORK};
 use super::table::Body;
 use super::tally::Handle;
 use crate::message::Message;
-use crate::storage::Record;
+use crate::storage::{Found, Lookup, Record};
 use crate::types::{Class, MAX_PACKET_SIZE, MemberId, MessageRef};
 use crate::wire::{Packet, Target};
 
-const READ_WORK: usize = 5;
 /// A payload is served while the uplink's queue is shorter than this, divided by one more than the number of copies
 /// of it that were already served. Scarce messages therefore go first, and requesters move on to newer holders.
 const MAX_UPLINK_DELAY: Duration = Duration::from_millis(240);
@@ -31,16 +31,20 @@ impl Engine {
         }
         let (mut headers, mut header_bytes, mut unavailable) = (Vec::new(), 0, Vec::new());
         let mut has_capacity = self.try_charge_bytes(peer, 0);
+        let (mut deferred_targets, mut lookups) = (VecDeque::new(), Vec::new());
         for target in targets {
-            match has_capacity.then(|| self.load_target(peer, target, is_header_only)).flatten() {
-                Some(bytes) if is_header_only => {
+            match if has_capacity { self.load_target(peer, target, is_header_only) } else { None } {
+                Some(Err(lookup)) => {
+                    deferred_targets.push_back(target);
+                    lookups.push(lookup);
+                }
+                Some(Ok(bytes)) if is_header_only => {
                     header_bytes += bytes.len();
                     has_capacity = header_bytes < MAX_PACKET_SIZE / 2;
                     headers.push(bytes);
                 }
-                Some(bytes) => {
-                    self.try_charge_bytes(peer, bytes.len());
-                    self.send_bytes(peer, Class::Pull, bytes);
+                Some(Ok(bytes)) => {
+                    self.send_payload(peer, bytes);
                     has_capacity = self.try_charge_bytes(peer, 0);
                 }
                 None => unavailable.push(target),
@@ -49,40 +53,83 @@ impl Engine {
         if !headers.is_empty() {
             self.send_reply(peer, &Packet::Headers(headers));
         }
-        if !unavailable.is_empty() {
-            // No larger than the request, and it spares an honest requester a timeout.
-            self.send_packet(peer, &Packet::Unavailable(unavailable));
+        self.send_unavailable(peer, unavailable);
+        if !lookups.is_empty() {
+            self.defer_request(peer, Request::Pull { targets: deferred_targets, is_header_only }, &lookups);
         }
     }
 
-    fn load_target(&mut self, peer: MemberId, target: Target, is_header_only: bool) -> Option<Bytes> {
-        let account = ReadAccount::Pulls(peer);
+    pub(super) fn send_unavailable(&mut self, peer: MemberId, targets: Vec<Target>) {
+        if !targets.is_empty() {
+            // No larger than the request, and it spares an honest requester a timeout.
+            self.send_packet(peer, &Packet::Unavailable(targets));
+        }
+    }
+
+    /// Sends a message that the background reader has loaded, unless the uplink has filled meanwhile.
+    pub(super) fn try_send_loaded(&mut self, peer: MemberId, message: &Message, is_header_only: bool) -> bool {
+        let has_capacity = self.try_charge_bytes(peer, 0) && self.has_room_for_delivered(peer, is_header_only);
+        if has_capacity && is_header_only {
+            self.send_reply(peer, &Packet::Headers(vec![message.header().bytes().clone()]));
+        } else if has_capacity {
+            self.send_payload(peer, message.bytes().clone());
+        }
+        has_capacity
+    }
+
+    fn send_payload(&mut self, peer: MemberId, bytes: Bytes) {
+        self.try_charge_bytes(peer, bytes.len());
+        self.send_bytes(peer, Class::Pull, bytes);
+    }
+
+    /// Returns the bytes to send, or the lookup that reads them. `None` if the target is unavailable.
+    fn load_target(&mut self, peer: MemberId, target: Target, is_header_only: bool) -> Option<Result<Bytes, Lookup>> {
         let reference = match target {
             Target::Exact(reference) => reference,
             Target::Name(name) => self.table[self.table.find_by_name(name)?].reference,
-            Target::Slot(slot) if self.frontier.contains(slot) => {
-                MessageRef { slot, id: self.try_get_delivered_id(account, slot).ok()?? }
-            }
+            Target::Slot(slot) if self.frontier.contains(slot) => match self.try_get_delivered_id(slot) {
+                Ok(id) => MessageRef { slot, id: id? },
+                _ => return self.has_room_for_delivered(peer, is_header_only).then_some(Err(Lookup::Delivery(slot))),
+            },
             Target::Slot(slot) => self.table[self.table.find_by_slot(slot)?].reference,
         };
-        let message = match self.table.find(reference).map(|handle| (handle, &self.table[handle])) {
+        let result = match self.table.find(reference).map(|handle| (handle, &self.table[handle])) {
             Some((_, entry)) if entry.is_unsynced => return None,
             Some((_, entry)) if is_header_only && entry.header.is_some() => {
-                return entry.header.as_ref().map(|header| header.bytes().clone());
+                return entry.header.as_ref().map(|header| Ok(header.bytes().clone()));
             }
             Some((handle, entry)) if !entry.is_closed => {
-                let is_in_memory = !matches!(entry.body, Body::Stored) || self.storage.is_message_in_memory(reference);
-                self.try_count_copy(handle)
-                    .then(|| self.try_read(account, is_in_memory, |engine| engine.load_message(handle)).ok()?)??
+                self.try_count_copy(handle).then(|| self.try_load_message(handle))?
             }
-            _ => {
-                // A member in bulk catch-up has no other source than pulls, and one refused message delays thousands.
-                let copy_count = if self.peers[peer].has_unsubscribed { 0 } else { COMMON_COPY_COUNT };
-                (is_header_only || self.has_uplink_room(copy_count))
-                    .then(|| self.try_read_message(account, reference).ok()?)??
-            }
+            _ => self.has_room_for_delivered(peer, is_header_only).then(|| self.try_read_message(reference))?,
         };
-        Some(if is_header_only { message.header().bytes() } else { message.bytes() }.clone())
+        Some(result?.map(|message| if is_header_only { message.header().bytes() } else { message.bytes() }.clone()))
+    }
+
+    /// Like [`Self::load_message`], but returns a lookup instead of reading a file.
+    pub(super) fn try_load_message(&mut self, handle: Handle) -> Option<Result<Message, Lookup>> {
+        match self.table[handle].body {
+            Body::Stored => self.try_read_message(self.table[handle].reference),
+            _ => self.load_message(handle).map(Ok),
+        }
+    }
+
+    fn try_read_message(&mut self, reference: MessageRef) -> Option<Result<Message, Lookup>> {
+        let lookup = Lookup::Message(reference);
+        self.storage.try_look_up(lookup).map(|found| self.take_loaded(lookup, found)).or(Err(lookup)).transpose()
+    }
+
+    /// Returns the message of a lookup. If an open one is damaged, [`Self::load_message`] restores or releases it.
+    pub(super) fn take_loaded(&mut self, lookup: Lookup, found: Found) -> Option<Message> {
+        found.into_message().or_else(|| {
+            let Lookup::Message(reference) = lookup else { return None };
+            self.load_message(self.table.find(reference).filter(|&handle| !self.table[handle].is_closed)?)
+        })
+    }
+
+    fn has_room_for_delivered(&mut self, peer: MemberId, is_header_only: bool) -> bool {
+        // A member in bulk catch-up has no other source than pulls, and one refused message delays thousands.
+        is_header_only || self.has_uplink_room(if self.peers[peer].has_unsubscribed { 0 } else { COMMON_COPY_COUNT })
     }
 
     fn try_count_copy(&mut self, handle: Handle) -> bool {

@@ -52,10 +52,6 @@ impl Engine {
         if age < EVICTABLE_LIFETIME || entry.is_decided || self.catch_up.is_target(reference.slot) {
             return false;
         }
-        // The link check would start over.
-        if self.read_budget.deferred_entries.contains(&handle) {
-            return false;
-        }
         // A sender that works off a long outbox would otherwise have to inject every message twice.
         if entry.is_admitted
             && self.now < self.peers[reference.slot.sender].delivered_at + EVICTABLE_LIFETIME

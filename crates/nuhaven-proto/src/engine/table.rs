@@ -7,6 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::HashMap;
+use super::checks::LinkCheck;
 use super::chunked_vec::ChunkedVec;
 use super::name_index::NameIndex;
 use super::tally::{Handle, Tallies};
@@ -71,14 +72,6 @@ pub struct Entry {
     pub is_delivery_durable: bool,
     pub stall: StallState,
     pub served_count: u16,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct LinkCheck {
-    /// The number of links whose ids have been compared with the delivered ones.
-    pub checked_count: u8,
-    pub unverified_links: u64,
-    pub has_mismatch: bool,
 }
 
 #[derive(Debug, Default)]

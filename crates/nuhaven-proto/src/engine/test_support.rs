@@ -6,7 +6,7 @@ use super::{Engine, Output, Protocol, Settings, Setup};
 use crate::keys::NodeKey;
 use crate::message::Message;
 use crate::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
-use crate::storage::{Record, Recovered, Storage};
+use crate::storage::{Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Votes};
 use crate::verify::BatchVerifier;
 
@@ -37,17 +37,13 @@ impl Storage for MessageStorage {
         None
     }
 
-    fn is_message_in_memory(&self, _: MessageRef) -> bool {
-        true
+    fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory> {
+        Ok(if let Lookup::Message(reference) = lookup { self.read_message(reference).into() } else { Found::Nothing })
     }
 
-    fn is_id_in_memory(&self, _: Slot) -> bool {
-        true
-    }
+    fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
 
-    fn read_clock(&self) -> Duration {
-        Duration::ZERO
-    }
+    fn cancel_lookups(&mut self, _: LookupOwner) {}
 
     fn find_by_key(&mut self, _: MemberId, _: KeyHash) -> Option<MessageRef> {
         None

@@ -9,7 +9,6 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lru::LruCache;
@@ -32,7 +31,6 @@ pub struct DiskFileSystem {
     path: PathBuf,
     directory: File,
     is_writable: bool,
-    opened_at: Instant,
     has_direct_writes: AtomicBool,
     last_append_size: AtomicU64,
     read_ahead: Option<Mutex<ReadAhead>>,
@@ -63,7 +61,6 @@ impl DiskFileSystem {
                 path,
                 directory,
                 is_writable: false,
-                opened_at: Instant::now(),
                 has_direct_writes: false.into(),
                 last_append_size: 0.into(),
                 read_ahead: None,
@@ -154,10 +151,6 @@ impl FileSystem for DiskFileSystem {
             );
         }
         Ok(results)
-    }
-
-    fn read_clock(&self) -> Duration {
-        self.opened_at.elapsed()
     }
 
     fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {

@@ -6,7 +6,7 @@ pub mod disk;
 pub mod memory;
 mod read_ahead;
 
-use std::{collections::BTreeMap, fmt, io, ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt, io, ops::Range};
 
 use bytes::Bytes;
 
@@ -22,9 +22,6 @@ pub trait FileSystem: Send + Sync + 'static {
     fn read_ranges(&self, file: FileId, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
         ranges.iter().map(|range| self.read_range(file, range.clone())).collect()
     }
-
-    /// Reads the monotonic clock with which reads are timed.
-    fn read_clock(&self) -> Duration;
 
     /// Writes the concatenation of `chunks` at `offset`. Creates the file if it is missing.
     fn write_chunks(&self, file: FileId, offset: u64, chunks: &[Bytes]) -> io::Result<()>;

@@ -155,7 +155,7 @@ impl Flusher {
         let run = run.transpose()?;
         state.with_upgraded(|state| {
             std::sync::Arc::make_mut(&mut state.runs).extend(run);
-            state.start_segment(checkpoint_size);
+            state.close_segment(checkpoint_size);
         });
         Ok(())
     }

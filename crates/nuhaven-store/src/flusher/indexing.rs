@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Flusher;
+use crate::index::recent::RECENT_SEGMENT_COUNT;
 use crate::index::run::{MERGE_FILE, Merge, Run, RunWriter};
 use crate::index::{MemoryIndex, table};
 use crate::record::StoredEntry;
@@ -15,6 +16,8 @@ const MERGE_INPUT_COUNT: usize = 4;
 const MERGE_STEP_ITEM_COUNT: u64 = 128 * 1024;
 /// A step for this many new entries keeps up with three items per entry that are each merged six times.
 const ENTRIES_PER_MERGE_STEP: u64 = MERGE_STEP_ITEM_COUNT / 18;
+/// A step reads 600 KB of a table. A full key filter takes 1,024 steps.
+const FILTER_STEP_ENTRY_COUNT: u64 = 4096;
 
 impl Flusher {
     pub(super) fn write_table(&self, segment: &Segment, entries: &[StoredEntry]) -> Result<(), StoreError> {
@@ -40,6 +43,37 @@ impl Flusher {
             .filter(|table| !files.contains_key(table))
             .collect();
         self.rebuild_indexes(&tables)
+    }
+
+    /// If a segment is unreadable it loads nothing, and the lookup that needs that segment reports the error.
+    pub(super) fn load_recent_indexes(&self) {
+        let segments: Vec<Segment> = self.shared.state.read().indexed_segments().copied().collect();
+        let segments = &segments[segments.len().saturating_sub(RECENT_SEGMENT_COUNT)..];
+        let indexes: Result<Vec<_>, _> = segments.iter().map(|segment| self.shared.load_index(segment)).collect();
+        for (segment, index) in segments.iter().zip(indexes.unwrap_or_default()) {
+            self.shared.state.write().recent_indexes.push_segment(segment.first_position, index);
+        }
+    }
+
+    /// Adds some of the entries from before this process to the key filter, newest first.
+    pub(super) fn extend_key_filter(&self) {
+        let state = self.shared.state.read();
+        let filter = &state.recent_indexes.key_filter;
+        let end = filter.first_position;
+        let Some(segment) = state.indexed_segments().take_while(|segment| segment.first_position < end).last() else {
+            return;
+        };
+        let start =
+            end.saturating_sub(FILTER_STEP_ENTRY_COUNT).max(segment.first_position).max(filter.get_min_position());
+        let (table, indexes) =
+            (self.shared.get_table(segment), start - segment.first_position..end - segment.first_position);
+        drop(state);
+        // The step is repeated until the scrub or a lookup has had a damaged table rebuilt.
+        if start < end
+            && let Ok(entries) = table::read_entries(&*self.shared.file_system, table, indexes)
+        {
+            self.shared.state.write().recent_indexes.key_filter.insert_entries(self.shared.salt, start, entries);
+        }
     }
 
     pub(super) fn rebuild_damaged_indexes(&mut self) -> Result<(), StoreError> {
@@ -138,19 +172,13 @@ impl Flusher {
         let segments: Vec<Segment> = self.shared.state.read().indexed_segments().copied().collect();
         let runs = self.shared.state.read().runs.clone();
         let is_damaged = |run: &Run| damaged_files.contains(&run.file());
-        let (mut index, mut new_runs) = (MemoryIndex::default(), Vec::new());
+        let mut new_runs = Vec::new();
         for segment in &segments {
             if damaged_files.contains(&FileId::Table(segment.offset)) {
                 self.write_table(segment, &self.shared.scan_entries(segment)?)?;
             }
             if !runs.iter().any(|run| run.positions.contains(&segment.first_position) && !is_damaged(run)) {
-                index.reset(self.shared.salt);
-                self.shared
-                    .read_stored_entries(segment.positions())?
-                    .into_iter()
-                    .flatten()
-                    .for_each(|entry| index.push(entry));
-                new_runs.push(self.write_run(segment, &index)?);
+                new_runs.push(self.write_run(segment, &self.shared.load_index(segment)?)?);
             }
         }
         self.replace_runs(is_damaged, new_runs)

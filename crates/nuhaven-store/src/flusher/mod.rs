@@ -69,6 +69,7 @@ impl Flusher {
             flusher.shared.damage.lock().index_files.clear();
         }
         flusher.build_missing_indexes()?;
+        flusher.load_recent_indexes();
         Ok(flusher)
     }
 
@@ -127,6 +128,7 @@ impl Flusher {
             flusher.enforce_max_bytes(&VecDeque::new())?;
             flusher.burst_pin.count_maintenance_pass();
             flusher.advance_merge()?;
+            flusher.extend_key_filter();
             flusher.advance_scrub(elapsed)
         })
     }

@@ -1,9 +1,10 @@
 //! Indexes of the delivery log. All of them can be rebuilt from the segments.
 //!
 //! The active segment has a [`MemoryIndex`]. A closed segment has a [`table`] from positions to entries, and is
-//! covered by a [`run`] from key hashes to positions.
+//! covered by a [`run`] from key hashes to positions. The [`recent`] ones also keep their [`MemoryIndex`].
 
 pub mod page;
+pub mod recent;
 pub mod run;
 pub mod table;
 
@@ -35,6 +36,10 @@ pub enum Key {
 }
 
 impl Key {
+    pub fn is_unique(self) -> bool {
+        !matches!(self, Self::Idempotency(..))
+    }
+
     pub fn matches(self, entry: &StoredEntry) -> bool {
         entry.as_delivery().is_some_and(|delivery| Self::list_keys(delivery).contains(&self))
     }
@@ -122,7 +127,7 @@ impl MemoryIndex {
         self.entries[indexes].iter().map(CompactEntry::to_entry).collect()
     }
 
-    pub fn get_entry(&self, index: usize) -> StoredEntry {
+    fn get_entry(&self, index: usize) -> StoredEntry {
         self.entries[index].to_entry()
     }
 
@@ -139,7 +144,13 @@ impl MemoryIndex {
         self.entries.push(CompactEntry::new(entry));
     }
 
-    pub fn find_index(&self, key: Key, hash: u64) -> Option<usize> {
+    /// Returns the first delivery with `key` and its position, given that of the segment's first entry.
+    pub fn find_delivery(&self, key: Key, hash: u64, first_position: u64) -> Option<(u64, StoredDelivery)> {
+        let index = self.find_index(key, hash)?;
+        Some((first_position + index as u64, self.get_entry(index).as_delivery()?.clone()))
+    }
+
+    fn find_index(&self, key: Key, hash: u64) -> Option<usize> {
         let is_match =
             |item: &u64| item & !INDEX_MASK == hash && key.matches(&self.get_entry((item & INDEX_MASK) as usize));
         self.items.find(get_bucket_hash(&hash), is_match).map(|item| (item & INDEX_MASK) as usize)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuhaven_proto::message::{Evidence, Message};
-use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Recovered, Storage};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Lookup, Record, Recovered, Storage};
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use nuhaven_store::*;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -254,13 +254,17 @@ impl Model {
                 (message.header().reference(), message.header().slot(), message.header().key_hash());
             let delivered_id = retained.clone().find(|header| header.slot() == slot).map(|header| header.id());
             assert_eq!(store.writer.get_delivered_id(slot), delivered_id);
+            assert_eq!(store.look_up(Lookup::Id(slot)).get_id(), delivered_id);
 
             let is_readable = delivered_id == Some(reference.id) || self.open_messages.contains_key(&reference);
             assert_eq!(store.writer.read_message(reference).as_ref(), is_readable.then_some(message));
+            assert_eq!(store.look_up(Lookup::Message(reference)), is_readable.then(|| message.clone()).into());
 
             let first =
                 retained.clone().find(|header| (header.slot().sender, header.key_hash()) == (slot.sender, key_hash));
-            assert_eq!(store.writer.find_by_key(slot.sender, key_hash), first.map(|header| header.reference()));
+            let first = first.map(|header| header.reference());
+            assert_eq!(store.writer.find_by_key(slot.sender, key_hash), first);
+            assert_eq!(store.look_up(Lookup::Key(slot.sender, key_hash, 0)), first.into());
 
             let removed = self.entries.iter().enumerate().filter(|(position, (last, body))| {
                 last.chain() == slot.chain() && (*position < pruned_count || matches!(body, EntryBody::Gap(_)))

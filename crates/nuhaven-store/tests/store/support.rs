@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Evidence, Message};
-use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Recovered, Storage};
+use nuhaven_proto::storage::{DeliveryNotes, Found, Gap, Lookup, LookupOwner, Purpose, Record, Recovered, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot, Votes};
 use nuhaven_store::*;
 
@@ -84,6 +84,21 @@ impl TestStore {
         self.now.monotonic += Duration::from_mins(minutes);
         self.now.unix_micros += minutes * 60_000_000;
         self.flusher.run_maintenance(self.now)
+    }
+
+    pub fn run_lookup(&mut self, lookup: Lookup) -> Found {
+        self.writer.start_lookups(LookupOwner { purpose: Purpose::Pull, member: MemberId(0), number: 0 }, &[lookup]);
+        self.reader.run_lookup().unwrap().found
+    }
+
+    /// Looks up as the engine does: in memory, and in the background where that fails.
+    pub fn look_up(&mut self, lookup: Lookup) -> Found {
+        match (self.writer.try_look_up(lookup).unwrap_or_else(|_| self.run_lookup(lookup)), lookup) {
+            (Found::NothingBefore(position), Lookup::Key(sender, key_hash, _)) => {
+                self.look_up(Lookup::Key(sender, key_hash, position))
+            }
+            (found, _) => found,
+        }
     }
 
     pub fn read_all_entries(&self) -> Result<Vec<Entry>, ReadError> {

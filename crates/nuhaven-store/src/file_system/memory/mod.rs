@@ -31,9 +31,21 @@ impl MemoryFileSystem {
         Self { pool: Some(pool), ..Self::default() }
     }
 
-    /// Makes each read advance [`FileSystem::read_clock`] by `read_time`.
+    /// Makes each read advance [`Self::read_clock`] by `read_time`.
     pub fn with_read_time(self, read_time: Duration) -> Self {
         Self { read_time, ..self }
+    }
+
+    /// Returns the total time of all reads.
+    pub fn read_clock(&self) -> Duration {
+        self.read_time * self.read_count.load(Relaxed)
+    }
+
+    /// Calls `action` without advancing [`Self::read_clock`].
+    pub fn run_untimed(&self, action: impl FnOnce()) {
+        let read_count = self.read_count.load(Relaxed);
+        action();
+        self.read_count.store(read_count, Relaxed);
     }
 
     /// Drops or tears unsynced writes and directory operations. Drop the store first.
@@ -131,10 +143,6 @@ impl FileSystem for MemoryFileSystem {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(content.read_range(range))
-    }
-
-    fn read_clock(&self) -> Duration {
-        self.read_time * self.read_count.load(Relaxed)
     }
 
     fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {

@@ -1,0 +1,102 @@
+//! The engine's lookups that wait for the disk. Purposes take turns, and so do the members within each.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use nuhaven_proto::storage::{Lookup, LookupOwner, Purpose};
+use nuhaven_proto::types::MemberId;
+
+/// A member that has been idle gets this many lookups ahead of those that keep the disk busy.
+const IDLE_CREDIT: u64 = 64;
+
+#[derive(Default)]
+pub struct LookupQueue {
+    queues: [FairQueue; Purpose::COUNT],
+    last_index: usize,
+    pub is_closed: bool,
+}
+
+/// Start-time fair queueing, in which each lookup takes one unit of virtual time.
+#[derive(Default)]
+struct FairQueue {
+    members: BTreeMap<MemberId, MemberQueue>,
+    /// The members that have lookups, by their `start_time`.
+    order: BTreeSet<(u64, MemberId)>,
+    virtual_time: u64,
+}
+
+#[derive(Default)]
+struct MemberQueue {
+    start_time: u64,
+    lookups: VecDeque<(LookupOwner, Lookup)>,
+}
+
+impl FairQueue {
+    fn update_member<T>(&mut self, member: MemberId, update: impl FnOnce(&mut MemberQueue) -> T) -> T {
+        let queue = self.members.entry(member).or_default();
+        self.order.remove(&(queue.start_time, member));
+        let result = update(queue);
+        queue.start_time = queue.start_time.max(self.virtual_time.saturating_sub(IDLE_CREDIT));
+        if queue.lookups.is_empty() {
+            queue.lookups.shrink_to_fit();
+        } else {
+            self.order.insert((queue.start_time, member));
+        }
+        result
+    }
+}
+
+impl LookupQueue {
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.order.is_empty())
+    }
+
+    pub fn push(&mut self, owner: LookupOwner, lookups: &[Lookup]) {
+        let lookups = lookups.iter().map(|&lookup| (owner, lookup));
+        self.queues[owner.purpose as usize].update_member(owner.member, |queue| queue.lookups.extend(lookups));
+    }
+
+    pub fn remove(&mut self, owner: LookupOwner) {
+        let queue = &mut self.queues[owner.purpose as usize];
+        queue.update_member(owner.member, |queue| queue.lookups.retain(|(other, _)| *other != owner));
+    }
+
+    pub fn pop(&mut self) -> Option<(LookupOwner, Lookup)> {
+        (0..Purpose::COUNT).find_map(|_| {
+            self.last_index = (self.last_index + 1) % Purpose::COUNT;
+            let queue = &mut self.queues[self.last_index];
+            let &(start_time, member) = queue.order.first()?;
+            queue.virtual_time = queue.virtual_time.max(start_time);
+            queue.update_member(member, |queue| {
+                queue.start_time += 1;
+                queue.lookups.pop_front()
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    static LOOKUPS: [Lookup; 1000] = [Lookup::Key(MemberId(0), nuhaven_proto::types::KeyHash([0; 16]), 0); 1000];
+
+    fn count_turns(queue: &mut LookupQueue, owner: LookupOwner, turn_count: usize) -> usize {
+        (0..turn_count).filter(|_| queue.pop().unwrap().0 == owner).count()
+    }
+
+    #[test]
+    fn flood_leaves_a_burst_and_an_equal_share_to_another_member_and_half_to_another_purpose() {
+        let create_owner = |purpose, member| LookupOwner { purpose, member: MemberId(member), number: 0 };
+        let mut queue = LookupQueue::default();
+        (1..=600).for_each(|member| queue.push(create_owner(Purpose::Pull, member), &LOOKUPS));
+        let [pull, check] = [Purpose::Pull, Purpose::Check].map(|purpose| create_owner(purpose, 0));
+        assert_eq!(count_turns(&mut queue, pull, 600 * 100), 0);
+        queue.push(pull, &LOOKUPS);
+        assert_eq!([65, 6010].map(|turn_count| count_turns(&mut queue, pull, turn_count)), [65, 10]);
+        queue.push(check, &LOOKUPS);
+        assert_eq!(count_turns(&mut queue, check, 100), 50);
+        queue.remove(check);
+        (0..=600).for_each(|member| queue.remove(create_owner(Purpose::Pull, member)));
+        assert!(queue.is_empty() && queue.pop().is_none());
+    }
+}
