@@ -50,7 +50,12 @@ fn list_round_sizes(false_lead: Option<u32>) -> Vec<usize> {
         simulation.run_for(Duration::from_millis(5));
         let status = simulation.get_engine(node).get_status();
         let round_number = status.counters.sync_rounds;
-        if round_number > previous.counters.sync_rounds && previous.backlog_messages > 256 {
+        // The end of a verification drops the false targets, and the next round may start in the same step.
+        let was_verifying = false_lead.is_some()
+            && sizes.iter().any(|(&(number, _), &size)| {
+                number > 2 && number == previous.counters.sync_rounds && size > COMMITTEE_SIZE
+            });
+        if round_number > previous.counters.sync_rounds && previous.backlog_messages > 256 && !was_verifying {
             assert_ne!(status.backlog_messages, 0, "the start of round {round_number} dropped all targets");
         }
         for (receiver, sender, query) in query_receiver.try_iter() {
