@@ -9,6 +9,9 @@ use crate::frontier::Frontier;
 use crate::message::{Evidence, Header, Message};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 
+/// With more ready votes in undelivered slots, the log reads them from disk, and [`Recovered`] lists only their slots.
+pub const MAX_RESIDENT_READY_VOTES: usize = 65_536;
+
 /// The engine's view of the log.
 ///
 /// No method waits for a write. Appends take effect in order, a crash keeps a prefix of them, and every read sees
@@ -42,7 +45,8 @@ pub trait Storage: Send {
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
 
-    /// Returns the versions of `slot` with a ready vote, and all their votes. It sees only durable records, and reads no file.
+    /// Returns the versions of `slot` with a ready vote, and all their votes. It sees only durable records.
+    /// It reads a file only above [`MAX_RESIDENT_READY_VOTES`].
     fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)>;
 
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
@@ -65,6 +69,8 @@ pub enum Lookup {
     Message(MessageRef),
     /// The message of the retained delivery in a slot.
     Delivery(Slot),
+    /// The result of [`Storage::list_ready_versions`].
+    ReadyVersions(Slot),
 }
 
 /// The result of a [`Lookup`].
@@ -76,6 +82,7 @@ pub enum Found {
     NothingBefore(u64),
     Reference(MessageRef),
     Message(Box<Message>),
+    Versions(Vec<(MessageRef, Votes)>),
 }
 
 impl Found {
@@ -85,6 +92,10 @@ impl Found {
 
     pub fn get_id(&self) -> Option<MessageId> {
         self.get_reference().map(|reference| reference.id)
+    }
+
+    pub fn into_versions(self) -> Vec<(MessageRef, Votes)> {
+        if let Self::Versions(versions) = self { versions } else { Vec::new() }
     }
 
     pub fn into_message(self) -> Option<Message> {
@@ -213,6 +224,8 @@ pub struct Recovered {
     pub displaced_messages: Vec<Header>,
     /// This node's votes in undelivered slots, sorted by reference.
     pub votes: Vec<(MessageRef, Votes)>,
+    /// The versions that `votes` omits, as one sorted element each. [`Storage::list_ready_versions`] returns them.
+    pub omitted_votes: BTreeMap<MemberId, Vec<Seq>>,
     pub origins: BTreeMap<MessageRef, Origin>,
     pub evidence: Vec<Evidence>,
     /// In append order.

@@ -47,7 +47,7 @@ fn main() -> Result<()> {
     let file_system = DiskFileSystem::open(&arguments.data_directory)?;
     let (mut writer, mut flusher, _, recovered) =
         nuhaven_store::open(file_system, Config { scrub_bytes_per_second: 1 << 40, ..Config::new(1) })?;
-    if recovered.votes.is_empty() {
+    if recovered.frontier.chains().next().is_none() {
         for sender in (1..=arguments.key_count).map(MemberId) {
             let (key, mut prev) = (create_key(sender.0), None);
             for index in 0..arguments.messages_per_key {

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf, time::Duration};
 
 use nuhaven_proto::message::Header;
-use nuhaven_proto::storage::{DeliveryNotes, Gap};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, MAX_RESIDENT_READY_VOTES};
 use nuhaven_proto::types::MessageRef;
 use serde::Serialize;
 
@@ -26,6 +26,8 @@ pub struct Config {
     pub segment_size: u64,
     /// Rate at which [`crate::Flusher::run_maintenance`] reads the log to find damage. 0 disables the scrub.
     pub scrub_bytes_per_second: u64,
+    /// If a checkpoint has more undelivered versions with a ready vote, they are read from it instead of kept in memory.
+    pub max_resident_ready_votes: u64,
 }
 
 impl Config {
@@ -37,6 +39,7 @@ impl Config {
             max_age: Duration::from_secs(30 * 24 * 3600),
             segment_size: 128 << 20,
             scrub_bytes_per_second: 256 << 10,
+            max_resident_ready_votes: MAX_RESIDENT_READY_VOTES as u64,
         }
     }
 

@@ -24,8 +24,9 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 
+use crate::metadata::{Decoder, MetadataCopies, Part, combine_checksums};
 use crate::{FileId, FileSystem, StoreError};
 
 pub const SECTOR_SIZE: u64 = 512;
@@ -35,8 +36,8 @@ const FORMAT_VERSION: u8 = 1;
 /// Lets one system call read many small blocks.
 const READ_AHEAD_SIZE: u64 = 16 << 10;
 const SEARCH_WINDOW_SIZE: u64 = 1 << 20;
-/// Only a checkpoint can be much larger than this.
-const MAX_PART_SIZE: u64 = 16 << 20;
+/// Larger blocks and their metadata are read in parts.
+const MAX_PART_SIZE: u64 = 2 << 20;
 
 /// Splits a file range at the multiples of [`MAX_PART_SIZE`], which are sector boundaries.
 pub fn split_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
@@ -75,13 +76,79 @@ pub fn write_block(
     Ok(frame.end_offset() - offset)
 }
 
-pub struct Block {
-    file: FileId,
-    frame: Frame,
-    metadata: Bytes,
+/// Writes a checkpoint, the first block of a file, without holding its metadata in memory.
+pub struct LargeBlockWriter<'a> {
+    file_system: &'a dyn FileSystem,
+    /// Only the first copy exists before [`Self::finish_block`].
+    copies: MetadataCopies,
+    parts: Vec<Part>,
+    /// The unwritten metadata, and its offset in the whole.
+    buffer: Vec<u8>,
+    position: u32,
 }
 
-impl Block {
+impl<'a> LargeBlockWriter<'a> {
+    /// Reserves the first `prefix_size` bytes of the metadata for [`Self::finish_block`].
+    pub fn start(file_system: &'a dyn FileSystem, file: FileId, prefix_size: u32) -> Result<Self, StoreError> {
+        file_system.write_chunks(file, 0, &[vec![0; FRAME_SIZE as usize + prefix_size as usize].into()])?;
+        let copies = MetadataCopies { file, ..MetadataCopies::default() };
+        Ok(Self { file_system, copies, parts: Vec::new(), buffer: Vec::new(), position: prefix_size })
+    }
+
+    pub fn append_value(&mut self, value: &impl Serialize) -> Result<(), StoreError> {
+        postcard::to_io(value, &mut self.buffer).expect("writing to a Vec cannot fail");
+        if self.buffer.len() as u64 >= MAX_PART_SIZE { self.flush_buffer() } else { Ok(()) }
+    }
+
+    /// Completes and syncs the block, and returns its size.
+    pub fn finish_block(mut self, salt: u64, prefix: Vec<u8>) -> Result<(u64, MetadataCopies), StoreError> {
+        self.flush_buffer()?;
+        let (file_system, file, metadata_size) = (self.file_system, self.copies.file, self.position);
+        (self.position, self.buffer) = (0, prefix);
+        self.flush_buffer()?;
+        self.parts.rotate_right(1);
+        let metadata_checksum = combine_checksums(&self.parts);
+        // The last frame completes the block. It gets a sector of its own, so that its loss shows as a zero sector.
+        let unpadded_size = FRAME_SIZE + 2 * u64::from(metadata_size);
+        let data_size = (unpadded_size.next_multiple_of(SECTOR_SIZE) - unpadded_size) as u32;
+        file_system.write_chunks(
+            file,
+            FRAME_SIZE + u64::from(metadata_size),
+            &[vec![0xff; data_size as usize].into()],
+        )?;
+        // Every element of a checkpoint's lists is shorter than a sector and has a nonzero byte.
+        let frame = Frame { salt, offset: 0, metadata_size, data_size, metadata_checksum, zero_sector_count: 0 };
+        let copies = frame.locate_metadata(file);
+        for part in &self.parts {
+            let bytes = self.copies.read_part(file_system, part)?;
+            file_system.write_chunks(file, part.locate(copies.offsets[1]).start, &[bytes])?;
+        }
+        // The other writes share sectors, so they must be durable before it.
+        for offset in [0, frame.end_offset() - FRAME_SIZE] {
+            Patch { file, offset, chunks: vec![frame.encode()] }.write_to(file_system)?;
+        }
+        Ok((frame.end_offset(), copies))
+    }
+
+    fn flush_buffer(&mut self) -> Result<(), StoreError> {
+        let (part, bytes) = (Part::new(self.position, &self.buffer), std::mem::take(&mut self.buffer));
+        self.file_system.write_chunks(self.copies.file, part.locate(FRAME_SIZE).start, &[bytes.into()])?;
+        self.position = part.range.end;
+        self.parts.push(part);
+        Ok(())
+    }
+}
+
+pub struct Block<'a> {
+    file_system: &'a dyn FileSystem,
+    frame: Frame,
+    copies: MetadataCopies,
+    /// They cover the metadata, and are at least one.
+    parts: Vec<Part>,
+    first_part: Bytes,
+}
+
+impl Block<'_> {
     pub fn salt(&self) -> u64 {
         self.frame.salt
     }
@@ -93,16 +160,21 @@ impl Block {
 
     /// The number of bytes that a [`BlockReader`] reads for both copies of the metadata.
     pub fn read_size(&self) -> u64 {
-        2 * (FRAME_SIZE + self.metadata.len() as u64) + READ_AHEAD_SIZE.min(self.frame.data_size.into())
+        2 * (FRAME_SIZE + u64::from(self.frame.metadata_size)) + READ_AHEAD_SIZE.min(self.frame.data_size.into())
     }
 
     /// Decodes a prefix of the metadata.
     pub fn decode_metadata<T: DeserializeOwned>(&self) -> Result<T, StoreError> {
-        postcard::from_bytes(&self.metadata).map_err(|_| self.to_error())
+        self.open_metadata().decode_next()
+    }
+
+    pub fn open_metadata(&self) -> Decoder<'_> {
+        let Self { file_system, copies, .. } = *self;
+        Decoder { file_system, copies, window: self.first_part.clone(), unread_parts: &self.parts[1..], position: 0 }
     }
 
     pub fn to_error(&self) -> StoreError {
-        StoreError::from_damage(self.file, self.frame.offset)
+        self.copies.to_error()
     }
 }
 
@@ -139,7 +211,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Reads the next block of a range that is known to be synced. `None` at its end.
-    pub fn read_block(&mut self) -> Result<Option<Block>, StoreError> {
+    pub fn read_block(&mut self) -> Result<Option<Block<'a>>, StoreError> {
         if self.remaining.is_empty() {
             return Ok(None);
         }
@@ -148,7 +220,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Reads the next block of a range whose last block may be torn. `None` at that block or at the end.
-    pub fn read_block_unless_torn(&mut self) -> Result<Option<Block>, StoreError> {
+    pub fn read_block_unless_torn(&mut self) -> Result<Option<Block<'a>>, StoreError> {
         let Some(frame) = self.find_frame()? else {
             return self.check_file_type().map(|()| None);
         };
@@ -160,32 +232,25 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Compares both copies of the frame and the metadata of `block` with their correct contents.
-    pub fn find_patches(&mut self, block: &Block) -> Result<Vec<Patch>, StoreError> {
-        let (frame, metadata) = (block.frame.encode(), &block.metadata);
-        let Range { start, end } = block.range();
-        let copies = [
-            (start, &frame),
-            (start + FRAME_SIZE, metadata),
-            (end - FRAME_SIZE - metadata.len() as u64, metadata),
-            (end - FRAME_SIZE, &frame),
-        ];
+    pub fn find_patches(&mut self, block: &Block<'_>) -> Result<Vec<Patch>, StoreError> {
         let mut patches = Vec::new();
-        for (offset, expected) in copies {
-            if !self.has_contents(offset, expected)? {
+        let mut compare_range = |offset: u64, expected: Bytes| -> Result<(), StoreError> {
+            if self.read_range(offset..offset + expected.len() as u64)? != expected {
                 tracing::warn!(file = %self.file, offset, "one copy of a block's metadata is damaged");
-                patches.push(Patch { file: self.file, offset, chunks: vec![expected.clone()] });
+                patches.push(Patch { file: self.file, offset, chunks: vec![expected] });
+            }
+            Ok(())
+        };
+        compare_range(block.range().start, block.frame.encode())?;
+        for (index, part) in block.parts.iter().enumerate() {
+            let expected =
+                if index == 0 { block.first_part.clone() } else { block.copies.read_part(block.file_system, part)? };
+            for offset in block.copies.offsets {
+                compare_range(part.locate(offset).start, expected.clone())?;
             }
         }
+        compare_range(block.range().end - FRAME_SIZE, block.frame.encode())?;
         Ok(patches)
-    }
-
-    fn has_contents(&mut self, offset: u64, expected: &[u8]) -> Result<bool, StoreError> {
-        for part in split_range(offset..offset + expected.len() as u64) {
-            if !expected[(part.start - offset) as usize..].starts_with(&self.read_range(part)?) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     fn count_remaining_zero_sectors(&mut self) -> Result<u32, StoreError> {
@@ -194,14 +259,19 @@ impl<'a> BlockReader<'a> {
             .sum()
     }
 
-    fn finish_block(&mut self, frame: Frame) -> Result<Block, StoreError> {
-        let size = u64::from(frame.metadata_size);
-        for offset in [frame.offset + FRAME_SIZE, frame.end_offset() - FRAME_SIZE - size] {
-            let metadata = self.read_range(offset..offset + size)?;
-            if crc32fast::hash(&metadata) == frame.metadata_checksum {
+    fn finish_block(&mut self, frame: Frame) -> Result<Block<'a>, StoreError> {
+        let (size, copies) = (u64::from(frame.metadata_size), frame.locate_metadata(self.file));
+        for offset in copies.offsets {
+            let mut read_part = |start| self.read_range(offset + start..offset + size.min(start + MAX_PART_SIZE));
+            let first_part = read_part(0)?;
+            let mut parts = vec![Part::new(0, &first_part)];
+            for start in (MAX_PART_SIZE..size).step_by(MAX_PART_SIZE as usize) {
+                parts.push(Part::new(start as u32, &read_part(start)?));
+            }
+            if combine_checksums(&parts) == frame.metadata_checksum {
                 self.remaining.start = frame.end_offset();
                 self.salt = Some(frame.salt);
-                return Ok(Block { file: self.file, frame, metadata });
+                return Ok(Block { file_system: self.file_system, frame, copies, parts, first_part });
             }
         }
         Err(self.to_error())
@@ -267,6 +337,11 @@ struct Frame {
 impl Frame {
     fn end_offset(&self) -> u64 {
         self.offset + 2 * (FRAME_SIZE + u64::from(self.metadata_size)) + u64::from(self.data_size)
+    }
+
+    fn locate_metadata(&self, file: FileId) -> MetadataCopies {
+        let second_offset = self.end_offset() - FRAME_SIZE - u64::from(self.metadata_size);
+        MetadataCopies { file, offsets: [self.offset + FRAME_SIZE, second_offset] }
     }
 
     fn encode(&self) -> Bytes {

@@ -11,11 +11,13 @@
 
 mod api;
 mod block;
+mod checkpoint;
 mod cursor;
 mod file_system;
 mod flusher;
 mod index;
 mod lookup_queue;
+mod metadata;
 mod open_versions;
 mod reader;
 mod record;
@@ -23,6 +25,7 @@ mod recovery;
 mod shared;
 mod state;
 mod verify;
+mod version_map;
 mod writer;
 
 use std::sync::Arc;
@@ -44,7 +47,7 @@ pub fn open(file_system: impl FileSystem, config: Config) -> Result<(Writer, Flu
     config.check_limits()?;
     let (state, archive) = recovery::recover_log(&file_system, &config)?;
     let shared = Arc::new(shared::Shared::new(Box::new(file_system), state));
-    let recovered = recovery::build_recovered(&shared, archive);
+    let recovered = recovery::build_recovered(&shared, archive)?;
     let flusher = Flusher::new(shared.clone(), config)?;
     Ok((Writer::new(shared.clone()), flusher, Reader::new(shared), recovered))
 }

@@ -151,6 +151,7 @@ impl Reader {
                 .read_open_message(reference)
                 .or_else(|| shared.read_delivered_message(shared.find_and_load_index(slot), Some(id)))
                 .into(),
+            Lookup::ReadyVersions(slot) => Found::Versions(shared.list_ready_versions(slot)),
             Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot), None).into(),
         };
         Some(FinishedLookup { owner, lookup, found })
@@ -162,7 +163,7 @@ impl Reader {
             disk_bytes: state.get_disk_bytes(),
             segment_count: state.log.segments.len() as u64,
             entry_count: state.positions().end - state.positions().start,
-            open_message_count: state.log.open_versions.message_count(),
+            open_message_count: state.log.open_versions.get_totals().message_count,
             damaged_message_count: self.shared.damage.lock().messages.len() as u64,
             repair_count: self.shared.repair_count.load(Ordering::Relaxed),
             commit_count: self.shared.commit_count.load(Ordering::Relaxed),

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, ops::Range};
 
 use nuhaven_proto::message::{Evidence, Header};
-use nuhaven_proto::storage::Recovered;
+use nuhaven_proto::storage::{MAX_RESIDENT_READY_VOTES, Recovered};
 use nuhaven_proto::types::{MessageRef, Votes};
 
-use crate::block::{BlockReader, Patch, split_range, write_block};
+use crate::block::{BlockReader, Patch, split_range};
+use crate::checkpoint::{read_checkpoint, write_resident};
 use crate::index::{run::Run, table};
-use crate::open_versions::OpenVersions;
-use crate::record::{Location, LogRecord, PermanentRecord, encode_metadata};
+use crate::record::{Location, LogRecord, PermanentRecord};
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::{Checkpoint, Epoch, Segment, State};
 use crate::{Config, FileId, FileSystem, StoreError};
@@ -67,9 +67,9 @@ pub fn recover_log(file_system: &dyn FileSystem, config: &Config) -> Result<(Sta
     // brings them to the disk.
     let active = state.active_segment();
     for part in split_range(last_block) {
-        let (file, offset) = (active.file(), part.start);
-        Patch { file, offset, chunks: vec![file_system.read_range(file, part)?] }.write_to(file_system)?;
+        file_system.write_chunks(active.file(), part.start, &[file_system.read_range(active.file(), part)?])?;
     }
+    file_system.sync_file(active.file())?;
     patches.iter().try_for_each(|patch| patch.write_to(file_system))?;
 
     let expected_sizes = list_expected_files(&state);
@@ -97,9 +97,7 @@ pub fn list_expected_files(state: &State) -> BTreeMap<FileId, u64> {
 }
 
 /// Reads and checks the open messages, and discards the damaged ones.
-pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recovered {
-    let mut recovered = Recovered::default();
-    let mut open_messages = list_messages_to_read(&shared.state.read().log.open_versions);
+fn recover_messages(shared: &Shared, mut open_messages: Vec<(MessageRef, Location)>, recovered: &mut Recovered) {
     open_messages.sort_unstable_by_key(|(_, location)| location.offset);
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
         for ((reference, _), loaded) in requests.iter().zip(shared.load_messages(requests, true)) {
@@ -117,14 +115,32 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
         headers.sort_by_cached_key(Header::reference);
         headers.dedup_by_key(|header| header.id());
     }
+}
+
+pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result<Recovered, StoreError> {
+    let (mut recovered, mut open_messages) = (Recovered::default(), Vec::new());
+    let ready_count = shared.state.read().log.open_versions.estimate_ready_count() as usize;
+    for versions in shared.iter_open_senders() {
+        let versions = versions?;
+        open_messages.extend(
+            versions.filter_messages(|votes| ready_count <= MAX_READY_HEADER_COUNT || !votes.contains(Votes::READY)),
+        );
+        recovered.origins.extend(versions.origins());
+        let (omitted, listed): (Vec<_>, Vec<_>) = (versions.votes())
+            .partition(|(_, votes)| ready_count > MAX_RESIDENT_READY_VOTES && votes.contains(Votes::READY));
+        recovered.votes.extend(listed);
+        if let Some((first, _)) = omitted.first() {
+            let mut sequences: Vec<_> = omitted.iter().map(|(reference, _)| reference.slot.seq).collect();
+            sequences.sort_unstable();
+            recovered.omitted_votes.insert(first.slot.sender, sequences);
+        }
+    }
+    recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
+    recover_messages(shared, open_messages, &mut recovered);
 
     let state = shared.state.read();
     recovered.frontier = state.log.frontier.clone();
     recovered.last_incarnation = state.log.last_incarnation;
-    recovered.origins = state.log.open_versions.origins().collect();
-    recovered.votes.reserve_exact(state.log.open_versions.votes().count());
-    recovered.votes.extend(state.log.open_versions.votes());
-    recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
         match record {
             PermanentRecord::Roster(bytes) => recovered.rosters.push(bytes),
@@ -134,12 +150,7 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
             }
         }
     }
-    recovered
-}
-
-fn list_messages_to_read(versions: &OpenVersions) -> Vec<(MessageRef, Location)> {
-    let ready_count = versions.votes().filter(|(_, votes)| votes.contains(Votes::READY)).count();
-    versions.filter_messages(|votes| ready_count <= MAX_READY_HEADER_COUNT || !votes.contains(Votes::READY)).collect()
+    Ok(recovered)
 }
 
 fn create_log(file_system: &dyn FileSystem, config: &Config) -> Result<State, StoreError> {
@@ -147,7 +158,7 @@ fn create_log(file_system: &dyn FileSystem, config: &Config) -> Result<State, St
     let epoch = Epoch { first_position: 0, tag: config.derive_value("nuhaven 1 first cursor tag") };
     let log = Checkpoint { epochs: vec![epoch], ..Checkpoint::default() };
     file_system.remove_file(file)?;
-    let size = write_block(file_system, file, 0, salt, encode_metadata(&log), Vec::new())?;
+    let size = write_resident(file_system, file, salt, &log)?;
     file_system.sync_directory()?;
     Ok(State::new(salt, log, size))
 }
@@ -158,8 +169,7 @@ fn replay_segment(file_system: &dyn FileSystem, file: FileId, size: u64) -> Resu
     let Some(block) = reader.read_block_unless_torn()? else {
         return Ok(None);
     };
-    let log = Some(block.decode_metadata()?).filter(Checkpoint::is_valid).ok_or_else(|| block.to_error())?;
-    let mut state = State::new(block.salt(), log, block.range().end);
+    let mut state = State::new(block.salt(), read_checkpoint(&block)?, block.range().end);
     let (mut last_block, mut patches) = (block.range(), reader.find_patches(&block)?);
     drop(block);
     while let Some(block) = reader.read_block_unless_torn()? {

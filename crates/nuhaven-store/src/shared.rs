@@ -1,7 +1,7 @@
 //! What the writer, the flusher and the readers share, and the reads of durable data that all of them use.
 //!
-//! Only the flusher takes the state's write lock, and it does no I/O while it holds it. No other thread does I/O under
-//! the read lock. A file can therefore vanish during a read, which then consults the state again.
+//! Only the flusher takes the state's write lock, and it does no I/O while it holds it. Under the read lock, other
+//! threads read only paged versions. Any other file can vanish during a read, which then consults the state again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,14 +10,15 @@ use std::sync::{OnceLock, atomic::AtomicU64};
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{NotInMemory, to_displaced_reference};
-use nuhaven_proto::types::{MessageId, MessageRef, Slot};
+use nuhaven_proto::types::{MessageId, MessageRef, Slot, Votes};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::block::BlockReader;
 use crate::index::{Key, MemoryIndex, page::PageFile, recent::LoadedIndexes, table};
 use crate::lookup_queue::LookupQueue;
 use crate::record::{Location, LogRecord, StoredDelivery, StoredEntry, to_mirror_reference};
-use crate::state::{Segment, State};
+use crate::state::{Checkpoint, Segment, State};
+use crate::version_map::VersionMap;
 use crate::writer::Queue;
 use crate::{FileId, FileSystem, StoreError};
 
@@ -140,6 +141,42 @@ impl Shared {
         Ok(index)
     }
 
+    /// Calls `read` with a map that has all open versions of `slot`. If one is unreadable, the store stops before
+    /// anything that follows from its absence becomes durable.
+    fn read_open_slot<T>(&self, slot: Slot, read: impl FnOnce(&VersionMap) -> T) -> T {
+        let Checkpoint { open_versions, frontier, .. } = &self.state.read().log;
+        if open_versions.is_paged(frontier, slot) {
+            match open_versions.load_versions(&*self.file_system, frontier, slot..=slot) {
+                Ok(versions) => return read(&versions),
+                Err(error) => _ = self.failure.get_or_init(|| error.to_string()),
+            }
+        }
+        read(&open_versions.resident)
+    }
+
+    /// Like [`Self::read_open_slot`] without a file read.
+    pub fn try_read_open_slot<T>(&self, slot: Slot, read: impl FnOnce(&VersionMap) -> T) -> Result<T, NotInMemory> {
+        let Checkpoint { open_versions, frontier, .. } = &self.state.read().log;
+        if open_versions.is_paged(frontier, slot) { Err(NotInMemory) } else { Ok(read(&open_versions.resident)) }
+    }
+
+    pub fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
+        self.read_open_slot(slot, |versions| versions.list_ready_versions(slot))
+    }
+
+    pub fn find_open_location(&self, reference: MessageRef) -> Option<Location> {
+        self.read_open_slot(reference.slot, |versions| versions.get_location(reference))
+    }
+
+    /// Loads the open versions of one sender at a time. The state is not locked between those.
+    pub fn iter_open_senders(&self) -> impl Iterator<Item = Result<VersionMap, StoreError>> {
+        let senders = self.state.read().log.open_versions.list_senders();
+        senders.into_iter().map(|sender| {
+            let Checkpoint { open_versions, frontier, .. } = &self.state.read().log;
+            open_versions.load_versions(&*self.file_system, frontier, Slot::range_of(sender))
+        })
+    }
+
     /// Returns the first retained delivery with `key`, and its position.
     pub fn find_delivery(&self, key: Key) -> Result<Option<(u64, StoredDelivery)>, StoreError> {
         let hash = key.compute_hash(self.salt);
@@ -190,7 +227,7 @@ impl Shared {
         let mut failed_location = None;
         // Retention may move the message during the read.
         loop {
-            let location = self.state.read().log.open_versions.get_location(reference);
+            let location = self.find_open_location(reference);
             let message = self.load_message(reference, location.filter(|_| location != failed_location)?);
             if message.is_some() {
                 return message;

@@ -15,6 +15,7 @@ use crate::index::recent::RecentIndexes;
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
 use crate::open_versions::OpenVersions;
 use crate::record::{LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference};
+use crate::version_map::StoredVersion;
 use crate::{Cursor, FileId};
 
 /// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
@@ -23,8 +24,10 @@ const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=48 << 20;
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// It is first, so that it can be decoded alone.
+    /// These two are encoded separately. See [`crate::checkpoint`].
+    #[serde(skip)]
     pub frontier: Frontier,
+    #[serde(skip)]
     pub open_versions: OpenVersions,
     /// Contiguous. In a [`State`], the last one is the active segment and the others are closed.
     pub segments: Vec<Segment>,
@@ -184,7 +187,8 @@ impl State {
 
     /// Adds messages that were just written, by ascending log offset.
     pub fn cache_messages(&mut self, messages: impl Iterator<Item = (u64, Message)>) {
-        let max_size = (2 * self.log.open_versions.message_bytes()).clamp(*CACHE_BYTES.start(), *CACHE_BYTES.end());
+        let max_size = (2 * self.log.open_versions.resident.totals().message_bytes)
+            .clamp(*CACHE_BYTES.start(), *CACHE_BYTES.end());
         // The limit falls slowly, because a commit that delivers many messages precedes the reads of all of them.
         self.cache.max_size = (max_size as usize).max(self.cache.max_size / 16 * 15);
         messages.for_each(|(offset, message)| self.cache.push(offset, message));
@@ -247,9 +251,11 @@ impl State {
         let Checkpoint { frontier, open_versions, .. } = &mut self.log;
         match record {
             LogRecord::Message(reference, location) => {
-                open_versions.update_version(frontier, reference, Some(location), Votes::NONE)
+                open_versions.update_version(frontier, StoredVersion(reference, Some(location), Votes::NONE))
             }
-            LogRecord::Votes(reference, votes) => open_versions.update_version(frontier, reference, None, votes),
+            LogRecord::Votes(reference, votes) => {
+                open_versions.update_version(frontier, StoredVersion(reference, None, votes))
+            }
             LogRecord::Discard(reference) => {
                 open_versions.discard_message(reference, Votes::ECHO | ORIGIN_BITS);
                 open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
@@ -278,12 +284,12 @@ impl State {
                 segment.min_needed_offset = segment.min_needed_offset.min(delivery.location.offset);
                 segment.last_delivery_micros =
                     segment.last_delivery_micros.max(Some(delivery.notes.delivered_at_micros));
-                self.log.open_versions.close_slots(last.index(), last);
+                self.log.open_versions.resident.close_slots(last.index(), last);
                 self.log.frontier.advance(last, Some(delivery.reference.id), prev);
             }
             StoredEntry::Gap(gap) => {
                 self.log.gap_floors.extend([last]);
-                self.log.open_versions.close_slots(self.log.frontier.get_next_index(last), last);
+                self.log.open_versions.resident.close_slots(self.log.frontier.get_next_index(last), last);
                 self.log.frontier.advance(last, gap.last_id, None);
             }
         }

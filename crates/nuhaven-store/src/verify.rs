@@ -39,10 +39,8 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
     };
     let (state, active) = (&replay.state, replay.state.active_segment());
     report.segment_count = state.log.segments.len() as u64;
-    report.open_message_count = state.log.open_versions.message_count();
     report.torn_tail_bytes =
         files.range(active.file()..FileId::Archive).map(|(_, size)| size).sum::<u64>() - active.size;
-    let open_messages: Vec<_> = state.log.open_versions.messages().collect();
 
     let shared = Shared::new(file_system, replay.state);
     let (mut scan, mut findings) = (Scan::new(&shared.state.read()), Vec::new());
@@ -67,10 +65,16 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
             Finding::Unreadable(file, offset, error) => (file, offset, error.to_string(), false),
         });
     }
-    for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
-        let damaged = requests.iter().zip(shared.load_messages(requests, true)).filter(|(_, loaded)| loaded.is_none());
-        problems
-            .extend(damaged.map(|((reference, location), _)| describe_message("undelivered", *reference, *location)));
+    for versions in shared.iter_open_senders() {
+        let open_messages: Vec<_> = versions?.messages().collect();
+        report.open_message_count += open_messages.len() as u64;
+        for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
+            let damaged =
+                requests.iter().zip(shared.load_messages(requests, true)).filter(|(_, loaded)| loaded.is_none());
+            problems.extend(
+                damaged.map(|((reference, location), _)| describe_message("undelivered", *reference, *location)),
+            );
+        }
     }
     for (file, offset, description, is_repairable) in problems {
         report.problems.push(Problem { file: file.to_string(), offset, description, is_repairable });

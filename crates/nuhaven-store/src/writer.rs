@@ -95,7 +95,7 @@ impl Writer {
         let open_location = match self.find_pending_message(reference) {
             Some(Some(message)) => return Ok(Some(message)),
             Some(None) => None,
-            None => self.shared.state.read().log.open_versions.get_location(reference),
+            None => self.shared.try_read_open_slot(reference.slot, |versions| versions.get_location(reference))?,
         };
         let location = match open_location {
             Some(location) => location,
@@ -243,6 +243,9 @@ impl Storage for Writer {
                     .into()
             }
             Lookup::Message(reference) => self.try_read_message(reference)?.into(),
+            Lookup::ReadyVersions(slot) => {
+                Found::Versions(self.shared.try_read_open_slot(slot, |versions| versions.list_ready_versions(slot))?)
+            }
             Lookup::Delivery(slot) => {
                 self.try_find_by_slot(slot)?.map_or(Ok(None), |reference| self.try_read_message(reference))?.into()
             }
@@ -265,7 +268,7 @@ impl Storage for Writer {
     }
 
     fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        self.shared.state.read().log.open_versions.list_ready_versions(slot)
+        self.shared.list_ready_versions(slot)
     }
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {

@@ -12,6 +12,12 @@ impl Hasher {
         Self
     }
 
+    pub fn new_with_initial_len(_checksum: u32, _size: u64) -> Self {
+        Self
+    }
+
+    pub fn combine(&mut self, _other: &Self) {}
+
     pub fn update(&mut self, _bytes: &[u8]) {}
 
     pub fn finalize(self) -> u32 {

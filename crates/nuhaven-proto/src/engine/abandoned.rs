@@ -10,7 +10,7 @@ use super::table::Body;
 use super::tally::{Handle, READY, Voter};
 use crate::message::Header;
 use crate::params::Thresholds;
-use crate::storage::{Found, Lookup};
+use crate::storage::{Found, Lookup, Recovered};
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 
 /// From this count, this node becomes ready for a key's messages only by feedback. Totality needs no other ready vote.
@@ -33,11 +33,10 @@ fn find_indexes(sequences: &[Seq], first: Slot, last: Slot) -> Range<usize> {
 }
 
 impl Engine {
-    /// Returns the abandoned versions of `slot` with their durable votes, whether they are loaded or not.
-    pub(super) fn iter_abandoned(&self, slot: Slot) -> impl Iterator<Item = (MessageRef, Votes)> + use<> {
+    /// Returns the number of abandoned versions of `slot`, whether they are loaded or not.
+    pub(super) fn count_abandoned(&self, slot: Slot) -> usize {
         let sequences = self.abandoned.sequences_by_sender.get(&slot.sender);
-        let is_recorded = sequences.is_some_and(|sequences| sequences.binary_search(&slot.seq).is_ok());
-        if is_recorded { self.storage.list_ready_versions(slot) } else { Vec::new() }.into_iter()
+        sequences.map_or(0, |sequences| find_indexes(sequences, slot, slot).len())
     }
 
     pub(super) fn has_too_many_abandoned(&self, slot: Slot) -> bool {
@@ -61,11 +60,12 @@ impl Engine {
         }
     }
 
-    /// Returns false, and records nothing, unless `votes` has a ready vote and the slot can never be echoed again.
-    pub(super) fn try_record_abandoned(&mut self, reference: MessageRef, votes: Votes) -> bool {
-        let is_abandoned = votes.contains(Votes::READY) && !self.is_echo_allowed(reference.slot);
-        if is_abandoned {
-            self.record_abandoned(reference.slot, self.storage.list_ready_versions(reference.slot).len());
+    /// Returns false, and records nothing, unless the entry has a durable ready vote and can never be echoed again.
+    pub(super) fn try_record_abandoned(&mut self, handle: Handle) -> bool {
+        let slot = self.table[handle].slot();
+        let is_abandoned = self.table[handle].durable_votes.contains(Votes::READY) && !self.is_echo_allowed(slot);
+        if is_abandoned && !self.table[handle].is_recorded_as_abandoned {
+            self.look_up_abandoned(handle, Lookup::ReadyVersions(slot));
         }
         is_abandoned
     }
@@ -94,34 +94,71 @@ impl Engine {
         let feedback_threshold = self.get_slot_thresholds(entry.slot()).feedback_threshold;
         let has_support =
             entry.votes.contains(Votes::COMMIT) || self.table.tallies.get_counts(handle)[READY] >= feedback_threshold;
-        entry.votes == entry.durable_votes && (!has_support || self.abandoned.version_count > MAX_LOADED_VERSIONS)
+        entry.is_recorded_as_abandoned
+            && entry.votes == entry.durable_votes
+            && (!has_support || self.abandoned.version_count > MAX_LOADED_VERSIONS)
     }
 
     /// Gives a new entry the votes and the body that it had when it was unloaded. It stays evictable.
     pub(super) fn load_abandoned(&mut self, handle: Handle) {
-        let reference = self.table[handle].reference;
-        let Some((_, votes)) = self.iter_abandoned(reference.slot).find(|(other, _)| *other == reference) else {
-            return;
-        };
-        let entry = &mut self.table[handle];
-        (entry.votes, entry.durable_votes, entry.is_relayed) = (votes, votes, true);
-        self.table.tallies.count_votes(handle, votes, &Voter::new(self.member_id, &self.sample, &self.old_samples));
-        let lookup = Lookup::Message(reference);
-        let found = self.storage.try_look_up(lookup).ok().or_else(|| self.start_check(handle, lookup));
-        self.restore_abandoned_body(handle, found.unwrap_or(Found::Nothing));
+        let slot = self.table[handle].slot();
+        if self.count_abandoned(slot) > 0 {
+            self.look_up_abandoned(handle, Lookup::ReadyVersions(slot));
+        }
     }
 
-    pub(super) fn restore_abandoned_body(&mut self, handle: Handle, found: Found) {
+    fn look_up_abandoned(&mut self, handle: Handle, lookup: Lookup) {
+        if let Some(found) = self.storage.try_look_up(lookup).ok().or_else(|| self.start_check(handle, lookup)) {
+            self.handle_abandoned_lookup(handle, found);
+        }
+    }
+
+    pub(super) fn handle_abandoned_lookup(&mut self, handle: Handle, found: Found) {
         let entry = &mut self.table[handle];
-        if let Some(header) = found.into_header().filter(|_| !entry.is_closed) {
-            (entry.header, entry.body) = (Some(header), Body::Stored);
+        let (reference, has_body) = (entry.reference, entry.has_body());
+        match found {
+            _ if entry.is_closed => return,
+            Found::Message(message) => {
+                (entry.header, entry.body) = (Some(message.header().to_detached()), Body::Stored)
+            }
+            Found::Versions(versions) => {
+                let Some(&(_, votes)) = versions.iter().find(|(other, _)| *other == reference) else { return };
+                entry.votes |= votes;
+                entry.durable_votes |= votes;
+                (entry.is_relayed, entry.is_recorded_as_abandoned) = (true, true);
+                let voter = Voter::new(self.member_id, &self.sample, &self.old_samples);
+                self.table.tallies.count_votes(handle, votes, &voter);
+                self.record_abandoned(reference.slot, versions.len());
+                if !has_body {
+                    self.look_up_abandoned(handle, Lookup::Message(reference));
+                }
+            }
+            _ => return,
         }
         self.update_name(handle);
     }
 
-    /// Records the abandoned versions of the log, and removes those from the arguments that must not be loaded.
-    /// Adds the headers of the other ready votes, which the log may have omitted.
-    pub(super) fn restore_abandoned(&mut self, messages: &mut Vec<Header>, votes: &mut Vec<(MessageRef, Votes)>) {
+    /// Records the abandoned versions of the log, and removes those from `recovered` that must not be loaded.
+    /// Adds the other ready votes and their headers, which the log may have omitted.
+    pub(super) fn restore_abandoned(&mut self, recovered: &mut Recovered) {
+        let Recovered { messages, votes, omitted_votes, .. } = recovered;
+        for (sender, sequences) in std::mem::take(omitted_votes) {
+            for versions in sequences.chunk_by(Seq::eq) {
+                let slot = Slot { sender, seq: versions[0] };
+                if sender == self.member_id || self.is_echo_allowed(slot) {
+                    votes.extend(self.storage.list_ready_versions(slot));
+                } else {
+                    self.record_abandoned(slot, versions.len());
+                }
+            }
+        }
+        if self.abandoned.version_count <= MAX_LOADED_VERSIONS {
+            for (&sender, sequences) in &self.abandoned.sequences_by_sender {
+                let slots = sequences.chunk_by(Seq::eq).map(|versions| Slot { sender, seq: versions[0] });
+                votes.extend(slots.flat_map(|slot| self.storage.list_ready_versions(slot)));
+            }
+        }
+        votes.sort_by_key(|(reference, _)| *reference);
         for versions in votes.chunk_by(|first, second| first.0.slot == second.0.slot) {
             let ready_count = versions.iter().filter(|(_, votes)| votes.contains(Votes::READY)).count();
             if ready_count > 0 && !self.is_echo_allowed(versions[0].0.slot) {
@@ -131,7 +168,8 @@ impl Engine {
         if self.abandoned.version_count > MAX_LOADED_VERSIONS {
             let is_loaded = |reference: MessageRef| {
                 reference.slot.sender == self.member_id
-                    || self.iter_abandoned(reference.slot).all(|(other, _)| other != reference)
+                    || self.count_abandoned(reference.slot) == 0
+                    || self.storage.list_ready_versions(reference.slot).iter().all(|(other, _)| *other != reference)
             };
             messages.retain(|header| is_loaded(header.reference()));
             votes.retain(|&(reference, _)| is_loaded(reference));
@@ -164,7 +202,6 @@ mod tests {
     use super::super::test_support::{create_reference, start_engine};
     use super::*;
     use crate::engine::Settings;
-    use crate::storage::Recovered;
 
     #[test]
     fn key_at_the_limit_gets_no_vote_before_the_decision() {

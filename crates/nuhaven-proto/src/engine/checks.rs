@@ -61,9 +61,9 @@ impl Engine {
         let handle = Handle(owner.number as u32);
         let Some(lookups) = self.checks.get_mut(&handle).filter(|_| self.table.contains(handle)) else { return };
         let Some(index) = lookups.results.iter().position(|(other, _)| *other == lookup) else { return };
-        if let Lookup::Message(_) = lookup {
+        if let Lookup::Message(_) | Lookup::ReadyVersions(_) = lookup {
             lookups.results.swap_remove(index);
-            self.restore_abandoned_body(handle, found);
+            self.handle_abandoned_lookup(handle, found);
         } else {
             lookups.results[index].1 = Some(found);
         }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use super::Engine;
-use super::query::LoadedIds;
+use super::query::LoadedSlots;
 use crate::message::Header;
 use crate::storage::{FinishedLookup, Found, Lookup, LookupOwner, Purpose};
 use crate::types::{MemberId, Now};
@@ -27,7 +27,7 @@ pub enum Request {
         targets: VecDeque<Target>,
         is_header_only: bool,
     },
-    VoteQuery(VoteQuery, LoadedIds),
+    VoteQuery(VoteQuery, LoadedSlots),
     /// The salt of a probe that asks for the peer's latest header.
     Probe(Option<Nonce>),
     /// A verified header to compare with the delivered one of its slot.
@@ -97,9 +97,9 @@ impl Engine {
                 Some(_) => return ControlFlow::Break(()),
                 None => targets.rotate_left(1),
             },
-            Request::VoteQuery(_, ids) => {
-                if let Lookup::Id(slot) = lookup {
-                    ids.insert(slot, found.get_id());
+            Request::VoteQuery(_, loaded_slots) => {
+                if let Lookup::Id(slot) | Lookup::ReadyVersions(slot) = lookup {
+                    loaded_slots.insert(slot, found);
                 }
             }
             Request::Probe(salt) => self.send_probe_reply(peer, *salt, found.into_header()),
@@ -111,7 +111,7 @@ impl Engine {
     fn finish_request(&mut self, peer: MemberId, request: Request) {
         match request {
             Request::Pull { targets, .. } => self.send_unavailable(peer, targets.into()),
-            Request::VoteQuery(query, ids) => self.send_vote_reply(peer, &query, &ids),
+            Request::VoteQuery(query, loaded_slots) => self.send_vote_reply(peer, &query, &loaded_slots),
             // A probe reply without a header would state that this node holds none.
             Request::Probe(_) | Request::Comparison(_) => {}
         }

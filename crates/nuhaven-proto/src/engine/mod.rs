@@ -258,7 +258,7 @@ impl Engine {
                 engine.evidence.insert(key, evidence);
             }
         }
-        engine.restore_abandoned(&mut recovered.messages, &mut recovered.votes);
+        engine.restore_abandoned(&mut recovered);
         engine.restore_entries(recovered);
         engine.start_round();
         engine.maintain_parents();

@@ -14,7 +14,7 @@ use super::sync::MIN_LARGE_SAMPLE_SIZE;
 use super::table::Table;
 use super::tally::{Handle, Voter};
 use crate::params::Thresholds;
-use crate::storage::{Lookup, NotInMemory};
+use crate::storage::{Found, Lookup, NotInMemory};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::{self, GROUP_SIZE, GroupHash, MAX_EXPLICIT_VOTES, Nonce, Packet, Target, VoteQuery, VoteReply};
 
@@ -25,8 +25,9 @@ const HINT_DELAY: Duration = Duration::from_millis(50);
 /// A queried incarnation is not pulled while this many of its sender's wait for admission.
 const MAX_THROTTLED_INCARNATIONS: usize = 4;
 
-/// The delivered ids that have been looked up for a query. They may leave the store's memory while it waits.
-pub type LoadedIds = BTreeMap<Slot, Option<MessageId>>;
+/// The delivered ids and abandoned versions that have been looked up for a query. They may leave the store's memory
+/// while it waits.
+pub type LoadedSlots = BTreeMap<Slot, Found>;
 
 struct OutstandingQuery {
     salt: Nonce,
@@ -134,33 +135,46 @@ impl Engine {
         if !self.peers[peer].has_unsubscribed {
             self.set_subscription(peer, true);
         }
-        let (mut loaded_ids, mut missing_slots) = (Vec::new(), Vec::new());
+        let (mut loaded_slots, mut missing_slots, mut version_lookups) = (Vec::new(), Vec::new(), Vec::new());
         for &slot in &query.slots {
-            if self.frontier.contains(slot) {
-                match self.try_get_delivered_id(slot) {
-                    Ok(id) => loaded_ids.push((slot, id)),
-                    Err(NotInMemory) => missing_slots.push(slot),
+            if let Some(lookup) = self.get_vote_lookup(slot) {
+                match self.try_look_up_votes(lookup) {
+                    Ok(found) => loaded_slots.push((slot, found)),
+                    Err(NotInMemory) if lookup == Lookup::Id(slot) => missing_slots.push(slot),
+                    Err(NotInMemory) => version_lookups.push(lookup),
                 }
             } else if self.is_echo_allowed(slot) && self.may_be_admitted(slot) {
                 self.record_slot_hint(peer, slot, HINT_DELAY);
             }
         }
-        let loaded_ids = LoadedIds::from_iter(loaded_ids);
-        if !missing_slots.is_empty() && self.try_charge_work(peer, missing_slots.len() * READ_WORK) {
-            self.defer_request(peer, Request::VoteQuery(query, loaded_ids), &order_lookups(&missing_slots));
+        let loaded_slots = LoadedSlots::from_iter(loaded_slots);
+        let lookups = [order_lookups(&missing_slots), version_lookups].concat();
+        if !lookups.is_empty() && self.try_charge_work(peer, lookups.len() * READ_WORK) {
+            self.defer_request(peer, Request::VoteQuery(query, loaded_slots), &lookups);
         } else {
-            self.send_vote_reply(peer, &query, &loaded_ids);
+            self.send_vote_reply(peer, &query, &loaded_slots);
         }
     }
 
-    /// The reply is partial if the id of a delivered slot is neither in `loaded_ids` nor in memory.
-    pub(super) fn send_vote_reply(&mut self, peer: MemberId, query: &VoteQuery, loaded_ids: &LoadedIds) {
+    /// Returns what a reply about `slot` needs besides the table.
+    fn get_vote_lookup(&self, slot: Slot) -> Option<Lookup> {
+        let delivered = self.frontier.contains(slot).then_some(Lookup::Id(slot));
+        delivered.or_else(|| (self.count_abandoned(slot) > 0).then_some(Lookup::ReadyVersions(slot)))
+    }
+
+    fn try_look_up_votes(&mut self, lookup: Lookup) -> Result<Found, NotInMemory> {
+        let Lookup::Id(slot) = lookup else { return self.storage.try_look_up(lookup) };
+        Ok(self.try_get_delivered_id(slot)?.map(|id| MessageRef { slot, id }).into())
+    }
+
+    /// The reply is partial if the result of a lookup is neither in `loaded_slots` nor in memory.
+    pub(super) fn send_vote_reply(&mut self, peer: MemberId, query: &VoteQuery, loaded_slots: &LoadedSlots) {
         let mut reply = VoteReply { salt: query.salt, votes: Vec::new(), hashes: Vec::new(), explicit: Vec::new() };
         let mut is_partial = false;
         for slots in query.slots.chunks(GROUP_SIZE) {
             let mut ids = SmallVec::<[_; GROUP_SIZE]>::new();
             for &slot in slots {
-                let versions = self.list_durable_votes(slot, loaded_ids);
+                let versions = self.list_durable_votes(slot, loaded_slots);
                 is_partial |= versions.is_err();
                 let versions = versions.unwrap_or_default();
                 match versions[..] {
@@ -211,23 +225,29 @@ impl Engine {
     fn list_durable_votes(
         &mut self,
         slot: Slot,
-        loaded_ids: &LoadedIds,
+        loaded_slots: &LoadedSlots,
     ) -> Result<SmallVec<[(MessageRef, Votes); 1]>, NotInMemory> {
         if self.commits.last_gap > self.commits.last_durable && slot.index() < self.storage.get_retention_floor(slot) {
             return Ok(SmallVec::new());
         }
+        let found = match (self.get_vote_lookup(slot), loaded_slots.get(&slot)) {
+            (None, _) => Found::Nothing,
+            // The slot may have been delivered while the query waited.
+            (Some(lookup @ Lookup::Id(_)), Some(Found::Versions(_))) | (Some(lookup), None) => {
+                self.try_look_up_votes(lookup)?
+            }
+            (_, Some(found)) => found.clone(),
+        };
         let entries = self.table.get_versions(slot).iter().map(|&handle| &self.table[handle]);
         if self.frontier.contains(slot)
             && !entries.clone().any(|entry| entry.is_delivered && !entry.is_delivery_durable)
         {
-            let id = loaded_ids.get(&slot).copied().map_or_else(|| self.try_get_delivered_id(slot), Ok)?;
-            return Ok(id.map(|id| (MessageRef { slot, id }, Votes::DELIVERED)).into_iter().collect());
+            return Ok(found.get_id().map(|id| (MessageRef { slot, id }, Votes::DELIVERED)).into_iter().collect());
         }
-        Ok(entries
-            .filter(|entry| !entry.durable_votes.is_empty())
-            .map(|entry| (entry.reference, entry.durable_votes))
-            .chain(self.iter_abandoned(slot).filter(|&(reference, _)| self.table.find(reference).is_none()))
-            .collect())
+        let loaded = entries.filter(|entry| !entry.durable_votes.is_empty());
+        let mut abandoned = found.into_versions();
+        abandoned.retain(|(reference, _)| loaded.clone().all(|entry| entry.reference != *reference));
+        Ok(loaded.map(|entry| (entry.reference, entry.durable_votes)).chain(abandoned).collect())
     }
 
     pub(super) fn handle_vote_reply(&mut self, peer: MemberId, reply: VoteReply) {

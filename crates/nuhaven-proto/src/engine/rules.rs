@@ -179,7 +179,7 @@ impl Engine {
     fn has_other_version(&self, handle: Handle) -> bool {
         let slot = self.table[handle].slot();
         self.evidence.covers_slot(slot)
-            || self.iter_abandoned(slot).any(|(other, _)| other != self.table[handle].reference)
+            || self.count_abandoned(slot) > self.table[handle].is_recorded_as_abandoned.into()
             || self.table.get_versions(slot).iter().filter(|&&other| other != handle).any(|&other| {
                 let other = &self.table[other];
                 other.header.is_some() || other.is_decided || !other.votes.is_empty()

@@ -46,7 +46,7 @@ impl Engine {
 
     fn try_drop_entry(&mut self, handle: Handle) -> bool {
         let reference = self.table[handle].reference;
-        let is_recorded = self.try_record_abandoned(reference, self.table[handle].durable_votes);
+        let is_recorded = self.try_record_abandoned(handle);
         let entry = &self.table[handle];
         let age = self.now - entry.created_at;
         if age < EVICTABLE_LIFETIME || entry.is_decided || self.catch_up.is_target(reference.slot) {

@@ -65,6 +65,7 @@ pub struct Entry {
     pub is_unsynced: bool,
     /// Its key has equivocated, so honest members may have voted for it although no header is held.
     pub is_contested: bool,
+    pub is_recorded_as_abandoned: bool,
     pub is_decided: bool,
     /// The slot is delivered, as this version if `is_delivered`.
     pub is_closed: bool,

@@ -10,16 +10,21 @@ use nuhaven_proto::types::MessageId;
 
 use super::Flusher;
 use crate::block::{FRAME_SIZE, write_block};
+use crate::checkpoint::{write_resident, write_streamed};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
+use crate::open_versions::OpenVersions;
 use crate::record::{
     CHECKSUMS_SIZE, Location, LogRecord, StoredDelivery, StoredEntry, compute_checksums, encode_metadata,
     get_encoded_size,
 };
+use crate::state::Checkpoint;
 use crate::writer::Operation;
 use crate::{FileId, StoreError};
 
 /// A block exceeds this size by at most one record. It bounds the time for which a commit locks the state.
 const MAX_BLOCK_SIZE: u64 = 16 << 20;
+/// A segment closes after this multiple of `max_resident_ready_votes` changes, so that its checkpoint pages them.
+const PAGEABLE_CHANGE_FACTOR: u64 = 3;
 /// Approximate size of both copies of a record that names one message.
 pub const RECORD_SIZE: u64 = 120;
 
@@ -69,12 +74,12 @@ impl Flusher {
                 Operation::Message(_, message) => message.bytes().len() as u64,
                 Operation::Relocation(_, location) => location.get_size(true),
                 Operation::Delivery(delivery, _) if min_offset > 0 => {
-                    let copied = state
-                        .log
-                        .open_versions
-                        .get_location(delivery.reference)
-                        .filter(|location| location.offset < min_offset);
-                    copied.map_or(0, |location| location.get_size(true))
+                    let Checkpoint { open_versions, frontier, .. } = &state.log;
+                    let may_be_copied = match open_versions.resident.get_location(delivery.reference) {
+                        Some(location) => location.offset < min_offset,
+                        None => open_versions.is_paged(frontier, delivery.reference.slot),
+                    };
+                    if may_be_copied { delivery.location.get_size(true) } else { 0 }
                 }
                 Operation::Record(LogRecord::Permanent(record)) => 2 * record.size(),
                 _ => 0,
@@ -145,8 +150,8 @@ impl Flusher {
             self.shared.file_system.sync_directory()?;
             state.with_upgraded(|state| state.log.archive_size += size);
         }
-        let checkpoint_size =
-            self.write_block(FileId::Segment(segment.end_offset()), 0, encode_metadata(&state.log), Vec::new())?;
+        let (checkpoint_size, new_versions) =
+            self.write_checkpoint(FileId::Segment(segment.end_offset()), &state.log)?;
         self.shared.file_system.sync_directory()?;
         let run = (segment.entry_count > 0).then(|| {
             self.write_table(&segment, &state.active_index.iter_entries().collect::<Vec<_>>())?;
@@ -156,14 +161,35 @@ impl Flusher {
         state.with_upgraded(|state| {
             std::sync::Arc::make_mut(&mut state.runs).extend(run);
             state.close_segment(checkpoint_size);
+            state.log.open_versions.pageable_change_count = 0;
+            if let Some(versions) = new_versions {
+                state.log.open_versions = versions;
+            }
         });
         Ok(())
+    }
+
+    /// Returns the size of the checkpoint, and the open versions if their pages have changed.
+    fn write_checkpoint(&self, file: FileId, log: &Checkpoint) -> Result<(u64, Option<OpenVersions>), StoreError> {
+        let (file_system, salt, versions) = (&*self.shared.file_system, self.shared.salt, &log.open_versions);
+        let is_paging = versions.estimate_ready_count() > self.config.max_resident_ready_votes;
+        let (size, new_versions) = if is_paging || !versions.pages.is_empty() {
+            write_streamed(file_system, file, salt, log, is_paging).map(|(size, versions)| (size, Some(versions)))?
+        } else {
+            (write_resident(file_system, file, salt, log)?, None)
+        };
+        self.count_written_bytes(size);
+        Ok((size, new_versions))
     }
 
     /// Returns the bytes and entries that the active segment can still take, or `None` if it is full.
     fn get_free_space(&self) -> Option<(u64, u64)> {
         let state = self.shared.state.read();
         let segment = state.active_segment();
+        if state.log.open_versions.pageable_change_count > PAGEABLE_CHANGE_FACTOR * self.config.max_resident_ready_votes
+        {
+            return None;
+        }
         let used_size = segment.size - state.checkpoint_size + segment.entry_count * INDEX_BYTES_PER_ENTRY;
         // Checkpoints are at most half of the log, however small the configured size.
         let free_size = self.config.segment_size.max(state.checkpoint_size).saturating_sub(used_size);
@@ -194,10 +220,8 @@ impl Flusher {
                 if let Some(offset) = block.offsets.get(&delivery.reference.id) {
                     delivery.location.offset = *offset;
                 } else {
-                    let state = self.shared.state.read();
-                    let location = state.log.open_versions.get_location(delivery.reference);
-                    let min_offset = self.get_min_delivery_offset(state.active_segment().offset);
-                    drop(state);
+                    let location = self.shared.find_open_location(delivery.reference);
+                    let min_offset = self.get_min_delivery_offset(self.shared.state.read().active_segment().offset);
                     delivery.location.offset = location.map_or(u64::MAX, |location| location.offset);
                     if location.is_none_or(|location| location.offset < min_offset) {
                         self.copy_message(block, &mut delivery.location);

@@ -138,7 +138,7 @@ impl Flusher {
         if now >= last_time + CACHE_EVICTION_INTERVAL {
             let mut state = self.shared.state.write();
             state.cache.evict_before(end_offset);
-            state.log.open_versions.shrink_capacity();
+            state.log.open_versions.resident.shrink_capacity();
             self.last_eviction = (now, state.active_segment().end_offset());
         }
     }

@@ -17,8 +17,8 @@ use crate::{FileId, StoreError};
 /// The active segment is closed when its first delivery has reached this fraction of `max_age`.
 const SEGMENTS_PER_MAX_AGE: u64 = 8;
 
-/// Bounds the memory for copying a segment's open messages.
-const MAX_RELOCATION_COUNT: usize = 16_384;
+/// Open messages are copied in batches of this size, plus those of one sender.
+const RELOCATION_BATCH_SIZE: usize = 16_384;
 
 /// Open messages count as exempt for one to two times this long after their delivery.
 const OPEN_PEAK_INTERVAL: Duration = Duration::from_secs(3);
@@ -136,16 +136,16 @@ impl Flusher {
         let block_size = self.plan_block(operations).size;
         let state = self.shared.state.read();
         let unarchived_size = 2 * state.unarchived.iter().map(PermanentRecord::size).sum::<u64>();
-        let version_bytes = state.log.open_versions.slot_count() * RECORD_SIZE;
+        let open = state.log.open_versions.get_totals();
+        let version_bytes = open.slot_count * RECORD_SIZE;
         let index_size = state.active_segment().entry_count * INDEX_BYTES_PER_ENTRY + 3 * PAGE_SIZE;
         let closing_size = state.checkpoint_size + version_bytes + unarchived_size + index_size;
         // Before a file is deleted, its open messages are copied, which can close a segment too.
-        let relocation_size =
-            state.log.open_versions.message_bytes().min(2 * self.config.segment_size.max(state.log.segments[0].size));
+        let relocation_size = open.message_bytes.min(2 * self.config.segment_size.max(state.log.segments[0].size));
         let reserved_size = 2 * (block_size + closing_size) + relocation_size + self.get_max_run_size();
         // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
         let body_size = self.config.segment_size.max(state.checkpoint_size);
-        let exempt_segment_count = (state.log.open_versions.message_bytes() + version_bytes) / body_size + 1;
+        let exempt_segment_count = (open.message_bytes + version_bytes) / body_size + 1;
         let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
         let min_limit = self.open_peak.update_maximum(min_limit);
         state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
@@ -176,18 +176,19 @@ impl Flusher {
             return Ok(false);
         }
         drop(state);
-        loop {
-            let mut relocations: VecDeque<_> = (self.shared.state.read().log.open_versions.messages())
-                .filter(|(_, location)| location.offset < segment.end_offset())
-                .take(MAX_RELOCATION_COUNT)
-                .map(|(reference, location)| Operation::Relocation(reference, location))
-                .collect();
-            if relocations.is_empty() {
-                break;
-            }
-            while !relocations.is_empty() {
+        let (shared, mut relocations) = (self.shared.clone(), VecDeque::new());
+        for versions in shared.iter_open_senders() {
+            relocations.extend(
+                (versions?.messages())
+                    .filter(|(_, location)| location.offset < segment.end_offset())
+                    .map(|(reference, location)| Operation::Relocation(reference, location)),
+            );
+            while relocations.len() >= RELOCATION_BATCH_SIZE {
                 self.append_block(&mut relocations)?;
             }
+        }
+        while !relocations.is_empty() {
+            self.append_block(&mut relocations)?;
         }
         self.shared.state.write().log.segments.remove(0);
         self.shared.file_system.remove_file(segment.file())?;

@@ -17,14 +17,23 @@ use crate::support::*;
 const SENDER_COUNT: u16 = 3;
 const KEY_COUNT: u64 = 12;
 
-/// `NUHAVEN_STORE_SEED_COUNT` selects a longer run.
 #[test]
 fn crashes_keep_a_prefix_with_every_durable_batch() {
+    run_schedules(Config::new(0).max_resident_ready_votes);
+}
+
+#[test]
+fn crashes_keep_paged_votes_and_their_messages() {
+    run_schedules(1);
+}
+
+/// `NUHAVEN_STORE_SEED_COUNT` selects a longer run.
+fn run_schedules(max_resident_ready_votes: u64) {
     let seed_count = std::env::var("NUHAVEN_STORE_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
     let mut coverage = Coverage::default();
     for seed in 0..seed_count {
         println!("seed {seed}");
-        run_schedule(seed, &mut coverage);
+        run_schedule(seed, max_resident_ready_votes, &mut coverage);
     }
     let Coverage { lost_suffix_count, failed_flush_count, pruned_log_count } = coverage;
     assert!(lost_suffix_count > 0 && failed_flush_count > 0 && pruned_log_count > 0);
@@ -54,7 +63,7 @@ struct Coverage {
     pruned_log_count: usize,
 }
 
-fn run_schedule(seed: u64, coverage: &mut Coverage) {
+fn run_schedule(seed: u64, max_resident_ready_votes: u64, coverage: &mut Coverage) {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let disk = MemoryFileSystem::default();
     let config = Config {
@@ -62,6 +71,7 @@ fn run_schedule(seed: u64, coverage: &mut Coverage) {
         segment_size: *[MIN_SEGMENT_SIZE, 20_000].choose(rng).unwrap(),
         max_age: Duration::from_mins(*[10, 100_000].choose(rng).unwrap()),
         scrub_bytes_per_second: 10_000,
+        max_resident_ready_votes,
         nonce: 0,
     };
     let (mut durable, mut pending, mut now) = (Model::default(), Vec::<Event>::new(), Default::default());
