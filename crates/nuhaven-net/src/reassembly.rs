@@ -7,16 +7,16 @@ use nuhaven_proto::types::{Class, MAX_PACKET_SIZE};
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::queue::{IDLE_CAPACITY, get_max_age};
+use crate::queue::{IDLE_CAPACITY, get_max_age, shrink_capacity};
 use crate::wire::Frame;
 
 /// A session may use what is left of `MAX_TOTAL_BYTES`, clamped to this range.
 const MIN_SESSION_BYTES: usize = 2 * get_cost(MAX_PACKET_SIZE);
 const MAX_SESSION_BYTES: usize = 4 << 20;
-const MAX_TOTAL_BYTES: usize = 32 << 20;
+const MAX_TOTAL_BYTES: usize = 12 << 20;
 const MAX_PARTIAL_COUNT: usize = 256;
 /// Above this total, the endpoint clears the sessions with the lowest [`Reassembly::get_fill_rate`].
-pub const EVICTION_THRESHOLD_BYTES: usize = 48 << 20;
+pub const EVICTION_THRESHOLD_BYTES: usize = 16 << 20;
 /// Added to the age of a buffer, so that a new one with few bytes has a low fill rate.
 const AGE_OFFSET: Duration = Duration::from_millis(50);
 
@@ -138,9 +138,7 @@ impl Reassembly {
         self.byte_count -= size;
         self.received_bytes -= partial.buffer.len();
         context.memory.reassembly -= size;
-        if self.partials.is_empty() {
-            self.partials.shrink_to(IDLE_CAPACITY);
-        }
+        shrink_capacity(&mut self.partials, IDLE_CAPACITY);
         partial
     }
 }

@@ -245,7 +245,7 @@ fn incomplete_packets_of_600_peers_are_bounded_and_displace_no_complete_one() {
     network.endpoints.retain(|index, _| *index < 2);
     network.run_for(ROUND_TRIP_MILLIS);
     let buffered_bytes = network.get_counters(0).buffered_bytes;
-    assert!((32 << 20..=48 << 20).contains(&buffered_bytes), "buffered_bytes is {buffered_bytes}");
+    assert!((12 << 20..=16 << 20).contains(&buffered_bytes), "buffered_bytes is {buffered_bytes}");
     network.run_for(3 * ROUND_TRIP_MILLIS);
     assert!(network.delivered.contains(&expected));
 }

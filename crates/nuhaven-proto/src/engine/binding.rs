@@ -20,7 +20,7 @@ use crate::wire::{self, GROUP_SIZE, GroupHash, Name, Nonce, Packet, VoteFrame};
 
 const MAX_UNBOUND_GROUPS_PER_VOTER: usize = 256;
 /// Bounds the index from unknown names to groups, which may hold keys of groups that no longer exist.
-const MAX_BLOCKED_KEYS: usize = 262_144;
+const MAX_BLOCKED_KEYS: usize = 131_072;
 const MAX_MISMATCHED_KEYS: usize = 4096;
 /// Combinations of known versions to try on a mismatch.
 const MAX_ALTERNATIVE_COUNT: usize = 8;

@@ -34,8 +34,10 @@ const HEAVY_SHARE: f64 = 0.5;
 /// Every incarnation is remembered forever, so its rate falls with the square of a sender's count divided by this.
 const INCARNATION_COUNT_SCALE: f64 = 64.0;
 /// While the entries of admitted messages take more memory than this, each window is [`WINDOW_SECONDS`] of the quota.
-const MAX_PENDING_MEMORY: f64 = (48 << 20) as f64;
+const MAX_PENDING_MEMORY: f64 = (16 << 20) as f64;
 const WINDOW_SECONDS: f64 = 1.5;
+/// That window holds fewer messages if their entries are larger than this, which is one with six links.
+const WINDOW_ENTRY_SIZE: f64 = 1536.0;
 /// Above [`MAX_PENDING_MEMORY`], a sender's limit of admitted messages that open an incarnation.
 const MAX_PENDING_INCARNATIONS: f64 = 2.0;
 
@@ -52,6 +54,7 @@ type Pair = [f64; 2];
 struct Account {
     delivered: [Bucket; 2],
     pending: Pair,
+    pending_memory: f64,
     pending_incarnation_count: f64,
     /// Admissions, decaying with a time constant of one second.
     demand: Pair,
@@ -160,7 +163,12 @@ impl Admission {
             0 => [0.0; 2],
             count => [account.pending[0].max(count.into()), account.pending[1]],
         };
-        let is_above_reduced_window = pending[0] >= quota[0].per_second * WINDOW_SECONDS
+        let entry_count = if standing.predecessor_count == 0 {
+            0.0
+        } else {
+            pending[0].max(account.pending_memory / WINDOW_ENTRY_SIZE)
+        };
+        let is_above_reduced_window = entry_count >= quota[0].per_second * WINDOW_SECONDS
             || (header.slot().index() == 0 && account.pending_incarnation_count >= MAX_PENDING_INCARNATIONS);
         if self.pending_memory > MAX_PENDING_MEMORY && is_above_reduced_window && !standing.is_popular {
             return false;
@@ -257,10 +265,13 @@ impl Admission {
     }
 
     fn add_pending(&mut self, header: &Header, sign: f64) {
-        let Account { pending, pending_incarnation_count, .. } = &mut self.accounts[header.slot().sender.index()];
+        let Account { pending, pending_memory, pending_incarnation_count, .. } =
+            &mut self.accounts[header.slot().sender.index()];
         *pending_incarnation_count += sign * f64::from(header.slot().index() == 0);
         self.pending_bytes += sign * header.message_size() as f64;
-        self.pending_memory += sign * (ENTRY_OVERHEAD + header.bytes().len()) as f64;
+        let entry_size = (ENTRY_OVERHEAD + header.bytes().len()) as f64;
+        *pending_memory += sign * entry_size;
+        self.pending_memory += sign * entry_size;
         pending.iter_mut().zip(get_cost(header)).for_each(|(pending, cost)| *pending += sign * cost);
     }
 
@@ -326,7 +337,7 @@ fn compute_fair_level(mut senders: Vec<(f64, f64)>, mut budget: f64) -> f64 {
 mod tests {
     use super::*;
     use crate::keys::NodeKey;
-    use crate::message::Draft;
+    use crate::message::{Content, Draft};
     use crate::roster::{Budget, Member, SignedRoster};
     use crate::types::{MessageRef, Slot};
 
@@ -335,14 +346,16 @@ mod tests {
         let key = NodeKey::from_seed([1; 32]);
         let member = Member::new("first".to_owned(), key.public_keys(), vec!["127.0.0.1:1".to_owned()], Quota::DEFAULT);
         let roster = SignedRoster::create_single_authority([0; 32], vec![member], Budget::DEFAULT).unwrap();
-        let sign_header = |sender, index: u32| {
+        let sign_header = |sender, index: u32, link_count| {
             let slot = Slot { sender: MemberId(sender), seq: Seq::new(1, 1, index) };
             let prev =
                 index.checked_sub(1).map(|index| MessageRef { slot: slot.with_index(index), ..MessageRef::default() });
-            Draft { slot, prev, ..Draft::default() }.sign(&key).unwrap().header().clone()
+            let content = Content { links: vec![MessageRef::default(); link_count], ..Content::default() };
+            Draft { slot, prev, content, ..Draft::default() }.sign(&key).unwrap().header().clone()
         };
-        let count_admitted = |other_count, index| {
-            let (mut admission, header, other) = (Admission::new(), sign_header(0, index), sign_header(1, 1));
+        let count_admitted = |(other_count, index, link_count)| {
+            let (mut admission, header, other) =
+                (Admission::new(), sign_header(0, index, link_count), sign_header(1, 1, 0));
             admission.grow(2);
             (0..other_count).for_each(|_| admission.reserve(&other));
             let standing =
@@ -350,7 +363,7 @@ mod tests {
             let times = (0..300).map(Duration::from_secs);
             times.filter(|&now| admission.try_admit(now, roster.roster(), &header, standing, false)).count()
         };
-        assert_eq!([count_admitted(0, 1), count_admitted(50_000, 1), count_admitted(50_000, 0)], [256, 15, 2]);
+        assert_eq!([(0, 1, 0), (50_000, 1, 0), (50_000, 1, 64), (50_000, 0, 0)].map(count_admitted), [256, 15, 6, 2]);
     }
 
     #[test]

@@ -14,11 +14,13 @@ use crate::storage::{Origin, Record};
 use crate::types::{MemberId, MessageRef, Slot};
 use crate::wire::Target;
 
-pub const MAX_CACHE_BYTES: usize = 48 << 20;
+pub const MAX_CACHE_BYTES: usize = 32 << 20;
 /// Approximate memory of an entry without its header and payload.
 pub const ENTRY_OVERHEAD: usize = 1024;
 /// Closed entries stay so that the names in late vote frames still resolve.
 const CLOSED_ENTRY_LIFETIME: Duration = Duration::from_secs(4);
+/// A closed entry counts once for each started multiple of this header size.
+const CLOSED_HEADER_SIZE: usize = 512;
 const MAX_CLOSED_ENTRIES: usize = 32_768;
 /// A node in bulk mode ignores vote frames, and needs closed entries only to check recent links without the log.
 const MAX_BULK_CLOSED_ENTRIES: usize = 4096;
@@ -28,7 +30,9 @@ pub struct Cache {
     evictable: BTreeSet<(MemberId, Slot, Handle)>,
     bytes_by_owner: Vec<usize>,
     pub total_bytes: usize,
-    closed: VecDeque<(Duration, Handle)>,
+    /// Each with its expiry time and its part of `closed_count`.
+    closed: VecDeque<(Duration, Handle, u32)>,
+    closed_count: usize,
 }
 
 impl Cache {
@@ -137,7 +141,14 @@ impl Engine {
     }
 
     pub(super) fn schedule_removal(&mut self, handle: Handle) {
-        self.cache.closed.push_back((self.now + CLOSED_ENTRY_LIFETIME + self.vote_interval() * 4, handle));
+        let header = self.table[handle].header.as_ref();
+        let count = header.map_or(1, |header| header.bytes().len().div_ceil(CLOSED_HEADER_SIZE));
+        self.cache.closed.push_back((
+            self.now + CLOSED_ENTRY_LIFETIME + self.vote_interval() * 4,
+            handle,
+            count as u32,
+        ));
+        self.cache.closed_count += count;
     }
 
     pub(super) fn remove_entry(&mut self, handle: Handle) {
@@ -149,10 +160,11 @@ impl Engine {
 
     pub(super) fn expire_closed_entries(&mut self) {
         let max_count = if self.catch_up.is_far_behind { MAX_BULK_CLOSED_ENTRIES } else { MAX_CLOSED_ENTRIES };
-        while let Some(&(expires_at, handle)) = self.cache.closed.front()
-            && (expires_at <= self.now || self.cache.closed.len() > max_count)
+        while let Some(&(expires_at, handle, count)) = self.cache.closed.front()
+            && (expires_at <= self.now || self.cache.closed_count > max_count)
         {
             self.cache.closed.pop_front();
+            self.cache.closed_count -= count as usize;
             if self.table.contains(handle) {
                 self.remove_entry(handle);
             }
@@ -180,6 +192,29 @@ impl Engine {
                 self.counters.evicted_messages += 1;
                 loads.push(get_load(&self.cache, owner));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::test_support::{create_key, create_reference, start_engine};
+    use super::*;
+    use crate::message::{Content, Draft};
+
+    #[test]
+    fn fewer_closed_entries_stay_if_their_headers_are_large() {
+        for (link_count, expected_count) in [(3, 10_000), (64, MAX_CLOSED_ENTRIES / 6)] {
+            let mut engine = start_engine(4, Default::default(), Default::default());
+            let content = Content { links: vec![MessageRef::default(); link_count], ..Content::default() };
+            let message = Draft { content, ..Draft::default() }.sign(&create_key(1)).unwrap();
+            for index in 0..10_000 {
+                let handle = engine.find_or_insert(create_reference(1, 1, index), MemberId(1)).unwrap();
+                engine.table[handle].header = Some(message.header().clone());
+                engine.schedule_removal(handle);
+            }
+            engine.expire_closed_entries();
+            assert_eq!(engine.table.len(), expected_count);
         }
     }
 }

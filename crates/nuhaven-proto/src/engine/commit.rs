@@ -11,7 +11,7 @@ use crate::types::Votes;
 
 const MAX_BATCHES_IN_FLIGHT: usize = 128;
 /// Received messages that wait for the disk. The outbox limit bounds this node's own.
-const MAX_UNSYNCED_BYTES: usize = 48 << 20;
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 /// A batch of this size is committed at once. Waiting would save few fsyncs, and hold more memory.
 const FULL_BATCH_BYTES: usize = 1 << 20;
 
@@ -105,7 +105,7 @@ impl Commits {
 
     /// True while writes that can be postponed must wait, so that they do not cause [`Self::is_backlogged`].
     pub fn is_congested(&self) -> bool {
-        self.is_backlogged() || self.unsynced_bytes > MAX_UNSYNCED_BYTES / 3
+        self.is_backlogged() || self.unsynced_bytes > MAX_UNSYNCED_BYTES / 2
     }
 
     /// Records that `message` was appended to the open batch.
@@ -185,11 +185,11 @@ mod tests {
     use crate::types::{Seq, Slot};
 
     #[test]
-    fn input_stops_when_48_mib_wait_for_the_disk() {
+    fn input_stops_when_32_mib_wait_for_the_disk() {
         let content = Content { payload: vec![0; 64 << 10].into(), ..Content::default() };
         let draft = Draft { slot: Slot { seq: Seq::new(1, 1, 0), ..Slot::default() }, content, ..Draft::default() };
         let (message, mut commits) = (draft.sign(&NodeKey::from_seed([1; 32])).unwrap(), Commits::default());
-        for expected in [(false, false), (true, false), (true, false), (true, true)] {
+        for expected in [(false, false), (true, false), (true, true)] {
             (0..200).for_each(|_| commits.record_message(&message));
             assert_eq!((commits.is_congested(), commits.is_backlogged()), expected);
         }

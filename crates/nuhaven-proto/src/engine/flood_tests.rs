@@ -38,6 +38,15 @@ fn only_three_undelivered_forks_are_admitted_unless_they_are_popular() {
 }
 
 #[test]
+fn claims_of_a_coalition_fill_one_pool_and_leave_each_member_16_pulls() {
+    let mut engine = start_engine(101, Default::default(), Default::default());
+    for (member, index) in (1..=100).flat_map(|member| (0..300).map(move |index| (member, index))) {
+        engine.record_claim(MemberId(member), Target::Slot(create_reference(member, 1, index).slot), Duration::ZERO);
+    }
+    assert_eq!(engine.pulls.by_target.len(), 64 * 256 + 36 * 16);
+}
+
+#[test]
 fn contended_network_counts_predecessors_that_took_other_stripes() {
     // The default quota is 10 messages/s, and a tenth of a second of the default budget is 1,200 messages.
     for (other_count, index, expected) in [(0, 200, true), (1300, 42, true), (1300, 43, false)] {

@@ -6,7 +6,7 @@
 //! | Votes on the wire | `announce`, `reannounce`, `binding`, `query`, `query_queue`, `stall` |
 //! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `retry`, `serve` |
 //! | Own messages | `publish`, `outbox`, `send_window` |
-//! | Durability and catch-up | `commit`, `recovery`, `sync`, `compare`, `catch_up`, `fetch`, `liveness` |
+//! | Durability and catch-up | `commit`, `recovery`, `sync`, `claims`, `compare`, `catch_up`, `fetch`, `liveness` |
 //! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `deferred`, `overload`, `peers`, `rate` |
 //! | Rosters | `membership`, `revocation` |
 
@@ -20,6 +20,7 @@ mod catch_up;
 mod cells;
 mod checks;
 mod chunked_vec;
+mod claims;
 mod commit;
 mod compare;
 mod cpu_load;

@@ -29,6 +29,9 @@ const RARE_PAYLOAD_DELAY: Duration = Duration::from_millis(200);
 const POPULAR_PAYLOAD_DELAY: Duration = Duration::from_millis(70);
 const MAX_RELAY_QUEUE_DELAY: Duration = Duration::from_millis(250);
 const MAX_CLAIMED_PULLS_PER_PEER: u16 = 256;
+/// Above this total of pulls, a peer has only [`RESERVED_CLAIMED_PULLS`].
+const MAX_POOLED_PULLS: usize = 16_384;
+const RESERVED_CLAIMED_PULLS: u16 = 16;
 /// A member whose claims lead to no header more often than this cannot start pulls.
 const FAILED_CLAIM_RATE: Rate = Rate::new(4.0, 32.0);
 const CLAIMANT_WORDS: usize = 10;
@@ -114,9 +117,10 @@ fn reschedule(schedule: &mut Schedule, target: Target, pull: &mut Pull, due_at: 
 }
 
 /// Returns whether a claim of `peer` may start another pull. After several recent failures its open pulls count as failed.
-fn may_start_pull(peer: &mut Peer, now: Duration) -> bool {
+fn may_start_pull(peer: &mut Peer, now: Duration, pull_count: usize) -> bool {
+    let max_count = if pull_count < MAX_POOLED_PULLS { MAX_CLAIMED_PULLS_PER_PEER } else { RESERVED_CLAIMED_PULLS };
     let failed_count = peer.failed_claims.drain(now, FAILED_CLAIM_RATE.per_second);
-    peer.claimed_pull_count < MAX_CLAIMED_PULLS_PER_PEER
+    peer.claimed_pull_count < max_count
         && (failed_count < FAILED_CLAIM_RATE.per_second
             || failed_count + f64::from(peer.claimed_pull_count) < FAILED_CLAIM_RATE.burst)
 }
@@ -205,9 +209,10 @@ impl Engine {
 
     /// Records that `peer` claims to hold `target`, and returns the number of claimants, or 0 if the claim is ignored.
     pub(super) fn record_claim(&mut self, peer: MemberId, target: Target, delay: Duration) -> u16 {
+        let pull_count = self.pulls.by_target.len();
         let pull = match self.pulls.by_target.get_mut(&target) {
             Some(pull) => pull,
-            None if !may_start_pull(&mut self.peers[peer], self.now) => return 0,
+            None if !may_start_pull(&mut self.peers[peer], self.now, pull_count) => return 0,
             None => {
                 self.peers[peer].claimed_pull_count += 1;
                 let pull = self.pulls.ensure_due(target, self.now + delay);

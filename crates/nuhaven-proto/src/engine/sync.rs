@@ -13,6 +13,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
+use super::claims::Claims;
 use super::compare::list_claims;
 use super::peers::RESPONSE_TIMEOUT;
 use super::rate::Timer;
@@ -49,8 +50,8 @@ struct Round {
     responders: BTreeSet<MemberId>,
     truncated_count: usize,
     /// Claimed last delivered and last pruned indexes by incarnation.
-    claims: BTreeMap<Slot, Vec<u32>>,
-    floors: BTreeMap<Slot, Vec<(u32, Option<MessageId>)>>,
+    claims: Claims<u32>,
+    floors: Claims<(u32, Option<MessageId>)>,
     has_new_answers: bool,
     /// Only the members in `queried_at` count.
     is_committee: bool,
@@ -132,8 +133,8 @@ impl Engine {
             queried_at: BTreeMap::new(),
             responders: self.sample.contains(self.member_id).then_some(self.member_id).into_iter().collect(),
             truncated_count: 0,
-            claims: BTreeMap::new(),
-            floors: BTreeMap::new(),
+            claims: Claims::default(),
+            floors: Claims::default(),
             has_new_answers: true,
             is_committee: false,
             is_complete: false,
@@ -194,7 +195,7 @@ impl Engine {
     fn evaluate_round(&mut self, round: &mut Round) {
         let feedback_threshold = usize::from(self.thresholds().feedback_threshold);
         let support_count = if round.is_committee { COMMITTEE_SIZE / 2 } else { feedback_threshold };
-        for (chain, indexes) in &mut round.claims {
+        for (chain, indexes) in round.claims.iter_mut() {
             if let Some(index) = select_supported(indexes, support_count) {
                 self.raise_target(chain.with_index(index));
             }
@@ -204,7 +205,7 @@ impl Engine {
             round.is_complete |= round.responders.len() > support_count;
             return;
         }
-        for (chain, floors) in &mut round.floors {
+        for (chain, floors) in round.floors.iter_mut() {
             if let Some((index, _)) = select_supported(floors, feedback_threshold) {
                 floors.sort_unstable();
                 let mut agreed = floors.chunk_by(|a, b| a == b).filter(|same| same.len() >= feedback_threshold);
@@ -269,10 +270,10 @@ impl Engine {
             reply.floors.sort_unstable();
             reply.floors.dedup_by_key(|(slot, _)| slot.chain());
             for slot in claims {
-                round.claims.entry(slot.chain()).or_default().push(slot.index());
+                round.claims.push(slot.chain(), slot.index());
             }
             for (slot, id) in reply.floors {
-                round.floors.entry(slot.chain()).or_default().push((slot.index(), id));
+                round.floors.push(slot.chain(), (slot.index(), id));
             }
             if let Some(&queried_at) = round.queried_at.get(&peer) {
                 self.record_reply_time(self.now - queried_at);
