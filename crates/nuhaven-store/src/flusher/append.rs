@@ -182,12 +182,15 @@ impl Flusher {
         Ok((size, new_versions))
     }
 
+    pub(super) fn get_max_pageable_changes(&self) -> u64 {
+        PAGEABLE_CHANGE_FACTOR * self.config.max_resident_ready_votes + 1
+    }
+
     /// Returns the bytes and entries that the active segment can still take, or `None` if it is full.
     fn get_free_space(&self) -> Option<(u64, u64)> {
         let state = self.shared.state.read();
         let segment = state.active_segment();
-        if state.log.open_versions.pageable_change_count > PAGEABLE_CHANGE_FACTOR * self.config.max_resident_ready_votes
-        {
+        if state.log.open_versions.pageable_change_count >= self.get_max_pageable_changes() {
             return None;
         }
         let used_size = segment.size - state.checkpoint_size + segment.entry_count * INDEX_BYTES_PER_ENTRY;

@@ -146,7 +146,10 @@ impl Flusher {
         // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
         let body_size = self.config.segment_size.max(state.checkpoint_size);
         let exempt_segment_count = (open.message_bytes + version_bytes) / body_size + 1;
-        let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
+        // Copying paged versions closes segments before they are full.
+        let checkpoint_count = exempt_segment_count.max(open.slot_count / self.get_max_pageable_changes());
+        let min_limit =
+            2 * (exempt_segment_count * body_size + checkpoint_count * state.checkpoint_size) + state.log.archive_size;
         let min_limit = self.open_peak.update_maximum(min_limit);
         state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
     }
