@@ -13,6 +13,7 @@ use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
 use super::cpu_meter::CpuMeter;
+use super::huge_pages::HugePageSwitch;
 use super::waiters::{PublishOutcome, Waiters};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
 use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
@@ -32,6 +33,7 @@ pub struct EventLoop {
     output: Output,
     waiters: Waiters,
     read_interval: ReadInterval,
+    huge_pages: HugePageSwitch,
     next_heartbeat_refresh: Duration,
 }
 
@@ -63,6 +65,7 @@ impl EventLoop {
             output: Output::default(),
             waiters: Waiters::default(),
             read_interval: ReadInterval::default(),
+            huge_pages: HugePageSwitch::default(),
             next_heartbeat_refresh: Duration::ZERO,
         }
     }
@@ -203,6 +206,7 @@ impl EventLoop {
             _ => tracing::warn!(state = state.as_str(), "state changed"),
         }
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
+        self.huge_pages.record_backlog(self.protocol.engine().get_status().backlog_messages);
         let heartbeat = self.get_heartbeat();
         self.shared.heartbeat.send_replace(heartbeat);
     }

@@ -2,6 +2,7 @@
 
 mod cpu_meter;
 mod event_loop;
+mod huge_pages;
 mod waiters;
 mod wake_limiter;
 
