@@ -154,7 +154,7 @@ impl Flusher {
             self.write_checkpoint(FileId::Segment(segment.end_offset()), &state.log)?;
         self.shared.file_system.sync_directory()?;
         let run = (segment.entry_count > 0).then(|| {
-            self.write_table(&segment, &state.active_index.iter_entries().collect::<Vec<_>>())?;
+            self.write_table(&segment, state.active_index.iter_entries())?;
             self.write_run(&segment, &state.active_index)
         });
         let run = run.transpose()?;

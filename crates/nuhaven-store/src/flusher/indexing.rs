@@ -20,7 +20,11 @@ const ENTRIES_PER_MERGE_STEP: u64 = MERGE_STEP_ITEM_COUNT / 18;
 const FILTER_STEP_ENTRY_COUNT: u64 = 4096;
 
 impl Flusher {
-    pub(super) fn write_table(&self, segment: &Segment, entries: &[StoredEntry]) -> Result<(), StoreError> {
+    pub(super) fn write_table(
+        &self,
+        segment: &Segment,
+        entries: impl IntoIterator<Item = StoredEntry>,
+    ) -> Result<(), StoreError> {
         let size = table::write_table(&*self.shared.file_system, self.shared.get_table(segment), entries)?;
         self.count_written_bytes(size);
         Ok(())
@@ -175,7 +179,7 @@ impl Flusher {
         let mut new_runs = Vec::new();
         for segment in &segments {
             if damaged_files.contains(&FileId::Table(segment.offset)) {
-                self.write_table(segment, &self.shared.scan_entries(segment)?)?;
+                self.write_table(segment, self.shared.scan_entries(segment)?)?;
             }
             if !runs.iter().any(|run| run.positions.contains(&segment.first_position) && !is_damaged(run)) {
                 new_runs.push(self.write_run(segment, &self.shared.load_index(segment)?)?);

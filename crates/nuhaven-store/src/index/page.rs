@@ -59,6 +59,10 @@ impl PageWriter {
         self.page_count
     }
 
+    pub fn reserve_pages(&mut self, page_count: usize) {
+        self.buffer.reserve_exact(page_count * PAGE_SIZE as usize);
+    }
+
     pub fn push_page(&mut self, body: &[u8; BODY_SIZE]) {
         self.buffer.extend_from_slice(body);
         self.buffer.extend_from_slice(&self.target.compute_checksum(self.page_count, body).to_le_bytes());

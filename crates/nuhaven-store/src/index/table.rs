@@ -15,11 +15,18 @@ pub fn get_size(segment: &Segment) -> u64 {
 }
 
 /// Returns the size of the file.
-pub fn write_table(file_system: &dyn FileSystem, table: PageFile, entries: &[StoredEntry]) -> Result<u64, StoreError> {
+pub fn write_table(
+    file_system: &dyn FileSystem,
+    table: PageFile,
+    entries: impl IntoIterator<Item = StoredEntry>,
+) -> Result<u64, StoreError> {
     let mut writer = PageWriter::new(table, FileId::Temporary(0));
-    for page_entries in entries.chunks(ENTRIES_PER_PAGE as usize) {
+    let mut entries = entries.into_iter().peekable();
+    writer.reserve_pages(entries.size_hint().0.div_ceil(ENTRIES_PER_PAGE as usize));
+    while entries.peek().is_some() {
+        let page_entries: Vec<_> = entries.by_ref().take(ENTRIES_PER_PAGE as usize).collect();
         let mut body = [0; BODY_SIZE];
-        postcard::to_slice(page_entries, &mut body).expect("ENTRIES_PER_PAGE entries fit in a page");
+        postcard::to_slice(&page_entries, &mut body).expect("ENTRIES_PER_PAGE entries fit in a page");
         writer.push_page(&body);
     }
     writer.finish_file(file_system)
