@@ -82,6 +82,11 @@ impl Engine {
         self.get_uplink_vote_interval() + self.cpu_load.delay
     }
 
+    /// Returns the time that one of a message's three votes waits at its voter, for the next frame and for a slow disk.
+    pub(super) fn get_vote_delay(&self) -> Duration {
+        self.vote_interval() + self.commits.get_disk_delay()
+    }
+
     /// Returns the vote interval without the CPU delay.
     pub(super) fn get_uplink_vote_interval(&self) -> Duration {
         self.settings.vote_interval.unwrap_or_else(|| {

@@ -53,11 +53,8 @@ impl Engine {
             self.pulls.queue_delay.max(self.fetcher.get_queue_delay()) * 2
         } else if self.liveness.is_network_busy {
             // Pulls are on the path to a decision, so latency that a lack of CPU explains must not postpone them.
-            let expected = NOMINAL_FLIGHT_TIME
-                + NOMINAL_PULL_TIME
-                + self.vote_interval() * 3
-                + self.commits.get_disk_delay() * 3
-                + self.cpu_load.delay * 8;
+            let expected =
+                NOMINAL_FLIGHT_TIME + NOMINAL_PULL_TIME + self.get_vote_delay() * 3 + self.cpu_load.delay * 8;
             let excess = self.overload.decision_time.saturating_sub(expected);
             (excess / 2).min(MAX_OVERLOAD_DELAY)
         } else {

@@ -151,9 +151,6 @@ impl Engine {
     }
 
     fn get_delivery_timeout(&self) -> Duration {
-        BASE_DELIVERY_TIMEOUT
-            + self.vote_interval() * 6
-            + self.commits.get_disk_delay() * 6
-            + self.liveness.min_reply_time.unwrap_or_default() * 2
+        BASE_DELIVERY_TIMEOUT + self.get_vote_delay() * 6 + self.liveness.min_reply_time.unwrap_or_default() * 2
     }
 }

@@ -29,9 +29,7 @@ impl Engine {
     }
 
     fn get_check_interval(&self) -> Duration {
-        MIN_CHECK_INTERVAL.max(self.vote_interval() * 4)
-            + self.get_overload_delay().min(MAX_CHECK_DELAY)
-            + self.commits.get_disk_delay() * 2
+        MIN_CHECK_INTERVAL.max(self.get_vote_delay() * 4) + self.get_overload_delay().min(MAX_CHECK_DELAY)
     }
 
     pub(super) fn check_stalls(&mut self) {
