@@ -77,7 +77,7 @@ pub struct Delivery {
     /// An earlier delivery with the same sender and idempotency key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub duplicate_of: Option<String>,
-    /// Links to pruned history, whose ids this node could not verify.
+    /// Links whose ids this node could not verify: it has pruned them, or its disk needed more than a second.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified_links: Vec<String>,
     /// Standard base64. Absent with `payload=false`.

@@ -34,7 +34,7 @@ MUTATIONS = [
     ),
     Mutation("no feedback rule", "rules.rs", "counts[READY] >= thresholds.feedback_threshold", "false"),
     Mutation("no id binding", "binding.rs", "hashes.next() == Some(group.hash)", "hashes.next().is_some()"),
-    Mutation("no link id check", "rules.rs", "check.has_mismatch |= delivered_id.is_some();", ""),
+    Mutation("no link id check", "checks.rs", "check.has_mismatch |= delivered_id.is_some();", ""),
     Mutation("no wait for links", "rules.rs", ".find(|&slot| !self.frontier.contains(slot))", ".find(|_| false)"),
 ]
 

@@ -20,7 +20,7 @@ export function renderMessage(delivery) {
   const badges = [
     delivery.late && "late",
     delivery.duplicate_of && `duplicate of ${abbreviateId(delivery.duplicate_of)}`,
-    delivery.unverified_links && "cites pruned messages",
+    delivery.unverified_links && "has unverified links",
   ].flatMap((label) => (label ? [createElement("span", { className: "badge warning" }, label)] : []));
   const sender = createElement("bdi", { className: "sender" }, delivery.sender);
   const citations = delivery.links.length > 0 ? [`Cites ${delivery.links.map(abbreviateId).join(", ")}`] : [];

@@ -105,18 +105,17 @@ impl Engine {
         self.table[handle].link_check.is_prev_valid == Some(true)
     }
 
-    /// Compares the links whose slots are delivered with the delivered ids. Returns the result once it covers all links.
+    /// Compares the links whose slots are delivered with the delivered ids. Returns `None` while one waits for the disk.
     /// Call it before `prev` is ready, so that the messages of one chain wait for the disk in parallel.
     pub(super) fn check_links(&mut self, handle: Handle, header: &Header) -> Option<LinkCheck> {
         let has_timed_out = self.table[handle].is_decided
             && self.checks.get(&handle).is_some_and(|lookups| lookups.pass_count >= LINK_TIMEOUT_PASS_COUNT);
-        let (mut check, mut lookup_count, mut has_undelivered_link) = (self.table[handle].link_check, 0, false);
+        let (mut check, mut lookup_count) = (self.table[handle].link_check, 0);
         for (index, link) in header.links().enumerate() {
-            if check.checked_links >> index & 1 == 1 || lookup_count == MAX_PARALLEL_LINK_LOOKUPS {
-                continue;
+            if lookup_count == MAX_PARALLEL_LINK_LOOKUPS {
+                break;
             }
-            if !self.frontier.contains(link.slot) {
-                has_undelivered_link = true;
+            if check.checked_links >> index & 1 == 1 || !self.frontier.contains(link.slot) {
                 continue;
             }
             let result = if has_timed_out {
@@ -140,7 +139,7 @@ impl Engine {
         if lookup_count == 0 {
             self.checks.entry(handle).and_modify(|lookups| lookups.pass_count = 0);
         }
-        (lookup_count == 0 && !has_undelivered_link).then_some(check)
+        (lookup_count == 0).then_some(check)
     }
 
     /// Returns the first delivery with the sender and the idempotency key of `header`.

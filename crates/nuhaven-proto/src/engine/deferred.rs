@@ -17,7 +17,7 @@ const PULL_TIMEOUT: Duration = Duration::from_millis(400);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(300);
 /// For each purpose.
 const MAX_REQUESTS_PER_PEER: usize = 16;
-/// Above this total, a peer has one request for each purpose, with at most [`RESERVED_LOOKUP_COUNT`] lookups.
+/// Above this total, a peer has one request for each purpose, which holds at most [`RESERVED_LOOKUP_COUNT`] lookups or ids.
 const MAX_POOLED_REQUESTS: usize = 64;
 const RESERVED_LOOKUP_COUNT: usize = 32;
 
@@ -48,7 +48,7 @@ pub struct DeferredRequests {
 
 impl Engine {
     /// Answers `request` when `lookups` have finished, or without some of their results at a limit or a timeout.
-    pub(super) fn defer_request(&mut self, member: MemberId, request: Request, lookups: &[Lookup]) {
+    pub(super) fn defer_request(&mut self, member: MemberId, mut request: Request, lookups: &[Lookup]) {
         let (purpose, timeout) = match request {
             Request::Pull { .. } => (Purpose::Pull, PULL_TIMEOUT),
             _ => (Purpose::Query, QUERY_TIMEOUT),
@@ -58,7 +58,12 @@ impl Engine {
         let owner = LookupOwner { purpose, member, number: deferred.last_number };
         let unfinished_count = match deferred.by_owner.range(LookupOwner { number: 0, ..owner }..owner).count() {
             ..MAX_REQUESTS_PER_PEER if deferred.by_owner.len() < MAX_POOLED_REQUESTS => lookups.len(),
-            0 => lookups.len().min(RESERVED_LOOKUP_COUNT),
+            0 => {
+                if let Request::VoteQuery(_, loaded_slots) = &mut request {
+                    loaded_slots.clear();
+                }
+                lookups.len().min(RESERVED_LOOKUP_COUNT)
+            }
             _ => 0,
         };
         self.counters.refused_reads += (lookups.len() - unfinished_count) as u64;
