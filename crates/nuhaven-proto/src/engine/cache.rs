@@ -36,6 +36,11 @@ pub struct Cache {
 }
 
 impl Cache {
+    fn release_bytes(&mut self, owner: MemberId, size: u32) {
+        self.bytes_by_owner[owner.index()] -= size as usize;
+        self.total_bytes -= size as usize;
+    }
+
     pub fn grow(&mut self, member_count: usize) {
         self.bytes_by_owner.resize(member_count.max(self.bytes_by_owner.len()), 0);
     }
@@ -64,15 +69,22 @@ impl Engine {
 
     /// Makes the entry evictable and charges its present size to `owner`.
     pub(super) fn charge_entry(&mut self, handle: Handle, owner: MemberId) {
-        self.pin_entry(handle);
-        let entry = &mut self.table[handle];
+        let entry = &self.table[handle];
         let size = ENTRY_OVERHEAD
             + match &entry.body {
                 Body::Cached(message) => message.bytes().len(),
                 _ => entry.header.as_ref().map_or(0, |header| header.bytes().len()),
             };
-        entry.cache_charge = Some((owner, size as u32));
-        self.cache.evictable.insert((owner, entry.slot(), handle));
+        match entry.cache_charge {
+            Some((previous_owner, previous_size)) if previous_owner == owner => {
+                self.cache.release_bytes(owner, previous_size)
+            }
+            _ => {
+                self.pin_entry(handle);
+                self.cache.evictable.insert((owner, self.table[handle].slot(), handle));
+            }
+        }
+        self.table[handle].cache_charge = Some((owner, size as u32));
         self.cache.bytes_by_owner[owner.index()] += size;
         self.cache.total_bytes += size;
     }
@@ -82,8 +94,7 @@ impl Engine {
         let entry = &mut self.table[handle];
         if let Some((owner, size)) = entry.cache_charge.take() {
             self.cache.evictable.remove(&(owner, entry.slot(), handle));
-            self.cache.bytes_by_owner[owner.index()] -= size as usize;
-            self.cache.total_bytes -= size as usize;
+            self.cache.release_bytes(owner, size);
         }
     }
 

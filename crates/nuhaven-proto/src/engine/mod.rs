@@ -345,8 +345,10 @@ impl Engine {
 
     fn get_maintenance_time(&self) -> Duration {
         let is_idle = self.stall_checks.is_empty() && (self.lagging_since.is_none() || self.liveness.is_cut_off);
-        self.maintained_at
-            + if is_idle { liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL + self.cpu_load.delay / 2 }
+        // The end of a recovery takes two passes.
+        let is_fetching = self.is_recovering() && !self.is_first_round_open();
+        let cpu_delay = if is_fetching { Duration::ZERO } else { self.cpu_load.delay / 2 };
+        self.maintained_at + if is_idle { liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL + cpu_delay }
     }
 
     fn run_maintenance(&mut self) {
