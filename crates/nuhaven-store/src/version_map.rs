@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::{Add, Range, RangeInclusive};
 
-use indexmap::IndexMap;
+use indexmap::{IndexMap, map::Entry};
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::storage::Origin;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
@@ -17,7 +17,7 @@ const INDEXES_PER_BUCKET: u32 = 1024;
 /// Its iteration order depends only on the order of changes, not on the hasher.
 #[derive(Default)]
 pub struct VersionMap {
-    /// An empty bucket stays until [`Self::shrink_capacity`], because its sender usually needs it again.
+    /// No bucket is empty.
     buckets: IndexMap<BucketKey, Bucket, foldhash::fast::RandomState>,
     totals: Totals,
 }
@@ -169,7 +169,8 @@ impl VersionMap {
 
     /// Removes the message of a version, and `votes` from its votes.
     pub fn discard_message(&mut self, MessageRef { slot, id }: MessageRef, votes: Votes) {
-        let Some(bucket) = self.buckets.get_mut(&get_bucket_key(slot)) else { return };
+        let Entry::Occupied(mut entry) = self.buckets.entry(get_bucket_key(slot)) else { return };
+        let bucket = entry.get_mut();
         let indexes = find_versions(bucket, slot.seq, slot.seq);
         let Some(index) = indexes.clone().find(|&index| bucket[index].id == id) else { return };
         let version = &mut bucket[index];
@@ -179,23 +180,28 @@ impl VersionMap {
             bucket.remove(index);
             self.totals.slot_count -= u64::from(indexes.len() == 1);
         }
+        if bucket.is_empty() {
+            entry.swap_remove();
+        }
     }
 
     /// Removes the indexes `first_index..=last.index()` of one incarnation.
     pub fn close_slots(&mut self, first_index: u32, last: Slot) {
         for bucket_number in first_index / INDEXES_PER_BUCKET..=last.index() / INDEXES_PER_BUCKET {
-            let Some(bucket) = self.buckets.get_mut(&(last.sender, bucket_number)) else { continue };
-            let mut previous_seq = None;
+            let Entry::Occupied(mut entry) = self.buckets.entry((last.sender, bucket_number)) else { continue };
+            let (bucket, mut previous_seq) = (entry.get_mut(), None);
             for version in bucket.drain(find_versions(bucket, last.seq.with_index(first_index), last.seq)) {
                 self.totals.slot_count -= u64::from(previous_seq.replace(version.seq) != Some(version.seq));
                 self.totals.replace_location(version.get_location(), None);
+            }
+            if bucket.is_empty() {
+                entry.swap_remove();
             }
         }
     }
 
     /// Frees the memory that an earlier backlog needed.
     pub fn shrink_capacity(&mut self) {
-        self.buckets.retain(|_, bucket| !bucket.is_empty());
         self.buckets.shrink_to(4 * self.buckets.len());
         self.buckets.values_mut().for_each(|bucket| bucket.shrink_to(bucket.len() + get_spare_capacity(bucket)));
     }
