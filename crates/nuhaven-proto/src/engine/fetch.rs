@@ -270,6 +270,10 @@ impl Engine {
             let backoff = retry::get_refusal_backoff(max_exponent.min(fetch.attempt_count / 2));
             return fetch.attempt_count == 0 || self.now >= fetch.sent_at + backoff;
         }
+        // No timeout is shorter.
+        if self.now < fetch.sent_at + TIMEOUT_MARGIN {
+            return false;
+        }
         let source_round_trip_time = fetch.last_source.map(|source| self.peers[source].round_trip_time());
         let max_round_trip_time = (source_round_trip_time.unwrap_or_default() + MAX_HEDGE_ROUND_TRIP_EXCESS)
             .min(self.liveness.min_reply_time.unwrap_or_default() + MAX_ROUND_TRIP_SPREAD);
