@@ -14,7 +14,7 @@ the limits, not measured.
 
 Unchanged: evictable entries 48 MiB, closed entries 32,768, vote cells 34 MB, unbound groups about 25 MB, claimed pulls 256
 per peer (about 50 MB), a round's claims about 30 MB, 64 outstanding queries. Stall checks and query queues hold a few bytes
-per recent entry. See [the sum](#sum-of-all-limits).
+per recent entry. Several were [lowered later](#lower-limits).
 
 Evicting the oldest partial packet was rejected: one small fragment reserves 96 KiB, so 500 datagrams would flush every honest
 packet. To win by fill rate, an attacker must really send the bytes.
@@ -91,12 +91,37 @@ The CPU cost was not profiled. A bucket is an allocation, where the hash map hel
 | Store runs of a chain as ranges | Rejected. Feedback needs no vote for `prev`, so the adversary chooses how dense the votes are. For the same reason, a bucket's key omits the incarnation |
 | Truncated ids in memory | Rejected. A vote without a message has no record to read the id from once its segment is deleted, and each checkpoint needs all ids |
 | The engine keeps only counts | Rejected. It saves 25 MB, but the engine could not tell whether it has counted a version |
-| Write and read checkpoints as streams | Not built. It would remove the peaks of 180 MB per reader, and changes how torn blocks are detected |
-| Move abandoned versions from the checkpoint to an index on disk | The only one that makes the state small. It needs a new log format and a migration. Open |
+| Write and read checkpoints as streams | Built later, with the next row |
+| Move abandoned versions from the checkpoint to an index on disk | The only one that makes the state small. We expected it to need a new log format, but [it did not](#paging) |
 
 Two mistakes. Retention now copies open messages in parts of 16,384 until none is left. The first bucket code refused every update of a slot inside the frontier,
 so that loop never ended on a corrupted checkpoint; the store's damage test found it. Also, the format fixture pins the order of a checkpoint's versions, although no reader
 depends on it. They are written from the highest slot so that the fixture stays unchanged.
+
+### Paging
+
+Ids alone are 100 MB, so no layout in memory leaves room for the other limits. But every checkpoint already holds all open versions, in two copies. Above 65,536 ready votes the store now writes
+them sorted, and keeps one index entry with a checksum per 4 KB page. Later changes are an overlay in memory, and a segment closes when that has 196,609 of them. Peers' lookups go to the lookup thread.
+A padded varint marks a sorted checkpoint, so the format is unchanged: the example built at 59b7380 and the new one each opened the other's worst-case log.
+
+| `abandoned_memory`, MB | 59b7380, two runs | 70d3406, three runs | First start on a log of 59b7380, one run |
+|---|---|---|---|
+| Peak at start-up | 367 to 405 | 66 | 233 |
+| Peak with an unthrottled scrub | 497 to 510 | 72 | 237 |
+| Resident afterwards | 237 | 64 | 63 |
+| Peak of the store alone while it writes the log, one run | 397 | 74 | |
+
+| Option | Verdict |
+|---|---|
+| Only stream the checkpoints | Not enough: 220 MB stay |
+| A margin of two instead of three in the limit per key | Rejected. It weakens the totality estimate, and saves a third |
+| A separate file of paged votes | Rejected. It needs its own second copy or a rebuild at each start |
+
+Costs: the extra checkpoints make the example's log 3.7 instead of 2.6 GiB, and retention reserves space for them. Memory no longer preserves a vote whose two copies are damaged.
+The time that commits wait for a 360 MB checkpoint was not measured.
+
+A mistake: the streamed block first got both frames after one fsync. The crash model test, run with paging from two votes, found a power loss that kept only the last frame, which `verify` reported as damage.
+The last frame now has its own sector and fsync. 300 seeds pass, and so did 79 simulator tests in one run with paging from five votes.
 
 ## Send buffers
 
@@ -123,18 +148,38 @@ pushes, against 549 and 618 before, and 6.8 and 8.6 µs per vote frame, against 
 | A byte credit before validation | Rejected. Alternating between two addresses renews it |
 | Trust resolved DNS names | Rejected. A member can point its name at the third party |
 
+## Lower limits
+
+The highest use at any node, from temporary counters in six runs at 2,000 messages/s on `wan`, each made once. Five were simulated: 50 nodes with mixed faults, 300 with crashes, 200 with mixed attacks, 30 with fsyncs of 200 ms,
+and 30 with a burst of 10,000 messages/s. One had 50 real processes with mixed faults, and gave the transport's figures. Nothing was measured at 3,000 members.
+
+| State | Highest use | Limit before | Now |
+|---|---|---|---|
+| Reassembly | 1.8 MiB | 48 MiB | 16 MiB |
+| Send buffers | 11.2 MiB | 64 MiB | Unchanged. At 48 MiB, the test with 600 stalled peers lost 15 of 97 honest packets |
+| Evictable entries | 12 MiB | 48 MiB | 28 MiB |
+| Admitted entries | 6 MiB | 48 MiB, then 15 per sender | 16 MiB, then 15 per sender, or 6 with 64 links each |
+| Closed entries | | 32,768, or 110 MB with 64 links each | Each counts once per 512 bytes of its header |
+| Messages that wait for the disk | 8.9 MiB; 17 in another run, a catch-up on a shared core | 48 MiB | 32 MiB |
+| The store's cache | Not measured | 48 MiB | 20 MiB, about 2.3 s of peak traffic |
+| Pulls | 2,144 | 256 claimed per peer | 16 per peer above a total of 16,384 |
+| Index of unbound groups | 8,423 | 262,144 | 131,072 |
+| A round's claims | Not measured | About 50 MB, not the 30 above | 30 MB: a single claim gets no allocation |
+
 ## Sum of all limits
 
-Calculated, except for the abandoned votes. Clients' buffers, the outbox and the allocator's overhead are not included.
+For 3,000 members with default quotas. Calculated, except for the abandoned votes. It omits the allocator's overhead, clients' buffers, the outbox, and up to 45 MB of entries during a catch-up.
+The overhead is not small: one catch-up with huge pages had 85 MB resident for 30 MB of live allocations. No run has combined all attacks.
 
 | State | MB |
 |---|---|
-| Send buffers 67, reassembly 50, sessions with their gaps and parity groups 35 | 152 |
-| Admitted entries 90, evictable 50, closed about 20, vote cells 34 | 194 |
-| Unbound groups 25, claimed pulls 50, a round's claims 30 | 105 |
-| Messages that wait for the disk 50, the store's cache 50 | 100 |
-| Subtotal | 551 |
-| With 600 keys at the limit of abandoned votes | 772, and 1,075 at the scrub's peak |
+| Send buffers 67, reassembly 17, sessions with their gaps and parity groups 35 | 119 |
+| Admitted entries 33, evictable 29, closed 25, vote cells 34 | 121 |
+| Unbound groups 25 and their index 8, claimed pulls 11, a round's claims 30, queued pushes 7 | 81 |
+| Messages that wait for the disk 34, the store's cache 21 | 55 |
+| Delivery indexes 21, key filter 8, finished lookups 9, deferred requests 19 | 57 |
+| A process with 600 keys at the limit of abandoned votes, at its peak | 72 |
+| Total | 505 |
 
 ## Second audit
 

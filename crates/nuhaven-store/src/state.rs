@@ -19,7 +19,7 @@ use crate::version_map::StoredVersion;
 use crate::{Cursor, FileId};
 
 /// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
-const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=24 << 20;
+const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=20 << 20;
 
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]

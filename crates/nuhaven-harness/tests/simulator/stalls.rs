@@ -22,7 +22,7 @@ fn run_partition(options: &str) -> Simulation {
     simulation
 }
 
-/// Asserts that the backlog drains at 70% of the roster's budget after 3 s, and that no cache exceeds 24 of its 48 MiB.
+/// Asserts that the backlog drains at 70% of the roster's budget after 3 s, and that no cache exceeds 24 of its 28 MiB.
 fn assert_backlog_drains(mut simulation: Simulation) {
     let Scenario { publications, budget, duration, roles, .. } = simulation.scenario().clone();
     let byte_count: f64 = publications.iter().map(|publication| f64::from(publication.size)).sum();

@@ -14,7 +14,7 @@ use crate::storage::{Origin, Record};
 use crate::types::{MemberId, MessageRef, Slot};
 use crate::wire::Target;
 
-pub const MAX_CACHE_BYTES: usize = 32 << 20;
+const MAX_CACHE_BYTES: usize = 28 << 20;
 /// Approximate memory of an entry without its header and payload.
 pub const ENTRY_OVERHEAD: usize = 1024;
 /// Closed entries stay so that the names in late vote frames still resolve.

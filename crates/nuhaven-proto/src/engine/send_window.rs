@@ -10,15 +10,14 @@ use std::time::Duration;
 
 use super::Engine;
 use super::budget::sum_quota_byte_rates;
-use super::cache::MAX_CACHE_BYTES;
 use super::rate::Bucket;
 use crate::roster::Roster;
 use crate::types::Seq;
 
 /// The part of the delivery timeout that depends neither on the vote interval nor on this node's link.
 const BASE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
-/// The minimum limits of all members add up to this size.
-const TOTAL_MIN_LIMIT: f64 = (MAX_CACHE_BYTES / 16 * 3) as f64;
+/// The minimum limits of all members add up to this size, about a fifth of the cache.
+const TOTAL_MIN_LIMIT: f64 = (6 << 20) as f64;
 /// The limit during and after bulk catch-up.
 const RETURN_LIMIT: f64 = (4 << 20) as f64;
 /// A sender has no limit while it injects at most this share of its quota's rate, plus a small burst.
