@@ -20,6 +20,8 @@ const MIN_WORK_BURST: f64 = 20_000.0;
 const RESERVED_BYTE_BURST: f64 = (16 << 20) as f64;
 /// A node catches up from its whole sample, so the pools of busy relays need not add up to more bytes per second.
 const MAX_SAMPLE_POOL_RATE: f64 = 1e9;
+/// The pools of a small sample add up to this many uplinks, so that several members can catch up at link speed at once.
+const MIN_SAMPLE_POOL_UPLINKS: f64 = 6.0;
 /// Control replies overtake payloads. The pool closes when the transport's queue exceeds what pushes add by this much.
 const POOL_DELAY_MARGIN: Duration = Duration::from_millis(50);
 const MAX_UPLINK_QUEUE_BYTES: f64 = (16 << 20) as f64;
@@ -228,14 +230,15 @@ impl Engine {
     }
 
     /// Charges `peer` for a reply of `size` bytes. A quarter of the uplink is reserved in equal shares. An eighth is
-    /// pooled, or most of it on a node that relays nothing.
+    /// pooled, up to half in a sample below 48, and most of it on a node that relays nothing.
     pub(super) fn try_charge_bytes(&mut self, peer: MemberId, size: usize) -> bool {
         let uplink = self.settings.uplink_bytes_per_second.min(MAX_SERVING_UPLINK) as f64;
         let member_count = self.peers.len() as f64;
         let share = Rate::new(uplink / 4.0 / member_count, (RESERVED_BYTE_BURST / member_count).max(MIN_BYTE_BURST));
         let cpu_factor = self.cpu_load.get_rate_factor();
-        let mut pooled =
-            (uplink / 8.0).min(MAX_SAMPLE_POOL_RATE * cpu_factor / f64::from(self.thresholds().sample_size));
+        let sample_size = f64::from(self.thresholds().sample_size);
+        let pooled_fraction = (MIN_SAMPLE_POOL_UPLINKS / sample_size).clamp(0.125, 0.5);
+        let mut pooled = (uplink * pooled_fraction).min(MAX_SAMPLE_POOL_RATE * cpu_factor / sample_size);
         if self.relay.children.is_empty() || !self.liveness.is_network_busy {
             pooled = pooled.max(uplink * 0.75 * cpu_factor);
         }
