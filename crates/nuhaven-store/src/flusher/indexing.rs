@@ -16,8 +16,6 @@ const MERGE_INPUT_COUNT: usize = 4;
 const MERGE_STEP_ITEM_COUNT: u64 = 128 * 1024;
 /// A step for this many new entries keeps up with three items per entry that are each merged six times.
 const ENTRIES_PER_MERGE_STEP: u64 = MERGE_STEP_ITEM_COUNT / 18;
-/// A step reads 600 KB of a table. A full key filter takes 1,024 steps.
-const FILTER_STEP_ENTRY_COUNT: u64 = 4096;
 
 impl Flusher {
     pub(super) fn write_table(
@@ -59,24 +57,20 @@ impl Flusher {
         }
     }
 
-    /// Adds some of the entries from before this process to the key filter, newest first.
+    /// Adds the newest segment that the key filter lacks, which is from before this process.
     pub(super) fn extend_key_filter(&self) {
         let state = self.shared.state.read();
         let filter = &state.recent_indexes.key_filter;
-        let end = filter.first_position;
-        let Some(segment) = state.indexed_segments().take_while(|segment| segment.first_position < end).last() else {
+        let lacking = state.indexed_segments().take_while(|segment| segment.first_position < filter.first_position);
+        let Some(&segment) = lacking.last().filter(|_| filter.first_position > filter.get_min_position()) else {
             return;
         };
-        let start =
-            end.saturating_sub(FILTER_STEP_ENTRY_COUNT).max(segment.first_position).max(filter.get_min_position());
-        let (table, indexes) =
-            (self.shared.get_table(segment), start - segment.first_position..end - segment.first_position);
         drop(state);
         // The step is repeated until the scrub or a lookup has had a damaged table rebuilt.
-        if start < end
-            && let Ok(entries) = table::read_entries(&*self.shared.file_system, table, indexes)
-        {
-            self.shared.state.write().recent_indexes.key_filter.insert_entries(self.shared.salt, start, entries);
+        let table = self.shared.get_table(&segment);
+        if let Ok(entries) = table::read_entries(&*self.shared.file_system, table, 0..segment.entry_count) {
+            let filter = &mut self.shared.state.write().recent_indexes.key_filter;
+            filter.insert_entries(self.shared.salt, segment.first_position, entries);
         }
     }
 
