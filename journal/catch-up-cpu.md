@@ -8,7 +8,7 @@
 |---|---|---|---|---|---|
 | 59b7380 | About 20 | 7.07 | 8.57 | 1.35 | Fail |
 | 70d3406 | 41 | 5.31 | 5.18 | 0.30 | Fail |
-| 108a871 without its last two limits | 9 | Up to 5.1 by the logs, from the launch | | | Invalid: a recorder process died with SIGSEGV |
+| 108a871 without its last two limits | 9 | 5.1 and 5.5 from the launch, by the logs | | | Invalid: a recorder process died with SIGSEGV. It would probably have failed |
 | The same, repeated for that reason | 10 | 4.20 | 4.67 | 0.27 | Pass |
 | 7e77e0d | 47 | 4.65 | 5.01 | 0.29 | Fail |
 
