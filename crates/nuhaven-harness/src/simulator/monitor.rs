@@ -185,10 +185,13 @@ impl Monitor {
             return self.add_violation(Promise::Liveness, format_args!("sent a malformed vote frame"));
         };
         self.entry_names.extend((frame.first_entry..).zip(names));
-        for (bitmap, vote) in frame.bitmaps.iter().zip(FRAME_VOTE_KINDS) {
-            for offset in (0..bitmap.bits.len() * 8).filter(|offset| bitmap.bits[offset / 8] >> (offset % 8) & 1 == 1) {
+        for (kind, vote) in FRAME_VOTE_KINDS.into_iter().enumerate() {
+            let list_entries = |(first_entry, word): (u64, u64)| {
+                (0..64).filter(move |offset| word >> offset & 1 == 1).map(move |offset| first_entry + offset)
+            };
+            for entry in frame.iter_vote_words(kind).flat_map(list_entries) {
                 // A frame without subscribers is not sent, so no peer can bind a vote for one of its entries.
-                let Some(&name) = self.entry_names.get(&(bitmap.first_entry + offset as u64)) else { continue };
+                let Some(&name) = self.entry_names.get(&entry) else { continue };
                 let mut slots = self.slots_by_name.get(&name).into_iter().flatten();
                 self.check_vote(slots.any(|slot| self.durable.has_slot_votes(*slot, vote)), vote, name);
             }

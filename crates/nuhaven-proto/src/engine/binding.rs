@@ -142,13 +142,8 @@ impl VoteStream {
 
     #[inline(never)]
     fn count_bitmap<const KIND: usize>(&mut self, frame: &VoteFrame<'_>, batch: &mut VoteBatch<'_>) {
-        let bitmap = frame.bitmaps[KIND];
-        let (words, rest) = bitmap.bits.as_chunks();
-        let last_word = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-        for (index, word) in
-            words.iter().copied().map(u64::from_le_bytes).chain([last_word]).enumerate().filter(|(_, word)| *word != 0)
-        {
-            self.cells.visit_cells(bitmap.first_entry + index as u64 * 64, 64, |offset, cells| {
+        for (first_entry, word) in frame.iter_vote_words(KIND) {
+            self.cells.visit_cells(first_entry, 64, |offset, cells| {
                 for cell_index in iter_set_bits(word >> offset) {
                     match cells.get_mut(cell_index) {
                         Some(cell) if *cell >= UNBOUND => *cell |= 1 << KIND,
@@ -306,7 +301,7 @@ impl Engine {
         self.counters.vote_frames += 1;
         self.track_frame_number(peer, frame);
         let stream = self.peers[peer].stream.get_or_insert_default();
-        let oldest_entry = frame.first_entry.saturating_sub(frame.retained_entries.into());
+        let oldest_entry = frame.get_oldest_entry();
         if oldest_entry > stream.cells.first_entry() {
             stream.unbound_groups.retain(|unbound| unbound.group.first_entry >= oldest_entry);
         }

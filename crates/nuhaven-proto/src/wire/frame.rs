@@ -3,6 +3,9 @@
 //! A voter numbers the message versions that it votes for consecutively within a stream, which lasts for one process.
 //! A frame introduces new entries by [`Name`], binds their ids with one salted hash per group, and casts votes as
 //! bitmaps over entry numbers.
+//!
+//! A few late votes make a bitmap long and sparse. A frame that exceeds one datagram therefore has *packed* bitmaps:
+//! for each eight bytes, a mask of those that are not zero, followed by them.
 
 use std::hint::select_unpredictable;
 
@@ -17,6 +20,12 @@ pub const GROUP_SIZE: usize = 32;
 pub const MAX_FRAME_ENTRIES: usize = 4096;
 /// Upper bound of [`VoteFrame::retained_entries`] plus the frame's own entries.
 pub const MAX_RETAINED_ENTRIES: usize = 16_384;
+
+const MAX_NUMBER: u64 = 1 << 62;
+/// The bit of [`VoteFrame::retained_entries`] that marks packed bitmaps.
+const PACKED_FLAG: u16 = 1 << 15;
+/// A frame of this size fits in one datagram at the minimum MTU.
+const MAX_UNPACKED_FRAME_SIZE: usize = 1150;
 
 pub type GroupHash = [u8; 16];
 
@@ -48,7 +57,8 @@ pub struct VoteFrame<'a> {
     pub salt: Nonce,
     /// Number of the first entry that this frame introduces.
     pub first_entry: u64,
-    /// How many entries before `first_entry` this and later frames may refer to.
+    /// How many entries before `first_entry` this and later frames may refer to. In a decoded frame, the top bit
+    /// marks packed bitmaps.
     pub retained_entries: u16,
     /// See [`encode_names`].
     pub names: &'a [u8],
@@ -70,25 +80,75 @@ pub struct Bitmap<'a> {
 
 impl<'a> VoteFrame<'a> {
     pub fn encode(&self) -> Bytes {
-        super::encode(self)
+        let unpacked = super::encode(self);
+        if unpacked.len() <= MAX_UNPACKED_FRAME_SIZE || self.is_packed() {
+            return unpacked;
+        }
+        let bits = self.bitmaps.map(|bitmap| pack_bits(bitmap.bits));
+        let bitmaps = std::array::from_fn(|kind| Bitmap { bits: &bits[kind], ..self.bitmaps[kind] });
+        let retained_entries = self.retained_entries | PACKED_FLAG;
+        let packed = super::encode(&VoteFrame { bitmaps, retained_entries, ..self.clone() });
+        if packed.len() < unpacked.len() && bitmaps.iter().all(Bitmap::is_valid) { packed } else { unpacked }
+    }
+
+    fn is_packed(&self) -> bool {
+        self.retained_entries & PACKED_FLAG != 0
+    }
+
+    /// Returns the first entry that this and later frames may refer to.
+    pub fn get_oldest_entry(&self) -> u64 {
+        self.first_entry.saturating_sub((self.retained_entries & !PACKED_FLAG).into())
+    }
+
+    /// Returns the words of bitmap `kind` that are not zero, each with the entry of its least significant bit.
+    #[inline]
+    pub fn iter_vote_words(&self, kind: usize) -> impl Iterator<Item = (u64, u64)> {
+        let (Bitmap { first_entry, mut bits }, is_packed) = (self.bitmaps[kind], self.is_packed());
+        let words = std::iter::from_fn(move || {
+            let mut mask = if is_packed { *bits.split_off_first()? } else { bits.first().map(|_| u8::MAX)? };
+            if let (u8::MAX, Some((word, rest))) = (mask, bits.split_first_chunk()) {
+                bits = rest;
+                return Some(u64::from_le_bytes(*word));
+            }
+            let mut word = 0;
+            while mask != 0
+                && let Some(&byte) = bits.split_off_first()
+            {
+                word |= u64::from(byte) << (mask.trailing_zeros() * 8);
+                mask &= mask - 1;
+            }
+            Some(word)
+        });
+        (first_entry..).step_by(64).zip(words).filter(|&(_, word)| word != 0)
     }
 
     /// Decodes and validates a frame, and replaces the content of `names` with those of its new entries.
     pub fn decode(bytes: &'a [u8], names: &mut Vec<Name>) -> Option<Self> {
-        const MAX_NUMBER: u64 = 1 << 62;
         let frame: Self = postcard::from_bytes(bytes).ok()?;
         decode_names(frame.names, names)?;
         let is_valid = frame.number.max(frame.first_entry) < MAX_NUMBER
             && frame.group_hashes.len() == frame.group_sizes.len() * size_of::<GroupHash>()
             && frame.group_sizes.iter().all(|&size| (1..=GROUP_SIZE).contains(&size.into()))
             && frame.group_sizes.iter().map(|&size| usize::from(size)).sum::<usize>() == names.len()
-            && usize::from(frame.retained_entries) + names.len() <= MAX_RETAINED_ENTRIES
-            && frame
-                .bitmaps
-                .iter()
-                .all(|map| map.first_entry < MAX_NUMBER && map.bits.len() * 8 <= MAX_RETAINED_ENTRIES);
+            && usize::from(frame.retained_entries & !PACKED_FLAG) + names.len() <= MAX_RETAINED_ENTRIES
+            && frame.bitmaps.iter().all(Bitmap::is_valid);
         is_valid.then_some(frame)
     }
+}
+
+impl Bitmap<'_> {
+    fn is_valid(&self) -> bool {
+        self.first_entry < MAX_NUMBER && self.bits.len() * 8 <= MAX_RETAINED_ENTRIES
+    }
+}
+
+fn pack_bits(bits: &[u8]) -> Vec<u8> {
+    let mut packed = Vec::with_capacity(bits.len());
+    for bytes in bits.chunks(8) {
+        packed.push(bytes.iter().rev().fold(0, |mask, &byte| mask << 1 | u8::from(byte != 0)));
+        packed.extend(bytes.iter().filter(|&&byte| byte != 0));
+    }
+    packed
 }
 
 /// Returns `first_entry` and `bits` of the [`Bitmap`] that has exactly `entries` set.
@@ -174,6 +234,23 @@ mod tests {
         };
         assert!(decode(&[2]));
         assert!(!decode(&[1]) && !decode(&[3]) && !decode(&[1, 1]));
+    }
+
+    #[test]
+    fn only_large_sparse_frames_are_packed_and_all_keep_their_votes() {
+        for (end_entry, step, expected) in [(500, 37, false), (16_384, 1, false), (9000, 37, true), (16_384, 999, true)]
+        {
+            let entries: Vec<u64> = (7..200).chain((200..end_entry).step_by(step)).collect();
+            let (first_entry, bits) = build_bitmap(&entries);
+            let bitmaps = [Bitmap { first_entry, bits: &bits }; 3];
+            let bytes = VoteFrame { first_entry: 90, retained_entries: 83, bitmaps, ..Default::default() }.encode();
+            let frame = VoteFrame::decode(&bytes, &mut Vec::new()).unwrap();
+            assert_eq!((frame.is_packed(), frame.get_oldest_entry(), frame.encode()), (expected, 7, bytes.clone()));
+            let words = frame.iter_vote_words(2);
+            let voted = words
+                .flat_map(|(entry, word)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| entry + bit));
+            assert_eq!(Vec::from_iter(voted), entries);
+        }
     }
 
     #[test]
