@@ -138,7 +138,33 @@ because each round put newer slots of busy senders in its class. Slots now keep 
 recoveries of 3,859, 4,018 and 3,498, and a slowest totality of 4,785, 4,852 and 4,894. Several of those slowest slots took 4 s for three attempts, probably at a source that had inflated its
 round-trip time. Timeouts now limit that time; the three runs were not repeated afterwards.
 
+## What else filled the downlink
+
+The same run of 512 nodes, with each returning node's received bytes traced by class. The margin to 5 s was 0.1 s, for three reasons:
+
+- **Explicit ids took the whole link for 0.75 s.** `lie-votes` claims a false id in every backlog slot. The node queried those slots because they were targets. No honest reply
+  matched, so it asked about 400 voters for up to 928 ids each, 17 MB in all. Its pulls timed out meanwhile, and 4,000 messages then arrived twice. A target is now queried only with a signed header.
+- **One equivocator's slot unbound the 31 others in its group**, on live nodes too. A voter with evidence against a key now states that key's ids explicitly, and omits mere echoes.
+  With both changes, the queries that needed explicit ids from 60 or more voters fell from 2,697 in 13 s to 21 in the whole run.
+- **Bulk mode ended into an overload.** Pushes (10 MB/s), frames (5) and the messages whose pushes the node had just missed (10) exceed the link. Frames now return one handover period after pushes.
+
+| Seed 2 | p99, ms: overall; last second | Recovery, ms | Slowest totality, ms |
+|---|---|---|---|
+| 59b7380 | 3,159; 3,876 | 4,018 | 4,852 |
+| Fewer explicit ids | 2,615; 3,367 | 3,752 | 4,851 |
+| **And frames after pushes** | 1,924; 2,058 | 3,642 | 3,642 |
+
+With the fetch order of [catch-up-cpu.md](catch-up-cpu.md) too, seeds 1 and 3 went from 2,733 and 2,250 to 1,722 and 1,525, and their totality to 3,705 and 3,590.
+
+At 50 real nodes, six traced runs of `lie` did not repeat an earlier p99 of 2,046 (1,470 to 1,637). One of three `delay` runs had 1,973: the last 50 requests took 0.6 s, because their timeouts still
+allowed for a full link. That allowance now falls with the number of requests. Sixteen simulated runs of 50 nodes (`delay`, `flood`, `lie` and `mixed`, four seeds) show little more than noise:
+
+| p99, ms | None | Fewer explicit ids | And frames after pushes | And the timeouts instead | And both |
+|---|---|---|---|---|---|
+| Mean, worst | 1,300, 1,693 | 1,283, 1,463 | 1,319, 1,620 | 1,302, 1,575 | 1,263, 1,560 |
+| Real `delay`, `flood`, `lie` | | 1,589, 1,913, 1,446 | 1,470, 1,508, 1,512 | | 1,475, 1,595, 1,580 |
+
 ## Open
 
-**The margin to 5 s is about 0.1 s.** The first round still costs 13 MB at full size.
+The first round still costs 13 MB at full size.
 The minimum window has no regression test, and was not measured on a link that is slower than configured.

@@ -131,7 +131,8 @@ p99 of single runs, beside other jobs; one of them took 27 GB by mistake during 
 | A squared term from 5%; from 15% | | 3,613; 6,643 |
 | The first, with later header pulls for suspect senders | | 4,737 |
 
-The squared term now starts at 10%, because starting at 5% cost `withhold` on 32 cores 2,239 against 1,747. Its price: a pause under 1.5 s gives the full delay for up to 600 ms.
+The squared term now starts at 10%, because starting at 5% cost `withhold` on 32 cores 2,239 against 1,747. It let a pause under 1.5 s cause the full delay, and we first relaxed the test. The waiting share now rises by at most
+10 points per iteration, so a pause causes under 150 ms again, and a starved node needs three iterations for the full delay.
 A wrong guess was that victims spend their time on replies. Their profile is flat, and only 40% above the others'.
 
 One 32-core run then took 5,050 ms for totality, and its report was lost. With the checker's limit lowered for diagnosis, nearly all slow deliveries were at healed nodes, for messages

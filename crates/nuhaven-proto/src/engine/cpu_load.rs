@@ -26,7 +26,7 @@ const SATURATED_WAITING_SHARE: f64 = 0.1;
 const SQUARED_WAITING_WEIGHT: f64 = 40.0;
 /// Well below `FRAME_SILENCE_TIMEOUT`, so subscribers do not probe an overloaded voter.
 const MAX_DELAY: Duration = Duration::from_millis(475);
-/// The delay at which [`CpuLoad::get_rate_factor`] is one half.
+/// The delay at which [`get_rate_factor`] is one half.
 const HALF_RATE_DELAY: Duration = Duration::from_millis(35);
 const MIN_RATE_FACTOR: f64 = 0.125;
 
@@ -37,10 +37,15 @@ pub struct CpuLoad {
     pub delay: Duration,
 }
 
+/// Returns the factor by which a node lowers a rate while it is overloaded by `delay`.
+pub fn get_rate_factor(delay: Duration) -> f64 {
+    (1.0 + delay.div_duration_f64(HALF_RATE_DELAY).powi(2)).recip().max(MIN_RATE_FACTOR)
+}
+
 impl CpuLoad {
-    /// Returns the factor for the pooled request rates, and for quotas while the network is contended.
+    /// Returns the factor for the pooled request rates.
     pub fn get_rate_factor(&self) -> f64 {
-        (1.0 + self.delay.div_duration_f64(HALF_RATE_DELAY).powi(2)).recip().max(MIN_RATE_FACTOR)
+        get_rate_factor(self.delay)
     }
 
     fn record_usage(&mut self, CpuUsage { elapsed_time, running_time, idle_time }: CpuUsage) {

@@ -99,7 +99,7 @@ fn vote_reply_keeps_an_equivocator_out_of_the_group_hash() {
     engine.evidence.insert(create_key(2).public_keys().signing, evidence);
     for header in [&honest, &contested] {
         let handle = engine.find_or_insert(header.reference(), MemberId(0)).unwrap();
-        engine.table[handle].durable_votes = Votes::ECHO;
+        engine.table[handle].durable_votes = Votes::READY;
     }
     let query =
         VoteQuery { salt: Default::default(), slots: vec![honest.slot(), contested.slot()], is_explicit: false };
@@ -107,7 +107,7 @@ fn vote_reply_keeps_an_equivocator_out_of_the_group_hash() {
     let Some(Packet::VoteReply(reply)) = Packet::decode(&engine.output.transmits.pop().unwrap().bytes) else {
         panic!("the last packet is not a VoteReply");
     };
-    assert_eq!(reply.votes, [Votes::ECHO, Votes::NONE]);
+    assert_eq!(reply.votes, [Votes::READY, Votes::NONE]);
     assert_eq!(reply.hashes, [hash_group(reply.salt, &[honest.id().0])]);
-    assert_eq!(reply.explicit, [(contested.reference(), Votes::ECHO)]);
+    assert_eq!(reply.explicit, [(contested.reference(), Votes::READY)]);
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::Engine;
 use super::rate::{Bucket, Rate};
+use super::{Engine, cpu_load};
 use crate::topology::MAX_STRIPE_COUNT;
 
 /// The part of a normal decision time that does not depend on the vote interval.
@@ -19,6 +19,8 @@ const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 /// only its own, whose pulls must not wait.
 const MAX_DUPLICATES_PER_SECOND: f64 = 128.0;
 const DUPLICATE_BURST_PER_STRIPE: f64 = 4.0;
+/// The mean uplink delay above this lowers the senders' rates as the same CPU delay does. See `journal/full-uplinks.md`.
+const MAX_UNTHROTTLED_UPLINK_DELAY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Overload {
@@ -42,6 +44,13 @@ impl Engine {
         let (decay, uplink_delay) = ((1.0 + elapsed_time.as_secs_f64()).recip(), self.estimate_uplink_delay());
         self.overload.duplicate_level *= decay;
         self.overload.uplink_delay = self.overload.uplink_delay.mul_f64(decay) + uplink_delay.mul_f64(1.0 - decay);
+    }
+
+    /// Returns the share of its quota that a sender may sustain while the network is contended. The budget assumes that
+    /// every member relays, so it can exceed what the uplinks of the honest ones carry.
+    pub(super) fn get_quota_factor(&self) -> f64 {
+        let uplink_excess = self.overload.uplink_delay.saturating_sub(MAX_UNTHROTTLED_UPLINK_DELAY);
+        cpu_load::get_rate_factor(self.cpu_load.delay + uplink_excess)
     }
 
     /// Slow decisions mean that nodes or links are overloaded. Pushes and responses are then late rather than lost,
@@ -78,6 +87,16 @@ impl Engine {
 #[cfg(test)]
 mod tests {
     use super::super::test_support::{poll_engine, start_engine};
+
+    #[test]
+    fn uplink_and_cpu_delays_lower_the_quota_factor() {
+        let mut engine = start_engine(4, Default::default(), Default::default());
+        let factors = [[25, 0], [60, 0], [30, 30], [500, 0]].map(|delays_ms| {
+            [engine.overload.uplink_delay, engine.cpu_load.delay] = delays_ms.map(std::time::Duration::from_millis);
+            engine.get_quota_factor()
+        });
+        assert_eq!(factors, [1.0, 0.5, 0.5, 0.125]);
+    }
 
     #[test]
     fn duplicates_delay_pulls_only_if_most_stripes_have_them() {

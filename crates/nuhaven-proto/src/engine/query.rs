@@ -176,10 +176,11 @@ impl Engine {
             for &slot in slots {
                 let versions = self.list_durable_votes(slot, loaded_slots);
                 is_partial |= versions.is_err();
-                let versions = versions.unwrap_or_default();
+                let (mut versions, has_evidence) = (versions.unwrap_or_default(), self.has_evidence(slot));
+                versions.retain(|(_, votes)| !has_evidence || *votes != Votes::ECHO);
                 match versions[..] {
                     // The peer may hold another version from an equivocator, which would unbind the whole group.
-                    [(reference, votes)] if !query.is_explicit && !self.has_evidence(slot) => {
+                    [(reference, votes)] if !query.is_explicit && !has_evidence => {
                         ids.push(reference.id.0);
                         reply.votes.push(votes);
                     }

@@ -240,7 +240,7 @@ impl Engine {
             predecessor_count: slot.index().saturating_sub(self.frontier.get_next_index(slot)),
             is_popular,
             incarnation_count: self.summaries.get_summary(slot.sender).incarnation_count,
-            quota_factor: self.cpu_load.get_rate_factor(),
+            quota_factor: self.get_quota_factor(),
         }
     }
 
