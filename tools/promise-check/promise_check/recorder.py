@@ -88,6 +88,8 @@ def run_clients(
     # The lock stays held so that the daemon threads cannot write to the closed file.
     writer.lock.acquire()
     writer.file.close()
+    # A normal exit runs OPENSSL_cleanup, which frees the state of daemon threads that are still running or exiting.
+    os._exit(0)
 
 
 def wait_for_convergence(connections: list[Connection]) -> bool:
