@@ -110,6 +110,8 @@ impl Flusher {
         for operation in operations.drain(..plan.operation_count) {
             self.add_operation(&mut block, operation);
         }
+        // After a failed read of a paged location, the block would replace an intact message with filler.
+        self.check_failure()?;
 
         let data_offset = FRAME_SIZE + get_encoded_size(&block.records) as u64;
         for record in &mut block.records {

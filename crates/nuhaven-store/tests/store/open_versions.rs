@@ -109,6 +109,29 @@ fn unreadable_paged_vote_stops_the_store() {
 }
 
 #[test]
+fn unreadable_page_does_not_make_a_delivery_lose_its_message() {
+    let config = Config { max_resident_ready_votes: 1, ..Config::new(1) };
+    let (disk, messages) = write_ready_votes(10, config.clone());
+    let open_store = || TestStore::try_open(disk.clone(), config.clone()).unwrap();
+    let (mut store, reference) = (open_store(), messages[0].header().reference());
+    store.advance_minutes(1).unwrap();
+    let (&file, &size) = disk.list_files().unwrap().range(..FileId::Archive).next_back().unwrap();
+    let checkpoint = disk.read_range(file, 0..size).unwrap();
+    let flip_both_copies = || {
+        let id_offsets = (0..).zip(checkpoint.windows(32)).filter(|(_, bytes)| *bytes == reference.id.0);
+        id_offsets.for_each(|(offset, _)| disk.flip_bit(file, offset, 0).unwrap());
+    };
+    flip_both_copies();
+    store.writer.append(Record::Delivery(messages[0].header(), &Default::default()));
+    store.writer.commit_batch();
+    assert!(matches!(store.flusher.flush_batches(), Err(StoreError::Failed(_))));
+    drop(store);
+    // The read error was transient.
+    flip_both_copies();
+    assert_eq!(open_store().writer.read_message(reference).as_ref(), Some(&messages[0]));
+}
+
+#[test]
 fn long_gap_closes_only_its_indexes_in_its_incarnation() {
     let disk = MemoryFileSystem::default();
     let mut store = TestStore::open(&disk, 1);
