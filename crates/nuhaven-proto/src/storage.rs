@@ -39,8 +39,8 @@ pub trait Storage: Send {
     /// The driver reports the results of one owner in order, through `Engine::handle_lookup`.
     fn start_lookups(&mut self, owner: LookupOwner, lookups: &[Lookup]);
 
-    /// Removes the queued lookups of `owner`.
-    fn cancel_lookups(&mut self, owner: LookupOwner);
+    /// Removes the queued lookups of `owners`, which must be sorted. A call scans all lookups of their members.
+    fn cancel_lookups(&mut self, owners: &[LookupOwner]);
 
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;

@@ -55,9 +55,13 @@ impl LookupQueue {
         self.queues[owner.purpose as usize].update_member(owner.member, |queue| queue.lookups.extend(lookups));
     }
 
-    pub fn remove(&mut self, owner: LookupOwner) {
-        let queue = &mut self.queues[owner.purpose as usize];
-        queue.update_member(owner.member, |queue| queue.lookups.retain(|(other, _)| *other != owner));
+    /// `owners` must be sorted.
+    pub fn remove(&mut self, owners: &[LookupOwner]) {
+        for owners in owners.chunk_by(|owner, next| (owner.purpose, owner.member) == (next.purpose, next.member)) {
+            self.queues[owners[0].purpose as usize].update_member(owners[0].member, |queue| {
+                queue.lookups.retain(|(owner, _)| owners.binary_search(owner).is_err());
+            });
+        }
     }
 
     pub fn pop(&mut self) -> Option<(LookupOwner, Lookup)> {
@@ -95,8 +99,11 @@ mod tests {
         assert_eq!([65, 6010].map(|turn_count| count_turns(&mut queue, pull, turn_count)), [65, 10]);
         queue.push(check, &LOOKUPS);
         assert_eq!(count_turns(&mut queue, check, 100), 50);
-        queue.remove(check);
-        (0..=600).for_each(|member| queue.remove(create_owner(Purpose::Pull, member)));
+        let flooders = (1..=600).map(|member| create_owner(Purpose::Pull, member));
+        queue.push(LookupOwner { number: 1, ..check }, &LOOKUPS[..1]);
+        queue.remove(&[check].into_iter().chain(flooders).collect::<Vec<_>>());
+        assert_eq!(count_turns(&mut queue, pull, 100), 99);
+        queue.remove(&[pull]);
         assert!(queue.is_empty() && queue.pop().is_none());
     }
 }

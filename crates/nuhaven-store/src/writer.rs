@@ -257,8 +257,8 @@ impl Storage for Writer {
         self.shared.lookups_changed.notify_one();
     }
 
-    fn cancel_lookups(&mut self, owner: LookupOwner) {
-        self.shared.lookups.lock().remove(owner);
+    fn cancel_lookups(&mut self, owners: &[LookupOwner]) {
+        self.shared.lookups.lock().remove(owners);
     }
 
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {

@@ -151,8 +151,8 @@ impl Storage for ObservedStorage {
         self.writer.start_lookups(owner, lookups);
     }
 
-    fn cancel_lookups(&mut self, owner: LookupOwner) {
-        self.writer.cancel_lookups(owner);
+    fn cancel_lookups(&mut self, owners: &[LookupOwner]) {
+        self.writer.cancel_lookups(owners);
     }
 
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {

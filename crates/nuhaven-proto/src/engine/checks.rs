@@ -72,10 +72,11 @@ impl Engine {
 
     /// Cancels the lookups of closed and removed entries, and ends the link checks that have timed out.
     pub(super) fn maintain_checks(&mut self) {
+        let mut cancelled_owners = Vec::new();
         self.checks.retain(|&handle, lookups| {
             let is_open = self.table.get(handle).is_some_and(|entry| !entry.is_closed);
             if !is_open && lookups.is_waiting() {
-                self.storage.cancel_lookups(lookups.owner);
+                cancelled_owners.push(lookups.owner);
             } else if lookups.is_waiting() {
                 lookups.pass_count += 1;
                 if lookups.pass_count == LINK_TIMEOUT_PASS_COUNT {
@@ -84,6 +85,8 @@ impl Engine {
             }
             is_open
         });
+        cancelled_owners.sort_unstable();
+        self.storage.cancel_lookups(&cancelled_owners);
     }
 
     /// Returns the delivered id of `slot` from memory or, only once, from a finished lookup.

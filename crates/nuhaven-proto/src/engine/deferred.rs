@@ -84,7 +84,7 @@ impl Engine {
             let is_refused = self.apply_result(owner.member, &mut deferred.request, lookup, found).is_break();
             deferred.unfinished_count -= 1;
             if is_refused {
-                self.storage.cancel_lookups(owner);
+                self.storage.cancel_lookups(&[owner]);
             }
             if is_refused || deferred.unfinished_count == 0 {
                 self.finish_request(owner.member, deferred.request);
@@ -125,7 +125,7 @@ impl Engine {
     pub(super) fn expire_deferred_requests(&mut self) {
         let expired = self.deferred_requests.by_owner.extract_if(.., |_, deferred| deferred.deadline <= self.now);
         for (owner, deferred) in expired.collect::<Vec<_>>() {
-            self.storage.cancel_lookups(owner);
+            self.storage.cancel_lookups(&[owner]);
             self.counters.refused_reads += deferred.unfinished_count as u64;
             self.finish_request(owner.member, deferred.request);
         }

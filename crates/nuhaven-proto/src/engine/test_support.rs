@@ -43,7 +43,7 @@ impl Storage for MessageStorage {
 
     fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
 
-    fn cancel_lookups(&mut self, _: LookupOwner) {}
+    fn cancel_lookups(&mut self, _: &[LookupOwner]) {}
 
     fn find_by_key(&mut self, _: MemberId, _: KeyHash) -> Option<MessageRef> {
         None
