@@ -132,6 +132,9 @@ A catch-up of 64 KiB messages from small logs slowed from 2.8-3.9 s to 4.0-5.2 s
 
 The simulator also charged its vote monitor's own reads to the engine, which looked like a link check that stalls other senders.
 
+Once abandoned votes used these lookups too, the monitor failed six of 2,000 schedules from seed 20,000. A lookup merged the log's votes into a live entry,
+and so released a commit vote that the store had synced but the driver had not yet reported as durable. It now merges only the votes that the entry lacks.
+
 ### Open
 
 - A node's own clients still make the engine read: old links, repeated keys, and new keys outside the filter. After a start the filter needs up to a second per segment, or 160 s for 20 GiB.

@@ -123,6 +123,8 @@ impl Engine {
             }
             Found::Versions(versions) => {
                 let Some(&(_, votes)) = versions.iter().find(|(other, _)| *other == reference) else { return };
+                // The entry's own votes are counted and sent when the driver reports their batch as durable.
+                let votes = votes.without(entry.votes);
                 entry.votes |= votes;
                 entry.durable_votes |= votes;
                 (entry.is_relayed, entry.is_recorded_as_abandoned) = (true, true);

@@ -245,9 +245,11 @@ impl Engine {
         {
             return Ok(found.get_id().map(|id| (MessageRef { slot, id }, Votes::DELIVERED)).into_iter().collect());
         }
-        let loaded = entries.filter(|entry| !entry.durable_votes.is_empty());
+        let loaded = entries.clone().filter(|entry| !entry.durable_votes.is_empty());
         let mut abandoned = found.into_versions();
-        abandoned.retain(|(reference, _)| loaded.clone().all(|entry| entry.reference != *reference));
+        abandoned.retain(|(reference, _)| {
+            entries.clone().all(|entry| entry.reference != *reference || entry.votes.is_empty())
+        });
         Ok(loaded.map(|entry| (entry.reference, entry.durable_votes)).chain(abandoned).collect())
     }
 
