@@ -44,7 +44,7 @@ fn list_round_sizes(false_lead: Option<u32>) -> Vec<usize> {
             _ => true,
         }
     })));
-    let mut sizes = BTreeMap::new();
+    let (mut sizes, mut expected_delivery_count) = (BTreeMap::new(), 0);
     while simulation.now() < Duration::from_secs(12) {
         let previous = simulation.get_engine(node).get_status();
         simulation.run_for(Duration::from_millis(5));
@@ -55,8 +55,14 @@ fn list_round_sizes(false_lead: Option<u32>) -> Vec<usize> {
             && sizes.iter().any(|(&(number, _), &size)| {
                 number > 2 && number == previous.counters.sync_rounds && size > COMMITTEE_SIZE
             });
-        if round_number > previous.counters.sync_rounds && previous.backlog_messages > 256 && !was_verifying {
-            assert_ne!(status.backlog_messages, 0, "the start of round {round_number} dropped all targets");
+        if round_number > previous.counters.sync_rounds {
+            let count_deliveries = |node| simulation.list_deliveries(node).len();
+            if previous.backlog_messages > 256 && status.backlog_messages == 0 {
+                assert!(was_verifying, "the start of round {round_number} dropped all targets");
+                assert!(count_deliveries(node) >= expected_delivery_count, "the verification dropped true targets");
+            }
+            let other_nodes = (0..simulation.scenario().node_count()).filter(|&other| other != node);
+            expected_delivery_count = other_nodes.map(count_deliveries).min().unwrap();
         }
         for (receiver, sender, query) in query_receiver.try_iter() {
             *sizes.entry((round_number, query.salt)).or_default() += 1;

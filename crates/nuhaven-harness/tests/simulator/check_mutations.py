@@ -26,11 +26,11 @@ MUTATIONS = [
     Mutation(
         "no fsync before a vote",
         "commit.rs",
-        "let batch = Batch { ends_frame, ..std::mem::take(&mut commits.open) };",
+        "let batch = Batch { ends_frame, committed_at: now, ..std::mem::take(&mut commits.open) };",
         # Only the votes skip the wait; deliveries and own messages still wait for their batch.
         "let votes = std::mem::take(&mut commits.open.votes); commits.has_unframed_votes |= !votes.is_empty();"
-        "commits.in_flight.push_front((0, Batch { ends_frame, votes, ..Batch::default() }));"
-        "let batch = std::mem::take(&mut commits.open);",
+        "commits.in_flight.push_front((0, Batch { ends_frame, votes, committed_at: now, ..Batch::default() }));"
+        "let batch = Batch { committed_at: now, ..std::mem::take(&mut commits.open) };",
     ),
     Mutation("no feedback rule", "rules.rs", "counts[READY] >= thresholds.feedback_threshold", "false"),
     Mutation("no id binding", "binding.rs", "hashes.next() == Some(group.hash)", "hashes.next().is_some()"),

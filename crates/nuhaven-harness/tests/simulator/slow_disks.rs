@@ -28,9 +28,11 @@ fn create_script(segment_size: u64) -> Script {
     script
 }
 
-fn assert_latency_during_attack(report: &Report) {
+fn assert_latency_during_attack(report: &Report, segment_size: u64) {
     let latencies = &report.latencies.p99_ms_by_second[ATTACK_MS.start as usize / 1000..ATTACK_MS.end as usize / 1000];
     assert!(latencies.iter().all(|p99_ms| p99_ms.unwrap() < 1200.0), "p99_ms_by_second {latencies:?}");
+    assert_eq!(report.engine_counters.get("blocking_read_micros"), 0);
+    assert!(segment_size > SMALL_SEGMENT_SIZE || report.engine_counters.get("background_reads") > 0);
 }
 
 /// Runs until [`ATTACK_MS`] starts, and returns the history.
@@ -61,7 +63,7 @@ fn check_request_flood(segment_size: u64, create_request: fn(Vec<Slot>) -> wire:
         }
     }
     let report = simulation.assert_all_delivered();
-    assert_latency_during_attack(&report);
+    assert_latency_during_attack(&report, segment_size);
     assert!(segment_size > SMALL_SEGMENT_SIZE || report.engine_counters.get("refused_reads") > 0);
 }
 
@@ -91,7 +93,7 @@ fn links_to_old_slots_delay_only_their_sender() {
         let message = attack.sign_message(1, 0, |draft| draft.content.links = history[..MAX_LINK_COUNT].to_vec());
         attack.offer_message(&message, HONEST);
         wait_for_deliveries(&mut attack, &message, HONEST.len());
-        assert_latency_during_attack(&attack.simulation.assert_all_delivered());
+        assert_latency_during_attack(&attack.simulation.assert_all_delivered(), segment_size);
     }
 }
 
@@ -102,7 +104,7 @@ fn wiped_node_catches_up_from_slow_disks_without_stalling_votes() {
         simulation.apply_operation_at(9000, Operation::Kill, [15]);
         simulation.apply_operation_at(9000, Operation::Wipe, [15]);
         simulation.apply_operation_at(ATTACK_MS.start, Operation::Restart, [15]);
-        assert_latency_during_attack(&simulation.assert_all_delivered());
+        assert_latency_during_attack(&simulation.assert_all_delivered(), segment_size);
     }
 }
 

@@ -28,6 +28,27 @@ fn list_resident_indexes(disk: &MemoryFileSystem, store: &mut TestStore) -> Vec<
 }
 
 #[test]
+fn message_is_in_memory_exactly_if_its_read_takes_no_time() {
+    let disk = MemoryFileSystem::default().with_read_time(Duration::from_millis(1));
+    let (mut store, messages) = (TestStore::open(&disk, 1), create_chain(0, 0..MESSAGE_COUNT, 30));
+    let mut outcomes = std::collections::BTreeSet::new();
+    for count in 1..=messages.len() {
+        store.deliver_messages(&messages[count - 1..count]);
+        store.advance_minutes(1).unwrap();
+        for reference in messages[..count].iter().map(|message| message.header().reference()) {
+            let start_time = disk.read_clock();
+            let lookups = [Lookup::Message(reference), Lookup::Delivery(reference.slot)];
+            let results = lookups.map(|lookup| store.writer.try_look_up(lookup).is_ok());
+            assert_eq!(disk.read_clock(), start_time);
+            assert!(store.writer.read_message(reference).is_some());
+            assert_eq!(results, [disk.read_clock() == start_time; 2]);
+            outcomes.insert(results);
+        }
+    }
+    assert_eq!(outcomes, [[false; 2], [true; 2]].into());
+}
+
+#[test]
 fn ids_of_recent_segments_stay_in_memory_across_a_restart() {
     let (disk, mut store) = create_store();
     let expected = list_resident_indexes(&disk, &mut store);
