@@ -291,3 +291,59 @@ discards a partial vote reply, so its catch-up from upgraded members with slow d
 | `wiped_node_catches_up_from_slow_disks_without_stalling_votes` | New, and the manual excludes slow disks from the 5 s. At ea61cb2 it is too lenient: it accepts any totality violation at any node, a false gap too. |
 | Simulator client, disk model and schedules, `withhold-half` | As strict. Reads take no time by default, seeds draw the same behaviors, and both damaged forms are sent. |
 | Waiter, behavior count and restored message tests, test storage and network | As strict, or with more assertions. |
+
+## Eighth check, at d180ca6
+
+Model-labelled, by a checker that wrote none of the product. The setups are those of the sixth check, on one otherwise idle host. They have no Byzantine members, network delay,
+slow disks, pruning or roster changes. Each run was made once, and these are all runs.
+
+| Run | Messages | Longest totality time | Longest recovery | p99 | Violations |
+|---|---|---|---|---|---|
+| Guests, standard | 18,343 | 3.18 s | 2.95 s | 0.69 s | none |
+| Namespaces, harsh, seed 3 | 51,019 | 3.44 s | 3.23 s | 0.28 s | none |
+| `local`, alternating 59b7380 and d180ca6 | 25,729 | 1.60 s | 0.45 s | 0.20 s | none |
+| Namespaces, harsh, new seed 81427 | 49,817 | 4.42 s | 4.23 s | 0.33 s | none |
+
+Seed 3 took 7.24 s in the seventh check. The catch-up was tuned on that seed, and **the new seed leaves a margin of only 0.6 s**. There, three wiped nodes on one core each fetched
+about 43,000 messages, 3 s after all hosts had lost power twice. The [failure on a saturated machine](catch-up-cpu.md) was not retested, nor was the harsh schedule on guests.
+
+The scripted upgrade check passed. Four nodes of 59b7380 were killed under load, after 116 responses with 202 and a segment change. The new build delivered all 2,713 accepted messages,
+and kept the earlier records, their cursors and the sampled idempotency keys. A second restart and a downgrade did too. Those logs had no paged votes.
+
+### The recorder's SIGSEGV
+
+The suspect was `interrupt_read`, but that calls no OpenSSL function. The kernel's log put the fault in a list traversal of libcrypto, which by its disassembly is that of the thread exit handlers.
+A recorder process tells its daemon threads to stop and then exits, so `OPENSSL_cleanup` frees those lists while the threads use them. The process now ends with `os._exit` after it closes its record.
+
+A reproduction without sockets did not crash by itself in 32 runs. With 2 ms added to each `free` of a handler, 39 of 40 runs crashed, and none of 40 with `os._exit`.
+The faults in libcrypto were 358 bytes from the original one, so the cause is likely but not proved.
+
+### Promises
+
+The six promises of the design and the eight further ones of the manual have the same words as at 59b7380. These limits are weaker:
+
+- `unverified_links` now also lists links that a slow disk could not check within 1 s. The message still waits for the linked slots, and an echo still needs the full check.
+- A full uplink, like a lack of CPU, now slows honest senders near their quota and excuses the time limits.
+- With paged votes, commits wait for a checkpoint of up to 360 MB, the log may take about 12 GB whatever its byte limit, and a page that is damaged in both copies stops the node.
+- Earlier builds ignore packed vote frames, although the wire version is the same. The changelog asks for an upgrade below 1,000 messages/s. The mixed run, at 300/s, does not test that limit.
+
+The calculated memory total is stronger, with 505 MB instead of 1.1 GB. It omits up to 45 MB during a catch-up, so it still does not guarantee 512 MB, and the sentence that said so is gone.
+
+### Review
+
+| Change since 59b7380 | Verdict |
+|---|---|
+| `check_mutations.py` | The new file name is right. **But the script had exited before any test since fb3100c**, because its first pattern no longer matched. |
+| Store `reads.rs` | **Looser.** Nothing asserted any more that a message lookup in memory reads no file, or that it finds a cached message. |
+| `slow_disks.rs` | The wiped node's test is stricter, and now allows no violation. **Looser** in that it and the link test lost the assertion that they reach the disk. |
+| `bulk_mode.rs`, ae4bc7d | Justified, but **looser**: a verification could also drop true targets. |
+| `read_budget.rs` tests, deleted with that file | A test of the lookup queue covers equal shares. **Nothing bounded the engine's read time**, except through latency. |
+| Store `model.rs` and `open_versions.rs`, simulator `model.rs`, `budget.rs` | Stricter. All earlier seeds and assertions remain. |
+| `delay_after_a_pause_ends_within_600_ms` | Stricter. It restores the limit of 150 ms. |
+| Transport `sessions.rs`, `commit.rs` | As strict. The same input is checked against lower memory limits. |
+| `stalls.rs` | Only a comment changed. |
+| Simulator disk model and monitor | As strict. The engine's reads still block it, and only the monitor's own reads are untimed. The monitor now shares the product's bitmap decoder, which has a unit test. |
+| 2d64663 | It changes no test and adds none. It raises the disk space that paged votes may take. |
+
+d180ca6 repairs the first five rows, and requires that the engine reads no file in the four flood, link and catch-up tests. The product passed these assertions unchanged.
+Each of the five mutations, applied to 862c801, failed 2 to 16 of the rule and link tests. The script itself was not run to its end. The checker wrote d180ca6 and the recorder's fix.
