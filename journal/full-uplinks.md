@@ -31,6 +31,16 @@ with the three variants. We chose the variant whose worse case is the lowest. A 
 
 **Equivocators' echoes** made vote replies take 0.5 MB/s, although no node needs them. Without them, and with the first variant, `equivocate` had 1,765.
 
+## Result at d180ca6
+
+| | `silent` | `drop` | `delay` | `equivocate` | `withhold` | `lie` | `flood` | `mixed` |
+|---|---|---|---|---|---|---|---|---|
+| p99 | 1,271 | 1,646 | 1,668 | 1,765 | 1,999 | 1,926 | **2,272** | 1,720 |
+| Slowest recovery | 3,677 | 3,683 | 4,142 | 3,708 | 4,177 | 4,153 | 4,168 | 3,747 |
+| Slowest totality | 3,481 | 3,526 | 3,802 | 3,842 | 4,007 | 3,970 | 4,058 | 3,615 |
+
+Recovery under `lie` and `flood` had been 3,707, and the increase was not traced. 3,000 nodes under `mixed` (5 s, seed 2, no crash) went from 1,644 to 1,259 at 862c801.
+
 ## Wrong guesses
 
 - **That aligned frames save most of an interval per vote.** The median decision was no earlier, and the slowest node fell 6 s behind, which was not traced. 300 real nodes on a saturated machine had a p99 of 3,085, 2,915 and 2,975

@@ -272,3 +272,21 @@ The same command at ea61cb2 on a quiet machine. No run had a violation or a refu
 
 Schedules 1 to 10,000 had no violation. Their slowest totality rose to 3.78 s, which was not traced.
 The 10-minute attack had no violation, a p99 of 1,338 ms, at most 162 MB of memory and 293 MB of disk.
+
+## With the lookup thread and the later return of votes
+
+The same command at d180ca6 on a quiet machine. No run had a violation. Cells with three runs alternated with 59b7380.
+
+| p99, ms | `silent` | `drop` | `delay` | `equivocate` | `withhold` | `lie` | `flood` | `mixed` |
+|---|---|---|---|---|---|---|---|---|
+| 50 x 2,000 | 1,307 | 1,404 | 1,443 | 1,416 | 1,310 | 1,476, 1,466, 1,439 | 1,535 | 1,413 |
+| At 59b7380 | | | | | | 1,454, **2,072**, 1,586 | | |
+| 300 x 100 | 907 | 959 | 1,025 | 1,077 | 1,184 | 1,095 | 1,545, 1,464, 1,504 | 1,025 |
+| At 59b7380 | | | | | | | 1,987, 1,576, 1,560 | |
+
+On the machine with slow page faults, `flood` at 300 nodes had **2,502**, 1,774 and 1,861.
+
+At 862c801, 23 of schedules 1 to 10,000 sent a vote before the engine was told of its fsync; 15e341c fixed that. At d180ca6 none has a violation. The slowest totality is 3.92 s (seed 1669), which was not traced.
+
+`bench-node` took 103, 90 and 98 µs at 59b7380 and 123, 115 and 104 in one alternating series. Five more pairs gave 101 to 134 and 104 to 118, with medians of 105 and 110, and two runs side by side differed by at most 3%.
+A regression of about 5% is therefore likely. Some of the variation comes from the tool: its node relays either 2 or 16 MB/s, probably depending on the start time, which selects the stripes of large messages.
