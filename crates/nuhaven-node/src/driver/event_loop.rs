@@ -94,10 +94,10 @@ impl EventLoop {
         self.waiters.limit_deadlines(self.now.monotonic + timeout);
     }
 
-    pub fn get_heartbeat(&mut self) -> Heartbeat {
+    fn create_heartbeat(&mut self, status: &engine::Status) -> Heartbeat {
         let lag = match self.shared.storage_failure.get() {
             Some(failure) => self.now.monotonic.saturating_sub(failure.time),
-            None => self.engine().get_status().lag,
+            None => status.lag,
         };
         Heartbeat { state: self.get_state(), lag_ms: lag.as_millis() as u64 }
     }
@@ -112,10 +112,11 @@ impl EventLoop {
     }
 
     pub fn take_snapshot(&mut self) -> Snapshot {
+        let status = self.engine().get_status();
         Snapshot {
             member_id: self.engine().member_id(),
-            heartbeat: self.get_heartbeat(),
-            engine: self.engine().get_status(),
+            heartbeat: self.create_heartbeat(&status),
+            engine: status,
             transport: self.endpoint.counters(),
             evidence_count: self.engine().list_evidence().len(),
             uptime: self.now.monotonic,
@@ -206,8 +207,9 @@ impl EventLoop {
             _ => tracing::warn!(state = state.as_str(), "state changed"),
         }
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
-        self.huge_pages.record_backlog(self.protocol.engine().get_status().backlog_messages);
-        let heartbeat = self.get_heartbeat();
+        let status = self.engine().get_status();
+        self.huge_pages.record_backlog(status.backlog_messages);
+        let heartbeat = self.create_heartbeat(&status);
         self.shared.heartbeat.send_replace(heartbeat);
     }
 

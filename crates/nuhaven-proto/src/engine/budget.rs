@@ -74,7 +74,8 @@ pub struct Standing {
     pub is_popular: bool,
     /// The incarnations that the sender has delivered from.
     pub incarnation_count: u32,
-    /// The share of its quota that a sender may sustain while the network is contended. Below 1 while CPU time is short.
+    /// The share of its quota that a sender may sustain while the network is contended. Below 1 while CPU time or
+    /// uplink capacity is short.
     pub quota_factor: f64,
 }
 

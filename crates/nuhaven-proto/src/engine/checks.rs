@@ -29,10 +29,12 @@ pub struct LinkCheck {
 /// The background lookups of one open entry.
 pub struct EntryLookups {
     owner: LookupOwner,
-    /// The result is `None` until the lookup has finished.
+    /// The result is `None` until the lookup has finished. There is at most one per link, and one for each other check.
     results: Vec<(Lookup, Option<Found>)>,
     /// The maintenance passes since the last time at which no link waited for the disk.
     pass_count: u32,
+    /// The log has no delivery with the idempotency key before this position.
+    key_position: u64,
 }
 
 pub type Checks = BTreeMap<Handle, EntryLookups>;
@@ -41,6 +43,10 @@ impl EntryLookups {
     fn is_waiting(&self) -> bool {
         self.results.iter().any(|(_, result)| result.is_none())
     }
+
+    fn remove_result(&mut self, lookup: Lookup) {
+        self.results.retain(|(other, _)| *other != lookup);
+    }
 }
 
 impl Engine {
@@ -48,7 +54,12 @@ impl Engine {
     pub(super) fn start_check(&mut self, handle: Handle, lookup: Lookup) -> Option<Found> {
         let member = self.table[handle].slot().sender;
         let owner = LookupOwner { purpose: Purpose::Check, member, number: handle.0.into() };
-        let lookups = self.checks.entry(handle).or_insert(EntryLookups { owner, results: Vec::new(), pass_count: 0 });
+        let lookups = self.checks.entry(handle).or_insert(EntryLookups {
+            owner,
+            results: Vec::new(),
+            pass_count: 0,
+            key_position: 0,
+        });
         if let Some((_, result)) = lookups.results.iter().find(|(other, _)| *other == lookup) {
             return result.clone();
         }
@@ -93,8 +104,7 @@ impl Engine {
     fn poll_delivered_id(&mut self, handle: Handle, slot: Slot) -> Result<Option<MessageId>, NotInMemory> {
         self.try_get_delivered_id(slot).or_else(|NotInMemory| {
             let found = self.start_check(handle, Lookup::Id(slot)).ok_or(NotInMemory)?;
-            let lookups = self.checks.entry(handle);
-            lookups.and_modify(|lookups| lookups.results.retain(|(other, _)| *other != Lookup::Id(slot)));
+            self.checks.entry(handle).and_modify(|lookups| lookups.remove_result(Lookup::Id(slot)));
             Ok(found.get_id())
         })
     }
@@ -147,15 +157,19 @@ impl Engine {
 
     /// Returns the first delivery with the sender and the idempotency key of `header`.
     pub(super) fn poll_original(&mut self, handle: Handle, header: &Header) -> Result<Option<MessageRef>, NotInMemory> {
-        let mut first_position = 0;
         // A background lookup does not cover the deliveries that follow it.
         loop {
+            let first_position = self.checks.get(&handle).map_or(0, |lookups| lookups.key_position);
             let lookup = Lookup::Key(header.slot().sender, header.key_hash(), first_position);
             if let Ok(found) = self.storage.try_look_up(lookup) {
                 return Ok(found.get_reference());
             }
             match self.start_check(handle, lookup).ok_or(NotInMemory)? {
-                Found::NothingBefore(position) => first_position = position,
+                Found::NothingBefore(position) => {
+                    let lookups = self.checks.get_mut(&handle).expect("start_check has inserted the handle");
+                    lookups.remove_result(lookup);
+                    lookups.key_position = position;
+                }
                 found => return Ok(found.get_reference()),
             }
         }

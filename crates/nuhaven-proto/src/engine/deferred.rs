@@ -124,8 +124,9 @@ impl Engine {
 
     pub(super) fn expire_deferred_requests(&mut self) {
         let expired = self.deferred_requests.by_owner.extract_if(.., |_, deferred| deferred.deadline <= self.now);
-        for (owner, deferred) in expired.collect::<Vec<_>>() {
-            self.storage.cancel_lookups(&[owner]);
+        let (owners, requests): (Vec<_>, Vec<_>) = expired.unzip();
+        self.storage.cancel_lookups(&owners);
+        for (owner, deferred) in owners.into_iter().zip(requests) {
             self.counters.refused_reads += deferred.unfinished_count as u64;
             self.finish_request(owner.member, deferred.request);
         }
