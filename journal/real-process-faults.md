@@ -289,6 +289,8 @@ On the machine with slow page faults, `flood` at 300 nodes had **2,502**, 1,774 
 The 10-minute attack had no violation, a p99 of 1,321 ms, 292 MB of disk, and 159 to 177 MB of memory from minute 3 on. A run of 20 minutes, with the tests running beside it at first, was meant to show a plateau and did not:
 the largest node went from 186 to 206 MB, with a peak of 210. It delivered all 2,401,526 messages, with a p99 of 1,628 ms. By calculation, the key filters explain 4 MB of that rise. The rest was not traced.
 
+Two tests of `run.rs` failed once at idle priority with a load average of up to 65, and passed at normal priority. The failures were not traced.
+
 At 862c801, 23 of schedules 1 to 10,000 sent a vote before the engine was told of its fsync; 15e341c fixed that. At d180ca6 none has a violation. The slowest totality is 3.92 s (seed 1669), which was not traced.
 
 `bench-node` took 103, 90 and 98 µs at 59b7380 and 123, 115 and 104 in one alternating series. Five more pairs gave 101 to 134 and 104 to 118, with medians of 105 and 110, and two runs side by side differed by at most 3%.
