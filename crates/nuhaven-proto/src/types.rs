@@ -220,3 +220,12 @@ pub struct Transmit {
     pub class: Class,
     pub bytes: Bytes,
 }
+
+/// What the transport tells the engine about its send queues. The engine uses it to choose what to send next.
+pub trait SendQueues {
+    /// Bytes of the message classes that the transport has accepted for `peer` and has not sent yet.
+    fn get_queued_bytes(&self, peer: MemberId) -> usize;
+
+    /// Bytes of all classes that wait only for this node's uplink, not for a peer's window or handshake.
+    fn get_uplink_backlog(&self) -> usize;
+}
