@@ -134,6 +134,23 @@ impl Default for ReadOptions {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+/// The result of one step of a search.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// In the order of the search. It may be empty although later steps find more.
+    pub entries: Vec<Entry>,
+    /// The end of the examined entries: the start of the next range forward, or its end backward.
+    pub next: Cursor,
+    /// True if no entry of the range is left to examine.
+    pub is_complete: bool,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Statistics {
     pub disk_bytes: u64,

@@ -14,6 +14,7 @@ mod block;
 mod checkpoint;
 mod cursor;
 mod file_system;
+mod filter;
 mod flusher;
 mod index;
 mod lookup_queue;
@@ -37,6 +38,7 @@ pub use cursor::Cursor;
 #[cfg(feature = "simulation")]
 pub use file_system::memory::{MemoryFileSystem, StringPool};
 pub use file_system::{FileId, FileSystem, disk::DiskFileSystem};
+pub use filter::Filter;
 pub use flusher::Flusher;
 pub use reader::Reader;
 pub use verify::verify;

@@ -10,7 +10,9 @@ use crate::index::Key;
 use crate::record::{StoredDelivery, StoredEntry};
 use crate::shared::{Loaded, Shared};
 use crate::state::{Floors, Segment, State};
-use crate::{Cursor, Delivery, Entry, EntryBody, ReadError, ReadOptions, Statistics, StoreError};
+use crate::{
+    Cursor, Delivery, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Statistics, StoreError,
+};
 
 /// Entries are read from a table in steps of this many, until a bound of the read is reached.
 const TABLE_READ_COUNT: usize = 70;
@@ -96,6 +98,54 @@ impl Reader {
             entry.cursor = state.get_cursor(position);
         }
         first_error.filter(|_| entries.is_empty()).map_or(Ok(entries), Err)
+    }
+
+    /// Returns the first entries in `range` that match `filter`, after a bounded amount of work. A forward search fails
+    /// if `range.start` is pruned. A backward search ends at the oldest retained entry.
+    pub fn search_entries(
+        &self,
+        range: std::ops::Range<Cursor>,
+        filter: &Filter,
+        direction: Direction,
+        options: ReadOptions,
+    ) -> Result<Page, ReadError> {
+        let is_forward = direction == Direction::Forward;
+        let start = if is_forward { range.start } else { self.get_cursor(range.start.position) };
+        let count = range.end.position.saturating_sub(start.position) as usize;
+        if count == 0 {
+            return Ok(Page {
+                entries: Vec::new(),
+                next: if is_forward { start } else { range.end },
+                is_complete: true,
+            });
+        }
+        let (after, max_count) = if is_forward {
+            (start, options.max_count.min(count))
+        } else {
+            (self.get_cursor(range.end.position - 1), 1)
+        };
+        let mut entries = self.read_entries(after, ReadOptions { max_count, ..options })?;
+        let next = entries.last().filter(|_| is_forward).map_or(after, |entry| entry.cursor);
+        let is_complete = entries.len() == count;
+        entries.retain(|entry| filter.matches(&entry.body));
+        Ok(Page { entries, next, is_complete })
+    }
+
+    /// Returns the ids of the update that `id` names: the original, even if it is pruned, and its retained aliases.
+    /// Empty if no copy is retained.
+    pub fn list_copy_ids(&self, id: MessageId) -> Result<Vec<MessageId>, ReadError> {
+        let found = self.shared.find_delivery(Key::Id(id))?;
+        let original = found.as_ref().and_then(|(_, delivery)| delivery.notes.duplicate_of).unwrap_or(id);
+        let (mut ids, mut positions) = (vec![original], self.shared.state.read().positions());
+        let is_alias =
+            |entry: &StoredEntry| entry.as_delivery().is_some_and(|it| it.notes.duplicate_of == Some(original));
+        while let Some((position, StoredEntry::Delivery(alias))) =
+            self.shared.find_entry(positions.clone(), is_alias)?
+        {
+            ids.push(alias.reference.id);
+            positions.start = position + 1;
+        }
+        Ok(if found.is_none() && ids.len() == 1 { Vec::new() } else { ids })
     }
 
     /// Returns a retained delivery and the cursor after it.

@@ -1,0 +1,71 @@
+//! Which entries a search returns.
+
+use nuhaven_proto::message::Header;
+use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::types::{MemberId, MessageId};
+
+use crate::{Delivery, EntryBody};
+
+/// An entry must match every field that is set, and any one value of each list.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Filter {
+    pub senders: Vec<MemberId>,
+    /// Compared without parameters and letter case. The subtype `*` matches every subtype, and `*/*` every type.
+    pub content_types: Vec<String>,
+    /// Inclusive lower bound of the header's timestamp.
+    pub since_micros: Option<u64>,
+    /// Exclusive upper bound of the header's timestamp.
+    pub until_micros: Option<u64>,
+    /// Only verified links count.
+    pub cited_ids: Vec<MessageId>,
+}
+
+impl Filter {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// A gap matches any content type and time, because its messages may have.
+    pub fn matches(&self, body: &EntryBody) -> bool {
+        let has_sender = |sender| self.senders.is_empty() || self.senders.contains(&sender);
+        let Delivery { header, notes, .. } = match body {
+            EntryBody::Gap(gap) => return has_sender(gap.last.sender) && self.cited_ids.is_empty(),
+            EntryBody::Delivery(delivery) => delivery,
+        };
+        let has_type = |pattern: &String| MediaType::parse(header.content_type()).matches(MediaType::parse(pattern));
+        has_sender(header.slot().sender)
+            && self.since_micros.is_none_or(|since| header.timestamp_micros() >= since)
+            && self.until_micros.is_none_or(|until| header.timestamp_micros() < until)
+            && (self.content_types.is_empty() || self.content_types.iter().any(has_type))
+            && (self.cited_ids.is_empty() || iter_cited_ids(header, notes).any(|id| self.cited_ids.contains(&id)))
+    }
+}
+
+pub(crate) fn iter_cited_ids(header: &Header, notes: &DeliveryNotes) -> impl Iterator<Item = MessageId> {
+    let links = header.links().enumerate();
+    links.filter(|(index, _)| notes.unverified_links >> index & 1 == 0).map(|(_, link)| link.id)
+}
+
+/// A content type without its parameters. A sender may sign any printable text, so parsing cannot fail.
+#[derive(Clone, Copy)]
+pub(crate) struct MediaType<'a> {
+    pub main_type: &'a str,
+    pub subtype: &'a str,
+}
+
+impl<'a> MediaType<'a> {
+    pub fn parse(content_type: &'a str) -> Self {
+        let essence = content_type.split_once(';').map_or(content_type, |(essence, _)| essence);
+        let (main_type, subtype) = essence.split_once('/').unwrap_or((essence, ""));
+        Self { main_type: main_type.trim_ascii(), subtype: subtype.trim_ascii() }
+    }
+
+    fn matches(self, pattern: MediaType<'_>) -> bool {
+        let has_main_type = self.main_type.eq_ignore_ascii_case(pattern.main_type);
+        match (pattern.main_type, pattern.subtype) {
+            ("*", "*") => true,
+            (_, "*") => has_main_type,
+            (_, subtype) => has_main_type && self.subtype.eq_ignore_ascii_case(subtype),
+        }
+    }
+}
