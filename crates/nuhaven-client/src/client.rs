@@ -7,7 +7,7 @@ use reqwest::header::{AUTHORIZATION, CONNECTION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
-use crate::types::{Delivery, EvidenceList, LogEnd, PeerList, Problem, Roster, Status};
+use crate::types::{Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, Status};
 use crate::{Error, Result};
 
 /// Time allowed for a complete response, beyond any time that the request asks the node to wait.
@@ -64,6 +64,12 @@ impl Client {
         read_json(send_request(self.create_request(Method::GET, "/v1/roster").timeout(ROSTER_TIMEOUT)).await?).await
     }
 
+    /// Returns the signed roster file of `version`, by default the current one.
+    pub async fn get_roster_file(&self, version: Option<u16>) -> Result<Bytes> {
+        let request = self.create_request(Method::GET, "/v1/roster/file").query(&[("version", version)]);
+        Ok(send_request(request.timeout(ROSTER_TIMEOUT)).await?.bytes().await?)
+    }
+
     /// Applies the content of a signed roster file and returns the node's current roster. Needs the admin scope.
     pub async fn put_roster(&self, roster_file: impl Into<Bytes>) -> Result<Roster> {
         let request = self.create_request(Method::PUT, "/v1/roster").body(roster_file.into());
@@ -77,6 +83,22 @@ impl Client {
 
     pub async fn get_payload(&self, id: &str) -> Result<Bytes> {
         Ok(self.get_message_resource(id, "/payload").await?.bytes().await?)
+    }
+
+    /// Returns the node's queued, pending and failed updates, without payloads.
+    pub async fn list_outbox(&self) -> Result<Outbox> {
+        self.get_json("/v1/outbox").await
+    }
+
+    /// Returns the state and the payload of an update of this node, given any id that it has had.
+    pub async fn get_outbox_entry(&self, id: &str) -> Result<OutboxEntry> {
+        self.get_json(&format!("/v1/outbox/{}", check_id(id)?)).await
+    }
+
+    /// Discards an update that is not signed. Needs the publish scope.
+    pub async fn delete_outbox_entry(&self, id: &str) -> Result<()> {
+        let request = self.create_request(Method::DELETE, &format!("/v1/outbox/{}", check_id(id)?));
+        send_request(request.timeout(RESPONSE_TIMEOUT)).await.map(drop)
     }
 
     /// Returns the metrics in Prometheus text format.
@@ -121,12 +143,17 @@ impl Client {
     }
 
     async fn get_message_resource(&self, id: &str, suffix: &str) -> Result<Response> {
-        if id.len() != 64 || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            return Err(Error::InvalidArgument(format!("message id {id:?} is not 64 hex digits")));
-        }
-        let response = self.get_response(&format!("/v1/messages/{id}{suffix}")).await?;
+        let response = self.get_response(&format!("/v1/messages/{}{suffix}", check_id(id)?)).await?;
         if response.status() == StatusCode::ACCEPTED { Err(Error::Pending(id.to_owned())) } else { Ok(response) }
     }
+}
+
+/// Returns `id` if it is safe as a path segment.
+pub(crate) fn check_id(id: &str) -> Result<&str> {
+    if id.len() != 64 || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        return Err(Error::InvalidArgument(format!("message id {id:?} is not 64 hex digits")));
+    }
+    Ok(id)
 }
 
 /// Sends `request` and converts every status other than 2xx to [`Error::Refused`].

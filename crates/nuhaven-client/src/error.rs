@@ -21,7 +21,7 @@ pub enum Error {
     Silent(Duration),
     #[error("the node closed the delivery stream")]
     StreamClosed,
-    #[error("message {0} is pending: this node has signed it and has not delivered it yet")]
+    #[error("message {0} is pending: it is in this node's outbox and is not delivered yet")]
     Pending(String),
     #[error("the response is not from a compatible Nuhaven node: {0}")]
     InvalidResponse(String),

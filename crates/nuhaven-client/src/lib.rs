@@ -25,9 +25,11 @@ mod publish;
 mod stream;
 mod subscription;
 pub mod types;
+mod verify;
 
 pub use client::Client;
 pub use error::{Error, Result};
 pub use publish::{Publication, generate_idempotency_key};
-pub use stream::{DeliveryStream, Start, StreamOptions};
+pub use stream::{DeliveryStream, Filter, Start, StreamOptions};
 pub use subscription::{Event, Subscription, SubscriptionOptions};
+pub use verify::{RecordVerifier, VerifyError, convert_timestamp, get_content_type};

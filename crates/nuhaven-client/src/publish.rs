@@ -17,13 +17,15 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Publication {
     pub payload: Bytes,
-    /// Ids of delivered messages that every node must deliver before this one.
+    /// Ids of delivered messages, or of updates in the node's outbox, that every node must deliver before this one.
     pub links: Vec<String>,
     pub content_type: Option<String>,
     /// A repeated request with the same key at the same node returns the first request's message.
     pub idempotency_key: Option<String>,
     /// Time after which the node answers `pending` instead of `saved`.
     pub timeout: Duration,
+    /// Whether a recovering node stores the update and answers `queued`, instead of refusing it.
+    pub queue: bool,
 }
 
 impl Publication {
@@ -35,6 +37,7 @@ impl Publication {
             content_type: None,
             idempotency_key: None,
             timeout: Duration::from_secs(10),
+            queue: false,
         }
     }
 }
@@ -53,6 +56,9 @@ impl Client {
             .query(&publication.links.iter().map(|link| ("link", link)).collect::<Vec<_>>())
             .timeout(publication.timeout.saturating_add(RESPONSE_TIMEOUT))
             .body(publication.payload.clone());
+        if publication.queue {
+            request = request.query(&[("queue", true)]);
+        }
         let headers = [("Content-Type", &publication.content_type), ("Idempotency-Key", &publication.idempotency_key)];
         for (name, value) in headers {
             let Some(value) = value else { continue };

@@ -3,10 +3,10 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use reqwest::{Method, Response};
+use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::client::send_request;
+use crate::client::{check_id, send_request};
 use crate::types::{Checkpoint, Delivery, StreamLine};
 use crate::{Client, Error, Result};
 
@@ -21,16 +21,38 @@ pub enum Start {
     Oldest,
     /// The record after this cursor, which is valid only at the node that issued it.
     After(String),
+    /// This many matching records before the end of the log.
+    Last(u64),
+    /// [`StreamOptions::limit`] matching records before the record with this cursor, where the stream ends.
+    Before(String),
     /// The stream omits the messages in this checkpoint, which is valid at every node of the federation.
     Checkpoint(Checkpoint),
 }
 
-#[derive(Clone, Copy, Debug)]
+/// Selects the records that match every field that is set.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Filter {
+    /// Member names, of which one must match.
+    pub senders: Vec<String>,
+    /// Media types such as `text/plain` or `image/*`, of which one must match. Case and parameters are ignored.
+    pub content_types: Vec<String>,
+    /// The earliest `timestamp`, RFC 3339.
+    pub since: Option<String>,
+    /// The exclusive upper bound of `timestamp`, RFC 3339.
+    pub until: Option<String>,
+}
+
+#[derive(Clone, Debug)]
 pub struct StreamOptions {
-    /// Whether the stream continues past the current end of the log. Default: true.
+    /// Whether the stream continues past the current end of the log. [`Start::Before`] ignores it. Default: true.
     pub follow: bool,
     /// Whether records include their payload. Default: true.
     pub payload: bool,
+    /// Whether records include their signed header, which [`crate::RecordVerifier`] needs. Default: false.
+    pub header: bool,
+    pub filter: Filter,
+    /// The number of records after which the stream ends. Default: none.
+    pub limit: Option<u64>,
     /// Time without data or a heartbeat after which a read fails with [`Error::Silent`]. Default: 6 seconds.
     pub silence_timeout: Duration,
     /// Whether pruned messages after [`Start::Checkpoint`] yield gap records instead of HTTP 410. Default: false.
@@ -39,26 +61,51 @@ pub struct StreamOptions {
 
 impl Default for StreamOptions {
     fn default() -> Self {
-        Self { follow: true, payload: true, silence_timeout: Duration::from_secs(6), accept_gap: false }
+        Self {
+            follow: true,
+            payload: true,
+            header: false,
+            filter: Filter::default(),
+            limit: None,
+            silence_timeout: Duration::from_secs(6),
+            accept_gap: false,
+        }
     }
 }
 
 impl Client {
     /// Opens a stream that does not reconnect. [`crate::Subscription`] does.
     pub async fn stream_deliveries(&self, start: &Start, options: StreamOptions) -> Result<DeliveryStream> {
+        let method = if matches!(start, Start::Checkpoint(_)) { Method::POST } else { Method::GET };
+        let request = self.create_request(method, "/v1/deliveries");
         let request = match start {
-            Start::Oldest => self.create_request(Method::GET, "/v1/deliveries"),
-            Start::After(cursor) => self.create_request(Method::GET, "/v1/deliveries").query(&[("after", cursor)]),
-            Start::Checkpoint(checkpoint) => self
-                .create_request(Method::POST, "/v1/deliveries")
-                .query(&[("accept_gap", options.accept_gap)])
-                .json(checkpoint),
+            Start::Oldest => request,
+            Start::After(cursor) => request.query(&[("after", cursor)]),
+            Start::Last(record_count) => request.query(&[("last", record_count)]),
+            Start::Before(cursor) => request.query(&[("before", cursor)]),
+            Start::Checkpoint(checkpoint) => request.query(&[("accept_gap", options.accept_gap)]).json(checkpoint),
         };
-        let StreamOptions { follow, payload, silence_timeout, .. } = options;
-        let request = request.query(&[("follow", follow), ("payload", payload)]);
-        let response = limit_duration(silence_timeout, send_request(request)).await?;
-        Ok(DeliveryStream { response, lines: LineSplitter::default(), silence_timeout, deadline: None })
+        let Filter { senders, content_types, since, until } = &options.filter;
+        let request = request
+            .query(&[("follow", options.follow && !matches!(start, Start::Before(_)))])
+            .query(&senders.iter().map(|name| ("sender", name)).collect::<Vec<_>>())
+            .query(&content_types.iter().map(|name| ("content_type", name)).collect::<Vec<_>>())
+            .query(&[("since", since), ("until", until)]);
+        open_stream(request, &options).await
     }
+
+    /// Opens a stream of the delivered messages that cite `id`. It ignores `follow`, `filter` and `accept_gap`.
+    pub async fn stream_replies(&self, id: &str, options: StreamOptions) -> Result<DeliveryStream> {
+        open_stream(self.create_request(Method::GET, &format!("/v1/messages/{}/replies", check_id(id)?)), &options)
+            .await
+    }
+}
+
+async fn open_stream(request: RequestBuilder, options: &StreamOptions) -> Result<DeliveryStream> {
+    let &StreamOptions { payload, header, limit, silence_timeout, .. } = options;
+    let request = request.query(&[("payload", payload), ("header", header)]).query(&[("limit", limit)]);
+    let response = limit_duration(silence_timeout, send_request(request)).await?;
+    Ok(DeliveryStream { response, lines: LineSplitter::default(), silence_timeout, deadline: None })
 }
 
 /// The lines of one response. Both read methods are cancel-safe.

@@ -12,13 +12,17 @@ use tokio::time::sleep;
 
 use crate::publish::compute_retry_delay;
 use crate::stream::limit_duration;
-use crate::types::{Checkpoint, Delivery, Gap, Heartbeat, NodeState, StreamLine};
-use crate::{Client, DeliveryStream, Error, Result, Start, StreamOptions};
+use crate::types::{Alias, Checkpoint, Delivery, Gap, Heartbeat, NodeState, Progress, StreamLine};
+use crate::{Client, DeliveryStream, Error, Filter, Result, Start, StreamOptions};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct SubscriptionOptions {
     /// Whether records include their payload. Default: true.
     pub payload: bool,
+    /// See [`StreamOptions::header`].
+    pub header: bool,
+    /// The checkpoint also advances past the messages that it rejects.
+    pub filter: Filter,
     /// See [`StreamOptions::silence_timeout`].
     pub silence_timeout: Duration,
     /// A node that lags more, or is not ready, is replaced as soon as another one is healthy. Default: 5 seconds.
@@ -29,8 +33,8 @@ pub struct SubscriptionOptions {
 
 impl Default for SubscriptionOptions {
     fn default() -> Self {
-        let StreamOptions { payload, silence_timeout, .. } = StreamOptions::default();
-        Self { payload, silence_timeout, max_lag: Duration::from_secs(5), accept_gap: false }
+        let StreamOptions { payload, header, filter, silence_timeout, .. } = StreamOptions::default();
+        Self { payload, header, filter, silence_timeout, max_lag: Duration::from_secs(5), accept_gap: false }
     }
 }
 
@@ -41,11 +45,12 @@ impl SubscriptionOptions {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a delivery")]
 pub enum Event {
     Delivery(Delivery),
     /// Messages that the current node will never deliver.
     Gap(Gap),
+    /// A further id of a message that an earlier event returned.
+    Alias(Alias),
     /// The state of the current node.
     Heartbeat(Heartbeat),
     /// The node at `url` is now the current node.
@@ -89,7 +94,7 @@ impl Subscription {
     ///
     /// If `clients` is empty.
     pub fn new(clients: Vec<Client>, checkpoint: Checkpoint, options: SubscriptionOptions) -> Self {
-        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), options, Duration::ZERO);
+        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), options.clone(), Duration::ZERO);
         Self {
             clients,
             checkpoint,
@@ -102,7 +107,7 @@ impl Subscription {
         }
     }
 
-    /// Contains every delivery and gap returned so far. Store it atomically with the effects of those events.
+    /// Contains every delivery, alias and gap returned so far. Store it atomically with the effects of those events.
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
     }
@@ -156,14 +161,11 @@ impl Subscription {
         let (sender_id, seq, event) = match line {
             StreamLine::Delivery(delivery) => (delivery.sender_id, delivery.seq, Event::Delivery(delivery)),
             StreamLine::Gap(gap) => (gap.sender_id, gap.last_seq, Event::Gap(gap)),
-            StreamLine::Heartbeat(heartbeat) => {
-                if self.options.is_healthy(heartbeat.state, heartbeat.lag_ms) {
-                    self.probe = None;
-                } else if self.probe.is_none() {
-                    self.probe =
-                        Some(find_healthy_client(self.clients.clone(), self.client_index, self.options).boxed());
-                }
-                return Some(Event::Heartbeat(heartbeat));
+            StreamLine::Alias(alias) => (alias.sender_id, alias.seq, Event::Alias(alias)),
+            StreamLine::Heartbeat(heartbeat) => return Some(self.handle_heartbeat(heartbeat)),
+            StreamLine::Progress(Progress { heartbeat, last_seen, .. }) => {
+                last_seen.iter().for_each(|seen| self.checkpoint.advance(seen.sender_id, seen.seq));
+                return Some(self.handle_heartbeat(heartbeat));
             }
             StreamLine::Error(_) => unreachable!("DeliveryStream::next_event returns an error line as Err"),
         };
@@ -174,10 +176,21 @@ impl Subscription {
         Some(event)
     }
 
+    fn handle_heartbeat(&mut self, heartbeat: Heartbeat) -> Event {
+        if self.options.is_healthy(heartbeat.state, heartbeat.lag_ms) {
+            self.probe = None;
+        } else if self.probe.is_none() {
+            let search = find_healthy_client(self.clients.clone(), self.client_index, self.options.clone());
+            self.probe = Some(search.boxed());
+        }
+        Event::Heartbeat(heartbeat)
+    }
+
     fn select_client(&mut self, index: usize, delay: Duration) {
         self.client_index = index;
         self.probe = None;
-        self.connection = Connection::new(self.clients[index].clone(), self.checkpoint.clone(), self.options, delay);
+        self.connection =
+            Connection::new(self.clients[index].clone(), self.checkpoint.clone(), self.options.clone(), delay);
     }
 
     fn get_url(&self) -> String {
@@ -187,7 +200,7 @@ impl Subscription {
 
 impl Connection {
     fn new(client: Client, mut checkpoint: Checkpoint, options: SubscriptionOptions, delay: Duration) -> Self {
-        let SubscriptionOptions { payload, silence_timeout, mut accept_gap, .. } = options;
+        let SubscriptionOptions { payload, header, filter, silence_timeout, mut accept_gap, .. } = options;
         Self::Opening(Box::pin(async move {
             sleep(delay).await;
             if checkpoint == Checkpoint::default() {
@@ -195,7 +208,8 @@ impl Connection {
                 // The node may prune its oldest segment between the two requests.
                 accept_gap = true;
             }
-            let options = StreamOptions { follow: true, payload, silence_timeout, accept_gap };
+            let options =
+                StreamOptions { follow: true, payload, header, filter, limit: None, silence_timeout, accept_gap };
             let stream = client.stream_deliveries(&Start::Checkpoint(checkpoint.clone()), options).await?;
             Ok((checkpoint, stream))
         }))
@@ -208,10 +222,11 @@ async fn find_healthy_client(
     excluded_index: usize,
     options: SubscriptionOptions,
 ) -> Option<usize> {
+    let silence_timeout = options.silence_timeout;
     let mut responses = FuturesUnordered::new();
     for (index, client) in clients.into_iter().enumerate() {
         if index != excluded_index {
-            responses.push(async move { (index, limit_duration(options.silence_timeout, client.get_status()).await) });
+            responses.push(async move { (index, limit_duration(silence_timeout, client.get_status()).await) });
         }
     }
     while let Some((index, response)) = responses.next().await {

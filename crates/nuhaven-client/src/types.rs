@@ -11,6 +11,9 @@ pub const SEQ_INDEX_BITS: u32 = 18;
 /// Response header of the delivery stream: the cursor after which the stream starts.
 pub const CURSOR_HEADER: &str = "nuhaven-cursor";
 
+/// Response header of a delivery stream without `follow`: the cursor up to which it reads, unless `limit` ends it.
+pub const END_CURSOR_HEADER: &str = "nuhaven-end-cursor";
+
 /// An RFC 9457 problem document.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
@@ -35,17 +38,53 @@ pub enum MessageState {
     Saved,
     /// Signed and on the sender's disk, and sent when the network allows.
     Pending,
+    /// On the sender's disk, and signed when the node has recovered.
+    Queued,
+    /// The node cannot send it. `error` has the cause.
+    Failed,
 }
 
 /// The response to a publish request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
+    /// The message id, or `outbox_id` until the update is signed.
     pub id: String,
+    /// Names the update at this node only, and stays the same when the update is signed or signed again.
+    #[serde(default)]
+    pub outbox_id: String,
     pub sender: String,
-    #[serde(with = "decimal")]
+    /// Absent (0 in Rust) until the update is signed.
+    #[serde(default, with = "decimal", skip_serializing_if = "is_zero")]
     #[schema(value_type = String)]
     pub seq: u64,
     pub state: MessageState,
+    /// Present in state `failed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+}
+
+/// The updates of this node that are not saved, in the order in which it sends them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outbox {
+    /// Includes the entries that `limit` omits.
+    pub count: usize,
+    pub outbox: Vec<OutboxEntry>,
+}
+
+/// An update that was published at this node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OutboxEntry {
+    #[serde(flatten)]
+    pub receipt: Receipt,
+    /// When the node accepted the update, RFC 3339.
+    pub timestamp: String,
+    pub links: Vec<String>,
+    pub content_type: String,
+    /// Payload size in bytes.
+    pub size: usize,
+    /// Standard base64. Absent in a list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payload: Option<String>,
 }
 
 /// A delivered message.
@@ -61,6 +100,7 @@ pub struct Delivery {
     pub seq: u64,
     /// The sender's previous message.
     pub prev: Option<String>,
+    /// The cited messages that this node delivered earlier.
     pub links: Vec<String>,
     pub sender_id: u16,
     /// The sender's clock, RFC 3339. Nothing verifies it.
@@ -74,15 +114,39 @@ pub struct Delivery {
     /// Set if the message was delivered after a newer message of its sender.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub late: bool,
-    /// An earlier delivery with the same sender and idempotency key.
+    /// An earlier delivery with the same sender and idempotency key. A stream reports an identical copy as an alias.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub duplicate_of: Option<String>,
-    /// Links whose ids this node could not verify: it has pruned them, or its disk needed more than a second.
+    /// The cited ids that this node could not check. They are the sender's claim, and may name any message or none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified_links: Vec<String>,
+    /// The canonical header in hex, whose BLAKE3 hash is `id`. A stream includes it with `header=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub header: Option<String>,
     /// Standard base64. Absent with `payload=false`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payload: Option<String>,
+}
+
+/// A further id of an update that its sender signed more than once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alias {
+    pub cursor: String,
+    pub id: String,
+    pub sender: String,
+    pub sender_id: u16,
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub seq: u64,
+    pub prev: Option<String>,
+    /// The copy that precedes this one in the log, or that the checkpoint contains.
+    pub duplicate_of: String,
+    /// Present with `header=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<String>,
+    /// Present with `header=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub header: Option<String>,
 }
 
 /// Messages of one incarnation that this node will never deliver, because no peer retains them.
@@ -106,12 +170,28 @@ pub struct Heartbeat {
     pub lag_ms: u64,
 }
 
+/// The heartbeat of a filtered stream, which also reports the records that the filter has skipped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    #[serde(flatten)]
+    pub heartbeat: Heartbeat,
+    /// Every matching record up to this cursor has been sent.
+    pub cursor: String,
+    /// Entries to add to the checkpoint.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_seen: Vec<LastSeen>,
+}
+
 /// One line of the delivery stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StreamLine {
     Heartbeat(Heartbeat),
+    /// Only [`StreamLine::parse`] tells it from [`StreamLine::Heartbeat`].
+    #[serde(rename = "heartbeat", skip_deserializing)]
+    Progress(Progress),
     Gap(Gap),
+    Alias(Alias),
     /// The last line of a stream that cannot continue.
     Error(Problem),
     #[serde(untagged)]
@@ -119,9 +199,16 @@ pub enum StreamLine {
 }
 
 impl StreamLine {
-    /// Equivalent to `serde_json::from_slice`, without buffering the fields of a delivery.
     pub fn parse(line: &[u8]) -> serde_json::Result<Self> {
-        serde_json::from_slice(line).map(Self::Delivery).or_else(|_| serde_json::from_slice(line))
+        #[derive(Deserialize)]
+        struct ProgressLine {
+            heartbeat: Progress,
+        }
+        // Deserializing `Self` would buffer the fields of a delivery.
+        serde_json::from_slice(line)
+            .map(Self::Delivery)
+            .or_else(|_| serde_json::from_slice(line).map(|ProgressLine { heartbeat }| Self::Progress(heartbeat)))
+            .or_else(|_| serde_json::from_slice(line))
     }
 }
 
@@ -207,6 +294,45 @@ pub enum Scope {
     Admin,
 }
 
+/// What the token of a request permits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenScopes {
+    pub scopes: Vec<Scope>,
+}
+
+/// The node's part in the protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeMode {
+    /// It neither votes nor signs until it has caught up after a start.
+    Recovering,
+    #[default]
+    Voting,
+    /// It is behind, and decides from the delivery reports of other members.
+    Following,
+    Disconnected,
+}
+
+impl NodeMode {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Recovering => "recovering",
+            Self::Voting => "voting",
+            Self::Following => "following",
+            Self::Disconnected => "disconnected",
+        }
+    }
+}
+
+/// A reason why the node is not ready or not delivering.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeProblem {
+    /// A stable identifier, such as `dns`, `address_family`, `packet_size`, `wire_version`, `roster_fork`, `revoked`,
+    /// `no_quorum` or `window_exhausted`.
+    pub kind: String,
+    pub detail: String,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub name: String,
@@ -216,6 +342,13 @@ pub struct Status {
     /// Software version.
     pub version: String,
     pub state: NodeState,
+    #[serde(default)]
+    pub mode: NodeMode,
+    #[serde(default)]
+    pub problems: Vec<NodeProblem>,
+    /// Whether flow control delays this node's pending messages.
+    #[serde(default)]
+    pub is_throttled: bool,
     /// How long the node has been recovering, cut off or behind its sample.
     pub lag_ms: u64,
     /// Messages that the sample has delivered and this node has not.
@@ -352,6 +485,10 @@ pub struct Quota {
     pub bytes_per_second: u64,
     pub burst_messages: u32,
     pub burst_bytes: u64,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 /// A `u64` as a decimal string, because it exceeds JavaScript's integers.

@@ -45,6 +45,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         content_type: Some(content_type),
         idempotency_key: Some(key.clone()),
         timeout: Duration::from_millis(arguments.timeout_ms),
+        queue: false,
     };
     let receipt = match client.publish_with_retry(&publication).await {
         Err(error) if error.is_transient() => {

@@ -58,7 +58,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         accept_gap: arguments.accept_gap,
         ..SubscriptionOptions::default()
     };
-    let mut subscription = Subscription::new(clients, checkpoint, options);
+    let mut subscription = Subscription::new(clients, checkpoint, options.clone());
     let mut printer = EventPrinter { json, options, delivery_count: 0, warnings: Vec::new() };
 
     // Without a checkpoint, the default signal action ends the process even while a write to stdout blocks.
@@ -131,6 +131,7 @@ impl EventPrinter {
                 self.delivery_count += 1;
             }
             Event::Gap(gap) => print_gap(gap, self.json)?,
+            Event::Alias(_) => {}
             Event::Connected { url } => eprintln!("connected to {url}"),
             Event::Disconnected { url, error } => self.print_warning(format!("{url}: {error}; reconnecting")),
             Event::Heartbeat(Heartbeat { state, lag_ms }) if !self.options.is_healthy(state, lag_ms) => {

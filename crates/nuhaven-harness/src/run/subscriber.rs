@@ -57,7 +57,8 @@ pub(super) fn record_line(host: &Host, node: &Node, text: &[u8]) -> Result<()> {
         return Ok(());
     }
     match StreamLine::parse(text)? {
-        StreamLine::Heartbeat(_) => {}
+        StreamLine::Heartbeat(_) | StreamLine::Progress(_) => {}
+        StreamLine::Alias(alias) => bail!("{} is an unexpected alias of {}", alias.id, alias.duplicate_of),
         StreamLine::Gap(gap) => {
             let last = Slot { sender: MemberId(gap.sender_id), seq: Seq(gap.last_seq) };
             let first_index = Seq(gap.first_seq).index();

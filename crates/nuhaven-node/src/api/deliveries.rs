@@ -111,6 +111,8 @@ struct StreamParameters {
     follow: Option<bool>,
     /// Include payloads; default true
     payload: Option<bool>,
+    /// Include signed headers; default false
+    header: Option<bool>,
 }
 
 impl StreamParameters {
@@ -119,6 +121,7 @@ impl StreamParameters {
             limit: query.take_one("limit")?,
             follow: query.take_one("follow")?,
             payload: query.take_one("payload")?,
+            header: query.take_one("header")?,
         })
     }
 
@@ -126,7 +129,11 @@ impl StreamParameters {
         let mut accepted = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
         let is_sse = accepted.any(|value| value.to_ascii_lowercase().contains("text/event-stream"));
         StreamOptions {
-            format: Format { is_sse, with_payload: self.payload.unwrap_or(true) },
+            format: Format {
+                is_sse,
+                with_payload: self.payload.unwrap_or(true),
+                with_header: self.header.unwrap_or(false),
+            },
             limit: self.limit.unwrap_or(u64::MAX),
             follow: self.follow.unwrap_or(false),
         }

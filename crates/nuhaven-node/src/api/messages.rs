@@ -99,7 +99,7 @@ pub async fn get_message(State(api): State<Arc<Api>>, PathId(id): PathId, mut qu
     query.reject_unknown()?;
     respond_with_delivery(&api, id, with_payload, |cursor, delivery| {
         let mut body = Vec::new();
-        write_delivery(&mut body, cursor, &delivery, &api.handle.get_roster());
+        write_delivery(&mut body, cursor, &delivery, &api.handle.get_roster(), true);
         ([(header::CONTENT_TYPE, "application/json")], body).into_response()
     })
     .await
@@ -119,7 +119,7 @@ pub async fn get_payload(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQ
     respond_with_delivery(&api, id, true, |_, delivery| {
         // The sender chooses both the content and its type, so a browser must never run it in this origin.
         let headers = [
-            (header::CONTENT_TYPE, get_content_type(&delivery.header)),
+            (header::CONTENT_TYPE, get_content_type(delivery.header.content_type())),
             (header::CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'"),
             (header::CONTENT_DISPOSITION, "attachment"),
         ];
@@ -160,7 +160,8 @@ async fn respond_with_delivery(
 fn create_receipt(api: &Api, MessageRef { slot, id }: MessageRef, state: MessageState) -> Response {
     let sender = get_member_name(&api.handle.get_roster(), slot.sender).into_owned();
     let status = if state == MessageState::Saved { StatusCode::CREATED } else { StatusCode::ACCEPTED };
-    let receipt = Receipt { id: id.to_string(), sender, seq: slot.seq.0, state };
+    let receipt =
+        Receipt { id: id.to_string(), outbox_id: id.to_string(), sender, seq: slot.seq.0, state, error: None };
     (status, [(header::LOCATION, format!("/v1/messages/{id}"))], Json(receipt)).into_response()
 }
 

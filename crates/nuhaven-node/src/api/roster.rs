@@ -9,7 +9,7 @@ use bytes::Bytes;
 use nuhaven_client::types;
 use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, SignedRoster};
 
-use super::request::{NoQuery, read_body};
+use super::request::{NoQuery, Query, read_body};
 use super::{Api, ApiError, ApiResult, run_blocking};
 
 const DURABILITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,12 +20,24 @@ pub async fn get_roster(State(api): State<Arc<Api>>, _: NoQuery) -> Json<types::
     Json(describe_roster(&api.handle.get_roster()))
 }
 
-/// Get the current signed roster file
+/// Get a signed roster file
 #[utoipa::path(get, path = "/v1/roster/file",
-    responses((status = 200, content_type = "application/octet-stream", description = "The file")),
+    params(("version" = Option<u16>, Query, description = "Default: the current version")),
+    responses(
+        (status = 200, content_type = "application/octet-stream", description = "The file"),
+        (status = 404, description = "The node does not hold that version"),
+    ),
 )]
-pub async fn get_roster_file(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Bytes> {
-    Ok(api.handle.call(|event_loop| event_loop.engine().rosters().current().encode()).await?)
+pub async fn get_roster_file(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Bytes> {
+    let version = query.take_one("version")?;
+    query.reject_unknown()?;
+    let rosters = api.handle.call(|event_loop| event_loop.engine().rosters().clone()).await?;
+    let current_version = rosters.current_version();
+    let version = version.unwrap_or(current_version);
+    rosters.get_signed(version).map(SignedRoster::encode).ok_or_else(|| {
+        let detail = format!("this node does not hold roster version {version}; its version is {current_version}");
+        ApiError::new(404, "unknown_roster", detail)
+    })
 }
 
 /// Apply a signed roster and spread it to all members

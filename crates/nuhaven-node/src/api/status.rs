@@ -7,7 +7,8 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use nuhaven_client::types::{
-    Buffers, Evidence, EvidenceList, NodeState, Peer, PeerList, SampleStatus, SignedHeader, Status, StorageStatus,
+    Buffers, Evidence, EvidenceList, NodeMode, NodeState, Peer, PeerList, SampleStatus, SignedHeader, Status,
+    StorageStatus,
 };
 use nuhaven_proto::message::Header;
 
@@ -104,6 +105,13 @@ fn describe_status(api: &Api, snapshot: &Snapshot) -> Status {
         federation: const_hex::encode(roster.federation.0),
         version: env!("CARGO_PKG_VERSION").to_owned(),
         state: snapshot.heartbeat.state,
+        mode: match snapshot.heartbeat.state {
+            NodeState::Recovering => NodeMode::Recovering,
+            NodeState::Ready => NodeMode::Voting,
+            NodeState::CutOff => NodeMode::Disconnected,
+        },
+        problems: Vec::new(),
+        is_throttled: false,
         lag_ms: snapshot.heartbeat.lag_ms,
         backlog_messages: engine.backlog_messages,
         uptime_seconds: snapshot.uptime.as_secs(),

@@ -26,6 +26,7 @@ pub struct Format {
     /// Server-sent events instead of JSON Lines.
     pub is_sse: bool,
     pub with_payload: bool,
+    pub with_header: bool,
 }
 
 impl Format {
@@ -122,7 +123,7 @@ impl Chunk {
             match &entry.body {
                 EntryBody::Delivery(delivery) => {
                     format.write_line(&mut output, Some(cursor), |output| {
-                        write_delivery(output, cursor, delivery, roster)
+                        write_delivery(output, cursor, delivery, roster, format.with_header)
                     });
                 }
                 EntryBody::Gap(_) => format.write_gap(&mut output, cursor, slots, roster),

@@ -4,9 +4,8 @@
 
 use std::{borrow::Cow, io::Write};
 
-use jiff::Timestamp;
 use jiff::fmt::temporal::DateTimePrinter;
-use nuhaven_proto::message::Header;
+pub use nuhaven_client::{convert_timestamp as to_timestamp, get_content_type};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MemberId, MessageId};
 use nuhaven_store::{Cursor, Delivery};
@@ -14,9 +13,15 @@ use serde::Serialize;
 
 const INFALLIBLE: &str = "writing to a Vec cannot fail";
 
-pub fn write_delivery(output: &mut Vec<u8>, cursor: Cursor, delivery: &Delivery, roster: &Roster) {
+pub fn write_delivery(output: &mut Vec<u8>, cursor: Cursor, delivery: &Delivery, roster: &Roster, with_header: bool) {
     let Delivery { header, payload, notes } = delivery;
     let slot = header.slot();
+    let select_links = |is_unverified: bool| {
+        let links = header.links().enumerate();
+        links
+            .filter(move |(index, _)| (notes.unverified_links >> index & 1 == 1) == is_unverified)
+            .map(|(_, link)| link.id)
+    };
     let mut json = JsonWriter(output);
     json.write_raw(r#"{"cursor":""#).write_cursor(cursor);
     json.write_raw(r#"","id":"#).write_hex(&header.id().0);
@@ -27,12 +32,12 @@ pub fn write_delivery(output: &mut Vec<u8>, cursor: Cursor, delivery: &Delivery,
         Some(prev) => json.write_hex(&prev.id.0),
         None => json.write_value(&()),
     }
-    json.write_raw(r#","links":"#).write_ids(header.links().map(|link| link.id));
+    json.write_raw(r#","links":"#).write_ids(select_links(false));
     json.write_raw(r#","sender_id":"#).write_value(&slot.sender.0);
     json.write_raw(r#","timestamp":"#).write_time(header.timestamp_micros());
     json.write_raw(r#","delivered_at":"#).write_time(notes.delivered_at_micros);
     json.write_raw(r#","signature":"#).write_hex(&header.signature());
-    json.write_raw(r#","content_type":"#).write_value(&get_content_type(header));
+    json.write_raw(r#","content_type":"#).write_value(&get_content_type(header.content_type()));
     json.write_raw(r#","size":"#).write_value(&header.payload_size());
     if notes.is_late {
         json.write_raw(r#","late":true"#);
@@ -41,8 +46,10 @@ pub fn write_delivery(output: &mut Vec<u8>, cursor: Cursor, delivery: &Delivery,
         json.write_raw(r#","duplicate_of":"#).write_hex(&id.0);
     }
     if notes.unverified_links != 0 {
-        let links = header.links().enumerate().filter(|(index, _)| notes.unverified_links >> index & 1 == 1);
-        json.write_raw(r#","unverified_links":"#).write_ids(links.map(|(_, link)| link.id));
+        json.write_raw(r#","unverified_links":"#).write_ids(select_links(true));
+    }
+    if with_header {
+        json.write_raw(r#","header":"#).write_value(&const_hex::encode(&header.bytes()[header.signature().len()..]));
     }
     if let Some(payload) = payload {
         base64_simd::STANDARD.encode_append(payload, json.write_raw(r#","payload":""#).0);
@@ -54,16 +61,6 @@ pub fn write_delivery(output: &mut Vec<u8>, cursor: Cursor, delivery: &Delivery,
 /// A member's name never changes, so the current roster names the senders of all earlier messages.
 pub fn get_member_name(roster: &Roster, id: MemberId) -> Cow<'_, str> {
     roster.members.get(id.index()).map_or_else(|| format!("member {id}").into(), |member| member.name.as_str().into())
-}
-
-pub fn get_content_type(header: &Header) -> &str {
-    Some(header.content_type()).filter(|text| !text.is_empty()).unwrap_or("application/octet-stream")
-}
-
-/// A sender may sign any value, so this saturates in the year 9999.
-pub fn to_timestamp(unix_micros: u64) -> Timestamp {
-    let timestamp = i64::try_from(unix_micros).ok().and_then(|micros| Timestamp::from_microsecond(micros).ok());
-    timestamp.unwrap_or(Timestamp::MAX)
 }
 
 pub(super) struct JsonWriter<'a>(pub &'a mut Vec<u8>);

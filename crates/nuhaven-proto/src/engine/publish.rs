@@ -97,7 +97,8 @@ impl Engine {
         }
     }
 
-    pub(super) fn find_published(&mut self, key_hash: KeyHash) -> Option<Published> {
+    /// Returns this node's saved or pending message with `key_hash`.
+    pub fn find_published(&mut self, key_hash: KeyHash) -> Option<Published> {
         if let Some(reference) = self.storage.find_by_key(self.member_id, key_hash) {
             return Some(Published { reference, batch: self.commits.request_batch(), state: PublishState::Saved });
         }
