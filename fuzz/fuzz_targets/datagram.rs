@@ -6,6 +6,9 @@
 #[path = "../../crates/nuhaven-net/src/cipher.rs"]
 mod cipher;
 #[allow(dead_code)]
+#[path = "../../crates/nuhaven-net/src/entropy.rs"]
+mod entropy;
+#[allow(dead_code)]
 #[path = "../../crates/nuhaven-net/src/handshake.rs"]
 mod handshake;
 #[allow(dead_code)]
@@ -65,15 +68,16 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let roster = ROSTERS.current().roster();
     let ((peer_sender, incoming), (outgoing, peer_receiver)) = (channel(), channel());
     let socket = Box::new(MemorySocket { incoming, outgoing });
-    let mut endpoint = Endpoint::new(socket, &KEYS[0], MemberId(0), roster.clone(), Config::default()).unwrap();
+    let mut endpoint =
+        Endpoint::new_seeded(socket, &KEYS[0], MemberId(0), roster.clone(), Config::default(), 0).unwrap();
     let poll_endpoint = |endpoint: &mut Endpoint, now| {
         endpoint.receive(now, |sender, _, bytes| assert!(sender == PEER && bytes.len() <= MAX_PACKET_SIZE));
         endpoint.flush(now);
     };
 
-    let identity = Identity::new(&KEYS[PEER.index()], PEER, roster.federation);
+    let mut identity = Identity::new(&KEYS[PEER.index()], PEER, roster.federation, entropy::Entropy::from_seed(1));
     let peer_key = PeerKey::new(&identity, MemberId(0), roster.members[0].keys.transport).unwrap();
-    let initiator = Initiator::new(&identity, &peer_key).unwrap();
+    let initiator = Initiator::new(&mut identity, &peer_key, Duration::ZERO).unwrap();
     let mut now = Duration::ZERO;
     peer_sender.send(initiator.datagram.clone()).unwrap();
     poll_endpoint(&mut endpoint, now);

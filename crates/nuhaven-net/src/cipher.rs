@@ -5,7 +5,6 @@ use std::ops::Range;
 use bytes::BufMut;
 use nuhaven_proto::types::MemberId;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use ring::rand::{SystemRandom, generate};
 
 use crate::wire;
 
@@ -59,11 +58,10 @@ impl Cipher {
     }
 
     /// Skips a random number of nonces and returns them. They count as key usage, which keeps nonces from wrapping.
-    pub fn skip_nonces(&mut self) -> Range<u32> {
+    pub fn skip_nonces(&mut self, random_bytes: [u8; 4]) -> Range<u32> {
         let first_nonce = self.next_nonce;
         if self.key_usage < MAX_KEY_USAGE {
-            let bytes = generate(&SystemRandom::new()).expect("the system has a random number generator").expose();
-            let count = u32::from_le_bytes(bytes) % MAX_SKIPPED_NONCE_COUNT;
+            let count = u32::from_le_bytes(random_bytes) % MAX_SKIPPED_NONCE_COUNT;
             self.next_nonce += count;
             self.key_usage += u64::from(count) * USAGE_PER_DATAGRAM;
         }

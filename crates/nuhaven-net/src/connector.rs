@@ -74,7 +74,8 @@ impl Connector {
         self.next_attempt_time = context.now + Duration::from_millis(timeout);
         if self.initiator.is_none() {
             context.key_exchange_count += 1;
-            self.initiator = self.peer_key().and_then(|key| Initiator::new(&context.identity, key)).map(Box::new);
+            self.initiator =
+                self.peer_key().and_then(|key| Initiator::new(&mut context.identity, key, context.now)).map(Box::new);
         }
         if let Some(initiator) = &self.initiator {
             addresses.into_iter().for_each(|address| context.batch.push_copy(address, &initiator.datagram));
@@ -107,7 +108,7 @@ impl Connector {
         }
         responder.refill_time = refill_time;
         context.key_exchange_count += 1;
-        let (response, cipher) = peer_key.create_response(&context.identity, &initiation)?;
+        let (response, cipher) = peer_key.create_response(&mut context.identity, &initiation)?;
         context.batch.push_copy(source, &response);
         responder.pending = Some(Box::new(PendingSession { timestamp, response, response_time: context.now, cipher }));
         if is_fresh {

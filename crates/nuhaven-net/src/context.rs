@@ -2,9 +2,6 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::types::{FederationId, MemberId};
-
 use crate::batch::Batch;
 use crate::handshake::Identity;
 use crate::resolver::Resolver;
@@ -22,6 +19,8 @@ pub struct Context {
     pub resolver: Resolver,
     pub counters: Counters,
     pub memory: MemoryUsage,
+    /// Queued bytes that wait only for the scheduler.
+    pub uplink_backlog: usize,
     /// Number of handshake steps so far that needed X25519. It bounds the work of one call.
     pub key_exchange_count: u64,
     pub parity_until: Duration,
@@ -44,16 +43,17 @@ impl MemoryUsage {
 }
 
 impl Context {
-    pub fn new(key: &NodeKey, own_id: MemberId, federation: FederationId, config: Config, resolver: Resolver) -> Self {
+    pub fn new(identity: Identity, config: Config, resolver: Resolver) -> Self {
         Self {
             now: Duration::ZERO,
-            identity: Identity::new(key, own_id, federation),
+            identity,
             mtu: config.mtu,
             rekey_bytes: config.rekey_bytes,
             batch: Batch::default(),
             resolver,
             counters: Counters::default(),
             memory: MemoryUsage::default(),
+            uplink_backlog: 0,
             key_exchange_count: 0,
             parity_until: Duration::ZERO,
             paced_until: Duration::ZERO,
@@ -67,4 +67,10 @@ impl Context {
 
 pub fn find_earliest(deadlines: impl IntoIterator<Item = Option<Duration>>) -> Option<Duration> {
     deadlines.into_iter().flatten().min()
+}
+
+#[cfg(test)]
+pub fn create_test_context() -> Context {
+    let (identity, _) = crate::handshake::tests::create_side(0);
+    Context::new(identity, Config { mtu: 1500, ..Config::default() }, Resolver::new([127, 0, 0, 1].into()))
 }

@@ -7,9 +7,11 @@ use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmit};
 
 use crate::context::{Context, find_earliest};
+use crate::entropy::Entropy;
+use crate::handshake::Identity;
 use crate::peer::Peer;
 use crate::reassembly::EVICTION_THRESHOLD_BYTES;
 use crate::resolver::Resolver;
@@ -40,16 +42,39 @@ impl Endpoint {
         roster: Arc<Roster>,
         config: Config,
     ) -> Result<Self, ConfigError> {
+        Self::from_identity(socket, Identity::new(key, own_id, roster.federation, Entropy::System), roster, config)
+    }
+
+    /// Creates an endpoint for a simulation. Its output depends only on `seed` and on the calls that it gets, if
+    /// `roster` lists no DNS name. Its ephemeral keys derive from `seed`, which must differ for each start of a node.
+    pub fn new_seeded(
+        socket: Box<dyn Socket>,
+        key: &NodeKey,
+        own_id: MemberId,
+        roster: Arc<Roster>,
+        config: Config,
+        seed: u64,
+    ) -> Result<Self, ConfigError> {
+        let identity = Identity::new(key, own_id, roster.federation, Entropy::from_seed(seed));
+        Self::from_identity(socket, identity, roster, config)
+    }
+
+    fn from_identity(
+        socket: Box<dyn Socket>,
+        identity: Identity,
+        roster: Arc<Roster>,
+        config: Config,
+    ) -> Result<Self, ConfigError> {
         config.validate()?;
         let resolver = Resolver::new(socket.local_address().ip());
         let table = PeerTable {
-            context: Context::new(key, own_id, roster.federation, config, resolver),
+            context: Context::new(identity, config, resolver),
             roster,
             peers: Vec::new(),
             scheduler: Scheduler::new(config.uplink_bytes_per_second),
             timers: BTreeSet::new(),
         };
-        Ok(Self { socket, table, plaintext: vec![0; Config::MAX_MTU] })
+        Ok(Self { socket, table, plaintext: Vec::new() })
     }
 
     /// Replaces the roster, and closes the sessions of replaced keys. Those of revoked members carry only control
@@ -184,6 +209,16 @@ impl Endpoint {
     }
 }
 
+impl SendQueues for Endpoint {
+    fn get_queued_bytes(&self, peer: MemberId) -> usize {
+        self.table.peers.get(peer.index()).and_then(Option::as_ref).map_or(0, |peer| peer.count_message_bytes())
+    }
+
+    fn get_uplink_backlog(&self) -> usize {
+        self.table.context.uplink_backlog
+    }
+}
+
 struct PeerTable {
     context: Context,
     roster: Arc<Roster>,
@@ -204,6 +239,7 @@ impl PeerTable {
         }
         let peer = self.peers[id.index()].as_mut()?;
         let result = update(peer, &mut self.context);
+        peer.update_backlog(&mut self.context);
         for class in peer.get_sendable_classes().iter() {
             if !peer.scheduled_classes.contains(class) {
                 peer.scheduled_classes = peer.scheduled_classes.with(class);
@@ -250,7 +286,7 @@ impl PeerTable {
     fn handle_batch(
         &mut self,
         mut batch: &[Datagrams<'_>],
-        plaintext: &mut [u8],
+        plaintext: &mut Vec<u8>,
         handler: &mut impl FnMut(MemberId, Class, Bytes),
     ) {
         while let Some(&datagrams) = batch.split_off_first() {
@@ -262,9 +298,10 @@ impl PeerTable {
     fn handle_datagrams(
         &mut self,
         datagrams: Datagrams<'_>,
-        plaintext: &mut [u8],
+        plaintext: &mut Vec<u8>,
         handler: &mut impl FnMut(MemberId, Class, Bytes),
     ) {
+        plaintext.resize(plaintext.len().max(datagrams.segment_size), 0);
         // Datagrams that the kernel coalesced come from one socket. Any that names another sender fails authentication.
         let accepted_count = wire::parse_sender(datagrams.bytes).and_then(|id| {
             self.update_peer(id, |peer, context| {

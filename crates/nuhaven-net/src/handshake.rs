@@ -1,14 +1,15 @@
 //! The Noise handshake, and the MAC that filters handshake datagrams before any per-handshake key exchange.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{sync::Arc, time::Duration};
 
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{FederationId, MemberId};
 
 use crate::cipher::Cipher;
+use crate::entropy::Entropy;
 use crate::wire;
-use crate::x25519::{KeyPair, StaticKeys};
+use crate::x25519::{HandshakeKeys, KeyPair, StaticKeys};
 
 const NOISE_PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
 /// An ephemeral key and the tag of an empty payload.
@@ -23,9 +24,9 @@ pub const HANDSHAKE_SIZE: usize = NOISE_OFFSET + NOISE_MESSAGE_SIZE + MAC_SIZE;
 ///
 /// An [`Endpoint`](crate::Endpoint) sends these by itself. Load tests use this function to exercise the rate limits.
 pub fn create_initiation(key: &NodeKey, own_id: MemberId, roster: &Roster, peer: MemberId) -> Option<Vec<u8>> {
-    let identity = Identity::new(key, own_id, roster.federation);
+    let mut identity = Identity::new(key, own_id, roster.federation, Entropy::System);
     let peer_key = PeerKey::new(&identity, peer, roster.get_active(peer)?.keys.transport)?;
-    Some(Initiator::new(&identity, &peer_key)?.datagram)
+    Some(Initiator::new(&mut identity, &peer_key, Duration::ZERO)?.datagram)
 }
 
 /// This node's side of every handshake.
@@ -33,11 +34,12 @@ pub struct Identity {
     pub id: MemberId,
     federation: FederationId,
     key_pair: Arc<KeyPair>,
+    pub entropy: Entropy,
 }
 
 impl Identity {
-    pub fn new(key: &NodeKey, id: MemberId, federation: FederationId) -> Self {
-        Self { id, federation, key_pair: KeyPair::new(key.transport_secret()) }
+    pub fn new(key: &NodeKey, id: MemberId, federation: FederationId, entropy: Entropy) -> Self {
+        Self { id, federation, key_pair: KeyPair::new(key.transport_secret()), entropy }
     }
 }
 
@@ -72,7 +74,11 @@ impl PeerKey {
     }
 
     /// Returns the response to `initiation` and the new session's cipher.
-    pub fn create_response(&self, identity: &Identity, initiation: &HandshakeMessage<'_>) -> Option<(Vec<u8>, Cipher)> {
+    pub fn create_response(
+        &self,
+        identity: &mut Identity,
+        initiation: &HandshakeMessage<'_>,
+    ) -> Option<(Vec<u8>, Cipher)> {
         let mut state = self.build_state(identity, false, initiation.timestamp).ok()?;
         state.read_message(initiation.noise_message, &mut []).ok()?;
         let datagram = self.write_datagram(identity, wire::RESPONSE, initiation.timestamp, &mut state)?;
@@ -81,7 +87,7 @@ impl PeerKey {
 
     fn build_state(
         &self,
-        identity: &Identity,
+        identity: &mut Identity,
         is_initiator: bool,
         timestamp: u64,
     ) -> Result<snow::HandshakeState, snow::Error> {
@@ -90,7 +96,11 @@ impl PeerKey {
         let prologue =
             [&b"nuhaven"[..], &[wire::VERSION], &identity.federation.0, ids.as_flattened(), &timestamp.to_le_bytes()]
                 .concat();
-        let builder = snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(self.static_keys.clone()))
+        let keys = HandshakeKeys {
+            static_keys: self.static_keys.clone(),
+            ephemeral_secret: identity.entropy.generate_bytes(),
+        };
+        let builder = snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(keys))
             .prologue(&prologue)?
             .local_private_key(self.static_keys.own_secret())?
             .remote_public_key(&self.static_keys.peer_public_key)?;
@@ -127,9 +137,9 @@ pub struct Initiator {
 }
 
 impl Initiator {
-    pub fn new(identity: &Identity, peer_key: &PeerKey) -> Option<Self> {
+    pub fn new(identity: &mut Identity, peer_key: &PeerKey, now: Duration) -> Option<Self> {
         // A wrong wall clock only moves this node's initiations to the responder's second rate limit.
-        let timestamp = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let timestamp = identity.entropy.get_timestamp(now);
         let mut state = peer_key.build_state(identity, true, timestamp).ok()?;
         let datagram = peer_key.write_datagram(identity, wire::INITIATION, timestamp, &mut state)?;
         Some(Self { datagram, timestamp, state })
@@ -146,25 +156,30 @@ pub mod tests {
     use super::*;
 
     /// Returns the identity of member `index` (0 or 1) and its key for the other one.
-    fn create_side(index: u8) -> (Identity, PeerKey) {
-        let identity = Identity::new(&NodeKey::from_seed([index; 32]), MemberId(index.into()), FederationId::default());
+    pub fn create_side(index: u8) -> (Identity, PeerKey) {
+        let identity = Identity::new(
+            &NodeKey::from_seed([index; 32]),
+            MemberId(index.into()),
+            FederationId::default(),
+            Entropy::System,
+        );
         let public_key = NodeKey::from_seed([1 - index; 32]).public_keys().transport;
         let peer_key = PeerKey::new(&identity, MemberId((1 - index).into()), public_key).unwrap();
         (identity, peer_key)
     }
 
     pub fn create_ciphers() -> [Cipher; 2] {
-        let [(first, first_key), (second, second_key)] = [0, 1].map(create_side);
-        let initiator = Initiator::new(&first, &first_key).unwrap();
+        let [(mut first, first_key), (mut second, second_key)] = [0, 1].map(create_side);
+        let initiator = Initiator::new(&mut first, &first_key, Duration::ZERO).unwrap();
         let initiation = second_key.verify_datagram(&initiator.datagram).unwrap();
-        let (response, cipher) = second_key.create_response(&second, &initiation).unwrap();
+        let (response, cipher) = second_key.create_response(&mut second, &initiation).unwrap();
         [initiator.complete_handshake(&first, &first_key.verify_datagram(&response).unwrap()).unwrap(), cipher]
     }
 
     #[test]
     fn handshake_agrees_with_the_default_back_end_of_snow() {
-        let (identity, peer_key) = create_side(0);
-        let mut initiator = Initiator::new(&identity, &peer_key).unwrap();
+        let (mut identity, peer_key) = create_side(0);
+        let mut initiator = Initiator::new(&mut identity, &peer_key, Duration::ZERO).unwrap();
         let prologue = [&b"nuhaven\x01"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
         let (secret, public_key) =
             (NodeKey::from_seed([1; 32]).transport_secret(), NodeKey::from_seed([0; 32]).public_keys().transport);
@@ -176,7 +191,7 @@ pub mod tests {
         responder.write_message(&[], &mut response).unwrap();
         initiator.state.read_message(&response, &mut []).unwrap();
         assert_eq!(initiator.state.dangerously_get_raw_split(), responder.dangerously_get_raw_split());
-        let other = Initiator::new(&identity, &peer_key).unwrap();
+        let other = Initiator::new(&mut identity, &peer_key, Duration::ZERO).unwrap();
         assert_ne!(initiation[..32], other.datagram[NOISE_OFFSET..][..32], "an ephemeral key was reused");
     }
 

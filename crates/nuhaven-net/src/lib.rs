@@ -14,6 +14,7 @@ mod connector;
 mod context;
 mod counters;
 mod endpoint;
+mod entropy;
 mod handshake;
 mod parity;
 mod peer;

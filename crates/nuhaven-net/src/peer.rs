@@ -44,6 +44,8 @@ pub struct Peer {
     pub scheduled_classes: ClassSet,
     /// The deadline of this peer's entry in the endpoint's timers.
     pub scheduled_deadline: Option<Duration>,
+    /// This peer's part of the endpoint's `uplink_backlog`.
+    pub backlog_bytes: usize,
 }
 
 impl Peer {
@@ -62,6 +64,7 @@ impl Peer {
             close_time: None,
             scheduled_classes: ClassSet::default(),
             scheduled_deadline: None,
+            backlog_bytes: 0,
         }
     }
 
@@ -83,6 +86,7 @@ impl Peer {
     /// Removes this peer's buffers and sessions from the totals in `context`.
     pub fn close(mut self, context: &mut Context) {
         context.counters.session_count -= u64::from(self.sessions[0].is_some());
+        context.uplink_backlog -= self.backlog_bytes;
         self.queues.drop_expired(context, Duration::MAX);
         self.sessions.iter_mut().flatten().for_each(|session| session.drop_expired(context, Duration::MAX));
     }
@@ -145,6 +149,17 @@ impl Peer {
         };
         let retransmissions = self.sessions.iter().flatten().filter_map(|session| session.next_retransmission_class());
         retransmissions.fold(session.get_sendable_classes(&self.queues), ClassSet::with)
+    }
+
+    pub fn count_message_bytes(&self) -> usize {
+        self.queues.count_bytes(ClassSet::MESSAGES)
+    }
+
+    pub fn update_backlog(&mut self, context: &mut Context) {
+        let session = self.sessions[0].as_ref().filter(|_| !self.validator.is_pending());
+        context.uplink_backlog -= self.backlog_bytes;
+        self.backlog_bytes = session.map_or(0, |session| session.count_sendable_bytes(&self.queues));
+        context.uplink_backlog += self.backlog_bytes;
     }
 
     pub fn send_turn(&mut self, context: &mut Context, turn: Turn) {

@@ -37,6 +37,8 @@ pub struct ClassSet(u8);
 
 impl ClassSet {
     pub const ALL: Self = Self(0x1f);
+    /// `Inject`, `Push` and `Pull`.
+    pub const MESSAGES: Self = Self(0x1c);
 
     pub fn with(self, class: Class) -> Self {
         Self(self.0 | 1 << class as u8)

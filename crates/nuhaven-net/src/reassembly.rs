@@ -145,16 +145,10 @@ impl Reassembly {
 
 #[cfg(test)]
 mod tests {
-    use nuhaven_proto::keys::NodeKey;
     use rand::{SeedableRng, seq::SliceRandom};
 
     use super::*;
-    use crate::resolver::Resolver;
-
-    fn create_context() -> Context {
-        let resolver = Resolver::new([127, 0, 0, 1].into());
-        Context::new(&NodeKey::from_seed([0; 32]), Default::default(), Default::default(), Default::default(), resolver)
-    }
+    use crate::context::create_test_context;
 
     fn create_fragment(offset: usize, bytes: &[u8]) -> Frame<'_> {
         Frame { class: Class::Push, packet_id: 1, packet_size: MAX_PACKET_SIZE, offset, bytes }
@@ -166,13 +160,13 @@ mod tests {
         let mut frames: Vec<_> =
             expected.chunks(300).enumerate().map(|(index, bytes)| create_fragment(index * 300, bytes)).collect();
         frames.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(0));
-        let (mut context, mut reassembly) = (create_context(), Reassembly::default());
+        let (mut context, mut reassembly) = (create_test_context(), Reassembly::default());
         assert!(frames.iter().filter_map(|frame| reassembly.insert_frame(&mut context, frame)).eq([&expected[..]]));
     }
 
     #[test]
     fn scattered_fragments_write_only_their_own_bytes_up_to_the_range_limit() {
-        let (mut context, mut reassembly) = (create_context(), Reassembly::default());
+        let (mut context, mut reassembly) = (create_test_context(), Reassembly::default());
         for count in 1..1000 {
             assert_eq!(reassembly.insert_frame(&mut context, &create_fragment(MAX_PACKET_SIZE - count, &[1])), None);
             assert_eq!(reassembly.partials[0].buffer.len(), count.min(get_max_range_count(MAX_PACKET_SIZE)));

@@ -102,6 +102,10 @@ impl Sender {
         self.window.resume_time.is_none() && self.in_flight_bytes < self.window.size()
     }
 
+    pub fn get_free_window(&self) -> usize {
+        self.window.size().saturating_sub(self.in_flight_bytes)
+    }
+
     /// Makes the next sequenced datagram or probe request a report.
     pub fn force_request(&mut self) {
         self.next_request_time = Duration::ZERO;

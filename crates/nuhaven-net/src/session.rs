@@ -111,6 +111,14 @@ impl Session {
         queues.iter_non_empty(ClassSet::ALL).filter(is_sendable).fold(ClassSet::default(), ClassSet::with)
     }
 
+    /// The bytes of `queues` that would be sent now if the uplink allowed it.
+    pub fn count_sendable_bytes(&self, queues: &SendQueues) -> usize {
+        let classes = self.get_sendable_classes(queues);
+        let sequenced_classes = classes.iter().filter(|class| queues.needs_repair(*class));
+        let sequenced_bytes = queues.count_bytes(sequenced_classes.fold(ClassSet::default(), ClassSet::with));
+        queues.count_bytes(classes) - sequenced_bytes.saturating_sub(self.sender.get_free_window())
+    }
+
     pub fn next_retransmission_class(&self) -> Option<Class> {
         self.sender.next_retransmission_class()
     }
@@ -246,15 +254,14 @@ impl Session {
 mod tests {
     use nuhaven_proto::keys::NodeKey;
     use nuhaven_proto::roster::{Member, Quota};
-    use nuhaven_proto::types::{FederationId, MAX_PACKET_SIZE, MemberId};
+    use nuhaven_proto::types::{MAX_PACKET_SIZE, MemberId};
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
     use crate::batch::Batch;
-    use crate::context::MemoryUsage;
+    use crate::context::{MemoryUsage, create_test_context};
     use crate::handshake::tests::create_ciphers;
-    use crate::resolver::Resolver;
     use crate::scheduler::Scheduler;
     use crate::validator::AddressValidator;
     use crate::wire::{CLASSES, OutgoingFrame, Report};
@@ -271,14 +278,7 @@ mod tests {
     impl Fixture {
         fn new() -> Self {
             let (address, [cipher, _]) = (SocketAddr::from(([127, 0, 0, 1], 1)), create_ciphers());
-            let (key, resolver) = (NodeKey::from_seed([0; 32]), Resolver::new(address.ip()));
-            let context = Context::new(
-                &key,
-                MemberId(0),
-                FederationId::default(),
-                crate::Config { mtu: 1500, ..Default::default() },
-                resolver,
-            );
+            let context = create_test_context();
             Self { context, session: Session::new(cipher, address, Duration::ZERO), queues: SendQueues::default() }
         }
 

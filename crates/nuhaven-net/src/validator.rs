@@ -68,7 +68,10 @@ impl AddressValidator {
     }
 
     fn start_challenge(&mut self, context: &mut Context, session: &mut Session) {
-        self.challenge = Some(Challenge { skipped_nonces: session.cipher.skip_nonces(), retry_time: context.now });
+        self.challenge = Some(Challenge {
+            skipped_nonces: session.cipher.skip_nonces(context.identity.entropy.generate_bytes()),
+            retry_time: context.now,
+        });
         self.send_challenge(context, session);
     }
 }

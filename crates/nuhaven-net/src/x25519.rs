@@ -50,13 +50,29 @@ impl StaticKeys {
     }
 }
 
-impl CryptoResolver for StaticKeys {
+/// The keys of one side of one handshake.
+pub struct HandshakeKeys {
+    pub static_keys: StaticKeys,
+    pub ephemeral_secret: Key,
+}
+
+/// Yields one ephemeral secret, once.
+struct SecretSource(Option<Key>);
+
+impl Random for SecretSource {
+    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), snow::Error> {
+        output.copy_from_slice(&self.0.take().ok_or(snow::Error::Rng)?);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for HandshakeKeys {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        DefaultResolver.resolve_rng()
+        Some(Box::new(SecretSource(Some(self.ephemeral_secret))))
     }
 
     fn resolve_dh(&self, _choice: &DHChoice) -> Option<Box<dyn Dh>> {
-        Some(Box::new(KeyExchange { static_keys: self.clone(), ephemeral: None }))
+        Some(Box::new(KeyExchange { static_keys: self.static_keys.clone(), ephemeral: None }))
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {

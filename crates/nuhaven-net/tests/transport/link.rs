@@ -4,7 +4,7 @@ use std::{collections::HashSet, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_net::Config;
-use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
+use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmit};
 use rand::RngExt;
 
 use crate::network::{Network, ROUND_TRIP_MILLIS};
@@ -208,4 +208,36 @@ fn one_buffered_fragment_is_charged_for_its_whole_packet() {
     let counters = network.get_counters(0);
     assert_eq!(counters.retransmitted_datagrams, 1);
     assert!((65_536..70_000).contains(&counters.buffered_bytes), "buffered_bytes is {}", counters.buffered_bytes);
+}
+
+#[test]
+fn equal_seeds_produce_equal_datagrams() {
+    let [first, second, other] = [1, 1, 2].map(|seed| {
+        let mut network = Network::new(3, Config::default(), seed);
+        network.lock_medium().loss_probability = 0.05;
+        for step in 0..100 {
+            network.send_packet(step % 3, (step + 1) % 3, CLASSES[step % 5], 20_000);
+            network.run_for(10);
+        }
+        network.lock_medium().log.iter().map(|datagram| datagram.bytes.clone()).collect::<Vec<_>>()
+    });
+    assert!(first == second && first[0] != other[0]);
+}
+
+#[test]
+fn uplink_backlog_excludes_bytes_that_wait_for_a_handshake_or_a_window() {
+    let mut network = Network::new_connected(3, Config { uplink_bytes_per_second: Some(1 << 20), ..Config::default() });
+    let get_sizes = |network: &Network, index| {
+        (network.endpoints[&index].get_queued_bytes(MemberId(2)), network.endpoints[&index].get_uplink_backlog())
+    };
+    for sender in [0, 1] {
+        network.send_packet(sender, 2, Class::Push, 10_000);
+        network.send_packet(sender, 2, Class::Vote, 1000);
+    }
+    assert_eq!([0, 1].map(|index| get_sizes(&network, index)), [(10_064, 11_128), (10_064, 0)]);
+    (0..40).for_each(|_| drop(network.send_packet(0, 2, Class::Pull, 50_000)));
+    let (queued_bytes, backlog) = get_sizes(&network, 0);
+    assert!(queued_bytes > 2_000_000 && backlog < 600_000, "{queued_bytes} bytes queued, backlog {backlog}");
+    network.run_for(2500);
+    assert_eq!([0, 1].map(|index| get_sizes(&network, index)), [(0, 0); 2]);
 }

@@ -15,6 +15,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const ROUND_TRIP_MILLIS: u64 = 80;
+/// A seeded endpoint takes its timestamps from this clock. They are later than those of `create_initiation`.
+const START_TIME: Duration = Duration::from_secs(1 << 33);
 
 pub fn create_key(index: usize) -> NodeKey {
     NodeKey::from_seed(std::array::from_fn(|offset| (index as u16 + 1).to_le_bytes()[offset % 2]))
@@ -120,7 +122,7 @@ impl Network {
             in_flight: HashMap::new(),
         };
         let mut network = Self {
-            now: Duration::ZERO,
+            now: START_TIME,
             roster: create_roster((0..node_count).map(|index| get_address(index).to_string())),
             endpoints: BTreeMap::new(),
             delivered: Vec::new(),
@@ -151,7 +153,9 @@ impl Network {
     pub fn start_node(&mut self, index: usize, key: &NodeKey, address: SocketAddr) {
         self.lock_medium().in_flight.remove(&address);
         let socket = Box::new(MemorySocket(address, self.medium.clone()));
-        let endpoint = Endpoint::new(socket, key, MemberId(index as u16), self.roster.clone(), self.config).unwrap();
+        let seed = self.lock_medium().random.random();
+        let endpoint =
+            Endpoint::new_seeded(socket, key, MemberId(index as u16), self.roster.clone(), self.config, seed).unwrap();
         self.endpoints.insert(index, endpoint);
     }
 
