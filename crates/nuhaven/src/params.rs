@@ -37,8 +37,12 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
         }
         _ => model.find_parameters(arguments.sample_size, arguments.epsilon)?,
     };
+    let follower = model.compute_follower_parameters(parameters.thresholds);
     if json {
-        print_json(&parameters)?;
+        let mut fields = serde_json::to_value(parameters)?;
+        fields["follower_sample_size"] = follower.sample_size.into();
+        fields["follower_report_threshold"] = follower.report_threshold.into();
+        print_json(&fields)?;
     } else {
         let thresholds = parameters.thresholds;
         let faults = format!("{} Byzantine, {} more offline", model.byzantine_count, model.offline_count);
@@ -49,6 +53,8 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
             ("Feedback threshold", thresholds.feedback_threshold.to_string()),
             ("Ready threshold", thresholds.ready_threshold.to_string()),
             ("Commit threshold", thresholds.commit_threshold.to_string()),
+            ("Follower sample size", follower.sample_size.to_string()),
+            ("Follower report threshold", follower.report_threshold.to_string()),
             ("Safety failure probability", format!("at most 10^{}", parameters.log10_safety_failure)),
             ("Stall probability", format!("at most 10^{}", parameters.log10_stall)),
         ];

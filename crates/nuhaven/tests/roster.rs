@@ -215,6 +215,8 @@ fn import_of_3000_rows_gets_the_thresholds_of_params() {
     assert_eq!((&summary["active_member_count"], &expected["sample_size"]), (&json!(3_000), &json!(512)));
     expected["log10_safety_failure"] = json!(-12.4);
     expected["log10_stall"] = json!(-3.59);
+    expected["follower_sample_size"] = json!(128);
+    expected["follower_report_threshold"] = json!(68);
     assert_eq!(workspace.run_json("params --nodes 3000"), expected);
     assert_eq!(workspace.run_json("params --nodes 3000 --check 512 357 177 344 309"), expected);
     workspace.assert_refused("params --nodes 3000 --check 512 300 177 344 309", "limit 1e-12");

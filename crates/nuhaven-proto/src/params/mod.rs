@@ -9,6 +9,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use bounds::Bounds;
+use probability::Hypergeometric;
 
 /// The safety failure probability that new thresholds are computed for.
 pub const DEFAULT_EPSILON: f64 = 1e-12;
@@ -20,6 +21,9 @@ pub const DEFAULT_BYZANTINE_FRACTION: f64 = 0.2;
 pub const DEFAULT_OFFLINE_FRACTION: f64 = 0.1;
 pub const MAX_NODE_COUNT: usize = 32_768;
 const MAX_SEARCHED_SAMPLE_SIZE: usize = 2_500;
+pub const MAX_FOLLOWER_SAMPLE_SIZE: u16 = 128;
+/// The highest probability that Byzantine members alone reach `report_threshold` at any honest node.
+pub const FOLLOWER_EPSILON: f64 = 1e-13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Thresholds {
@@ -28,6 +32,14 @@ pub struct Thresholds {
     pub feedback_threshold: u16,
     pub ready_threshold: u16,
     pub commit_threshold: u16,
+}
+
+/// How a node that casts no votes decides: `report_threshold` delivery reports from the first `sample_size` members
+/// of its sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FollowerParameters {
+    pub sample_size: u16,
+    pub report_threshold: u16,
 }
 
 /// Thresholds with their bounds, which are rounded to two decimals and clamped to `-999..=0`.
@@ -153,6 +165,18 @@ impl FaultModel {
             log10_safety_failure: to_log10(bounds.bound_safety(thresholds, epsilon).total),
             log10_stall: to_log10(bounds.bound_stall(thresholds)),
         })
+    }
+
+    /// Returns the lowest `report_threshold` that meets [`FOLLOWER_EPSILON`], or `feedback_threshold` if that is
+    /// lower: the follower sample is a subset of the sample, whose Byzantine members bound 5 limits.
+    pub fn compute_follower_parameters(self, thresholds: Thresholds) -> FollowerParameters {
+        let sample_size = thresholds.sample_size.min(MAX_FOLLOWER_SAMPLE_SIZE).min(self.node_count as u16);
+        let sample = Hypergeometric::new(self.node_count, sample_size.into());
+        let limit = (FOLLOWER_EPSILON / (self.node_count - self.byzantine_count) as f64).ln();
+        let is_safe = |count: &u16| sample.log_at_least(self.byzantine_count, usize::from(*count)) <= limit;
+        let report_threshold =
+            (1..thresholds.feedback_threshold).find(is_safe).unwrap_or(thresholds.feedback_threshold);
+        FollowerParameters { sample_size, report_threshold }
     }
 
     fn check_arguments(self, sample_size: u16, epsilon: f64) -> Result<(), ParamsError> {

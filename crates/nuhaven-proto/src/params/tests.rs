@@ -119,6 +119,23 @@ fn computed_thresholds_pass_the_check_and_full_quorums_intersect() {
 }
 
 #[test]
+fn report_threshold_is_the_lowest_safe_count_in_exact_integers() {
+    for node_count in [1, 4, 5, 10, 50, 100, 300, 1_000, 3_000, 5_000] {
+        let (model, thresholds) =
+            (FaultModel::with_defaults(node_count).unwrap(), compute_thresholds(node_count).unwrap());
+        let FollowerParameters { sample_size, report_threshold } = model.compute_follower_parameters(thresholds);
+        let size = usize::from(sample_size);
+        let is_safe = |threshold: u16| {
+            let unsafe_count = count_samples(node_count, size, model.byzantine_count, threshold.into()..size + 1);
+            unsafe_count * (node_count - model.byzantine_count) * 10u64.pow(13) <= count_subsets(node_count, size)
+        };
+        assert!(report_threshold <= thresholds.feedback_threshold.min(sample_size));
+        assert!(is_safe(report_threshold) && !is_safe(report_threshold - 1), "node_count {node_count}");
+        assert!(node_count != 3_000 || (sample_size, report_threshold) == (128, 68));
+    }
+}
+
+#[test]
 fn unsafe_stalling_and_malformed_thresholds_are_refused() {
     for values in
         [[512, 330, 177, 344, 309], [512, 357, 150, 344, 309], [512, 357, 177, 250, 200], [512, 400, 177, 344, 309]]
