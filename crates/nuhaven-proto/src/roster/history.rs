@@ -1,36 +1,55 @@
 //! The hash chain of roster versions that a node holds.
+//!
+//! If the authorities sign two rosters with one version, the chain forks. The next version ends the fork: every node
+//! accepts it on the signatures of its current authority, and then replaces each held version that its hash chain
+//! contradicts. A replaced version stays readable until its replacement has arrived.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 
-use super::{Manifest, Roster, RosterError, SignedRoster};
+use super::{Manifest, Roster, RosterDigest, RosterError, RosterHash, SignedRoster};
+
+const MAX_FORK_HASH_COUNT: usize = 16;
 
 /// The verified roster versions that a node holds. Cloning is cheap, and versions share unchanged members.
 #[derive(Clone, Debug)]
 pub struct RosterHistory {
     versions: Arc<BTreeMap<u16, SignedRoster>>,
+    missing_version: Option<u16>,
+    /// Other validly signed rosters with the current version number, which peers hold.
+    fork_hashes: Vec<RosterHash>,
 }
 
 impl RosterHistory {
-    /// Verifies the configured roster and adds the `stored` encodings from the log.
+    /// Verifies the configured roster and adds the `stored` encodings from the log, which are in log order.
     ///
-    /// Both are trusted, so they need not be consecutive; [`super::RosterSync`] fetches the missing versions.
+    /// Both are trusted, so they need not be consecutive; [`super::RosterSync`] fetches the missing versions. Of two
+    /// rosters with one version, the later one is kept. A configured roster that the log lacks counts as the latest,
+    /// unless the next version contradicts it.
     pub fn new(configured: SignedRoster, stored: &[Bytes]) -> Result<Self, RosterError> {
         configured.verify()?;
         let configured_version = configured.roster().version;
-        let mut history = Self { versions: Arc::new([(configured_version, configured)].into()) };
+        let versions = Arc::new([(configured_version, configured.clone())].into());
+        let mut history = Self { versions, missing_version: None, fork_hashes: Vec::new() };
+        let mut is_configured_stored = false;
         for bytes in stored {
             let roster = SignedRoster::decode(bytes.clone())?;
-            history.check_chain(&roster.manifest)?;
-            if history.get(roster.roster().version).is_none() {
+            roster.manifest.check_federation(configured.roster().federation)?;
+            is_configured_stored |= roster.hash() == configured.hash();
+            if !history.contains(roster.roster().version, roster.hash()) {
                 roster.verify_signatures()?;
                 history.add_version(roster)?;
             }
         }
-        if history.current_version() != configured_version {
+        let next = history.get(configured_version + 1);
+        if !is_configured_stored && next.is_none_or(|next| next.previous_hash == configured.hash()) {
+            history.add_version(configured.clone())?;
+        }
+        if history.current().hash() != configured.hash() {
             history.current().verify()?;
         }
+        history.update_missing_version();
         Ok(history)
     }
 
@@ -55,50 +74,87 @@ impl RosterHistory {
         self.versions.values()
     }
 
-    /// Returns the highest version below the current one that is not held.
+    /// Returns the highest version below the current one that is not held, or that its successor contradicts.
     pub fn find_missing_version(&self) -> Option<u16> {
-        if self.versions.len() == usize::from(self.current_version()) {
-            return None;
-        }
-        (1..self.current_version()).rev().find(|version| !self.versions.contains_key(version))
+        self.missing_version
     }
 
-    /// Verifies and adds the successor of the current version, or the missing predecessor of a held version.
+    /// Verifies and adds a roster from the operator: the successor of the current version, or a missing version.
     /// Returns false if `roster` is the current one, and [`RosterError::Stale`] if it is an older held one.
+    ///
+    /// A roster of another branch is a [`RosterError::Conflict`] unless a peer holds it or its predecessor, so that an
+    /// outdated file cannot undo a change that all nodes have.
     pub fn insert(&mut self, roster: SignedRoster) -> Result<bool, RosterError> {
         if roster.hash() == self.current().hash() {
             return roster.verify_signatures().map(|()| false);
         }
-        self.check_insertable(&roster.manifest)?;
+        if !self.fork_hashes.contains(&roster.hash()) {
+            self.check_insertable(&roster.manifest)?;
+            let (previous_hash, current) = (roster.roster().previous_hash, self.current_version());
+            let is_known = previous_hash == self.current().hash() || self.fork_hashes.contains(&previous_hash);
+            if roster.roster().version > current && !is_known {
+                return Err(RosterError::Conflict { version: current });
+            }
+        }
+        self.insert_authorized(roster).map(|()| true)
+    }
+
+    /// Verifies and adds a roster that [`Self::check_insertable`] or [`Self::record_fork`] has accepted.
+    pub(super) fn insert_authorized(&mut self, roster: SignedRoster) -> Result<(), RosterError> {
         roster.verify()?;
+        let is_current = roster.roster().version >= self.current_version();
         self.add_version(roster)?;
-        Ok(true)
+        if is_current {
+            self.fork_hashes.clear();
+        }
+        self.update_missing_version();
+        Ok(())
     }
 
     /// Checks that `manifest` is new and that a held version vouches for it, provided that its signatures are valid.
     pub(super) fn check_insertable(&self, manifest: &Manifest) -> Result<(), RosterError> {
-        self.check_chain(manifest)?;
+        manifest.check_federation(self.current().roster().federation)?;
         let (version, current) = (manifest.header.version, self.current_version());
         if version > current + 1 {
             return Err(RosterError::Gap { version, expected: current + 1 });
         }
+        if version > current {
+            let is_authorized = *manifest.get_previous_authority() == self.current().roster().authority;
+            return if is_authorized { Ok(()) } else { Err(RosterError::Unauthorized { version }) };
+        }
         // Only the hash in its successor vouches for an older version, because its authority keys may be retired.
-        if version <= current && (self.get(version).is_some() || self.get(version + 1).is_none()) {
-            return Err(RosterError::Stale { version, current });
+        if self.missing_version == Some(version) {
+            self.versions[&(version + 1)].manifest.check_successor_of(manifest)
+        } else if self.get_signed(version).is_some_and(|held| held.manifest.header != manifest.header) {
+            Err(RosterError::Conflict { version })
+        } else {
+            Err(RosterError::Stale { version, current })
+        }
+    }
+
+    /// Verifies and records a peer's manifest, which has the current version number and another hash.
+    pub(super) fn record_fork(&mut self, manifest: &Manifest) -> Result<(), RosterError> {
+        let current = &self.current().manifest;
+        manifest.check_federation(current.header.federation)?;
+        if ![current.get_previous_authority(), &current.header.authority].contains(&manifest.get_previous_authority()) {
+            return Err(RosterError::Unauthorized { version: manifest.header.version });
+        }
+        let hash = manifest.compute_hash();
+        if !self.fork_hashes.contains(&hash) {
+            manifest.verify_signatures()?;
+            self.fork_hashes.insert(0, hash);
+            self.fork_hashes.truncate(MAX_FORK_HASH_COUNT);
         }
         Ok(())
     }
 
-    /// Checks `manifest` against the held rosters with the same, the previous and the next version.
-    fn check_chain(&self, manifest: &Manifest) -> Result<(), RosterError> {
-        manifest.check_federation(self.current().roster().federation)?;
-        let version = manifest.header.version;
-        if self.get_signed(version).is_some_and(|held| held.manifest.header != manifest.header) {
-            return Err(RosterError::Conflict { version });
-        }
-        let [previous, next] = self.get_adjacent(version);
-        previous.map_or(Ok(()), |previous| manifest.check_successor_of(&previous.manifest))?;
-        next.map_or(Ok(()), |next| next.manifest.check_successor_of(manifest))
+    /// Returns the hash that [`Self::record_fork`] has recorded for `digest`.
+    pub(super) fn find_fork_hash(&self, digest: RosterDigest) -> Option<RosterHash> {
+        self.fork_hashes.iter().copied().find(|hash| hash.starts_with(&digest))
+    }
+
+    pub(super) fn contains(&self, version: u16, hash: RosterHash) -> bool {
+        self.get_signed(version).is_some_and(|held| held.hash() == hash)
     }
 
     /// Returns the previous and the next version.
@@ -106,10 +162,20 @@ impl RosterHistory {
         [version.checked_sub(1), version.checked_add(1)].map(|version| self.get_signed(version?))
     }
 
+    fn update_missing_version(&mut self) {
+        let predecessors = self.iter().rev().map(|signed| (signed.roster().version - 1, signed.roster().previous_hash));
+        let missing = predecessors
+            .take_while(|(version, _)| *version > 0)
+            .find(|(version, hash)| !self.contains(*version, *hash));
+        self.missing_version = missing.map(|(version, _)| version);
+    }
+
     fn add_version(&mut self, mut roster: SignedRoster) -> Result<(), RosterError> {
         let version = roster.roster().version;
         let [previous, next] = self.get_adjacent(version);
-        previous.map_or(Ok(()), |previous| roster.roster().check_member_changes(previous.roster()))?;
+        if let Some(previous) = previous.filter(|previous| previous.hash() == roster.roster().previous_hash) {
+            roster.check_successor_of(previous)?;
+        }
         roster.share_members(next.or(previous).unwrap_or(self.current()).roster());
         Arc::make_mut(&mut self.versions).insert(version, roster);
         Ok(())

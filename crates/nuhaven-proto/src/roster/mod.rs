@@ -15,18 +15,20 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{AuthorityPublicKey, PublicKeys};
-use crate::params::Thresholds;
+use crate::params::{FaultModel, FollowerParameters, Thresholds};
 use crate::types::{FederationId, MemberId};
 
 pub use draft::RosterDraft;
 pub use error::RosterError;
 pub use history::RosterHistory;
 pub use signed::{MAX_ROSTER_SIZE, Manifest, SignedRoster};
-pub use sync::{RosterPacket, RosterSync};
+pub use sync::{RosterFork, RosterPacket, RosterSync};
 pub use validate::{MAX_ADDRESS_COUNT, MAX_BURST_MESSAGES, MAX_MEMBER_COUNT, MAX_NAME_SIZE};
 
 /// Identifies the whole content of one roster version, without its signatures.
 pub type RosterHash = [u8; 32];
+/// The first 8 bytes of a [`RosterHash`]. Peers compare it to detect two rosters with one version number.
+pub type RosterDigest = [u8; 8];
 
 /// A member's publishing limit. Bytes are encoded message bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +106,12 @@ impl Roster {
     /// Returns the member unless it is unknown or revoked.
     pub fn get_active(&self, id: MemberId) -> Option<&Member> {
         self.members.get(id.index()).map(Arc::as_ref).filter(|member| !member.is_revoked)
+    }
+
+    /// Computes the parameters anew, in time linear in the member count.
+    pub fn get_follower_parameters(&self) -> FollowerParameters {
+        let model = FaultModel::with_defaults(self.active_ids().count().clamp(1, MAX_MEMBER_COUNT));
+        model.expect("node_count is within its range").compute_follower_parameters(self.thresholds)
     }
 
     pub fn active_ids(&self) -> impl Iterator<Item = MemberId> + '_ {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::validate::{MAX_ADDRESS_COUNT, MAX_ADDRESS_SIZE, MAX_MEMBER_COUNT, MAX_NAME_SIZE, check_range};
-use super::{Authority, Budget, Member, Roster, RosterError, RosterHash};
+use super::{Authority, Budget, Member, Roster, RosterDigest, RosterError, RosterHash};
 use crate::keys::{AuthorityKey, AuthorityPublicKey};
 use crate::params::Thresholds;
 use crate::types::{FederationId, MAX_PACKET_SIZE, Seq};
@@ -31,6 +31,7 @@ const _: () =
 pub struct SignedRoster {
     roster: Arc<Roster>,
     pub(super) manifest: Arc<Manifest>,
+    hash: RosterHash,
 }
 
 impl SignedRoster {
@@ -47,7 +48,8 @@ impl SignedRoster {
             budget: roster.budget,
             chunk_hashes: chunks.map(|chunk| hash_chunk(&encode_value(chunk))).collect(),
         };
-        Self { roster: Arc::new(roster), manifest: Arc::new(Manifest { header, signatures: Vec::new() }) }
+        let manifest = Manifest { header, signatures: Vec::new() };
+        Self { roster: Arc::new(roster), hash: manifest.compute_hash(), manifest: Arc::new(manifest) }
     }
 
     /// Parses the content of a roster file. It does not [`verify`](Self::verify) the roster.
@@ -74,7 +76,7 @@ impl SignedRoster {
         if unsigned.manifest.header != manifest.header {
             return Err(RosterError::Malformed("the members do not match their hashes"));
         }
-        Ok(Self { roster: unsigned.roster, manifest: Arc::new(manifest) })
+        Ok(Self { manifest: Arc::new(manifest), ..unsigned })
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -83,7 +85,11 @@ impl SignedRoster {
 
     /// The value that the authorities sign and that the next version names as `previous_hash`.
     pub fn hash(&self) -> RosterHash {
-        self.manifest.compute_hash()
+        self.hash
+    }
+
+    pub fn digest(&self) -> RosterDigest {
+        std::array::from_fn(|index| self.hash[index])
     }
 
     /// The content of the roster file, encoded anew by each call.
@@ -159,8 +165,8 @@ pub struct Manifest {
 pub(super) struct Header {
     pub federation: FederationId,
     pub version: u16,
-    previous_hash: RosterHash,
-    authority: Authority,
+    pub previous_hash: RosterHash,
+    pub authority: Authority,
     previous_authority: Option<Authority>,
     thresholds: Thresholds,
     budget: Budget,
@@ -199,6 +205,11 @@ impl Manifest {
         Ok(())
     }
 
+    /// The authority that this manifest claims for its previous version. [`Self::verify_signatures`] covers it.
+    pub(super) fn get_previous_authority(&self) -> &Authority {
+        self.header.previous_authority.as_ref().unwrap_or(&self.header.authority)
+    }
+
     pub(super) fn check_federation(&self, expected: FederationId) -> Result<(), RosterError> {
         if self.header.federation == expected {
             return Ok(());
@@ -214,7 +225,7 @@ impl Manifest {
             Err(RosterError::Gap { version: header.version, expected })
         } else if header.previous_hash != previous.compute_hash() {
             Err(RosterError::Conflict { version: previous.header.version })
-        } else if *header.previous_authority.as_ref().unwrap_or(&header.authority) != previous.header.authority {
+        } else if *self.get_previous_authority() != previous.header.authority {
             Err(RosterError::Unauthorized { version: header.version })
         } else {
             Ok(())

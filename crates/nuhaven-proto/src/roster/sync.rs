@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::signed::encode_value;
 use super::transfer::Transfer;
-use super::{Manifest, RosterHash, RosterHistory, SignedRoster};
+use super::{Manifest, RosterDigest, RosterHash, RosterHistory, SignedRoster};
 use crate::types::MemberId;
 
 /// Interval between manifest requests to one peer. It doubles with each request that gets no valid response.
@@ -22,6 +22,8 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// One newer and one older version. More exist only if the authorities signed two rosters with one version.
 const MAX_TRANSFER_COUNT: usize = 4;
 const MAX_REJECTED_COUNT: usize = 16;
+/// A fork is reported until no peer has advertised the other roster for this long.
+const FORK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The period of the three limits on responses.
 const SERVE_WINDOW: Duration = Duration::from_secs(4);
@@ -41,6 +43,14 @@ pub enum RosterPacket {
     Chunk { version: u16, index: u16, bytes: Bytes },
 }
 
+/// Two validly signed rosters with one version number: this node's current one, and a peer's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RosterFork {
+    pub version: u16,
+    pub held_hash: RosterHash,
+    pub other_hash: RosterHash,
+}
+
 /// Fetches newer and older roster versions from peers, and serves them. Its maps hold at most one entry per member.
 #[derive(Default)]
 pub struct RosterSync {
@@ -49,6 +59,8 @@ pub struct RosterSync {
     transfers: VecDeque<(RosterHash, Transfer)>,
     /// Rosters with valid signatures and invalid content, which are not fetched again.
     rejected: VecDeque<RosterHash>,
+    /// The last advertised digest of a verified fork, and the time of the advertisement.
+    last_fork: Option<(RosterDigest, Duration)>,
     next_poll: Duration,
     served: ServeWindow,
     packets: Vec<(MemberId, RosterPacket)>,
@@ -58,6 +70,7 @@ pub struct RosterSync {
 struct Peer {
     version: u16,
     is_response_pending: bool,
+    is_predecessor_requested: bool,
     backoff_exponent: u32,
     next_request: Duration,
 }
@@ -76,10 +89,39 @@ impl RosterSync {
         let newer_version = (version > history.current_version()).then(|| history.current_version() + 1);
         let needed_version = newer_version.or_else(|| history.find_missing_version());
         let Some(needed_version) = needed_version.filter(|needed| *needed <= version) else { return };
+        self.request_manifest(now, peer, version, needed_version);
+    }
+
+    /// [`Self::handle_advertisement`] with the [`SignedRoster::digest`] of the peer's current roster.
+    pub fn handle_digest(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        version: u16,
+        digest: RosterDigest,
+        history: &RosterHistory,
+    ) {
+        if version != history.current_version() || digest == history.current().digest() {
+            self.handle_advertisement(now, peer, version, history);
+        } else if history.find_fork_hash(digest).is_some() {
+            self.last_fork = Some((digest, now));
+        } else {
+            self.request_manifest(now, peer, version, version);
+        }
+    }
+
+    /// Returns a fork of the current version. A false digest causes none: the peer must send the signed manifest.
+    pub fn get_fork(&self, now: Duration, history: &RosterHistory) -> Option<RosterFork> {
+        let (digest, _) = self.last_fork.filter(|(_, time)| now < *time + FORK_TIMEOUT)?;
+        let other_hash = history.find_fork_hash(digest)?;
+        Some(RosterFork { version: history.current_version(), held_hash: history.current().hash(), other_hash })
+    }
+
+    fn request_manifest(&mut self, now: Duration, peer: MemberId, version: u16, needed_version: u16) {
         let state = self.peers.entry(peer).or_default();
         state.version = version;
         if state.next_request <= now {
-            state.is_response_pending = true;
+            (state.is_response_pending, state.is_predecessor_requested) = (true, false);
             state.next_request = now + MANIFEST_RETRY_INTERVAL * (1 << state.backoff_exponent);
             state.backoff_exponent = MAX_BACKOFF_EXPONENT.min(state.backoff_exponent + 1);
             self.packets.push((peer, RosterPacket::GetManifest { version: needed_version }));
@@ -119,7 +161,7 @@ impl RosterSync {
     pub fn poll_packets(&mut self, now: Duration, history: &RosterHistory) -> Vec<(MemberId, RosterPacket)> {
         if !self.transfers.is_empty() && self.next_poll <= now {
             self.next_poll = now + TIMEOUT_CHECK_INTERVAL;
-            self.transfers.retain(|(_, transfer)| history.get(transfer.version()).is_none());
+            self.transfers.retain(|(_, transfer)| transfer.is_needed(history));
             self.transfers.iter_mut().for_each(|(_, transfer)| transfer.poll_requests(now, &mut self.packets));
         }
         std::mem::take(&mut self.packets)
@@ -147,14 +189,21 @@ impl RosterSync {
         }
     }
 
-    fn handle_manifest(&mut self, now: Duration, peer: MemberId, manifest: Manifest, history: &RosterHistory) {
+    fn handle_manifest(&mut self, now: Duration, peer: MemberId, manifest: Manifest, history: &mut RosterHistory) {
         let Some(state) = self.peers.get_mut(&peer).filter(|state| state.is_response_pending) else { return };
+        let (version, hash) = (manifest.header.version, manifest.compute_hash());
         // A late response for a held version must not consume the request for the next version.
-        if history.get(manifest.header.version).is_some() {
+        if history.contains(version, hash) {
             return;
         }
         state.is_response_pending = false;
-        let hash = manifest.compute_hash();
+        let current = history.current_version();
+        if version == current {
+            if history.record_fork(&manifest).is_ok() {
+                self.last_fork = hash.first_chunk().map(|digest| (*digest, now));
+            }
+            return;
+        }
         if self.rejected.contains(&hash) {
             return;
         }
@@ -162,6 +211,14 @@ impl RosterSync {
         if index.is_none() {
             if let Err(error) = history.check_insertable(&manifest).and_then(|()| manifest.verify_signatures()) {
                 tracing::debug!(%peer, %error, "refused a roster manifest");
+                // The branches of a fork may list different authorities. The predecessor then proves the fork.
+                if version == current + 1
+                    && manifest.header.previous_hash != history.current().hash()
+                    && !std::mem::replace(&mut state.is_predecessor_requested, true)
+                {
+                    state.is_response_pending = true;
+                    self.packets.push((peer, RosterPacket::GetManifest { version: current }));
+                }
                 return;
             }
             let seed = now.as_nanos() as u64 ^ u64::from(peer.0);
@@ -174,18 +231,14 @@ impl RosterSync {
 
     fn finish_transfer(&mut self, now: Duration, history: &mut RosterHistory) -> Option<SignedRoster> {
         let index = self.transfers.iter().position(|(_, transfer)| transfer.is_complete())?;
-        let (hash, transfer) = self.transfers.remove(index)?;
+        let (hash, transfer) = self.transfers.remove(index).filter(|(_, transfer)| transfer.is_needed(history))?;
         let best_sources = transfer.select_best_sources();
         let version = transfer.version();
-        match transfer.into_roster().and_then(|roster| history.insert(roster)) {
-            Ok(true) => {}
-            Ok(false) => return None,
-            Err(error) => {
-                tracing::warn!(version, %error, "refused a roster with valid authority signatures");
-                self.rejected.push_front(hash);
-                self.rejected.truncate(MAX_REJECTED_COUNT);
-                return None;
-            }
+        if let Err(error) = transfer.into_roster().and_then(|roster| history.insert_authorized(roster)) {
+            tracing::warn!(version, %error, "refused a roster with valid authority signatures");
+            self.rejected.push_front(hash);
+            self.rejected.truncate(MAX_REJECTED_COUNT);
+            return None;
         }
         // Requests the next version without waiting for another advertisement.
         for peer in best_sources {

@@ -65,6 +65,10 @@ impl Transfer {
         self.manifest.header.version
     }
 
+    pub fn is_needed(&self, history: &RosterHistory) -> bool {
+        history.check_insertable(&self.manifest).is_ok()
+    }
+
     pub fn add_source(&mut self, peer: MemberId) {
         let source = Source { timeout_count: 0, is_unproven: true, rank: self.rng.next_u32() };
         self.sources.entry(peer).or_insert(source);

@@ -1,3 +1,4 @@
+mod forks;
 mod sync;
 
 use bytes::Bytes;
@@ -81,10 +82,6 @@ fn stale_conflicting_foreign_and_non_consecutive_rosters_are_refused() {
     assert_refused(&history, chain[3].clone(), "apply version 3 first");
     let fork = sign_modified(&chain[1], &[0], |roster| roster.budget.messages_per_second = 1);
     assert_refused(&history, fork.create_successor(SEED, |_| {}).unwrap(), "different version 2");
-    assert_eq!(
-        RosterHistory::new(fork.clone(), &[chain[1].encode()]).err(),
-        Some(RosterError::Conflict { version: 2 })
-    );
     assert_refused(&history, fork, "different version 2");
     assert_refused(&history, sign_modified(&chain[2], &[0], |roster| roster.federation.0[0] ^= 1), "foreign");
 }

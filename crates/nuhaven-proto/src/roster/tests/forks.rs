@@ -1,0 +1,106 @@
+use std::time::Duration;
+
+use super::*;
+
+struct Node {
+    history: RosterHistory,
+    sync: RosterSync,
+    log: Vec<Bytes>,
+}
+
+fn create_node(chain: &[SignedRoster]) -> Node {
+    Node {
+        history: create_history(chain),
+        sync: RosterSync::default(),
+        log: chain.iter().map(SignedRoster::encode).collect(),
+    }
+}
+
+/// Returns `version_count` versions, of which only version 1 is part of `create_chain(4, _)`.
+fn create_branch(version_count: usize) -> Vec<SignedRoster> {
+    let mut chain = create_chain(4, 1);
+    for index in 1..version_count {
+        chain.push(
+            chain[index - 1].create_successor(SEED, |draft| draft.members.push(create_member(100 + index))).unwrap(),
+        );
+    }
+    chain
+}
+
+/// Connects the two nodes for 5 s of virtual time, and returns the fork that each reports.
+fn exchange_packets(nodes: &mut [Node; 2]) -> [Option<RosterFork>; 2] {
+    for step in 0..100 {
+        let (now, peer) = (Duration::from_millis(step * 50), MemberId(0));
+        let [sender, receiver] = nodes;
+        let (version, digest) = (sender.history.current_version(), sender.history.current().digest());
+        receiver.sync.handle_digest(now, peer, version, digest, &receiver.history);
+        for (_, packet) in sender.sync.poll_packets(now, &sender.history) {
+            let roster = receiver.sync.handle_packet(now, peer, packet, &mut receiver.history);
+            receiver.log.extend(roster.as_ref().map(SignedRoster::encode));
+        }
+        nodes.swap(0, 1);
+    }
+    nodes.each_ref().map(|node| node.sync.get_fork(Duration::from_secs(5), &node.history))
+}
+
+#[track_caller]
+fn assert_chain(history: &RosterHistory, expected: &[SignedRoster]) {
+    assert!(history.iter().map(SignedRoster::hash).eq(expected.iter().map(SignedRoster::hash)));
+    assert_eq!(history.find_missing_version(), None);
+}
+
+#[test]
+fn both_sides_report_a_fork_and_the_operator_can_select_the_other_branch() {
+    let (chain, branch) = (create_chain(4, 3), create_branch(2));
+    let mut nodes = [create_node(&branch), create_node(&chain[..2])];
+    let create_fork = |held: &SignedRoster, other: &SignedRoster| {
+        Some(RosterFork { version: 2, held_hash: held.hash(), other_hash: other.hash() })
+    };
+    assert_eq!(exchange_packets(&mut nodes), [create_fork(&branch[1], &chain[1]), create_fork(&chain[1], &branch[1])]);
+    assert_eq!(nodes[0].sync.get_fork(Duration::from_secs(60), &nodes[0].history), None);
+    for roster in &chain[1..] {
+        let mut history = nodes[0].history.clone();
+        assert_eq!(history.insert(roster.clone()), Ok(true));
+        assert_eq!((history.current().hash(), nodes[0].sync.get_fork(Duration::ZERO, &history)), (roster.hash(), None));
+    }
+}
+
+#[test]
+fn higher_version_replaces_a_branch_of_any_length_and_survives_a_restart() {
+    for branch_length in 2..5 {
+        let (chain, branch) = (create_chain(4, 5), create_branch(branch_length));
+        let mut nodes = [create_node(&branch), create_node(&chain)];
+        assert_eq!(exchange_packets(&mut nodes), [None, None]);
+        nodes.iter().for_each(|node| assert_chain(&node.history, &chain));
+        for configured in branch.iter().chain(&chain) {
+            for node in &nodes {
+                assert_chain(&RosterHistory::new(configured.clone(), &node.log).unwrap(), &chain);
+            }
+        }
+        let interrupted = RosterHistory::new(chain[0].clone(), &nodes[0].log[..=branch_length]).unwrap();
+        assert_eq!(interrupted.find_missing_version(), Some(branch_length as u16));
+    }
+}
+
+#[test]
+fn new_roster_file_replaces_the_stored_branch() {
+    let chain = create_chain(4, 2);
+    assert_chain(&RosterHistory::new(chain[1].clone(), &create_node(&create_branch(2)).log).unwrap(), &chain);
+}
+
+#[test]
+fn longer_branch_of_a_retired_authority_is_reported_and_refused() {
+    let chain = create_chain(4, 4);
+    let change = chain[0].create_successor(SEED, |draft| draft.authority = create_authority(1, &[1])).unwrap();
+    let branch = [chain[0].clone(), sign_modified(&change, &[0, 1], |_| {})];
+    let mut nodes = [create_node(&branch), create_node(&chain)];
+    assert_eq!(exchange_packets(&mut nodes)[0].unwrap().other_hash, chain[1].hash());
+    assert_chain(&nodes[0].history, &branch);
+}
+
+#[test]
+fn roster_without_authority_signatures_is_no_fork() {
+    let chain = create_chain(4, 1);
+    let forged = sign_modified(&chain[0], &[9], |roster| roster.authority = create_authority(1, &[9]));
+    assert_eq!(exchange_packets(&mut [create_node(&chain), create_node(&[forged])]), [None, None]);
+}
