@@ -6,11 +6,9 @@ use super::order::GapIndex;
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};
 use crate::report::{Group, Recovery, Summary, to_milliseconds};
-use crate::scenario::{Outage, Scenario, compute_outages};
+use crate::scenario::{Outage, Scenario, UNCAPPED_LINK_SPEED, compute_outages};
 
 const NEVER: Duration = Duration::MAX;
-/// Bytes per second assumed for a link without a cap.
-const UNCAPPED_LINK_SPEED: f64 = 125e6;
 /// Bytes that live traffic takes on a link per payload byte.
 const INGRESS_RATIO: f64 = 1.75;
 /// Share of the spare link speed that catch-up must reach.
@@ -220,8 +218,8 @@ impl<'a> TimingChecker<'a> {
     fn compute_spare_speed(&self, node: usize, start: Duration, window: Duration) -> f64 {
         let live = self.scenario.publications.iter().filter(|item| (start..start + window).contains(&item.at));
         let live_speed = live.map(|publication| f64::from(publication.size)).sum::<f64>() / window.as_secs_f64();
-        let link_speed = self.scenario.get_link_speeds(node).map_or(UNCAPPED_LINK_SPEED, |speeds| speeds.0 as f64);
-        link_speed - INGRESS_RATIO * live_speed
+        let link_speed = self.scenario.get_link_speeds(node).map_or(UNCAPPED_LINK_SPEED, |speeds| speeds.0);
+        link_speed as f64 - INGRESS_RATIO * live_speed
     }
 
     /// `receipts` holds the time at which the client of `node` first had each publication.

@@ -27,6 +27,12 @@ pub struct ScenarioArguments {
     /// Names separated by commas share the Byzantine members equally
     #[arg(long, default_value = "silent", value_name = "NAME")]
     pub behavior: String,
+    /// Which members are Byzantine
+    #[arg(long, value_enum, default_value_t = Placement::Random)]
+    pub placement: Placement,
+    /// The members' quotas in the roster
+    #[arg(long, value_enum, default_value_t = Quotas::Classes)]
+    pub quotas: Quotas,
     /// Emulated network profile
     #[arg(long, value_enum, default_value_t = Network::Lan)]
     pub network: Network,
@@ -43,6 +49,15 @@ pub struct ScenarioArguments {
     /// Size of every payload, instead of the default mix
     #[arg(long, value_name = "BYTES")]
     pub payload_size: Option<u32>,
+    /// Fraction of the messages that cite earlier ones
+    #[arg(long, default_value_t = 0.5, value_name = "FRACTION")]
+    pub reply_fraction: f64,
+    /// Number of honest members that share --rate [default: all]
+    #[arg(long, value_name = "N", conflicts_with = "trace")]
+    pub senders: Option<usize>,
+    /// Number of members that take no share of --rate, and publish one 1 KiB message per second instead
+    #[arg(long, default_value_t = 0, value_name = "N", conflicts_with = "trace")]
+    pub quiet_senders: usize,
     /// During a burst, the workload is this many 1 KiB messages per second
     #[arg(long, value_name = "RATE")]
     pub burst_rate: Option<f64>,
@@ -82,6 +97,24 @@ pub struct ScenarioArguments {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// Any members
+    Random,
+    /// The roots of the relay trees, then their branches, one stripe after another
+    Relays,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Quotas {
+    /// 1, 8, 64 or 512 times the default quota, by usual traffic. Byzantine members hold the same share of each class
+    Classes,
+    /// The default quota for every member
+    Default,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Network {
     Lan,
     Wan,
@@ -115,6 +148,9 @@ impl ScenarioArguments {
             ("link-mbit", self.link_mbit, 0.1, 100_000.0),
             ("satellite", Some(self.satellite), 0.0, 0.5),
             ("payload-size", self.payload_size.map(f64::from), 0.0, nuhaven_proto::message::MAX_PAYLOAD_SIZE as f64),
+            ("reply-fraction", Some(self.reply_fraction), 0.0, 1.0),
+            ("senders", self.senders.map(|count| count as f64), 1.0, self.node_count as f64),
+            ("quiet-senders", Some(self.quiet_senders as f64), 0.0, self.node_count as f64 - 1.0),
             ("burst-rate", self.burst_rate, 0.0, 100_000.0),
             ("burst-at", Some(self.burst_at), 0.0, MAX_SECONDS),
             ("burst-duration", Some(self.burst_duration), 0.0, MAX_SECONDS),

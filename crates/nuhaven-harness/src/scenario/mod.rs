@@ -2,6 +2,8 @@
 
 mod arguments;
 mod faults;
+mod placement;
+mod quotas;
 mod reachability;
 #[cfg(test)]
 mod tests;
@@ -26,8 +28,8 @@ use crate::emulation::SITE_COUNT;
 /// Event times must fit the 32-bit timestamps of a history, with room for the drain phase.
 const MAX_EVENT_TIME_MS: u64 = 36_000_000;
 const CONTENT_TYPE_PREFIX: &str = "application/x-load;i=";
-/// Typical size of a signed header, which quotas and the budget count.
-const HEADER_SIZE: u64 = 270;
+/// Bytes per second assumed for a link without a cap.
+pub const UNCAPPED_LINK_SPEED: u64 = 125_000_000;
 const BYTES_PER_MBIT: f64 = 125_000.0;
 
 #[derive(Clone, Debug)]
@@ -96,18 +98,34 @@ impl Scenario {
         for name in arguments.behavior.split(',') {
             name.parse::<crate::adversary::Behavior>()?;
         }
-        let Some(path) = &arguments.trace else {
-            let roles = assign_roles(arguments, Vec::new());
-            let publications = workload::generate_publications(arguments, &roles);
-            let faults = faults::generate_faults(arguments, &roles)?;
-            return Ok(Self::from_parts(arguments, roles, publications, faults));
-        };
+        let Some(path) = &arguments.trace else { return Self::generate(arguments) };
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read trace {}", path.display()))?;
         Self::from_trace(arguments, &text).with_context(|| format!("invalid trace {}", path.display()))
     }
 
+    /// The roster is fixed first, and the adversary then chooses its members.
+    fn generate(arguments: &ScenarioArguments) -> anyhow::Result<Self> {
+        let quotas = quotas::list_ranked_quotas(arguments);
+        let byzantine = placement::select_from_classes(arguments, &quotas)?;
+        let mut roles = assign_roles(arguments, placement::assign_behaviors(arguments, byzantine));
+        roles.iter_mut().zip(quotas).for_each(|(role, quota)| role.quota = quota);
+        let publications = workload::generate_publications(arguments, &roles)?;
+        let faults = faults::generate_faults(arguments, &roles)?;
+        Ok(Self::from_roles_with_quotas(arguments, roles, publications, faults))
+    }
+
     /// Derives the duration, quotas and budget. `publications` and `faults` must be sorted by time.
     pub fn from_parts(
+        arguments: &ScenarioArguments,
+        mut roles: Vec<Role>,
+        publications: Vec<Publication>,
+        faults: Vec<Fault>,
+    ) -> Self {
+        quotas::assign_traced_quotas(arguments.quotas, &publications, &mut roles);
+        Self::from_roles_with_quotas(arguments, roles, publications, faults)
+    }
+
+    fn from_roles_with_quotas(
         arguments: &ScenarioArguments,
         roles: Vec<Role>,
         publications: Vec<Publication>,
@@ -116,10 +134,8 @@ impl Scenario {
         let generated = arguments.trace.is_none().then(|| Duration::from_secs_f64(arguments.duration));
         let last_event = publications.last().map(|last| last.at).max(faults.last().map(|last| last.at));
         let duration = generated.max(last_event).unwrap_or_default();
-        let budget = compute_budget(arguments, &publications);
-        let mut scenario = Self { arguments: arguments.clone(), roles, publications, faults, duration, budget };
-        scenario.assign_quotas();
-        scenario
+        let budget = quotas::compute_budget(get_link_speed(arguments).unwrap_or(UNCAPPED_LINK_SPEED));
+        Self { arguments: arguments.clone(), roles, publications, faults, duration, budget }
     }
 
     pub fn node_count(&self) -> usize {
@@ -199,28 +215,6 @@ impl Scenario {
         }
         settings
     }
-
-    /// Senders share the budget in proportion to their quotas, so honest quotas must outweigh the Byzantine ones.
-    fn assign_quotas(&mut self) {
-        const SHARE_FACTOR: f64 = 20.0;
-        const MIN_FACTOR: u32 = 10;
-        let mut totals = vec![(0.0, 0.0); self.roles.len()];
-        for publication in &self.publications {
-            totals[publication.node].0 += 1.0;
-            totals[publication.node].1 += (u64::from(publication.size) + HEADER_SIZE) as f64;
-        }
-        let scale = SHARE_FACTOR / self.publications.last().map_or(1.0, |last| last.at.as_secs_f64().max(1.0));
-        let (default, hub) = (Quota::DEFAULT, Quota::HUB);
-        for (role, totals) in self.roles.iter_mut().zip(totals).filter(|(role, _)| role.behavior.is_none()) {
-            let (messages, bytes) = ((totals.0 * scale) as u32, (totals.1 * scale) as u64);
-            role.quota = Quota {
-                messages_per_second: messages.max(MIN_FACTOR * default.messages_per_second),
-                bytes_per_second: bytes.max(u64::from(MIN_FACTOR) * default.bytes_per_second),
-                burst_messages: messages.clamp(MIN_FACTOR * default.burst_messages, hub.burst_messages),
-                burst_bytes: bytes.clamp(u64::from(MIN_FACTOR) * default.burst_bytes, hub.burst_bytes),
-            };
-        }
-    }
 }
 
 /// Assigns sites, satellite links and, unless `behaviors` names Byzantine nodes, `arguments.byzantine` at random.
@@ -228,7 +222,7 @@ pub fn assign_roles(arguments: &ScenarioArguments, mut behaviors: Vec<(usize, St
     let honest = Role { behavior: None, site: 0, is_satellite: false, quota: Quota::DEFAULT };
     let mut roles = vec![honest; arguments.node_count];
     if behaviors.is_empty() {
-        behaviors = select_byzantine(arguments, |_| true);
+        behaviors = placement::assign_behaviors(arguments, placement::shuffle_candidates(arguments));
     }
     for (node, behavior) in behaviors {
         roles[node].behavior = Some(behavior);
@@ -278,41 +272,7 @@ pub fn shuffle_nodes(arguments: &ScenarioArguments, purpose: &str) -> Vec<usize>
     nodes
 }
 
-fn select_byzantine(arguments: &ScenarioArguments, is_eligible: impl Fn(&usize) -> bool) -> Vec<(usize, String)> {
-    // Rounded down, so that a fraction of 0.2 never exceeds the fault model.
-    let count = (arguments.byzantine * arguments.node_count as f64 + 1e-9) as usize;
-    let nodes = shuffle_nodes(arguments, "byzantine").into_iter().filter(is_eligible).take(count);
-    nodes.zip(arguments.behavior.split(',').map(str::to_owned).cycle()).collect()
-}
-
 fn get_link_speed(arguments: &ScenarioArguments) -> Option<u64> {
     let link_mbit = arguments.link_mbit.or((arguments.network == Network::Wan).then_some(200.0));
     link_mbit.map(|link_mbit| (link_mbit * BYTES_PER_MBIT) as u64)
-}
-
-fn compute_budget(arguments: &ScenarioArguments, publications: &[Publication]) -> Budget {
-    const MIN_BUDGET: Budget = Budget { messages_per_second: 300, bytes_per_second: 1 << 20 };
-    const HEADROOM: f64 = 1.35;
-    let compute_limit = |get_cost: fn(&Publication) -> u64| {
-        let find_peak_rate = |window_seconds: u64| {
-            let (mut first_index, mut sum, mut peak) = (0, 0, 0);
-            for publication in publications {
-                sum += get_cost(publication);
-                while publications[first_index].at + Duration::from_secs(window_seconds) <= publication.at {
-                    sum -= get_cost(&publications[first_index]);
-                    first_index += 1;
-                }
-                peak = peak.max(sum);
-            }
-            peak / window_seconds
-        };
-        // The longer window keeps the variance of Poisson arrivals out of the peak.
-        ((find_peak_rate(3) as f64 * HEADROOM) as u64).max(find_peak_rate(1))
-    };
-    let max_bytes = get_link_speed(arguments).map_or(u64::MAX, |speed| speed * 7 / 10);
-    let bytes = compute_limit(|publication| u64::from(publication.size) + HEADER_SIZE);
-    Budget {
-        messages_per_second: (compute_limit(|_| 1) as u32).max(MIN_BUDGET.messages_per_second),
-        bytes_per_second: bytes.max(MIN_BUDGET.bytes_per_second).min(max_bytes),
-    }
 }

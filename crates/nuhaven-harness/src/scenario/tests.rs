@@ -22,7 +22,79 @@ fn default_workload_has_documented_distribution() {
     for (index, publication) in (0..).zip(publications) {
         assert!(scenario.is_honest(publication.node) && publication.links.iter().all(|link| *link < index));
     }
-    assert!((2700..2900).contains(&scenario.budget.messages_per_second));
+}
+
+fn create_scenario(options: &str) -> Scenario {
+    let arguments = <ScenarioArguments as clap::Parser>::parse_from([""].into_iter().chain(options.split(' ')));
+    Scenario::new(&arguments).unwrap()
+}
+
+/// Returns the numbers of Byzantine and of all members in each quota class, in ascending order of quota.
+fn count_class_members(scenario: &Scenario) -> Vec<(usize, usize)> {
+    let mut classes = std::collections::BTreeMap::<_, (usize, usize)>::new();
+    for role in &scenario.roles {
+        let counts = classes.entry(role.quota.bytes_per_second).or_default();
+        *counts = (counts.0 + usize::from(role.behavior.is_some()), counts.1 + 1);
+    }
+    classes.into_values().collect()
+}
+
+fn create_roster(scenario: &Scenario) -> SignedRoster {
+    scenario.create_roster(|node| format!("127.0.0.1:{}", node + 1)).unwrap()
+}
+
+#[test]
+fn roster_is_independent_of_the_byzantine_members() {
+    let options = "--nodes 500 --rate 2000 --duration 1";
+    let expected = create_roster(&create_scenario(options)).hash();
+    for placement in ["random", "relays"] {
+        let scenario = create_scenario(&format!("{options} --byzantine 0.2 --placement {placement}"));
+        assert_eq!(create_roster(&scenario).hash(), expected);
+        let classes = count_class_members(&scenario);
+        assert_eq!(classes.len(), 4);
+        assert!(classes.iter().all(|(byzantine_count, count)| byzantine_count * 5 == *count), "{classes:?}");
+    }
+    let scenario = create_scenario(&format!("{options} --byzantine 0.2 --quotas default"));
+    assert!(scenario.roles.iter().all(|role| role.quota == Quota::DEFAULT));
+}
+
+#[test]
+fn byzantine_members_of_a_trace_hold_their_share_of_each_class() {
+    let mut trace = r#"{"at_ms": 0, "op": "byzantine", "nodes": [8, 9], "behavior": "flood"}"#.to_owned();
+    for index in 0..400 {
+        let event =
+            serde_json::json!({"at_ms": 0, "op": "publish", "key": index.to_string(), "node": index % 4, "size": 1});
+        trace += &format!("\n{event}");
+    }
+    let scenario = Scenario::from_trace(&ScenarioArguments::default(), &trace).unwrap();
+    assert_eq!(count_class_members(&scenario), [(1, 5), (1, 5)]);
+}
+
+#[test]
+fn relay_placement_takes_every_root() {
+    let scenario = create_scenario("--nodes 1500 --duration 0 --byzantine 0.2 --placement relays --quotas default");
+    let topology = nuhaven_proto::topology::Topology::new(create_roster(&scenario).roster());
+    let roots: Vec<_> = (0..topology.stripe_count()).flat_map(|stripe| topology.get_roots(stripe)).collect();
+    assert!(!roots.is_empty() && roots.iter().all(|root| !scenario.is_honest(root.index())));
+}
+
+#[test]
+fn budget_follows_the_link_speed_and_not_the_workload() {
+    for rate in [1, 5000] {
+        assert_eq!(create_scenario(&format!("--network wan --rate {rate}")).budget, Budget::DEFAULT);
+        let slow = create_scenario(&format!("--link-mbit 20 --rate {rate}")).budget;
+        assert_eq!(slow.bytes_per_second, Budget::DEFAULT.bytes_per_second / 10);
+    }
+}
+
+#[test]
+fn quiet_senders_publish_once_per_second_beside_the_workload() {
+    let scenario = create_scenario("--senders 1 --quiet-senders 3 --reply-fraction 0");
+    let mut counts = scenario.count_publications();
+    counts.sort_unstable();
+    assert_eq!(counts[..9], [0, 0, 0, 0, 0, 0, 10, 10, 10]);
+    assert!(scenario.publications.is_sorted_by_key(|publication| publication.at));
+    assert!(scenario.publications.iter().all(|publication| publication.links.is_empty()));
 }
 
 #[test]

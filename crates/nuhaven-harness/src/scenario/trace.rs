@@ -7,9 +7,8 @@ use anyhow::{Context, bail, ensure};
 use nuhaven_proto::message::{MAX_LINK_COUNT, MAX_PAYLOAD_SIZE};
 use serde::Deserialize;
 
-use super::{
-    Fault, MAX_EVENT_TIME_MS, Operation, Publication, Scenario, ScenarioArguments, assign_roles, select_byzantine,
-};
+use super::placement::{assign_behaviors, count_byzantine, rank_candidates};
+use super::{Fault, MAX_EVENT_TIME_MS, Operation, Publication, Scenario, ScenarioArguments, assign_roles};
 
 #[derive(Deserialize)]
 struct Line {
@@ -63,8 +62,10 @@ impl Scenario {
         }
         let Parser { senders, mut behaviors, publications, faults, .. } = parser;
         if behaviors.is_empty() {
-            behaviors = select_byzantine(arguments, |node| !senders.contains(node));
-            let expected_count = select_byzantine(arguments, |_| true).len();
+            let mut candidates = rank_candidates(arguments)?;
+            candidates.retain(|node| !senders.contains(node));
+            behaviors = assign_behaviors(arguments, candidates);
+            let expected_count = count_byzantine(arguments);
             ensure!(
                 behaviors.len() == expected_count,
                 "--byzantine needs {expected_count} nodes that publish nothing, but the trace leaves {}",

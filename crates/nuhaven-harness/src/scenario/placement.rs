@@ -1,0 +1,54 @@
+//! Chooses the Byzantine members.
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use nuhaven_proto::roster::Quota;
+use nuhaven_proto::topology::{Role as RelayRole, Topology};
+use nuhaven_proto::types::MemberId;
+
+use super::{Placement, Scenario, ScenarioArguments, assign_roles, shuffle_nodes};
+
+/// Rounds down, so that a fraction of 0.2 never exceeds the fault model.
+pub(super) fn count_byzantine(arguments: &ScenarioArguments) -> usize {
+    (arguments.byzantine * arguments.node_count as f64 + 1e-9) as usize
+}
+
+/// Returns all members, starting with those that the adversary prefers.
+pub(super) fn rank_candidates(arguments: &ScenarioArguments) -> Result<Vec<usize>> {
+    let mut nodes = shuffle_candidates(arguments);
+    if arguments.placement == Placement::Relays {
+        // The topology depends on the federation and the member ids, not on quotas or addresses.
+        let scenario = Scenario::from_parts(arguments, assign_roles(arguments, Vec::new()), Vec::new(), Vec::new());
+        let topology = Topology::new(scenario.create_roster(|node| format!("127.0.0.1:{}", node + 1))?.roster());
+        nodes.sort_by_cached_key(|node| {
+            let member = MemberId(*node as u16);
+            let stripe = topology.get_relay_stripe(member);
+            (topology.get_role(member, stripe) != RelayRole::Root, stripe)
+        });
+    }
+    Ok(nodes)
+}
+
+pub(super) fn shuffle_candidates(arguments: &ScenarioArguments) -> Vec<usize> {
+    shuffle_nodes(arguments, "byzantine")
+}
+
+/// Returns the same share of each class of `quotas`. Rounding favors the larger quotas.
+pub(super) fn select_from_classes(arguments: &ScenarioArguments, quotas: &[Quota]) -> Result<Vec<usize>> {
+    let mut candidates = rank_candidates(arguments)?;
+    candidates.sort_by_key(|node| Reverse(quotas[*node].bytes_per_second));
+    let (mut selected, mut member_count) = (Vec::new(), 0);
+    for class in candidates.chunk_by(|left, right| quotas[*left] == quotas[*right]) {
+        member_count += class.len();
+        let selected_count = (member_count * count_byzantine(arguments)).div_ceil(arguments.node_count);
+        selected.extend_from_slice(&class[..selected_count - selected.len()]);
+    }
+    Ok(selected)
+}
+
+/// Gives the behaviors of `arguments` to the first of `candidates`, up to the Byzantine fraction.
+pub(super) fn assign_behaviors(arguments: &ScenarioArguments, candidates: Vec<usize>) -> Vec<(usize, String)> {
+    let behaviors = arguments.behavior.split(',').map(str::to_owned).cycle();
+    candidates.into_iter().take(count_byzantine(arguments)).zip(behaviors).collect()
+}
