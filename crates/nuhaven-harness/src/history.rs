@@ -24,6 +24,8 @@ pub struct History {
     pub violations: Violations,
     /// When the observation ended.
     pub end: Duration,
+    /// The start of the schedule on the nodes' wall clocks, if they agree.
+    pub start_unix_micros: Option<u64>,
     /// The rosters after the scenario's first.
     pub rosters: Vec<std::sync::Arc<nuhaven_proto::roster::Roster>>,
 }
@@ -36,6 +38,7 @@ pub struct Version {
     pub prev: Option<MessageId>,
     /// Sorted, unverified links included.
     pub links: Vec<MessageId>,
+    pub timestamp_micros: u64,
     pub size: u32,
     /// The publication index in the content type.
     pub publication: Option<u32>,
@@ -57,6 +60,7 @@ impl Version {
             slot: header.slot(),
             prev: header.prev().map(|prev| prev.id),
             links,
+            timestamp_micros: header.timestamp_micros(),
             size: header.payload_size() as u32,
             publication: parse_content_type(header.content_type()),
             signature: header.signature(),
@@ -163,6 +167,12 @@ pub struct NodeHistory {
     pub accused: Vec<MemberId>,
     /// When this node signed pending messages again. Only the simulator observes that.
     pub resign_times: Vec<Duration>,
+    /// For sampled publications, the time from `delivered_at` in the record until the client had it.
+    pub stream_delays: HashMap<u32, Duration>,
+    /// Whether the fault schedule has corrupted this node's disk.
+    pub has_damaged_disk: bool,
+    /// The oldest message in the stored log at, or just after, each of these ascending times.
+    pub oldest_retained: Vec<(Duration, MessageId)>,
     snapshot: Log,
 }
 

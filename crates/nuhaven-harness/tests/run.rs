@@ -129,3 +129,20 @@ fn publishes_replies_whose_links_are_pruned() {
     assert!(report["history_counters"]["pruned_links"].as_u64() > Some(0));
     assert_eq!(report["unpublished"], 0);
 }
+
+#[test]
+fn cpu_limit_bounds_the_cpu_time_of_nodes() {
+    let arguments = "run --json --nodes 4 --rate 2000 --payload-size 1024 --duration 3 --cpu-limit 0.02 \
+                     --drain-timeout 0 --verify-timeout 0";
+    let report: Value = serde_json::from_slice(&create_command(arguments).output().unwrap().stdout).unwrap();
+    assert!((0.5..3.0).contains(&report["cpu_percent_per_node"].as_f64().unwrap()), "{report}");
+}
+
+#[test]
+fn disk_limit_delays_the_limited_node() {
+    let report = run_trace(&[], "--disk-limit 400000 --limited-nodes 1 --full-quorums");
+    // Writing one payload of 64 KiB takes 164 ms.
+    assert!(report["node_p99_ms"]["max"].as_f64().unwrap() > 164.0, "{report}");
+    assert_eq!(report["stage_ms"]["to_signed"]["count"], PUBLICATION_COUNT);
+    assert!(report["vote_bytes_per_delivery"].as_f64().unwrap() > 0.0);
+}

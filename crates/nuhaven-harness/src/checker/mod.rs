@@ -3,6 +3,7 @@
 //! `Report::new(scenario, vec![check_history(scenario, history)])` is the whole check of a single-host run.
 
 mod order;
+mod receipts;
 #[cfg(test)]
 mod tests;
 mod timing;

@@ -35,7 +35,7 @@ struct Fixture {
 fn sign_version(scenario: &Scenario, id: u8, sender: usize, seq: Seq, publication: Option<u32>) -> Version {
     let (id, slot) = (MessageId([id; 32]), Slot { sender: MemberId(sender as u16), seq });
     let signature = scenario.derive_key(sender).sign(&id.0);
-    Version { id, slot, prev: None, links: Vec::new(), size: 10, publication, signature }
+    Version { id, slot, prev: None, links: Vec::new(), timestamp_micros: 10_000, size: 10, publication, signature }
 }
 
 impl Fixture {
@@ -63,7 +63,12 @@ impl Fixture {
     #[track_caller]
     fn assert_violations(&self, expected: &[Promise]) -> Report {
         let summaries = self.nodes.chunks(self.nodes_per_host).map(|nodes| {
-            let mut history = History { nodes: nodes.to_vec(), end: Duration::from_secs(60), ..History::default() };
+            let mut history = History {
+                nodes: nodes.to_vec(),
+                end: Duration::from_secs(60),
+                start_unix_micros: Some(0),
+                ..History::default()
+            };
             for node in &mut history.nodes {
                 for (at, version, marks) in self.logs[node.node].clone() {
                     node.record_delivery(Duration::from_millis(at), history.catalog.intern(version), marks);
@@ -86,6 +91,26 @@ fn accepts_correct_history_and_times_the_last_node() {
     assert_eq!((latencies.published, latencies.delivered_everywhere), (3, 3));
     // The reply's clock starts at 100 ms, when its sender has the link.
     assert_eq!((latencies.latency_ms.p50, latencies.latency_ms.max), (700.0, 900.0));
+}
+
+#[test]
+fn reports_stages_goodput_and_latency_by_node() {
+    for nodes_per_host in [9, 3] {
+        let mut fixture = Fixture { nodes_per_host, ..Fixture::new(&[]) };
+        for (node, log) in (0..).zip(&mut fixture.logs) {
+            log[2].0 = 500 + 250 * node;
+        }
+        fixture.nodes[8].stream_delays.insert(2, Duration::from_millis(50));
+        let latencies = fixture.assert_violations(&[]).latencies;
+        let stages = latencies.stage_ms;
+        let maxima =
+            [stages.to_signed, stages.to_first_node, stages.to_median_node, stages.to_last_node, stages.to_client];
+        assert_eq!(maxima.map(|stage| stage.unwrap().max), [10.0, 490.0, 1000.0, 950.0, 50.0]);
+        let by_node = latencies.node_p99_ms.unwrap();
+        assert_eq!((by_node.p50, by_node.p99), (1500.0, 2500.0));
+        assert_eq!((latencies.worst_second_p99_ms, latencies.quiet_sender_p99_ms), (Some(2500.0), Some(2500.0)));
+        assert_eq!(fixture.assert_violations(&[]).goodput_by_second, [2.222, 0.444, 0.333]);
+    }
 }
 
 #[test]

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use super::order::GapIndex;
+use super::receipts::{Delays, count_receipts, record_node_latencies, sample_stages};
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};
 use crate::report::{Group, Recovery, Summary, to_milliseconds};
 use crate::scenario::{Outage, Scenario, UNCAPPED_LINK_SPEED, compute_outages};
 
-const NEVER: Duration = Duration::MAX;
+pub(super) const NEVER: Duration = Duration::MAX;
 /// Bytes that live traffic takes on a link per payload byte.
 const INGRESS_RATIO: f64 = 1.75;
 /// Share of the spare link speed that catch-up must reach.
@@ -32,6 +33,7 @@ struct TimingChecker<'a> {
 /// Returns, for each version, whether it was due at every reachable node when the observation ended.
 pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut Summary) -> Vec<bool> {
     let checker = TimingChecker::new(scenario, history);
+    let mut delays = Vec::new();
     for node in &history.nodes {
         checker.check_confirmations(node, &mut summary.violations);
         let mut receipts = vec![NEVER; scenario.publications.len()];
@@ -44,7 +46,8 @@ pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut
                 }
             }
         }
-        checker.record_latencies(node, &receipts, summary);
+        count_receipts(&receipts, summary);
+        delays.push(checker.record_latencies(node, &receipts, summary));
         let marks = || node.log.marks.values();
         let counts = [
             ("deliveries", node.log.deliveries.len()),
@@ -57,6 +60,8 @@ pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut
         ];
         counts.into_iter().for_each(|(name, count)| summary.history_counters.add(name, count as u64));
     }
+    record_node_latencies(scenario, history, &checker.outages, &delays, summary);
+    summary.stage_samples = sample_stages(scenario, history, &delays);
     let is_due = |index| compute_deadline(checker.get_totality_start(index), &[]) < history.end;
     (0..history.catalog.versions().len()).map(is_due).collect()
 }
@@ -223,7 +228,8 @@ impl<'a> TimingChecker<'a> {
     }
 
     /// `receipts` holds the time at which the client of `node` first had each publication.
-    fn record_latencies(&self, node: &NodeHistory, receipts: &[Duration], summary: &mut Summary) {
+    fn record_latencies(&self, node: &NodeHistory, receipts: &[Duration], summary: &mut Summary) -> Delays {
+        let mut delays = vec![f32::NAN; receipts.len()];
         let outages = &self.outages[node.node];
         let home_group = if self.scenario.roles[node.node].is_satellite { Group::Satellite } else { Group::Reachable };
         let final_outage = outages.last().filter(|outage| outage.end == NEVER);
@@ -238,12 +244,16 @@ impl<'a> TimingChecker<'a> {
             let mut record = |group, time| summary.record_delay(group, index, subtract_time(time, publication.at));
             if publication.node == node.node {
                 let links_at = publication.links.iter().map(|link| receipts[*link as usize]).max();
-                links_at.filter(|at| *at > publication.at).into_iter().for_each(|at| record(Group::LinkWait, at));
+                if let Some(links_at) = links_at.filter(|at| *at > publication.at) {
+                    record(Group::LinkWait, links_at);
+                }
             }
-            let is_overlapping =
-                |outage: &&Outage| outage.start < receipt && publication.at < outage.end.saturating_add(TOTALITY_LIMIT);
+            let is_overlapping = |outage: &&Outage| outage.overlaps(publication.at, receipt);
             let Some(outage) = outages.iter().find(is_overlapping) else {
-                record(home_group, receipt);
+                let delay = record(home_group, receipt);
+                if home_group == Group::Reachable {
+                    delays[index] = delay;
+                }
                 continue;
             };
             if receipt != NEVER || (final_outage.is_none() && !is_skipped[index]) {
@@ -252,6 +262,7 @@ impl<'a> TimingChecker<'a> {
                 record(Group::Returning, subtract_time(receipt, returned_at).saturating_add(publication.at));
             }
         }
+        delays
     }
 
     fn count_byzantine_deliveries(&self, log: &Log) -> usize {
@@ -260,6 +271,6 @@ impl<'a> TimingChecker<'a> {
 }
 
 /// Saturating subtraction that preserves [`NEVER`].
-fn subtract_time(time: Duration, origin: Duration) -> Duration {
+pub(super) fn subtract_time(time: Duration, origin: Duration) -> Duration {
     if time == NEVER { NEVER } else { time.saturating_sub(origin) }
 }

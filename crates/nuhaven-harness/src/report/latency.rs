@@ -4,9 +4,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
 
-use super::{Group, Summary, round_figure};
+use super::{Group, Stages, Summary, round_figure};
 use crate::checker::{Promise, TOTALITY_LIMIT};
 use crate::scenario::{Outage, Scenario};
+
+/// A quiet sender publishes at most this many messages per second on average.
+const MAX_QUIET_RATE: f64 = 2.0;
+const MAX_SMALL_SIZE: u32 = 1024;
 
 /// Times in milliseconds from a publication's start to its receipt at the last node of a group.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -26,6 +30,12 @@ pub struct Latencies {
     pub p99_ms_by_phase: BTreeMap<&'static str, f64>,
     /// By second of the schedule.
     pub p99_ms_by_second: Vec<Option<f64>>,
+    pub worst_second_p99_ms: Option<f64>,
+    /// Of quiet senders' messages of up to 1 KiB.
+    pub quiet_sender_p99_ms: Option<f64>,
+    /// Percentiles, over nodes, of the p99 of the time until that node's client has a publication.
+    pub node_p99_ms: Option<Percentiles>,
+    pub stage_ms: Stages,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -51,6 +61,7 @@ impl Percentiles {
 pub(super) fn compute_latencies(scenario: &Scenario, outages: &[Vec<Outage>], summary: &mut Summary) -> Latencies {
     let mut result = Latencies::default();
     let (mut reachable, mut satellite, mut returning) = (Vec::new(), Vec::new(), Vec::new());
+    let mut start_delays = vec![None; scenario.publications.len()];
     for (index, publication) in scenario.publications.iter().enumerate() {
         let delays =
             [Group::Reachable, Group::Satellite, Group::Returning].map(|group| summary.get_delay(group, index));
@@ -83,6 +94,7 @@ pub(super) fn compute_latencies(scenario: &Scenario, outages: &[Vec<Outage>], su
         if sender_outage.is_some() {
             returning.extend([at_reachable, at_satellite, at_returning].into_iter().flatten().reduce(f32::max));
         } else {
+            start_delays[index] = Some(start);
             reachable.extend(at_reachable.map(|latency| (publication, latency)));
             satellite.extend(at_satellite);
             returning.extend(at_returning);
@@ -93,7 +105,7 @@ pub(super) fn compute_latencies(scenario: &Scenario, outages: &[Vec<Outage>], su
     result.satellite_latency_ms = Percentiles::new(satellite);
     result.returning_latency_ms = Percentiles::new(returning);
     result.p99_ms_by_size = compute_p99_by_key(&reachable, |publication| match publication.size {
-        0..=1024 => "up_to_1_kib",
+        0..=MAX_SMALL_SIZE => "up_to_1_kib",
         1025..=16_384 => "up_to_16_kib",
         _ => "up_to_64_kib",
     });
@@ -107,6 +119,16 @@ pub(super) fn compute_latencies(scenario: &Scenario, outages: &[Vec<Outage>], su
     let by_second = compute_p99_by_key(&reachable, |publication| publication.at.as_secs());
     let second_count = by_second.last_key_value().map_or(0, |(second, _)| second + 1);
     result.p99_ms_by_second = (0..second_count).map(|second| by_second.get(&second).copied()).collect();
+    result.worst_second_p99_ms = by_second.into_values().reduce(f64::max);
+
+    let publication_counts = scenario.count_publications();
+    let max_quiet_count = MAX_QUIET_RATE * scenario.duration.as_secs_f64().max(1.0);
+    result.quiet_sender_p99_ms = compute_p99_by_key(&reachable, |publication| {
+        publication.size <= MAX_SMALL_SIZE && f64::from(publication_counts[publication.node]) <= max_quiet_count
+    })
+    .remove(&true);
+    result.node_p99_ms = Percentiles::new(summary.p99_ms_by_node.values().map(|p99| *p99 as f32).collect());
+    result.stage_ms = Stages::new(&mut summary.stage_samples, &start_delays);
     result
 }
 

@@ -2,6 +2,7 @@
 
 mod latency;
 mod merge;
+mod stages;
 mod summary;
 mod text;
 
@@ -11,6 +12,7 @@ pub use latency::{Latencies, Percentiles};
 use nuhaven_proto::roster::Budget;
 use serde::Serialize;
 use serde_json::{Map, Value};
+pub use stages::{StageSample, Stages, get_stage_sample_step};
 pub use summary::*;
 
 use crate::checker::Violations;
@@ -19,6 +21,7 @@ use crate::scenario::{Outage, Scenario, ScenarioArguments, compute_outages};
 /// Stands for an infinite time, which JSON cannot express. It fails every comparison with a limit, unlike null.
 pub const INFINITE: f64 = f64::MAX;
 const MAX_LISTED_RECOVERIES: usize = 10;
+const MAX_LISTED_NODES: usize = 10;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -26,6 +29,12 @@ pub struct Report {
     pub latencies: Latencies,
     #[serde(flatten)]
     pub violations: Violations,
+    /// Publications received per honest node and second, during the schedule.
+    pub goodput_per_second: Option<f64>,
+    /// The same for each second until the last receipt.
+    pub goodput_by_second: Vec<f64>,
+    /// The nodes with the highest p99, and that p99 in milliseconds.
+    pub slowest_nodes: Vec<(usize, f64)>,
     pub max_totality_ms: f64,
     pub max_recovery_ms: f64,
     pub recovery_ms: Option<Percentiles>,
@@ -36,6 +45,9 @@ pub struct Report {
     pub packets_per_second: Option<f64>,
     /// Peer bytes received per honest node.
     pub ingress_bytes_per_second: Option<f64>,
+    /// Bytes of vote frames received per honest node, without transport overhead.
+    pub vote_bytes_per_second: Option<f64>,
+    pub vote_bytes_per_delivery: Option<f64>,
     pub cpu_us_per_delivery: Option<f64>,
     pub cpu_percent_per_node: Option<f64>,
     pub max_rss_mb: Option<f64>,
@@ -71,6 +83,12 @@ impl Report {
         lost_nodes.iter().for_each(|node| outages[*node].push(Outage { start: Duration::MAX, end: Duration::MAX }));
         let mut summary = merge::merge_summaries(scenario, &outages, summaries);
         let latencies = latency::compute_latencies(scenario, &outages, &mut summary);
+        let goodput_by_second = compute_goodput(&summary);
+        let schedule_seconds = scenario.duration.as_secs_f64().ceil();
+        let scheduled_goodput = goodput_by_second.iter().take(schedule_seconds as usize).sum();
+        let mut slowest_nodes = Vec::from_iter(summary.p99_ms_by_node);
+        slowest_nodes.sort_by(|left, right| right.1.total_cmp(&left.1));
+        slowest_nodes.truncate(MAX_LISTED_NODES);
         let Summary { nodes, violations, mut recoveries, max_totality_ms, history_counters, measurements, .. } =
             summary;
         recoveries.sort_by(|left, right| right.recovery_ms.total_cmp(&left.recovery_ms));
@@ -85,9 +103,13 @@ impl Report {
         let mean_payload_bytes = sum(|node| node.delivered_payload_bytes) / usage.len() as f64;
         let max_sent_bytes = usage.iter().map(|node| node.sent_bytes).max().unwrap_or(0);
         let max_rss_bytes = usage.iter().filter_map(|node| node.max_rss_bytes).max();
+        let vote_bytes = measurements.transport_counters.sum_vote_bytes() as f64;
         Self {
             latencies,
             violations,
+            goodput_per_second: compute_ratio(scheduled_goodput, schedule_seconds),
+            goodput_by_second,
+            slowest_nodes,
             max_totality_ms,
             max_recovery_ms: recoveries.first().map_or(0.0, |recovery| recovery.recovery_ms),
             recovery_ms,
@@ -96,6 +118,8 @@ impl Report {
             max_egress_ratio: compute_ratio(max_sent_bytes as f64, mean_payload_bytes),
             packets_per_second: compute_ratio(sum(|node| node.received_packets), node_seconds),
             ingress_bytes_per_second: compute_ratio(sum(|node| node.received_bytes), node_seconds),
+            vote_bytes_per_second: compute_ratio(vote_bytes, node_seconds),
+            vote_bytes_per_delivery: compute_ratio(vote_bytes, sum(|node| node.delivered_messages)),
             cpu_us_per_delivery: cpu_micros
                 .and_then(|micros| compute_ratio(micros, sum(|node| node.delivered_messages))),
             cpu_percent_per_node: cpu_micros.and_then(|micros| compute_ratio(micros / 1e4, node_seconds)),
@@ -135,6 +159,12 @@ impl Report {
 /// Converts to milliseconds; `Duration::MAX` becomes [`INFINITE`].
 pub fn to_milliseconds(duration: Duration) -> f64 {
     if duration == Duration::MAX { INFINITE } else { round_figure(duration.as_secs_f64() * 1e3) }
+}
+
+fn compute_goodput(summary: &Summary) -> Vec<f64> {
+    let second_count = summary.receipts_by_second.last_key_value().map_or(0, |(second, _)| second + 1);
+    let counts = (0..second_count).map(|second| summary.receipts_by_second.get(&second).copied().unwrap_or(0));
+    counts.map(|count| round_figure(count as f64 / summary.nodes.len() as f64)).collect()
 }
 
 fn round_figure(value: f64) -> f64 {

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::StageSample;
 use crate::checker::Violations;
 use crate::scenario::Scenario;
 
@@ -20,6 +21,10 @@ pub struct Summary {
     /// group has no sample, and infinite if a node never delivered it.
     #[serde(skip)]
     pub delays: [Vec<f32>; 4],
+    pub stage_samples: Vec<StageSample>,
+    pub p99_ms_by_node: BTreeMap<usize, f64>,
+    /// The publications that clients received in each second, summed over nodes.
+    pub receipts_by_second: BTreeMap<u64, u64>,
     pub digests: Vec<Digest>,
     pub recoveries: Vec<Recovery>,
     /// The totality limit minus the smallest margin of any delivery to its deadline.
@@ -122,6 +127,17 @@ impl CounterMap {
         Self(self.0.iter().map(|(name, count)| (name.clone(), count.saturating_sub(earlier.get(name)))).collect())
     }
 
+    /// Returns the sum of the counters of received vote bytes, in whichever order their names have these words.
+    pub fn sum_vote_bytes(&self) -> u64 {
+        let is_match = |name: &str| ["received", "vote", "bytes"].iter().all(|word| name.contains(word));
+        self.0.iter().filter(|(name, _)| is_match(name)).map(|(_, count)| count).sum()
+    }
+
+    /// Returns the counters whose names start with `prefix`, without it.
+    pub fn select_prefix(&self, prefix: &str) -> Self {
+        Self(self.0.iter().filter_map(|(name, count)| Some((name.strip_prefix(prefix)?.to_owned(), *count))).collect())
+    }
+
     pub fn get(&self, name: &str) -> u64 {
         self.0.get(name).copied().unwrap_or_default()
     }
@@ -136,10 +152,12 @@ impl Summary {
         self.delays[group as usize][publication]
     }
 
-    pub(crate) fn record_delay(&mut self, group: Group, publication: usize, delay: Duration) {
+    /// Returns `delay` in milliseconds.
+    pub(crate) fn record_delay(&mut self, group: Group, publication: usize, delay: Duration) -> f32 {
         let delay_ms = if delay == Duration::MAX { f32::INFINITY } else { delay.as_secs_f32() * 1e3 };
         let worst = &mut self.delays[group as usize][publication];
         *worst = worst.max(delay_ms).max(f32::MIN_POSITIVE);
+        delay_ms
     }
 
     /// Adds everything but the digests.
@@ -148,6 +166,11 @@ impl Summary {
         self.violations.merge(other.violations);
         for (worst, delay) in self.delays.iter_mut().flatten().zip(other.delays.iter().flatten()) {
             *worst = worst.max(*delay);
+        }
+        self.stage_samples.extend(other.stage_samples);
+        self.p99_ms_by_node.extend(other.p99_ms_by_node);
+        for (second, count) in other.receipts_by_second {
+            *self.receipts_by_second.entry(second).or_default() += count;
         }
         self.recoveries.extend(other.recoveries);
         self.max_totality_ms = self.max_totality_ms.max(other.max_totality_ms);

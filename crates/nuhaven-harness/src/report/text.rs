@@ -30,6 +30,7 @@ impl Display for Report {
         let (latencies, budget) = (&self.latencies, self.budget);
         let format_optional = |value: Option<Percentiles>| value.map(|value| value.to_string()).unwrap_or_default();
         let by_second: Vec<_> = latencies.p99_ms_by_second.iter().map(|p99| Figure(*p99).to_string()).collect();
+        let goodput: Vec<_> = self.goodput_by_second.iter().map(|goodput| format!("{goodput:.0}")).collect();
         let rows = [
             ("nodes", format!("{} ({} Byzantine, {} checked)", self.nodes, self.byzantine_nodes, self.checked_nodes)),
             ("budget", format!("{} messages/s, {} bytes/s", budget.messages_per_second, budget.bytes_per_second)),
@@ -41,11 +42,22 @@ impl Display for Report {
             ("  p99 by size", format_figures(latencies.p99_ms_by_size.clone())),
             ("  p99 by phase", format_figures(latencies.p99_ms_by_phase.clone())),
             ("  p99 by second", by_second.join(" ")),
+            ("  p99, worst second", Figure(latencies.worst_second_p99_ms).to_string()),
+            ("  p99, quiet senders", Figure(latencies.quiet_sender_p99_ms).to_string()),
+            ("  p99 by node", format_optional(latencies.node_p99_ms)),
+            ("  to signed", format_optional(latencies.stage_ms.to_signed)),
+            ("  then to first node", format_optional(latencies.stage_ms.to_first_node)),
+            ("  then to median node", format_optional(latencies.stage_ms.to_median_node)),
+            ("  then to last node", format_optional(latencies.stage_ms.to_last_node)),
+            ("  then to client", format_optional(latencies.stage_ms.to_client)),
+            ("goodput, messages/s", Figure(self.goodput_per_second).to_string()),
+            ("  by second", goodput.join(" ")),
             ("recovery, ms", format_optional(self.recovery_ms)),
             ("start-up, ms", Figure(self.startup_ms).to_string()),
             ("ingress ratio", Figure(self.ingress_ratio).to_string()),
             ("max egress ratio", Figure(self.max_egress_ratio).to_string()),
             ("packets/s per node", Figure(self.packets_per_second).to_string()),
+            ("vote bytes/s per node", Figure(self.vote_bytes_per_second).to_string()),
             ("CPU per delivery, us", Figure(self.cpu_us_per_delivery).to_string()),
             ("CPU per node, %", Figure(self.cpu_percent_per_node).to_string()),
             ("max RSS, MB", Figure(self.max_rss_mb).to_string()),

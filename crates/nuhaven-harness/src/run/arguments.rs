@@ -2,12 +2,16 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use super::cpu_limit::parse_core_count;
 use crate::scenario::ScenarioArguments;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RunArguments {
     #[command(flatten)]
     pub scenario: ScenarioArguments,
+    /// Use all members as every node's sample
+    #[arg(long)]
+    pub full_quorums: bool,
 
     /// Run honest nodes with this `nuhaven` binary, without link emulation. --link-mbit then sets only their pacing
     #[arg(long, value_name = "PATH", help_heading = "Nodes")]
@@ -22,6 +26,16 @@ pub struct RunArguments {
     /// Offset each honest node's wall clock by a random time of up to this much, in either direction
     #[arg(long, value_name = "MS", conflicts_with = "node_binary", help_heading = "Nodes")]
     pub clock_skew_ms: Option<u32>,
+    /// CPU time of each limited node from the start of the schedule, such as 0.1 for a tenth of a core
+    #[arg(long, value_parser = parse_core_count, value_name = "CORES", help_heading = "Nodes")]
+    pub cpu_limit: Option<f64>,
+    /// Write speed of each limited node's disk
+    #[arg(long, value_name = "BYTES_PER_SECOND", conflicts_with = "node_binary", help_heading = "Nodes")]
+    #[arg(value_parser = clap::value_parser!(u32).range(10_000..))]
+    pub disk_limit: Option<u32>,
+    /// Apply --cpu-limit and --disk-limit to this many honest nodes, which are the least active senders [default: all]
+    #[arg(long, value_name = "N", help_heading = "Nodes")]
+    pub limited_nodes: Option<usize>,
     /// First port; each node on a host uses one number for UDP and TCP
     #[arg(long, default_value_t = 12_000, value_name = "PORT", help_heading = "Nodes")]
     pub base_port: u16,
@@ -65,6 +79,9 @@ pub struct RunArguments {
     /// Write this host's summary and diagnostics for `merge`
     #[arg(long, value_name = "FILE", help_heading = "Several hosts")]
     pub summary: Option<PathBuf>,
+    /// Size of all hosts' summaries above which their latencies are rounded up in larger steps
+    #[arg(long, value_name = "MIB", default_value_t = 48, help_heading = "Several hosts")]
+    pub max_summaries_mib: u16,
 }
 
 fn parse_seconds(text: &str) -> anyhow::Result<Duration> {

@@ -1,6 +1,6 @@
 //! The `node` subcommand: one node process with an emulated link, a skewed clock or a Byzantine behavior.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::BufRead;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -10,9 +10,11 @@ use anyhow::{Context, Result};
 use nuhaven_node::files::read_key;
 use nuhaven_node::{Config, Hooks};
 use nuhaven_proto::types::MemberId;
+use nuhaven_store::DiskFileSystem;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::slow_disk::SlowDisk;
 use crate::adversary::{AttackCounters, Coalition, wrap_engine};
 use crate::emulation::{EmulatedSocket, EmulationConfig, EmulationControl, LinkProfile};
 use crate::scenario::create_rng;
@@ -35,6 +37,8 @@ pub(super) struct Environment {
     pub links: Vec<(SocketAddr, LinkProfile)>,
     pub coalitions: Vec<Coalition>,
     pub max_clock_skew_ms: u32,
+    /// Write speeds in bytes per second, by node.
+    pub disk_limits: HashMap<usize, u32>,
     /// If set, each line on stdin is a JSON list of the members on one side of this node's partition. The node reads
     /// the first line before it starts.
     pub has_partitions: bool,
@@ -43,7 +47,7 @@ pub(super) struct Environment {
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = Config::load(&arguments.config_file)?;
-    let Environment { seed, links, coalitions, max_clock_skew_ms, has_partitions, members_on_all_sides } =
+    let Environment { seed, links, coalitions, max_clock_skew_ms, disk_limits, has_partitions, members_on_all_sides } =
         serde_json::from_slice(&fs::read(&arguments.environment_file)?)?;
     let own_id = MemberId(arguments.member_id);
     let coalition = coalitions.into_iter().find(|coalition| coalition.members.contains(&own_id));
@@ -71,7 +75,12 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
         let max_offset = i64::from(max_clock_skew_ms);
         hooks.clock_offset_ms = create_rng(seed, &format!("clock {own_id}")).random_range(-max_offset..=max_offset);
     }
-    nuhaven_node::run_with(&config, hooks)
+    let Some(&bytes_per_second) = disk_limits.get(&own_id.index()) else {
+        return nuhaven_node::run_with(&config, hooks);
+    };
+    tracing_subscriber::fmt().with_ansi(false).init();
+    let disk = DiskFileSystem::open(&config.data_directory)?.with_direct_writes(config.direct_writes)?;
+    nuhaven_node::run_until(&config, hooks, SlowDisk::new(disk, bytes_per_second), std::future::pending())
 }
 
 fn apply_next_partition(control: &EmulationControl) -> Result<()> {

@@ -7,6 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use nuhaven_node::federation::{Federation, FederationSpec, NodeSpec};
+use nuhaven_node::files::read_roster;
+use nuhaven_proto::keys::AuthorityKey;
+use nuhaven_proto::roster::RosterDraft;
 
 use super::RunArguments;
 use crate::emulation::LinkProfile;
@@ -68,10 +71,9 @@ impl Deployment {
         directory: &Path,
     ) -> Result<Federation> {
         let addresses = self.resolve_hosts()?;
-        let loopback = self.hosts[self.host_index].parse().ok().filter(Ipv4Addr::is_loopback);
         let nodes = self.placements.iter().enumerate().map(|(node, &(host_index, port))| {
-            let peer_address = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port).into();
-            let mut spec = NodeSpec::new(node, peer_address, (loopback.unwrap_or(Ipv4Addr::LOCALHOST), port).into());
+            let api_address = (self.get_loopback().unwrap_or(Ipv4Addr::LOCALHOST), port).into();
+            let mut spec = NodeSpec::new(node, self.get_listen_address(node), api_address);
             spec.addresses = vec![format!("{}:{port}", addresses[host_index].ip())];
             spec.quota = scenario.roles[node].quota;
             spec.is_local = host_index == self.host_index;
@@ -88,7 +90,24 @@ impl Deployment {
             }
             spec
         });
-        FederationSpec { nodes: nodes.collect(), ..scenario.to_federation_spec() }.create(directory)
+        let federation =
+            FederationSpec { nodes: nodes.collect(), ..scenario.to_federation_spec() }.create(directory)?;
+        if arguments.full_quorums {
+            let mut draft = RosterDraft::from_unpublished(read_roster(&federation.roster)?.roster());
+            draft.sample_size = Some(scenario.node_count().try_into()?);
+            let roster = draft.build()?.sign(&AuthorityKey::from_seed(scenario.derive_authority_seed()))?;
+            std::fs::write(&federation.roster, roster.encode())?;
+        }
+        Ok(federation)
+    }
+
+    /// Returns the local address of the UDP socket of `node`, which must be on this host.
+    pub fn get_listen_address(&self, node: usize) -> SocketAddr {
+        (self.get_loopback().unwrap_or(Ipv4Addr::UNSPECIFIED), self.placements[node].1).into()
+    }
+
+    fn get_loopback(&self) -> Option<Ipv4Addr> {
+        self.hosts[self.host_index].parse().ok().filter(Ipv4Addr::is_loopback)
     }
 
     fn resolve_hosts(&self) -> Result<Vec<SocketAddr>> {

@@ -1,9 +1,8 @@
 //! Applies the fault schedule to this host's processes, and keeps one subscriber on each running honest node.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use rustix::process::Signal;
 use tokio::task::JoinHandle;
 
 use super::process::kill_processes;
@@ -28,6 +27,8 @@ impl FaultInjector {
 
     pub async fn apply_schedule(&mut self) -> Result<()> {
         let host = self.host.clone();
+        host.sleep_until(Duration::ZERO).await;
+        host.nodes.iter().for_each(|node| node.process.start_cpu_limit());
         for (index, fault) in host.scenario.faults.iter().enumerate() {
             host.sleep_until(fault.at).await;
             match fault.operation {
@@ -57,10 +58,11 @@ impl FaultInjector {
             match fault.operation {
                 Operation::Restart => {
                     node.process.spawn_child()?;
+                    node.process.start_cpu_limit();
                     self.start_subscriber(node);
                 }
-                Operation::Pause => node.process.send_signal(Signal::STOP)?,
-                Operation::Resume => node.process.send_signal(Signal::CONT)?,
+                Operation::Pause => node.process.pause_child()?,
+                Operation::Resume => node.process.resume_child()?,
                 Operation::Wipe => {
                     node.process.wipe_data()?;
                     node.observation.lock().record_wipe(fault.at);

@@ -32,6 +32,7 @@ struct HostFigures {
     /// From the scheduled time, so it includes a reply's wait for its links.
     p99_ms: f64,
     cpu_percent: u64,
+    steal_percent: u64,
     cpu_model: String,
     udp_drops: u64,
     unready_nodes: usize,
@@ -86,11 +87,12 @@ pub(super) fn create_report(
 ) -> Report {
     let (mut summaries, mut figures, mut cpu_models) = (Vec::new(), Vec::new(), CounterMap::default());
     let (mut details, mut harness_micros, mut record_count) = (json!({}), 0, 0);
-    for HostSummary { mut summary, diagnostics, host_index, host_count, mtu, node_binary, .. } in hosts {
+    for HostSummary { mut summary, diagnostics, host_index, host_count, mtu, full_quorums, node_binary, .. } in hosts {
         if let Some(error) = &diagnostics.error {
             summary.violations.add(Promise::Liveness, format_args!("host {host_index} failed: {error}"));
         }
         details = json!({"simulated": false, "hosts": host_count, "mtu": mtu, "node_binary": node_binary});
+        details["full_quorums"] = full_quorums.into();
         details["attack_lead_ms"] = (diagnostics.attack_lead_ms > 0).then_some(diagnostics.attack_lead_ms).into();
         harness_micros += diagnostics.sum_counter("harness_cpu_micros");
         record_count += diagnostics.sum_counter("client_messages");
@@ -100,6 +102,7 @@ pub(super) fn create_report(
             host_index,
             p99_ms: Percentiles::new(delays.collect()).unwrap_or_default().p99,
             cpu_percent: diagnostics.compute_cpu_percent(),
+            steal_percent: diagnostics.compute_steal_percent(),
             udp_drops: diagnostics.count_udp_drops(),
             unready_nodes: diagnostics.unready_nodes.len(),
             violation_count: summary.violations.counts.values().sum(),
@@ -107,9 +110,13 @@ pub(super) fn create_report(
         });
         summaries.push(summary);
     }
-    let cpu_percent =
-        Percentiles::new(figures.iter().map(|host| host.cpu_percent as f32).collect()).unwrap_or_default();
-    details["host_cpu_percent"] = json!({"median": cpu_percent.p50, "max": cpu_percent.max});
+    let describe_hosts = |get_percent: fn(&HostFigures) -> u64| {
+        let percent =
+            Percentiles::new(figures.iter().map(|host| get_percent(host) as f32).collect()).unwrap_or_default();
+        json!({"median": percent.p50, "max": percent.max})
+    };
+    details["host_cpu_percent"] = describe_hosts(|host| host.cpu_percent);
+    details["host_steal_percent"] = describe_hosts(|host| host.steal_percent);
     details["cpu_models"] = json!(cpu_models);
     details["udp_drops"] = figures.iter().map(|host| host.udp_drops).sum::<u64>().into();
     details["unready_nodes"] = figures.iter().map(|host| host.unready_nodes).sum::<usize>().into();

@@ -3,6 +3,7 @@
 mod arguments;
 mod bench_node;
 mod child;
+mod cpu_limit;
 mod deployment;
 mod injector;
 mod merge;
@@ -13,9 +14,11 @@ mod records;
 mod sample_check;
 mod sampler;
 mod setup;
+mod slow_disk;
 mod state;
 mod subscriber;
 mod summary_file;
+mod udp_drops;
 mod verifier;
 
 use std::time::{Duration, UNIX_EPOCH};
@@ -54,6 +57,7 @@ pub fn run_scenario(arguments: &RunArguments, is_json: bool) -> Result<ExitCode>
         arguments: arguments.scenario.clone(),
         start_at: arguments.start_at,
         mtu: arguments.mtu,
+        full_quorums: arguments.full_quorums,
         node_binary: arguments.node_binary.clone(),
         host_count: deployment.hosts.len(),
         host_index: deployment.host_index,
@@ -61,7 +65,9 @@ pub fn run_scenario(arguments: &RunArguments, is_json: bool) -> Result<ExitCode>
         diagnostics: Diagnostics { error: Some("the harness was killed".into()), ..Diagnostics::default() },
     };
     // The first write detects an unwritable path before the run, and remains if the harness is killed.
-    let write_summary = |result: &HostSummary| arguments.summary.iter().try_for_each(|path| result.write_file(path));
+    let write_summary = |result: &HostSummary| {
+        arguments.summary.iter().try_for_each(|path| result.write_file(path, arguments.max_summaries_mib))
+    };
     write_summary(&result)?;
 
     let parent = arguments.directory.clone().unwrap_or_else(std::env::temp_dir);
@@ -154,6 +160,7 @@ fn summarize_host(host: &Host, phases: Phases, end: Duration) -> (Summary, Diagn
         nodes: host.honest_nodes().map(|node| std::mem::take(&mut node.observation.lock().history)).collect(),
         violations: host.violations.lock().clone(),
         end,
+        start_unix_micros: host.get_start_unix_time().map(|start| start.as_micros() as u64),
         rosters: Vec::new(),
     };
     let mut summary = check_history(&host.scenario, &history);
@@ -170,8 +177,7 @@ fn summarize_host(host: &Host, phases: Phases, end: Duration) -> (Summary, Diagn
             match name.split_once('_') {
                 Some(("transport", name)) => measurements.transport_counters.add(name, *count),
                 Some(("engine", name)) => measurements.engine_counters.add(name, *count),
-                Some(("storage", _)) => measurements.engine_counters.add(name, *count),
-                _ => {}
+                _ => measurements.engine_counters.add(name, *count),
             }
         }
     }

@@ -95,6 +95,7 @@ impl<'a> Phases<'a> {
         self.end = Some(host.get_elapsed());
         injector.stop_subscribers(0..host.scenario.node_count()).await;
 
+        host.nodes.iter().for_each(|node| node.process.end_cpu_limit());
         self.progress.set_message("verifying");
         let deadline = Instant::now() + arguments.verify_timeout;
         let request_deadline = deadline.max(Instant::now() + self.get_request_timeout());

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal, setpriority_pgrp};
 use walkdir::WalkDir;
 
+use super::cpu_limit::CpuLimiter;
+
 const LOG_FILE: &str = "node.log";
 
 pub(super) struct NodeProcess {
@@ -19,6 +21,9 @@ pub(super) struct NodeProcess {
     /// Program and arguments.
     command_line: Vec<OsString>,
     has_huge_pages: bool,
+    /// In cores.
+    cpu_limit: Option<f64>,
+    cpu_limiter: Mutex<Option<CpuLimiter>>,
     child: Mutex<Option<Child>>,
     /// The current partition, if the process reads partitions from stdin.
     partition: Option<Mutex<Vec<usize>>>,
@@ -30,6 +35,8 @@ impl NodeProcess {
             files,
             command_line,
             has_huge_pages: true,
+            cpu_limit: None,
+            cpu_limiter: Mutex::new(None),
             child: Mutex::new(None),
             partition: has_partitions.then(Mutex::default),
         }
@@ -37,6 +44,33 @@ impl NodeProcess {
 
     pub fn with_huge_pages(self, has_huge_pages: bool) -> Self {
         Self { has_huge_pages, ..self }
+    }
+
+    pub fn with_cpu_limit(self, cpu_limit: Option<f64>) -> Self {
+        Self { cpu_limit, ..self }
+    }
+
+    /// Applies the CPU limit, if there is one, until the process is paused or ends.
+    pub fn start_cpu_limit(&self) {
+        let child = self.child.lock();
+        let limit = child.as_ref().zip(self.cpu_limit);
+        *self.cpu_limiter.lock() =
+            limit.map(|(child, core_count)| CpuLimiter::start(Pid::from_child(child), core_count));
+    }
+
+    pub fn end_cpu_limit(&self) {
+        *self.cpu_limiter.lock() = None;
+    }
+
+    pub fn pause_child(&self) -> Result<()> {
+        self.end_cpu_limit();
+        self.send_signal(Signal::STOP)
+    }
+
+    pub fn resume_child(&self) -> Result<()> {
+        self.send_signal(Signal::CONT)?;
+        self.start_cpu_limit();
+        Ok(())
     }
 
     /// Must be called on the main thread, because the kernel kills the child when the calling thread ends.
@@ -56,6 +90,7 @@ impl NodeProcess {
     /// Sends SIGKILL. The caller waits for the returned child.
     pub fn kill_child(&self) -> Option<Child> {
         let mut child = self.child.lock().take()?;
+        self.end_cpu_limit();
         child.kill().ok().map(|()| child)
     }
 
@@ -76,6 +111,7 @@ impl NodeProcess {
     pub fn take_exit_status(&self) -> Option<ExitStatus> {
         let mut child = self.child.lock();
         let status = child.as_mut()?.try_wait().ok()??;
+        self.end_cpu_limit();
         *child = None;
         Some(status)
     }

@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
 use memchr::{memchr, memmem::Finder};
 use nuhaven_client::types::Delivery;
 use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
@@ -23,6 +25,8 @@ pub(super) struct RecordLine<'a> {
     pub cursor: &'a [u8],
     /// Base64.
     pub payload: Option<&'a [u8]>,
+    /// RFC 3339.
+    delivered_at: &'a [u8],
     text: &'a [u8],
     /// Hash of every byte except the cursor, the delivery time and the payload.
     fingerprint: u64,
@@ -49,12 +53,18 @@ impl<'a> RecordLine<'a> {
         let split_string = |text: &'a [u8]| memchr(b'"', text).map(|length| text.split_at(length));
         let (cursor, rest) = split_string(text.strip_prefix(CURSOR_PREFIX)?.strip_suffix(b"}")?)?;
         let (head, rest) = rest.split_at(DELIVERED_AT.find(rest)?);
-        let (_, rest) = split_string(&rest[DELIVERED_AT.needle().len()..])?;
+        let (delivered_at, rest) = split_string(&rest[DELIVERED_AT.needle().len()..])?;
         let (tail, payload) = match PAYLOAD.find(rest) {
             Some(offset) => (&rest[..offset], Some(rest[offset + PAYLOAD.needle().len()..].strip_suffix(b"\"")?)),
             None => (rest, None),
         };
-        Some(Self { cursor, payload, text, fingerprint: xxh3_64_with_seed(tail, xxh3_64(head)) })
+        Some(Self { cursor, payload, delivered_at, text, fingerprint: xxh3_64_with_seed(tail, xxh3_64(head)) })
+    }
+
+    /// Returns the time since the record's `delivered_at`.
+    pub fn measure_age(&self) -> Result<Duration> {
+        let delivered_at: Timestamp = str::from_utf8(self.delivered_at)?.parse()?;
+        Ok(UNIX_EPOCH.elapsed()?.saturating_sub(Duration::from_micros(delivered_at.as_microsecond().try_into()?)))
     }
 
     pub fn parse(&self) -> serde_json::Result<Delivery> {
@@ -90,6 +100,7 @@ fn convert_delivery(delivery: &Delivery) -> Result<(Version, Marks)> {
         slot: Slot { sender: MemberId(*sender_id), seq: Seq(delivery.seq) },
         prev: delivery.prev.as_ref().map(parse_id).transpose()?,
         links,
+        timestamp_micros: delivery.timestamp.parse::<Timestamp>()?.as_microsecond().try_into()?,
         size: delivery.size.try_into()?,
         publication: parse_content_type(&delivery.content_type),
         signature: hex::FromHex::from_hex(&delivery.signature)?,

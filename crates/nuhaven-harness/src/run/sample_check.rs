@@ -13,9 +13,8 @@ const MAX_CHECKED_NODES: usize = 32;
 
 /// Compares the sample that each node reports with the one that follows from its key and the roster alone.
 pub(super) async fn check_samples(host: &Host) -> Result<()> {
-    let roster = host.scenario.create_roster(|node| format!("127.0.0.1:{}", node + 1))?;
     for node in host.running_nodes().take(MAX_CHECKED_NODES) {
-        let sample = Sample::new(&host.scenario.derive_key(node.index), roster.roster());
+        let sample = Sample::new(&host.scenario.derive_key(node.index), host.roster.roster());
         let expected: BTreeSet<_> = sample.members().iter().map(|member| member.index()).chain([node.index]).collect();
         let peers = node.client.get_peers().await?.peers.into_iter().filter(|peer| peer.in_sample);
         if expected != peers.map(|peer| peer.member_id.into()).chain([node.index]).collect() {

@@ -1,11 +1,12 @@
 //! Samples the resource use and counters of the node processes and of the host.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use procfs::{CurrentSI, KernelStats, process::Process};
 
 use super::state::{Host, Node};
+use super::udp_drops::UdpDrops;
 use crate::checker::Promise;
 use crate::report::{CounterMap, NodeUsage, ResourceSample};
 
@@ -27,6 +28,7 @@ pub(super) struct NodeSamples {
 #[derive(Default)]
 pub(super) struct Sampler {
     last_totals: CounterMap,
+    udp_drops: UdpDrops,
     pub timeline: Vec<ResourceSample>,
     /// For each interval, the increase of each counter, summed over honest nodes, and the sum of each gauge.
     pub intervals: Vec<CounterMap>,
@@ -52,7 +54,9 @@ impl Sampler {
     pub async fn start(host: &Host) -> Self {
         Self::default().take_sample(host).await;
         host.nodes.iter().for_each(|node| node.samples.lock().totals = CounterMap::default());
-        Self { last_totals: read_host_counters(), ..Self::default() }
+        let mut sampler = Self::default();
+        sampler.last_totals = read_host_counters(host, &mut sampler.udp_drops);
+        sampler
     }
 
     pub async fn take_sample(&mut self, host: &Host) {
@@ -64,7 +68,7 @@ impl Sampler {
         let (max_rss_mb, max_disk_mb) = (find_max_mb("rss_bytes"), find_max_mb("directory_bytes"));
         self.timeline.push(ResourceSample { at_seconds: at.as_secs(), max_rss_mb, max_disk_mb });
 
-        let mut totals = read_host_counters();
+        let mut totals = read_host_counters(host, &mut self.udp_drops);
         host.honest_nodes().for_each(|node| totals.merge(&node.samples.lock().totals));
         let mut interval = totals.subtract(&self.last_totals);
         gauges.iter().for_each(|gauges| interval.merge(gauges));
@@ -88,25 +92,32 @@ pub(super) fn report_exits(host: &Host) {
 /// Adds the increase of each counter to the node's totals, and returns its gauges.
 async fn sample_node(node: &Node) -> Option<CounterMap> {
     let pid = node.process.get_pid()?;
-    let metrics = tokio::time::timeout(METRICS_TIMEOUT, node.client.get_metrics()).await.ok()?.ok()?;
-    let (mut counters, mut gauges) = parse_metrics(&metrics);
+    let (mut counters, mut gauges) = (CounterMap::default(), CounterMap::default());
     let process = Process::new(pid as i32).ok()?;
     let status = process.status().ok()?;
     counters.add("node_cpu_micros", read_cpu_micros(&process)?);
     gauges.add("rss_bytes", status.vmrss? << 10);
     gauges.add("directory_bytes", node.process.measure_disk_bytes());
-    gauges.add("sampled_nodes", 1);
-    let observation = node.observation.lock();
-    counters.add("client_messages", observation.delivered_messages);
-    counters.add("client_payload_bytes", observation.delivered_payload_bytes);
-    drop(observation);
+    {
+        let observation = node.observation.lock();
+        counters.add("client_messages", observation.delivered_messages);
+        counters.add("client_payload_bytes", observation.delivered_payload_bytes);
+    }
+    // An overloaded node may not answer. Its next answer then covers this interval too.
+    if let Ok(Ok(metrics)) = tokio::time::timeout(METRICS_TIMEOUT, node.client.get_metrics()).await {
+        let (node_counters, node_gauges) = parse_metrics(&metrics);
+        counters.merge(&node_counters);
+        gauges.merge(&node_gauges);
+        gauges.add("sampled_nodes", 1);
+    }
 
     let samples = &mut *node.samples.lock();
     if samples.pid != pid {
         samples.last.0.retain(|name, _| name.starts_with("client_"));
     }
     samples.totals.merge(&counters.subtract(&samples.last));
-    (samples.pid, samples.last) = (pid, counters);
+    samples.pid = pid;
+    samples.last.0.extend(counters.0);
     samples.max_rss_bytes = samples.max_rss_bytes.max(status.vmhwm? << 10);
     Some(gauges)
 }
@@ -127,7 +138,7 @@ pub(super) fn parse_metrics(text: &str) -> (CounterMap, CounterMap) {
     (counters, gauges)
 }
 
-fn read_host_counters() -> CounterMap {
+fn read_host_counters(host: &Host, udp_drops: &mut UdpDrops) -> CounterMap {
     let mut counters = CounterMap::default();
     counters.add("harness_cpu_micros", Process::myself().ok().as_ref().and_then(read_cpu_micros).unwrap_or(0));
     if let Ok(KernelStats { total: cpu, .. }) = KernelStats::current() {
@@ -140,10 +151,8 @@ fn read_host_counters() -> CounterMap {
         ];
         ticks.into_iter().for_each(|(name, ticks)| counters.add(name, convert_ticks(ticks)));
     }
-    if let Ok(snmp) = procfs::net::snmp() {
-        counters.add("host_udp_receive_drops", snmp.udp_in_errors);
-        counters.add("host_udp_send_drops", snmp.udp_sndbuf_errors);
-    }
+    let addresses: HashSet<_> = host.honest_nodes().map(|node| node.listen_address).collect();
+    counters.add("udp_drops", udp_drops.read_total(|address| addresses.contains(&address)));
     counters
 }
 

@@ -43,7 +43,12 @@ pub(super) fn create_host(
     let max_clock_skew_ms = arguments.clock_skew_ms.unwrap_or(0);
     let roles = (0..).map(MemberId).zip(&scenario.roles);
     let members_on_all_sides = roles.filter(|(_, role)| is_on_all_sides(role)).map(|(member, _)| member).collect();
+    let publication_counts = scenario.count_publications();
+    let mut limited_nodes: Vec<_> = scenario.honest_nodes().collect();
+    limited_nodes.sort_by_key(|node| publication_counts[*node]);
+    limited_nodes.truncate(arguments.limited_nodes.unwrap_or(usize::MAX));
     let environment = Environment {
+        disk_limits: limited_nodes.iter().filter_map(|node| Some((*node, arguments.disk_limit?))).collect(),
         seed: scenario.arguments.seed,
         links,
         coalitions,
@@ -55,7 +60,6 @@ pub(super) fn create_host(
     std::fs::write(&environment_file, serde_json::to_vec(&environment)?)?;
 
     let federation = deployment.create_federation(arguments, &scenario, directory)?;
-    let publication_counts = scenario.count_publications();
     let local_count: u32 = federation.nodes.iter().map(|node| publication_counts[usize::from(node.member_id)]).sum();
     let has_huge_pages = federation.nodes.len() <= MAX_NODES_WITH_HUGE_PAGES;
     let nodes = federation.nodes.into_iter().map(|files| {
@@ -72,11 +76,15 @@ pub(super) fn create_host(
                 index.to_string().into(),
             ],
         };
+        let cpu_limit = arguments.cpu_limit.filter(|_| limited_nodes.contains(&index));
         Ok(Node {
             index,
             is_honest,
+            listen_address: deployment.get_listen_address(index),
             client: Client::new(&files.api, &files.token)?,
-            process: NodeProcess::new(files, command_line, has_partitions).with_huge_pages(has_huge_pages),
+            process: NodeProcess::new(files, command_line, has_partitions)
+                .with_huge_pages(has_huge_pages)
+                .with_cpu_limit(cpu_limit),
             limits: ConnectionLimits::new(f64::from(publication_counts[index]) / f64::from(local_count.max(1))),
             is_running: tokio::sync::watch::Sender::new(true),
             observation: Mutex::new(Observation::new(index)),
@@ -86,9 +94,34 @@ pub(super) fn create_host(
     Ok(Host {
         nodes: nodes.collect::<Result<_>>()?,
         scenario,
+        roster: nuhaven_node::files::read_roster(&federation.roster)?,
+        has_clock_skew: max_clock_skew_ms > 0,
         records: Default::default(),
         violations: Mutex::default(),
         client_counters: Mutex::default(),
         start: Default::default(),
     })
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    /// Creates the host of `run` with `options`, and starts no process.
+    pub fn create_test_host(options: &str) -> Host {
+        let command = RunArguments::augment_args(Command::new("run")).no_binary_name(true);
+        let arguments = RunArguments::from_arg_matches(&command.get_matches_from(options.split(' '))).unwrap();
+        let scenario = Scenario::new(&arguments.scenario).unwrap();
+        let (deployment, directory) = (Deployment::new(&arguments, &scenario).unwrap(), tempfile::tempdir().unwrap());
+        create_host(&arguments, scenario, &deployment, Vec::new(), directory.path()).unwrap()
+    }
+
+    #[test]
+    fn full_quorums_are_in_the_roster_file() {
+        let get_sample_size = |options| create_test_host(options).roster.roster().thresholds.sample_size;
+        assert!(get_sample_size("--nodes 100") < 100);
+        assert_eq!(get_sample_size("--nodes 100 --full-quorums"), 100);
+    }
 }

@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::OnceLock;
-use std::{fmt::Display, time::Duration};
+use std::time::{Duration, UNIX_EPOCH};
+use std::{fmt::Display, net::SocketAddr};
 
 use nuhaven_client::Client;
+use nuhaven_proto::roster::SignedRoster;
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::MessageId;
 use parking_lot::Mutex;
@@ -22,6 +24,8 @@ use crate::scenario::Scenario;
 
 pub(super) struct Host {
     pub scenario: Scenario,
+    pub roster: SignedRoster,
+    pub has_clock_skew: bool,
     /// This host's nodes in ascending order.
     pub nodes: Vec<Node>,
     pub records: RecordCache,
@@ -35,6 +39,7 @@ pub(super) struct Host {
 pub(super) struct Node {
     pub index: usize,
     pub is_honest: bool,
+    pub listen_address: SocketAddr,
     pub process: NodeProcess,
     pub client: Client,
     pub limits: ConnectionLimits,
@@ -75,6 +80,11 @@ impl Host {
     /// Time since the start of the schedule; zero before it.
     pub fn get_elapsed(&self) -> Duration {
         self.start.get().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// Returns the start of the schedule on the nodes' wall clocks, unless they are skewed.
+    pub fn get_start_unix_time(&self) -> Option<Duration> {
+        UNIX_EPOCH.elapsed().ok().filter(|_| !self.has_clock_skew)?.checked_sub(self.get_elapsed())
     }
 
     pub async fn sleep_until(&self, elapsed: Duration) {

@@ -11,6 +11,7 @@ use nuhaven_proto::types::{MemberId, Seq, Slot};
 use super::records::RecordLine;
 use super::state::{Host, Node};
 use crate::checker::Promise;
+use crate::report::get_stage_sample_step;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// A paused node keeps its connection, so silence is no reason to reconnect.
@@ -54,6 +55,10 @@ pub(super) fn record_line(host: &Host, node: &Node, text: &[u8]) -> Result<()> {
         let mut observation = node.observation.lock();
         line.cursor.clone_into(&mut observation.position.cursor);
         observation.record_delivery(host.get_elapsed(), record, marks);
+        let is_sampled = |index: &u32| (*index as usize).is_multiple_of(get_stage_sample_step(&host.scenario));
+        if let Some(publication) = record.publication.filter(|index| !host.has_clock_skew && is_sampled(index)) {
+            observation.history.stream_delays.entry(publication).or_insert(line.measure_age()?);
+        }
         return Ok(());
     }
     match StreamLine::parse(text)? {

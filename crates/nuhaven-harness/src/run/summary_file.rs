@@ -16,9 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::report::{CounterMap, Group, Summary};
 use crate::scenario::ScenarioArguments;
 
-const FORMAT_LINE: &[u8; 26] = b"nuhaven-harness summary 1\n";
-/// The summaries of all hosts together stay below this size, at the cost of a coarser scale if necessary.
-const MAX_TOTAL_BYTES: usize = 48 << 20;
+const FORMAT_LINE: &[u8; 26] = b"nuhaven-harness summary 2\n";
 
 /// The delay in milliseconds of each code: none, steps of 3% from 16 ms to 9 s, steps of 25% to 12 hours, and never.
 static DELAY_SCALE: LazyLock<[f32; 256]> = LazyLock::new(|| {
@@ -36,6 +34,7 @@ pub(super) struct HostSummary {
     pub arguments: ScenarioArguments,
     pub start_at: Option<Duration>,
     pub mtu: usize,
+    pub full_quorums: bool,
     pub node_binary: Option<PathBuf>,
     pub host_count: usize,
     pub host_index: usize,
@@ -65,25 +64,34 @@ impl Diagnostics {
         self.intervals.iter().map(|interval| interval.get(name)).sum()
     }
 
-    /// Returns the busy share of all the host's cores.
+    /// Returns the busy share of all the host's cores, stolen time included.
     pub fn compute_cpu_percent(&self) -> u64 {
-        let sum_times =
-            |kinds: &[&str]| kinds.iter().map(|kind| self.sum_counter(&format!("host_{kind}_micros"))).sum();
-        let (busy, idle): (u64, u64) = (sum_times(&["user", "system", "steal"]), sum_times(&["idle", "iowait"]));
-        (100 * busy).checked_div(busy + idle).unwrap_or(0)
+        self.compute_time_percent(&["user", "system", "steal"])
+    }
+
+    /// Returns the share of the host's cores that its hypervisor gave to others.
+    pub fn compute_steal_percent(&self) -> u64 {
+        self.compute_time_percent(&["steal"])
     }
 
     pub fn count_udp_drops(&self) -> u64 {
-        self.sum_counter("host_udp_receive_drops") + self.sum_counter("host_udp_send_drops")
+        self.sum_counter("udp_drops")
+    }
+
+    fn compute_time_percent(&self, kinds: &[&str]) -> u64 {
+        let sum_times =
+            |kinds: &[&str]| kinds.iter().map(|kind| self.sum_counter(&format!("host_{kind}_micros"))).sum::<u64>();
+        (100 * sum_times(kinds)).checked_div(sum_times(&["user", "system", "steal", "idle", "iowait"])).unwrap_or(0)
     }
 }
 
 impl HostSummary {
-    pub fn write_file(&self, path: &Path) -> Result<()> {
+    /// Uses a coarser scale if the summaries of all hosts would otherwise exceed `max_total_mib`.
+    pub fn write_file(&self, path: &Path, max_total_mib: u16) -> Result<()> {
         let mut content = Vec::new();
         for code_step in [1, 2, 4, 8] {
             content = self.encode(code_step)?;
-            if content.len() <= MAX_TOTAL_BYTES / self.host_count {
+            if content.len() <= (usize::from(max_total_mib) << 20) / self.host_count {
                 break;
             }
         }
@@ -148,6 +156,7 @@ mod tests {
             arguments: ScenarioArguments::default(),
             start_at: None,
             mtu: 1500,
+            full_quorums: false,
             node_binary: None,
             host_count: 250,
             host_index: 0,
@@ -155,7 +164,7 @@ mod tests {
             diagnostics: Diagnostics::default(),
         };
         let file = tempfile::NamedTempFile::new().unwrap();
-        original.write_file(file.path()).unwrap();
+        original.write_file(file.path(), 48).unwrap();
         assert!(file.path().metadata().unwrap().len() < 170_000);
 
         let decoded = HostSummary::read_file(file.path()).unwrap().unwrap().summary;

@@ -171,21 +171,16 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
 
-    use clap::{Args, Command, FromArgMatches};
     use nuhaven_client::{Client, types::Delivery};
 
     use super::*;
-    use crate::run::{RunArguments, deployment::Deployment, setup::create_host, subscriber::record_line};
-    use crate::scenario::{Scenario, format_content_type, format_node_name};
+    use crate::run::{setup::tests::create_test_host, subscriber::record_line};
+    use crate::scenario::{format_content_type, format_node_name};
 
     /// Confirms three records and streams the first `streamed_count`. Then lets `change` alter the stored log that a mock
     /// node serves, and verifies it.
     async fn verify_changed_log(streamed_count: u32, change: fn(&mut Vec<Delivery>)) -> Vec<Promise> {
-        let matches = RunArguments::augment_args(Command::new("run")).get_matches_from(["run", "--nodes", "1"]);
-        let arguments = RunArguments::from_arg_matches(&matches).unwrap();
-        let scenario = Scenario::new(&arguments.scenario).unwrap();
-        let (deployment, directory) = (Deployment::new(&arguments, &scenario).unwrap(), tempfile::tempdir().unwrap());
-        let mut host = create_host(&arguments, scenario, &deployment, Vec::new(), directory.path()).unwrap();
+        let mut host = create_test_host("--nodes 1");
 
         let mut records = Vec::new();
         for index in 0..3 {
@@ -194,6 +189,8 @@ mod tests {
                 cursor: index.to_string(),
                 id: format!("{index:064x}"),
                 sender: format_node_name(0),
+                timestamp: "2027-01-01T00:00:00Z".into(),
+                delivered_at: "2027-01-01T00:00:01Z".into(),
                 signature: "00".repeat(64),
                 content_type: format_content_type(index),
                 size: payload.len(),

@@ -12,6 +12,13 @@ pub struct Outage {
     pub end: Duration,
 }
 
+impl Outage {
+    /// Whether the outage, or the catch-up time after it, overlaps the interval from `start` to `end`.
+    pub fn overlaps(&self, start: Duration, end: Duration) -> bool {
+        self.start < end && start < self.end.saturating_add(crate::checker::TOTALITY_LIMIT)
+    }
+}
+
 /// Returns the voters that the thresholds need: all but 20% and 10% of the members, each rounded down.
 pub fn get_min_voter_count(node_count: usize) -> usize {
     let model = nuhaven_proto::params::FaultModel::with_defaults(node_count);

@@ -17,10 +17,10 @@ use anyhow::{Context, Result, ensure};
 use nuhaven_client::types::{NodeState, StreamLine};
 use nuhaven_client::{Client, DeliveryStream, Start, StreamOptions};
 use nuhaven_node::federation::{FederationSpec, NodeSpec};
-use rustix::process::Signal;
 
 use self::report::{Reading, Report};
 use self::traffic::Traffic;
+use super::cpu_limit::parse_core_count;
 use super::process::{NodeProcess, kill_processes};
 use super::subscriber::SILENCE_TIMEOUT;
 use crate::scenario::{Scenario, ScenarioArguments, parse_content_type};
@@ -66,6 +66,9 @@ pub struct BenchNodeArguments {
     /// Stop the node for this long with SIGSTOP when the measurement starts
     #[arg(long, value_name = "MS")]
     pause_ms: Option<u16>,
+    /// CPU time of the node from the start of the measurement, such as 0.1 for a tenth of a core
+    #[arg(long, value_parser = parse_core_count, value_name = "CORES")]
+    cpu_limit: Option<f64>,
     /// Let the HTTP subscriber read payloads too
     #[arg(long)]
     payloads: bool,
@@ -140,7 +143,7 @@ fn create_process(
     let files = spec.create(directory)?.nodes.remove(0);
     let binary = arguments.node_binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("nuhaven"));
     let command_line = vec![binary.into(), "run".into(), "--config".into(), OsString::from(&files.config)];
-    Ok(NodeProcess::new(files, command_line, false))
+    Ok(NodeProcess::new(files, command_line, false).with_cpu_limit(arguments.cpu_limit))
 }
 
 async fn measure_node(traffic: &Traffic, process: &NodeProcess, arguments: &BenchNodeArguments) -> Result<Report> {
@@ -158,7 +161,7 @@ async fn measure_node(traffic: &Traffic, process: &NodeProcess, arguments: &Benc
     let (duration, delivered_count) = (traffic.scenario.duration, AtomicU64::new(0));
     let read_at = async |time: Duration| {
         tokio::time::sleep_until((start + time).into()).await;
-        Reading::take(process, &client, &delivered_count).await
+        Reading::take(process, get_address(traffic.node.index()), &client, &delivered_count).await
     };
     let mut latencies = vec![None; traffic.messages.len()];
     let subscriber = async {
@@ -167,10 +170,11 @@ async fn measure_node(traffic: &Traffic, process: &NodeProcess, arguments: &Benc
     };
     let readings = async {
         let first = read_at(duration / 4).await?;
+        process.start_cpu_limit();
         if let Some(pause_ms) = arguments.pause_ms {
-            process.send_signal(Signal::STOP)?;
+            process.pause_child()?;
             tokio::time::sleep(Duration::from_millis(pause_ms.into())).await;
-            process.send_signal(Signal::CONT)?;
+            process.resume_child()?;
         }
         Ok((first, read_at(duration).await?))
     };

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{collections::BTreeMap, process::ExitCode};
+use std::{collections::BTreeMap, net::SocketAddr, process::ExitCode};
 
 use anyhow::{Context, Result};
 use nuhaven_client::Client;
@@ -10,9 +10,10 @@ use procfs::process::Process;
 use serde::Serialize;
 
 use super::traffic::Traffic;
-use crate::report::CounterMap;
+use crate::report::{CounterMap, Percentiles};
 use crate::run::process::NodeProcess;
 use crate::run::sampler::{convert_ticks, parse_metrics};
+use crate::run::udp_drops::UdpDrops;
 
 pub struct Reading {
     time: Instant,
@@ -22,13 +23,19 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub(super) async fn take(node: &NodeProcess, client: &Client, delivered_count: &AtomicU64) -> Result<Self> {
+    pub(super) async fn take(
+        node: &NodeProcess,
+        address: SocketAddr,
+        client: &Client,
+        delivered_count: &AtomicU64,
+    ) -> Result<Self> {
         let (mut counters, _) = parse_metrics(&client.get_metrics().await?);
         let process = Process::new(node.get_pid().context("the node has exited")? as i32)?;
         let (stat, mut thread_micros) = (process.stat()?, CounterMap::default());
         counters.add("deliveries", delivered_count.load(Relaxed));
         counters.add("user_micros", convert_ticks(stat.utime));
         counters.add("system_micros", convert_ticks(stat.stime));
+        counters.add("udp_drops", UdpDrops::default().read_total(|other| other == address));
         counters.add("page_faults", stat.minflt + stat.majflt);
         for task in process.tasks()? {
             let task = task?;
@@ -46,13 +53,22 @@ impl Reading {
 pub struct Report {
     published: usize,
     delivered: usize,
+    goodput_per_second: f64,
+    /// By the second of delivery.
+    goodput_by_second: Vec<u64>,
+    /// CPU time per second.
+    cpu_cores: f64,
     cpu_us_per_delivery: f64,
     system_us_per_delivery: f64,
     cpu_us_by_thread: BTreeMap<String, f64>,
     received_packets_per_second: f64,
     sent_packets_per_second: f64,
+    vote_bytes_per_second: f64,
+    udp_drops: u64,
     max_rss_mb: u64,
-    /// Mostly the delays of the model. It rises if the node falls behind.
+    /// Over all messages. An undelivered one counts as infinite.
+    latency_ms: Option<Percentiles>,
+    /// Over delivered messages. Mostly the delays of the model. It rises if the node falls behind.
     p99_latency_ms: u128,
     /// By the second of publication.
     max_latency_ms_by_second: Vec<u128>,
@@ -77,15 +93,29 @@ impl Report {
         let mut delivered: Vec<_> = latencies.iter().flatten().collect();
         delivered.sort_unstable();
         let mut max_latency_ms_by_second = vec![0; traffic.scenario.duration.as_secs_f64().ceil() as usize];
+        let mut goodput_by_second = Vec::new();
         for (scheduled, latency) in traffic.messages.iter().zip(latencies) {
+            if let Some(second) = latency.map(|latency| (scheduled.published_at + latency).as_secs() as usize) {
+                goodput_by_second.resize(goodput_by_second.len().max(second + 1), 0);
+                goodput_by_second[second] += 1;
+            }
             let max_latency = &mut max_latency_ms_by_second[scheduled.published_at.as_secs() as usize];
             *max_latency = latency.unwrap_or_default().as_millis().max(*max_latency);
         }
+        let cpu_micros = counters.get("user_micros") + counters.get("system_micros");
+        let to_milliseconds =
+            |latency: &Option<Duration>| latency.map_or(f32::INFINITY, |time| time.as_secs_f32() * 1e3);
         Self {
             max_latency_ms_by_second,
+            goodput_by_second,
+            goodput_per_second: compute_ratio(counters.get("deliveries"), seconds),
+            cpu_cores: (cpu_micros as f64 / seconds / 1e3).round() / 1e3,
+            vote_bytes_per_second: compute_ratio(counters.select_prefix("transport_").sum_vote_bytes(), seconds),
+            udp_drops: counters.get("udp_drops"),
+            latency_ms: Percentiles::new(latencies.iter().map(to_milliseconds).collect()),
             published: latencies.len(),
             delivered: delivered.len(),
-            cpu_us_per_delivery: compute_ratio(counters.get("user_micros") + counters.get("system_micros"), deliveries),
+            cpu_us_per_delivery: compute_ratio(cpu_micros, deliveries),
             system_us_per_delivery: compute_ratio(counters.get("system_micros"), deliveries),
             cpu_us_by_thread: compute_ratios(last.thread_micros.subtract(&first.thread_micros), deliveries),
             received_packets_per_second: compute_ratio(counters.get("transport_received_datagrams"), seconds),

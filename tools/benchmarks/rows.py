@@ -1,0 +1,160 @@
+"""Measures one real-process benchmark with nuhaven-harness, and prints one JSON line per run."""
+
+import argparse
+import json
+import subprocess
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+
+MAX_P99_MS = 2000
+OVERLOAD_FACTOR = 4
+# The capacity search ends when the lowest failed rate is within this factor of the highest sustained one.
+SEARCH_RESOLUTION = 1.15
+SEARCH_SECONDS = 8
+MIN_RATE = 10
+# Goodput is compared from this second on, when the first deliveries have arrived.
+FIRST_STEADY_SECOND = 3
+
+
+@dataclass(frozen=True)
+class Options:
+    harness: Path
+    seed: int
+    duration: int
+    capacity: int | None
+    harness_arguments: list[str]
+
+    def run_harness(self, command: str) -> Report:
+        """Returns the report, which a run with violations also prints."""
+        arguments = [str(self.harness), *command.split(), f"--seed={self.seed}", "--json", *self.harness_arguments]
+        result = subprocess.run(arguments, stdout=subprocess.PIPE, text=True, check=False)
+        if not result.stdout:
+            sys.exit(f"{' '.join(arguments)} printed no report and exited with status {result.returncode}")
+        report: Report = json.loads(result.stdout)
+        return report | {"command": " ".join(arguments[1:])}
+
+
+def print_figures(report: Report, **figures: object) -> None:
+    names = (
+        "command published delivered delivered_everywhere violation_counts goodput_per_second worst_second_p99_ms "
+        "quiet_sender_p99_ms cpu_cores cpu_us_per_delivery max_rss_mb udp_drops host_cpu_percent"
+    )
+    common = {name: report[name] for name in names.split() if name in report}
+    print(json.dumps(common | {"p99_ms": report["latency_ms"]["p99"]} | figures), flush=True)
+
+
+def count_seconds_to_target(report: Report, first_second: int) -> int | None:
+    """Returns the seconds from first_second until every later second has a p99 within the target, or None."""
+    by_second = report["p99_ms_by_second"][first_second:]
+    count = max((index + 1 for index, p99 in enumerate(by_second) if (p99 or 0) > MAX_P99_MS), default=0)
+    return count if count < len(by_second) else None
+
+
+def measure_starved_node(options: Options) -> None:
+    command = f"bench-node --duration {options.duration}"
+    unlimited = options.run_harness(command)
+    print_figures(unlimited)
+    for cpu_share in (0.6, 0.45):
+        report = options.run_harness(f"{command} --cpu-limit {cpu_share * unlimited['cpu_cores']:.3f}")
+        print_figures(report, cpu_share=cpu_share)
+
+
+def find_capacity(rate: int, is_sustained: Callable[[int], bool]) -> int:
+    """Doubles the rate until a run fails, then bisects."""
+    sustained_rate, failed_rate = 0, None
+    while failed_rate is None or failed_rate > sustained_rate * SEARCH_RESOLUTION:
+        if rate < MIN_RATE:
+            sys.exit(f"no rate of at least {MIN_RATE} messages/s has a p99 within {MAX_P99_MS} ms")
+        if is_sustained(rate):
+            sustained_rate = rate
+        else:
+            failed_rate = rate
+        rate = 2 * rate if failed_rate is None else (sustained_rate + failed_rate) // 2
+    return sustained_rate
+
+
+def measure_overload(limit: str, start_rate: int, options: Options) -> None:
+    def run_rate(rate: int, duration: int, drain_seconds: int) -> Report:
+        # A reply waits for its links, which would lower the offered load.
+        return options.run_harness(
+            f"run --nodes 20 --quiet-senders 5 --reply-fraction 0 {limit} --rate {rate} --duration {duration} "
+            f"--drain-timeout {drain_seconds} --verify-timeout 2"
+        )
+
+    def is_sustained(rate: int) -> bool:
+        report = run_rate(rate, SEARCH_SECONDS, 2)
+        print_figures(report, phase="search")
+        return bool(report["latency_ms"]["p99"] <= MAX_P99_MS)
+
+    def compute_steady_goodput(report: Report) -> float:
+        total: float = sum(report["goodput_by_second"][FIRST_STEADY_SECOND : options.duration])
+        return round(total / (options.duration - FIRST_STEADY_SECOND), 1)
+
+    capacity = options.capacity or find_capacity(start_rate, is_sustained)
+    reference = run_rate(capacity, options.duration, 10)
+    print_figures(reference, phase="capacity", steady_goodput=compute_steady_goodput(reference))
+    overload = run_rate(OVERLOAD_FACTOR * capacity, options.duration, 10)
+    goodput = compute_steady_goodput(overload)
+    ratio = round(goodput / compute_steady_goodput(reference), 3)
+    print_figures(overload, phase="overload", steady_goodput=goodput, goodput_ratio=ratio)
+
+
+def measure_step(options: Options) -> None:
+    report = options.run_harness(
+        f"run --nodes 20 --network wan --byzantine 0.2 --rate 2000 --duration {options.duration}"
+    )
+    stages = {name: stage and stage["p99"] for name, stage in report["stage_ms"].items()}
+    print_figures(report, stage_p99_ms=stages, p99_ms_by_second=report["p99_ms_by_second"])
+
+
+def measure_default_member(options: Options) -> None:
+    command = "run --nodes 10 --network wan --quotas default --senders 1 --payload-size 1024 --reply-fraction 0"
+    for rate in (200, 1000):
+        print_figures(options.run_harness(f"{command} --rate {rate} --duration {options.duration} --drain-timeout 5"))
+
+
+def measure_burst(options: Options) -> None:
+    burst_start, burst_end = 2, 7
+    report = options.run_harness(
+        f"run --nodes 20 --network wan --rate 500 --burst-rate 10000 --burst-at {burst_start} "
+        f"--burst-duration {burst_end - burst_start} --duration {options.duration}"
+    )
+    print_figures(report, seconds_back_to_2_s=count_seconds_to_target(report, burst_end))
+
+
+BENCHMARKS: dict[str, Callable[[Options], None]] = {
+    "starved-node": measure_starved_node,
+    "overload-cpu": partial(measure_overload, "--cpu-limit 0.08", 800),
+    "overload-link": partial(measure_overload, "--network wan --link-mbit 20", 200),
+    "overload-disk": partial(measure_overload, "--disk-limit 2000000", 300),
+    "step": measure_step,
+    "default-member": measure_default_member,
+    "burst": measure_burst,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the harness.", allow_abbrev=False)
+    parser.add_argument("benchmark", choices=BENCHMARKS)
+    parser.add_argument("--harness", type=Path, default=Path("target/release/nuhaven-harness"))
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=int, default=20, help="seconds of load in each run (default: 20)")
+    parser.add_argument("--capacity", type=int, help="messages/s; skips the search of an overload benchmark")
+    arguments, harness_arguments = parser.parse_known_args()
+    if not arguments.harness.is_file():
+        parser.error(f"--harness {arguments.harness} does not exist; build it with `cargo build --release`")
+    if arguments.duration < SEARCH_SECONDS:
+        parser.error(f"--duration {arguments.duration} must be at least {SEARCH_SECONDS}")
+    harness = arguments.harness.absolute()
+    options = Options(harness, arguments.seed, arguments.duration, arguments.capacity, harness_arguments)
+    BENCHMARKS[arguments.benchmark](options)
+
+
+if __name__ == "__main__":
+    main()
