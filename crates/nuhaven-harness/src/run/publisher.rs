@@ -16,12 +16,15 @@ use crate::scenario::format_content_type;
 const MAX_WAITING_PER_HOST: f64 = 5000.0;
 const MAX_WAITING_PER_NODE: usize = 2000;
 const MAX_IMMEDIATE_PER_HOST: f64 = 1000.0;
+/// Requests that retry after status 429 at the same time. Without a bound, retries would take an overloaded node's CPU.
+const MAX_THROTTLED_PER_NODE: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A request that finds no `waiting` permit asks for an immediate 202, so that slow confirmations delay no publish.
 pub(super) struct ConnectionLimits {
     waiting: Semaphore,
     immediate: Semaphore,
+    throttled: Semaphore,
 }
 
 impl ConnectionLimits {
@@ -30,6 +33,7 @@ impl ConnectionLimits {
         Self {
             waiting: Semaphore::new(((share * MAX_WAITING_PER_HOST) as usize).clamp(1, MAX_WAITING_PER_NODE)),
             immediate: Semaphore::new((share * MAX_IMMEDIATE_PER_HOST) as usize + 1),
+            throttled: Semaphore::new(MAX_THROTTLED_PER_NODE),
         }
     }
 }
@@ -67,6 +71,7 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
         idempotency_key: Some(format_content_type(index)),
         ..Request::new(host.scenario.generate_payload(index))
     };
+    let mut throttle_permit = None;
     let count_disk_losses = || node.observation.lock().history.closed_logs.len();
     loop {
         let disk_loss_count = count_disk_losses();
@@ -77,6 +82,7 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
             }
             // A pending message must be delivered without another request, unless the node loses its disk.
             Ok(_) => {
+                throttle_permit = None;
                 host.client_counters.lock().add("publish_pending", 1);
                 while count_disk_losses() == disk_loss_count {
                     if node.observation.lock().position.find_version(index).is_some() {
@@ -97,6 +103,11 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
                     return Err(error.into());
                 }
                 host.count_error("publish", &error);
+                if throttle_permit.is_none() && error.problem().is_some_and(|problem| problem.status == 429) {
+                    throttle_permit = Some(node.limits.throttled.acquire().await?);
+                    request.timeout = Duration::ZERO;
+                    continue;
+                }
                 sleep(RETRY_DELAY).await;
             }
         }
