@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::Simulation;
 use super::environment::create_member;
-use super::transport::get_key_prefix;
+use super::throttle::Throttle;
 use crate::checker::Promise;
 use crate::scenario::{Fault, Operation, derive_seed};
 
@@ -41,6 +41,9 @@ pub enum Action {
     },
     /// Sets the loss probability per datagram; `None` restores that of the network profile.
     SetLoss(Option<f64>),
+    /// Slows one resource of the nodes, in place of any earlier throttle; `None` restores all. No time limit applies
+    /// to a throttled node.
+    SetThrottle(Vec<usize>, Option<Throttle>),
     /// Signs a roster that adds the next node, and starts it.
     Join,
     /// Waits for the first delivery of one of the node's messages, then applies its revocation at every active member.
@@ -115,6 +118,9 @@ impl Simulation {
             }
             Action::SetClock { node, offset_micros } => self.nodes[node].clock_offset_micros = offset_micros,
             Action::SetLoss(probability) => self.environment.network.set_loss(probability),
+            Action::SetThrottle(ref nodes, throttle) => {
+                nodes.iter().for_each(|node| self.set_throttle(*node, throttle))
+            }
             Action::Join => {
                 let node = self.roster().roster().members.len();
                 let member = create_member(self.scenario(), node);
@@ -147,22 +153,14 @@ impl Simulation {
         self.update_availability();
     }
 
-    /// Makes a new process known to the network model.
-    pub(super) fn register_process(&mut self, index: usize) {
-        let identity = &mut self.environment.network.hosts[index].identity;
-        identity.generation += 1;
-        identity.key_prefix = get_key_prefix(&self.nodes[index].key.public_keys());
-        self.nodes[index].transport.clear();
-    }
-
     /// Records each change of availability as a pause or a resume, from which the checker derives outages.
     pub(super) fn update_availability(&mut self) {
         let (mut resumed, mut paused) = (Vec::new(), Vec::new());
         for (index, node) in self.nodes.iter().enumerate() {
             let is_responsive = node.process.as_ref().is_some_and(|process| !process.is_paused);
-            self.environment.network.hosts[index].is_responsive = is_responsive;
             let is_available = is_responsive
                 && !node.is_disk_full
+                && !self.throttles.is_throttled(index)
                 && !self.availability.is_awaiting_roster[index]
                 && self.roster().roster().get_active(node.member).is_some()
                 && self.environment.network.loss_probability <= MAX_TOLERATED_LOSS;
@@ -189,7 +187,7 @@ impl Simulation {
             Operation::Pause | Operation::Resume => {
                 return node.process.iter_mut().for_each(|process| {
                     process.is_paused = operation == Operation::Pause;
-                    process.request_poll(self.time);
+                    process.state.request_iteration(self.time);
                 });
             }
             _ => node.kill_process(),
@@ -218,7 +216,7 @@ impl Simulation {
             return;
         }
         match node.start_process(self.time, &self.environment) {
-            Ok(()) => self.register_process(index),
+            Ok(()) => {}
             Err(_) if node.is_disk_full => {}
             Err(error) => node.violations.add(Promise::Liveness, format_args!("node {index} failed to start: {error}")),
         }
@@ -236,7 +234,7 @@ impl Simulation {
     }
 
     fn apply_rosters(&mut self, node: usize) {
-        if self.environment.network.hosts[node].is_responsive {
+        if self.nodes[node].process.as_ref().is_some_and(|process| !process.is_paused) {
             self.nodes[node].apply_rosters(self.time, &self.rosters);
         }
     }

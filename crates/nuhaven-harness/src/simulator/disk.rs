@@ -1,7 +1,7 @@
 //! The product's log on an in-memory file system, with read and write latencies in virtual time.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage};
@@ -9,18 +9,36 @@ use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot, 
 use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer};
 use parking_lot::Mutex;
 
+use super::cost::{Work, WorkMeter};
 use super::monitor::Monitor;
 use super::time::{Nanos, SECOND, to_nanos};
 
 const MAINTENANCE_INTERVAL: Nanos = SECOND;
+/// Approximate size of a log record without its message.
+const RECORD_SIZE: usize = 64;
 
 pub type SharedMonitor = Option<Arc<Mutex<Monitor>>>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DiskSpeed {
+    /// Mean time of a write without its transfer. It is uniform from 0.5 to 1.5 times this.
+    pub fsync_time: Duration,
+    /// Write bandwidth; `None` is unlimited.
+    pub bytes_per_second: Option<u64>,
+}
+
+/// What the engine has committed since the last write started.
+#[derive(Default)]
+struct Committed {
+    last_batch: u64,
+    byte_count: u64,
+}
 
 /// Takes the place of the daemon's disk and lookup threads.
 pub struct Disk {
     pub reader: Reader,
     flusher: Flusher,
-    committed_batch: Arc<AtomicU64>,
+    committed: Arc<Mutex<Committed>>,
     /// The last batch whose write has started.
     started_batch: u64,
     /// End of the write in progress, or `Nanos::MAX`.
@@ -39,20 +57,23 @@ impl Disk {
         config: Config,
         monitor: SharedMonitor,
         string_pool: StringPool,
+        meter: WorkMeter,
     ) -> Result<(Self, Box<dyn Storage>, Recovered), StoreError> {
         let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system.clone(), config)?;
-        let committed_batch = Arc::<AtomicU64>::default();
+        let committed = Arc::<Mutex<Committed>>::default();
         let storage = ObservedStorage {
             writer,
             file_system: file_system.clone(),
-            committed_batch: committed_batch.clone(),
+            committed: committed.clone(),
+            uncommitted_bytes: 0,
+            meter,
             monitor,
             string_pool,
         };
         let disk = Self {
             reader,
             flusher,
-            committed_batch,
+            committed,
             started_batch: 0,
             write_end: Nanos::MAX,
             lookup: None,
@@ -82,11 +103,18 @@ impl Disk {
         }
     }
 
-    /// Starts to write the committed batches, unless a write is in progress.
-    pub fn start_write(&mut self, compute_end: impl FnOnce() -> Nanos) {
-        let committed_batch = self.committed_batch.load(Ordering::Relaxed);
-        if committed_batch > self.started_batch && self.write_end == Nanos::MAX && !self.has_failed {
-            (self.started_batch, self.write_end) = (committed_batch, compute_end());
+    /// Starts to write the committed batches, unless a write is in progress. `compute_end` receives their size.
+    pub fn start_write(&mut self, compute_end: impl FnOnce(u64) -> Nanos) {
+        let Committed { last_batch, byte_count } = &mut *self.committed.lock();
+        if *last_batch > self.started_batch && self.write_end == Nanos::MAX && !self.has_failed {
+            (self.started_batch, self.write_end) = (*last_batch, compute_end(std::mem::take(byte_count)));
+        }
+    }
+
+    /// Makes a write in progress end by `time`.
+    pub fn limit_write_end(&mut self, time: Nanos) {
+        if self.write_end != Nanos::MAX {
+            self.write_end = self.write_end.min(time);
         }
     }
 
@@ -110,9 +138,11 @@ impl Disk {
 struct ObservedStorage {
     writer: Writer,
     file_system: MemoryFileSystem,
-    committed_batch: Arc<AtomicU64>,
+    committed: Arc<Mutex<Committed>>,
     monitor: SharedMonitor,
     string_pool: StringPool,
+    uncommitted_bytes: u64,
+    meter: WorkMeter,
 }
 
 impl Storage for ObservedStorage {
@@ -120,6 +150,13 @@ impl Storage for ObservedStorage {
         if let Some(monitor) = &self.monitor {
             self.file_system.run_untimed(|| monitor.lock().handle_record(record, &mut self.writer));
         }
+        let size = match record {
+            Record::Message(message) | Record::Repair(message) => RECORD_SIZE + message.bytes().len(),
+            _ => RECORD_SIZE,
+        };
+        self.uncommitted_bytes += size as u64;
+        self.meter.record_work(Work::LogRecords, 1);
+        self.meter.record_work(Work::LogBytes, size as u64);
         match record {
             Record::Roster(bytes) => self.writer.append(Record::Roster(&self.string_pool.intern_string(bytes))),
             _ => self.writer.append(record),
@@ -128,7 +165,9 @@ impl Storage for ObservedStorage {
 
     fn commit_batch(&mut self) -> u64 {
         let batch = self.writer.commit_batch();
-        self.committed_batch.store(batch, Ordering::Relaxed);
+        let committed = &mut *self.committed.lock();
+        committed.last_batch = batch;
+        committed.byte_count += std::mem::take(&mut self.uncommitted_bytes);
         if let Some(monitor) = &self.monitor {
             monitor.lock().handle_commit(batch);
         }

@@ -1,15 +1,19 @@
 //! The state that all simulated nodes share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use nuhaven_proto::roster::{Member, RosterHistory, SignedRoster};
+use nuhaven_proto::types::MemberId;
 use nuhaven_store::StringPool;
 use parking_lot::RwLock;
 
 use super::Options;
 use super::network::Network;
+use super::packet_pool::PacketPool;
+use super::socket::to_address;
 use super::time::{MILLISECOND, Nanos, to_unix_micros};
-use super::verifier::SharedVerifier;
+use super::verifier::VerificationResults;
 use crate::adversary::{Coalition, list_coalitions};
 use crate::history::Catalog;
 use crate::scenario::{Scenario, format_node_name};
@@ -23,7 +27,8 @@ pub struct Environment {
     /// The first roster, verified once for all nodes.
     pub first_rosters: RosterHistory,
     pub coalitions: Vec<Coalition>,
-    pub verifier: SharedVerifier,
+    pub verification_results: Arc<VerificationResults>,
+    pub packet_pool: PacketPool,
     pub string_pool: StringPool,
     /// The order of its entries depends on thread timing, so no behavior may depend on an index's value.
     pub catalog: RwLock<Catalog>,
@@ -40,13 +45,14 @@ impl Environment {
         })?;
         let coalitions = list_coalitions(&scenario, to_unix_micros(origin))?;
         Ok(Self {
-            network: Network::new(&scenario, options.mtu.into()),
+            network: Network::new(&scenario),
             scenario,
             options,
             origin,
             first_rosters: RosterHistory::new(roster, &[])?,
             coalitions,
-            verifier: SharedVerifier::default(),
+            verification_results: Arc::default(),
+            packet_pool: PacketPool::default(),
             string_pool: StringPool::default(),
             catalog: RwLock::default(),
         })
@@ -60,6 +66,6 @@ impl Environment {
 
 pub fn create_member(scenario: &Scenario, node: usize) -> Member {
     let (name, keys) = (format_node_name(node), scenario.derive_key(node).public_keys());
-    let addresses = vec![format!("{name}.invalid:1")];
+    let addresses = vec![to_address(MemberId(node as u16)).to_string()];
     Member::new(name, keys, addresses, scenario.roles[node].quota)
 }

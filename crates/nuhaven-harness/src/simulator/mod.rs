@@ -1,4 +1,4 @@
-//! The product's engine and log on a simulated network and disk, in virtual time, deterministic from the seed.
+//! The product's engine, transport and log on a simulated CPU, network and disk, in virtual time, deterministic from the seed.
 //!
 //! Time advances in steps no longer than the smallest network delay. Within a step no node can affect another, so
 //! nodes run in parallel and the result is independent of the thread count.
@@ -6,17 +6,23 @@
 mod action;
 mod client;
 mod command;
+mod cost;
+mod cpu;
 mod disk;
 mod environment;
+mod event_loop;
+mod interface;
 mod link;
 mod monitor;
 mod network;
 mod node;
 mod options;
+mod packet_pool;
 mod results;
 mod schedule;
+mod socket;
+mod throttle;
 mod time;
-mod transport;
 mod verifier;
 
 use std::collections::VecDeque;
@@ -24,6 +30,7 @@ use std::time::Duration;
 
 pub use action::Action;
 pub use command::{Arguments, run_command};
+pub use disk::DiskSpeed;
 pub use network::{Packet, PacketFilter};
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::roster::SignedRoster;
@@ -33,6 +40,7 @@ pub use options::Options;
 use rand::RngExt;
 use rayon::prelude::*;
 pub use schedule::Schedule;
+pub use throttle::Throttle;
 
 use crate::history::Version;
 use crate::report::Report;
@@ -55,6 +63,10 @@ pub fn simulate_scenario(scenario: Scenario, options: Options) -> anyhow::Result
     Ok(Simulation::new(scenario, options)?.finish())
 }
 
+fn get_value_name(value: &impl clap::ValueEnum) -> String {
+    value.to_possible_value().expect("no value is skipped").get_name().to_owned()
+}
+
 /// A running network. All times in its interface are relative to the start of the scenario's schedule.
 pub struct Simulation {
     /// Its `scenario.faults` lists the outages so far, for the checker.
@@ -66,8 +78,11 @@ pub struct Simulation {
     /// Every roster that the authority has signed, in version order.
     rosters: Vec<SignedRoster>,
     availability: action::Availability,
+    throttles: throttle::Throttles,
     /// The mean number of datagrams that an honest node received in each second of the schedule, cumulatively.
     datagram_totals: Vec<f64>,
+    /// The same for the deliveries of a slow node.
+    slow_delivery_totals: Vec<f64>,
 }
 
 impl Simulation {
@@ -93,17 +108,22 @@ impl Simulation {
         let nodes = publications.into_iter().enumerate().map(create_node).collect::<anyhow::Result<Vec<_>>>()?;
         let mut simulation = Self {
             availability: action::Availability::new(nodes.len()),
+            throttles: throttle::Throttles::new(&environment),
             environment,
             nodes,
             time: 0,
             actions: faults.into_iter().map(|fault| (fault.at, Action::Trace(fault.operation, fault.nodes))).collect(),
             rosters: vec![roster],
             datagram_totals: Vec::new(),
+            slow_delivery_totals: Vec::new(),
         };
-        (0..member_count).for_each(|index| simulation.register_process(index));
         simulation.update_availability();
         simulation.run_steps(simulation.environment.origin);
-        simulation.nodes.iter_mut().for_each(|node| node.transport.counters = Default::default());
+        for node in &mut simulation.nodes {
+            node.interface.counters = Default::default();
+            node.meter.drain_counts(&mut Default::default());
+        }
+        simulation.vary_slow_nodes();
         Ok(simulation)
     }
 
@@ -146,7 +166,11 @@ impl Simulation {
 
     /// Sends a packet that the sender's engine did not create.
     pub fn inject_packet(&mut self, Packet { sender, receiver, class, bytes }: Packet) {
-        self.nodes[sender.index()].send_packet(self.time, &self.environment, Transmit { peer: receiver, class, bytes });
+        self.nodes[sender.index()].inject_packet(
+            self.time,
+            &self.environment,
+            Transmit { peer: receiver, class, bytes },
+        );
     }
 
     /// The checker does not count the packets that `filter` drops as an outage.
@@ -201,9 +225,9 @@ impl Simulation {
             };
             self.time = next_event.unwrap_or(Nanos::MAX).min(limit);
             if self.time == sample_at {
-                let honest = self.nodes.iter().filter(|node| node.client.is_some());
-                let total: u64 = honest.flat_map(|node| node.transport.counters.received_datagrams).sum();
-                self.datagram_totals.push(total as f64 / self.iter_clients().count() as f64);
+                self.record_totals();
+                self.environment.packet_pool.release_unused();
+                self.vary_slow_nodes();
             }
         }
     }

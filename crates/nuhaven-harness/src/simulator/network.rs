@@ -4,6 +4,7 @@ use bytes::Bytes;
 use nuhaven_proto::types::{Class, MemberId};
 use parking_lot::Mutex;
 
+use super::socket::DatagramGroup;
 use super::time::{MILLISECOND, Nanos};
 use crate::scenario::{self, Scenario};
 
@@ -14,7 +15,7 @@ const SITE_DELAY: Nanos = 10 * MILLISECOND;
 const SATELLITE_DELAY: Nanos = 315 * MILLISECOND;
 const WAN_LOSS_PROBABILITY: f64 = 0.005;
 
-/// Returns whether the network carries a packet.
+/// Returns whether a packet reaches its sender's transport.
 pub type PacketFilter = Box<dyn Fn(&Packet) -> bool + Send + Sync>;
 
 /// One `Transmit` of an engine.
@@ -26,39 +27,15 @@ pub struct Packet {
     pub bytes: Bytes,
 }
 
-/// A packet with the state of its transmission.
-pub struct Envelope {
-    pub packet: Packet,
-    pub sender_identity: Identity,
-    /// The identity that the sender's session expects of the receiver.
-    pub receiver_identity: Identity,
-    /// Datagrams that this packet started; it may also fill the end of an earlier one.
-    pub datagram_count: u32,
-    /// Size with transport, UDP and IP headers.
-    pub wire_size: u32,
-}
-
-/// What a handshake authenticates.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Identity {
-    /// Number of process starts.
-    pub generation: u32,
-    /// Prefix of the public transport key.
-    pub key_prefix: [u8; 4],
-}
-
-/// Arrival time, sender and the sender's packet number: a total order that is independent of thread timing.
+/// Arrival time, sender and the sender's group number: a total order that is independent of thread timing.
 pub type ArrivalKey = (Nanos, MemberId, u32);
 
 #[derive(Default)]
 pub struct Host {
-    pub identity: Identity,
-    /// Whether a process runs and is not paused.
-    pub is_responsive: bool,
     /// Only hosts on the same side of a partition can communicate.
     pub side: usize,
-    /// Packets sent to this host that it has not collected yet, in any order.
-    pub inbox: Mutex<Vec<(ArrivalKey, Envelope)>>,
+    /// Datagrams sent to this host that it has not collected yet, in any order.
+    pub inbox: Mutex<Vec<(ArrivalKey, DatagramGroup)>>,
     is_on_all_sides: bool,
     site: u8,
     access_delay: Nanos,
@@ -67,7 +44,6 @@ pub struct Host {
 /// Except for the inboxes, this state changes only between time steps.
 pub struct Network {
     pub hosts: Vec<Host>,
-    pub mtu: usize,
     /// Per datagram.
     pub loss_probability: f64,
     pub filter: Option<PacketFilter>,
@@ -75,7 +51,7 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(scenario: &Scenario, mtu: usize) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
         let hosts = scenario.roles.iter().map(|role| Host {
             is_on_all_sides: crate::adversary::is_on_all_sides(role),
             site: role.site,
@@ -83,7 +59,7 @@ impl Network {
             ..Host::default()
         });
         let is_wan = scenario.arguments.network == scenario::Network::Wan;
-        let mut network = Self { hosts: hosts.collect(), mtu, loss_probability: 0.0, filter: None, is_wan };
+        let mut network = Self { hosts: hosts.collect(), loss_probability: 0.0, filter: None, is_wan };
         network.set_loss(None);
         network
     }

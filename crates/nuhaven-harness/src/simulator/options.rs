@@ -1,8 +1,13 @@
 //! Parameters of the simulated hosts.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use clap::{Parser, value_parser};
+
+use super::disk::DiskSpeed;
+use super::time::{MILLISECOND, Nanos};
 
 #[derive(Clone, Debug, Parser)]
 pub struct Options {
@@ -12,6 +17,18 @@ pub struct Options {
     /// Mean time of a log write with its fsync
     #[arg(long, default_value_t = 2, value_name = "MS")]
     pub fsync_ms: u16,
+    /// Write bandwidth of each disk [default: unlimited]
+    #[arg(long, value_name = "MIB", value_parser = |text: &str| parse_number(text, 0.01..=1e6))]
+    pub disk_mib_per_second: Option<f64>,
+    /// Cores of each honest node; `inf` makes work take no time
+    #[arg(long, default_value_t = 1.0, value_name = "CORES", value_parser = parse_cpu_share)]
+    pub cpu_share: f64,
+    /// Fraction of all nodes that are honest and have --slow-cpu-share
+    #[arg(long, default_value_t = 0.0, value_name = "FRACTION", value_parser = |text: &str| parse_number(text, 0.0..=1.0))]
+    pub slow_nodes: f64,
+    /// Mean cores of a slow node. Every second of the workload, its share is drawn from 0.5 to 1.5 times this
+    #[arg(long, default_value_t = 0.15, value_name = "CORES", value_parser = parse_cpu_share)]
+    pub slow_cpu_share: f64,
     /// Time for which each file read blocks the lookup thread or the engine. There is no page cache
     #[arg(long, default_value_t = 0, value_name = "MICROSECONDS")]
     pub read_micros: u32,
@@ -36,6 +53,32 @@ pub struct Options {
     /// Overrides the store's default.
     #[arg(skip)]
     pub max_age: Option<Duration>,
+    /// Overrides `max_age` at these nodes.
+    #[arg(skip)]
+    pub max_age_by_node: BTreeMap<usize, Duration>,
+}
+
+impl Options {
+    pub(super) fn get_poll_interval(&self) -> Nanos {
+        Nanos::from(self.poll_interval_ms) * MILLISECOND
+    }
+
+    pub(super) fn get_disk_speed(&self) -> DiskSpeed {
+        DiskSpeed {
+            fsync_time: Duration::from_millis(self.fsync_ms.into()),
+            bytes_per_second: self.disk_mib_per_second.map(|rate| (rate * f64::from(1 << 20)) as u64),
+        }
+    }
+}
+
+fn parse_cpu_share(text: &str) -> anyhow::Result<f64> {
+    parse_number(text, 0.001..=f64::INFINITY)
+}
+
+fn parse_number(text: &str, range: RangeInclusive<f64>) -> anyhow::Result<f64> {
+    let number = text.parse()?;
+    anyhow::ensure!(range.contains(&number), "{number} is not in {range:?}");
+    Ok(number)
 }
 
 impl Default for Options {

@@ -11,10 +11,29 @@ use crate::history::History;
 use crate::report::{Measurements, NodeUsage, Report};
 use crate::scenario::compute_outages;
 
+fn iter_increments(totals: &[f64]) -> impl Iterator<Item = f64> {
+    totals.iter().zip([0.0].iter().chain(totals)).map(|(total, previous)| (total - previous).round())
+}
+
+fn compute_mean(values: impl Iterator<Item = u64>) -> Option<f64> {
+    let (sum, count) = values.fold((0, 0), |(sum, count), value| (sum + value, count + 1));
+    (count > 0).then(|| sum as f64 / f64::from(count))
+}
+
 impl Simulation {
+    /// Called at the end of each second of the schedule.
+    pub(super) fn record_totals(&mut self) {
+        let honest = self.nodes.iter().filter(|node| node.client.is_some());
+        self.datagram_totals
+            .push(compute_mean(honest.map(|node| node.interface.counters.received_datagrams)).unwrap_or(0.0));
+        let slow_clients = self.slow_nodes().iter().flat_map(|node| &self.nodes[*node].client);
+        let delivery_count = compute_mean(slow_clients.map(|client| client.history.log.deliveries.len() as u64));
+        self.slow_delivery_totals.extend(delivery_count);
+    }
+
     /// Waits for convergence, then checks every promise on the history of every honest node.
     ///
-    /// The report's `state_hash` covers the time, size and first bytes of every packet.
+    /// The report's `state_hash` covers the time and size of every datagram, and the first bytes of every packet.
     pub fn finish(mut self) -> Report {
         self.wait_for_convergence();
         let mut history = History { end: self.now(), ..History::default() };
@@ -27,7 +46,7 @@ impl Simulation {
         for (node, outages) in self.nodes.iter_mut().zip(outages) {
             node.check_sample();
             node.collect_results();
-            state_hasher.update(&node.transport.hasher.finish().to_le_bytes());
+            state_hasher.update(&node.interface.hasher.finish().to_le_bytes());
             measurements.attack_counters.add_fields(&node.attack_counters.to_map());
             let Some(client) = node.client.take() else { continue };
             if let Some(process) = &mut node.process {
@@ -44,16 +63,19 @@ impl Simulation {
                     history.violations.add(Promise::Liveness, message);
                 }
             }
-            let traffic = &node.transport.counters;
-            traffic.add_to(&mut measurements.transport_counters);
+            let traffic = &node.interface.counters;
+            measurements.transport_counters.add_fields(traffic);
+            measurements.transport_counters.merge(&node.transport_counters);
+            let cpu_time = node.meter.drain_counts(&mut measurements.engine_counters);
             measurements.engine_counters.add_fields(&node.engine_counters);
             measurements.usage.push(NodeUsage {
                 seconds: history.end.as_secs_f64(),
                 delivered_messages: node.engine_counters.get("delivered_messages"),
                 delivered_payload_bytes: node.engine_counters.get("delivered_payload_bytes"),
-                received_bytes: traffic.received_bytes.iter().sum(),
+                received_bytes: traffic.received_bytes,
                 sent_bytes: traffic.sent_bytes,
-                received_packets: traffic.received_datagrams.iter().sum(),
+                received_packets: traffic.received_datagrams,
+                cpu_micros: Some(cpu_time / 1000),
                 ..NodeUsage::default()
             });
             history.nodes.push(client.history);
@@ -68,9 +90,13 @@ impl Simulation {
         let mut summary = check_history(scenario, &history);
         summary.measurements = measurements;
         let mut report = Report::new(scenario, [summary]);
-        let previous_totals = [0.0].iter().chain(&self.datagram_totals);
-        let rates = self.datagram_totals.iter().zip(previous_totals).map(|(total, previous)| total - previous);
-        report.add_detail("peak_packets_per_second", rates.reduce(f64::max).map(f64::round));
+        report.add_detail("peak_packets_per_second", iter_increments(&self.datagram_totals).reduce(f64::max));
+        if !self.slow_delivery_totals.is_empty() {
+            report.add_detail(
+                "slow_node_deliveries_by_second",
+                Vec::from_iter(iter_increments(&self.slow_delivery_totals)),
+            );
+        }
         report.add_detail("sample_size", self.rosters[0].roster().thresholds.sample_size);
         report.add_detail("mtu", self.environment.options.mtu);
         report.add_detail("simulated_seconds", history.end.as_secs_f64());

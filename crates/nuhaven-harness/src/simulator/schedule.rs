@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Action, Options, Simulation};
+use super::{Action, Options, Simulation, get_value_name};
 use crate::adversary::Behavior;
 use crate::checker::TOTALITY_LIMIT;
 use crate::report::Report;
@@ -128,10 +128,6 @@ fn choose_behavior(rng: &mut impl RngExt) -> Behavior {
     let mut behaviors = Behavior::value_variants().to_vec();
     behaviors.retain(|behavior| !Behavior::STANDALONE_ATTACKS.contains(behavior));
     *behaviors.choose(rng).expect("there are behaviors")
-}
-
-fn get_value_name(value: &impl ValueEnum) -> String {
-    value.to_possible_value().expect("no value is skipped").get_name().to_owned()
 }
 
 fn sample_settings(rng: &mut ChaCha8Rng, seed: u64) -> (ScenarioArguments, Options) {

@@ -9,25 +9,33 @@ use nuhaven_proto::types::MessageId;
 use nuhaven_proto::verify::{BatchVerifier, Verifier};
 use rustc_hash::FxBuildHasher;
 
+use super::cost::{Work, WorkMeter};
+
 /// Signing key, id and signature: all inputs of a signature check.
 type SignatureInput = ([u8; 32], MessageId, [u8; 64]);
 
-/// Runs the product's verifier once per distinct input. Clones share the results.
-#[derive(Clone, Default)]
-pub struct SharedVerifier {
-    signatures: Arc<DashMap<SignatureInput, bool, FxBuildHasher>>,
-    /// One verified encoding per id. Holding it keeps its address from being reused.
-    messages: Arc<DashMap<MessageId, Bytes, FxBuildHasher>>,
+#[derive(Default)]
+pub struct VerificationResults {
+    signatures: DashMap<SignatureInput, bool, FxBuildHasher>,
+    /// The last verified encoding of each id. Holding it keeps its address from being reused.
+    messages: DashMap<MessageId, Bytes, FxBuildHasher>,
 }
 
-impl Verifier for SharedVerifier {
+/// Runs the product's verifier once per distinct input of all nodes, and charges its node for every input.
+pub struct MeteredVerifier {
+    pub results: Arc<VerificationResults>,
+    pub meter: WorkMeter,
+}
+
+impl Verifier for MeteredVerifier {
     fn verify_signatures(&mut self, batch: &[([u8; 32], &Header)]) -> Vec<bool> {
+        self.meter.record_work(Work::Signatures, batch.len() as u64);
         let verify_signature = |item @ (key, header): &([u8; 32], &Header)| {
             let input = (*key, header.id(), header.signature());
-            let cached = self.signatures.get(&input).map(|is_valid| *is_valid);
+            let cached = self.results.signatures.get(&input).map(|is_valid| *is_valid);
             cached.unwrap_or_else(|| {
                 let is_valid = BatchVerifier::new([0; 32]).verify_signatures(&[*item])[0];
-                self.signatures.insert(input, is_valid);
+                self.results.signatures.insert(input, is_valid);
                 is_valid
             })
         };
@@ -35,13 +43,19 @@ impl Verifier for SharedVerifier {
     }
 
     fn verify_payload(&mut self, message: &Message) -> bool {
+        self.meter.record_work(Work::HashedBytes, message.bytes().len() as u64);
         let id = message.header().id();
-        if self.messages.get(&id).is_some_and(|verified| verified.as_ptr_range() == message.bytes().as_ptr_range()) {
+        if self
+            .results
+            .messages
+            .get(&id)
+            .is_some_and(|verified| verified.as_ptr_range() == message.bytes().as_ptr_range())
+        {
             return true;
         }
         let is_valid = BatchVerifier::new([0; 32]).verify_payload(message);
         if is_valid {
-            self.messages.entry(id).or_insert_with(|| message.bytes().clone());
+            self.results.messages.insert(id, message.bytes().clone());
         }
         is_valid
     }

@@ -1,10 +1,13 @@
-//! Determinism, the network model and the quick set of random schedules.
+//! Determinism, the models of CPU, network and disk, and the quick set of random schedules.
 
 use clap::Parser;
 use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
-use nuhaven_harness::simulator::{Options, Schedule, simulate_scenario};
+use nuhaven_harness::simulator::{Action, Options, Packet, Schedule, Throttle, simulate_scenario};
+use nuhaven_proto::types::{Class, MemberId};
 use rayon::prelude::*;
+
+use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
 
 const QUICK_SCHEDULE_COUNT: u64 = 60;
 
@@ -22,7 +25,10 @@ fn result_depends_on_the_seed_and_not_on_the_thread_count() {
         let arguments =
             format!("--nodes 130 --rate 20 --duration 1 --network wan --byzantine 0.2 --behavior mixed --seed {seed}");
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
-        serde_json::to_value(pool.install(|| simulate_arguments(&arguments, Options::default()))).unwrap()
+        serde_json::to_value(
+            pool.install(|| simulate_arguments(&arguments, Options { slow_nodes: 0.05, ..Options::default() })),
+        )
+        .unwrap()
     });
     assert_eq!(first, second);
     assert_ne!(first["state_hash"], other_seed["state_hash"]);
@@ -55,6 +61,38 @@ fn latency_includes_site_delays_and_fsync_time() {
     // Four one-way trips, or four fsyncs in sequence: the message, then each of the three votes.
     assert!(measure_p50("wan", 1) > lan_p50 + 4.0 * 10.0);
     assert!(measure_p50("lan", 100) > lan_p50 + 4.0 * 50.0);
+}
+
+#[test]
+fn latency_includes_cpu_time_and_disk_transfer_time() {
+    let measure_p50 = |options| {
+        simulate_arguments("--nodes 10 --rate 2 --duration 4 --payload-size 65536", options).latencies.latency_ms.p50
+    };
+    let unlimited_p50 = measure_p50(Options { cpu_share: f64::INFINITY, ..Options::default() });
+    // Four hops in sequence, each with at least one iteration of over 0.1 ms at the sender and at the receiver.
+    assert!(measure_p50(Options { cpu_share: 0.01, ..Options::default() }) > unlimited_p50 + 8.0 * 10.0);
+    // The sender and then each voter write the payload, in 125 ms.
+    assert!(measure_p50(Options { disk_mib_per_second: Some(0.5), ..Options::default() }) > unlimited_p50 + 200.0);
+}
+
+#[test]
+fn throttled_node_drops_datagrams_at_its_bottleneck() {
+    let slow_link = Throttle::Link { downlink: 100_000, uplink: 100_000 };
+    let cases = [(None, [false, false]), (Some(Throttle::Cpu(1e-5)), [true, false]), (Some(slow_link), [false, true])];
+    for (throttle, expected) in cases {
+        let mut simulation = Script::new().with_load(0..1000, HONEST).start();
+        simulation.apply_at(0, Action::SetThrottle(vec![0], throttle));
+        // 10 MB/s of packets that no window limits.
+        for (index, sender) in (0..10_000).zip(BYZANTINE.cycle()) {
+            simulation.run_until_ms(index / 10);
+            let (sender, bytes) = (MemberId(sender as u16), vec![0; 1000].into());
+            simulation.inject_packet(Packet { sender, receiver: MemberId(0), class: Class::Vote, bytes });
+        }
+        simulation.apply_at(1500, Action::SetThrottle(vec![0], None));
+        let counters = simulation.assert_all_delivered().transport_counters;
+        let actual = ["receive_buffer_drops", "downlink_drops"].map(|name| counters.get(name) > 0);
+        assert_eq!(actual, expected, "{throttle:?}");
+    }
 }
 
 #[test]
