@@ -36,7 +36,6 @@ pub struct Client {
     pending: BTreeMap<MessageId, (Request, Published)>,
     /// Requests that were answered as pending. They must be delivered without a retry unless the disk fails.
     accepted: Vec<Request>,
-    is_disk_damaged: bool,
     cursor: Option<Cursor>,
     /// The cursor at the time of the data directory's snapshot.
     snapshot_cursor: Option<Cursor>,
@@ -64,14 +63,15 @@ impl Client {
     /// Queues the unconfirmed requests for a retry under their idempotency keys, except half of the durable ones.
     pub fn handle_disconnect(&mut self, durable_batch: u64) {
         for (request, published) in std::mem::take(&mut self.pending).into_values() {
-            let is_accepted = published.batch <= durable_batch && request.publication % 2 == 1 && !self.is_disk_damaged;
+            let is_accepted =
+                published.batch <= durable_batch && request.publication % 2 == 1 && !self.history.has_damaged_disk;
             if is_accepted { &mut self.accepted } else { &mut self.waiting }.push(request);
         }
         self.waiting.sort_by_key(|request| request.publication);
     }
 
     pub fn handle_disk_damage(&mut self) {
-        self.is_disk_damaged = true;
+        self.history.has_damaged_disk = true;
         self.waiting.append(&mut self.accepted);
     }
 
@@ -184,6 +184,15 @@ impl Client {
             }
             self.cursor = Some(cursor);
         }
+    }
+
+    pub fn record_oldest_retained(&mut self, at: Duration, reader: &Reader) {
+        let options = ReadOptions { max_count: 16, with_payload: false, ..ReadOptions::default() };
+        let entries = reader.read_entries(reader.get_oldest_cursor(), options).unwrap_or_default();
+        self.history.oldest_retained.extend(entries.iter().find_map(|entry| match &entry.body {
+            EntryBody::Delivery(delivery) => Some((at, delivery.header.id())),
+            _ => None,
+        }));
     }
 
     /// Whether every request is delivered here, and the log holds every message that any client has read.

@@ -58,6 +58,13 @@ impl Environment {
         })
     }
 
+    /// Whether some node's retention is below the store's default.
+    pub fn is_pruning(&self) -> bool {
+        self.scenario.arguments.retention_bytes.is_some()
+            || self.options.max_age.is_some()
+            || !self.options.max_age_by_node.is_empty()
+    }
+
     /// Converts to the time since the start of the schedule, which histories use.
     pub fn to_schedule_time(&self, time: Nanos) -> Duration {
         Duration::from_nanos(time.saturating_sub(self.origin))

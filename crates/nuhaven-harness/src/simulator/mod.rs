@@ -57,6 +57,8 @@ const START_SPREAD: Nanos = 500 * MILLISECOND;
 const CONVERGENCE_CHECK_INTERVAL: Nanos = 100 * MILLISECOND;
 /// The convergence phase ends after this time without a delivery or gap at any client.
 const CONVERGENCE_TIMEOUT: Nanos = 15 * SECOND;
+/// Added if logs are pruned: a node records a gap only after this time without progress.
+const GAP_TIMEOUT: Nanos = 60 * SECOND;
 
 /// Runs `scenario` with its faults, waits for convergence and checks the history.
 pub fn simulate_scenario(scenario: Scenario, options: Options) -> anyhow::Result<Report> {
@@ -195,7 +197,8 @@ impl Simulation {
     pub fn wait_for_convergence(&mut self) {
         self.run_until(self.scenario().duration);
         let (mut entry_count, mut progress_at) = (0, self.time);
-        while self.time < progress_at + CONVERGENCE_TIMEOUT {
+        let timeout = CONVERGENCE_TIMEOUT + if self.environment.is_pruning() { GAP_TIMEOUT } else { 0 };
+        while self.time < progress_at + timeout {
             self.run_steps(self.time + CONVERGENCE_CHECK_INTERVAL);
             let mut clients = self.iter_clients().filter(|client| self.availability.is_available(client.history.node));
             if clients.all(|client| client.has_converged(&self.environment)) {
@@ -226,6 +229,7 @@ impl Simulation {
             self.time = next_event.unwrap_or(Nanos::MAX).min(limit);
             if self.time == sample_at {
                 self.record_totals();
+                self.record_retention();
                 self.environment.packet_pool.release_unused();
                 self.vary_slow_nodes();
             }

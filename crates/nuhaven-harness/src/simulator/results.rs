@@ -5,7 +5,7 @@ use std::hash::Hasher;
 use rayon::prelude::*;
 
 use super::Simulation;
-use super::time::MILLISECOND;
+use super::time::{MILLISECOND, to_unix_micros};
 use crate::checker::{Promise, check_history};
 use crate::history::History;
 use crate::report::{Measurements, NodeUsage, Report};
@@ -31,12 +31,24 @@ impl Simulation {
         self.slow_delivery_totals.extend(delivery_count);
     }
 
+    /// Records the oldest message that each running node could serve, if logs are pruned.
+    pub(super) fn record_retention(&mut self) {
+        let at = self.now();
+        for node in self.nodes.iter_mut().filter(|_| self.environment.is_pruning()) {
+            if let (Some(client), Some(process)) = (&mut node.client, &node.process) {
+                client.record_oldest_retained(at, &process.disk.reader);
+            }
+        }
+    }
+
     /// Waits for convergence, then checks every promise on the history of every honest node.
     ///
     /// The report's `state_hash` covers the time and size of every datagram, and the first bytes of every packet.
     pub fn finish(mut self) -> Report {
         self.wait_for_convergence();
-        let mut history = History { end: self.now(), ..History::default() };
+        self.record_retention();
+        let start_unix_micros = Some(to_unix_micros(self.environment.origin));
+        let mut history = History { end: self.now(), start_unix_micros, ..History::default() };
         let mut measurements = Measurements::default();
         let mut state_hasher = blake3::Hasher::new();
         let honest = self.nodes.iter().filter(|node| node.client.is_some());

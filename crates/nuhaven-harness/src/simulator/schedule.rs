@@ -3,6 +3,7 @@
 //! In the safety phase, faults overlap freely and may leave too few voters for progress. The convergence phase then
 //! ends every fault, except that up to 30% of the members may stay Byzantine or offline.
 
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -10,7 +11,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Action, Options, Simulation, get_value_name};
+use super::{Action, DiskSpeed, Options, Simulation, Throttle, get_value_name};
 use crate::adversary::Behavior;
 use crate::checker::TOTALITY_LIMIT;
 use crate::report::Report;
@@ -41,6 +42,12 @@ enum Episode {
     Join,
     Revocation,
     KeyRotation,
+    /// The member has a long pending chain when its key changes, and keeps publishing.
+    KeyRotationUnderLoad,
+    /// This and the next two come with a load that the throttled nodes often cannot keep up with.
+    CpuStarvation,
+    SlowLink,
+    SlowDisk,
 }
 
 /// Everything that one seed determines.
@@ -72,10 +79,16 @@ struct Generator {
 impl Schedule {
     pub fn from_seed(seed: u64) -> Self {
         let mut rng = create_rng(seed, "schedule");
-        let (mut arguments, options) = sample_settings(&mut rng, seed);
+        let (mut arguments, mut options) = sample_settings(&mut rng, seed);
         let mut roles = assign_roles(&arguments, Vec::new());
         let mut honest: Vec<_> = (0..roles.len()).filter(|node| roles[*node].behavior.is_none()).collect();
         honest.shuffle(&mut rng);
+        let has_unequal_retention = options.max_age.is_some() && rng.random();
+        if has_unequal_retention {
+            let mut sample_age =
+                || Duration::from_secs(if rng.random_bool(0.15) { 3600 } else { rng.random_range(2..=10) });
+            options.max_age_by_node = honest.iter().map(|node| (*node, sample_age())).collect();
+        }
         let retention_time = options.max_age.map_or(0, |age| age.as_millis() as u64);
         let mut generator = Generator {
             node_count: roles.len(),
@@ -95,6 +108,7 @@ impl Schedule {
         generator.add_episode(Episode::OutageBeyondRetention);
         let mut features: Vec<_> = generator.episodes.iter().map(get_value_name).collect();
         features.extend(roles.iter().find_map(|role| role.behavior.clone()));
+        features.extend(has_unequal_retention.then(|| "unequal-retention".into()));
         arguments.duration = generator.end as f64 / 1e3;
         arguments.node_count += generator.options.joining_node_count;
         roles.resize(arguments.node_count, roles[generator.honest[0]].clone());
@@ -166,7 +180,9 @@ impl Generator {
     fn add_episode(&mut self, episode: Episode) {
         use Operation::*;
         let start = self.rng.random_range(0..self.end);
-        let max_length = *[50, 1000, 8000].choose(&mut self.rng).expect("the array is not empty");
+        let is_throttle = matches!(episode, Episode::CpuStarvation | Episode::SlowLink | Episode::SlowDisk);
+        let max_lengths: &[u64] = if is_throttle { &[15_000] } else { &[50, 1000, 8000] };
+        let max_length = *max_lengths.choose(&mut self.rng).expect("the array is not empty");
         let end = self.end.min(start + self.rng.random_range(0..=max_length));
         let max_count = if self.rng.random_bool(0.7) { self.spare_voter_count.max(1) } else { self.honest.len() };
         let count = self.rng.random_range(1..=max_count);
@@ -273,15 +289,26 @@ impl Generator {
                 vec![(start, Action::Revoke { node })]
             }
             // The last honest node is the candidate for revocation.
-            Episode::KeyRotation if Some(&node) != self.honest.last() => {
+            Episode::KeyRotation | Episode::KeyRotationUnderLoad if Some(&node) != self.honest.last() => {
+                if episode == Episode::KeyRotationUnderLoad {
+                    self.add_load(start.saturating_sub(700)..self.end.min(start + 700), &[node]);
+                }
                 let other = *self.honest.choose(&mut self.rng).expect("there are honest nodes");
                 vec![(start, Action::RotateKey { node }), (start, Action::ApplyRoster { node: other })]
+            }
+            Episode::CpuStarvation | Episode::SlowLink | Episode::SlowDisk => {
+                let sender_count = self.rng.random_range(1..=self.honest.len());
+                let senders: Vec<_> = self.honest.sample(&mut self.rng, sender_count).copied().collect();
+                self.add_load(start..end, &senders);
+                let throttle = Some(self.sample_throttle(episode));
+                vec![(start, Action::SetThrottle(nodes.clone(), throttle)), (end, Action::SetThrottle(nodes, None))]
             }
             Episode::FlippedBit
             | Episode::OutageBeyondRetention
             | Episode::Join
             | Episode::Revocation
-            | Episode::KeyRotation => return,
+            | Episode::KeyRotation
+            | Episode::KeyRotationUnderLoad => return,
         };
         self.actions.extend(actions);
         self.episodes.push(episode);
@@ -298,6 +325,29 @@ impl Generator {
         }
     }
 
+    fn sample_throttle(&mut self, episode: Episode) -> Throttle {
+        let mut sample_log_uniform =
+            |range: RangeInclusive<f64>| self.rng.random_range(range.start().ln()..=range.end().ln()).exp();
+        match episode {
+            Episode::CpuStarvation => Throttle::Cpu(sample_log_uniform(0.0003..=0.02)),
+            Episode::SlowLink => Throttle::Link {
+                downlink: sample_log_uniform(1e4..=5e5) as u64,
+                uplink: sample_log_uniform(1e4..=5e5) as u64,
+            },
+            _ => Throttle::Disk(DiskSpeed {
+                fsync_time: Duration::from_secs_f64(sample_log_uniform(0.02..=3.0)),
+                bytes_per_second: Some(sample_log_uniform(1e4..=1e6) as u64),
+            }),
+        }
+    }
+
+    /// Makes `senders` publish 20 to 125 messages per second in total during `interval`.
+    fn add_load(&mut self, interval: Range<u64>, senders: &[usize]) {
+        for at in interval.step_by(self.rng.random_range(8..=50)) {
+            self.publications.push((at, *senders.choose(&mut self.rng).expect("senders is not empty")));
+        }
+    }
+
     fn add_workload(&mut self) {
         let sender_count = self.rng.random_range(1..=self.honest.len());
         let min_count = if self.options.max_age.is_some() { 60 } else { 1 };
@@ -308,7 +358,7 @@ impl Generator {
     }
 
     fn add_convergence(&mut self, features: &mut Vec<String>) {
-        let roster_episodes = [Episode::Join, Episode::Revocation, Episode::KeyRotation];
+        let roster_episodes = [Episode::Join, Episode::Revocation, Episode::KeyRotation, Episode::KeyRotationUnderLoad];
         let has_roster_change = self.episodes.iter().any(|episode| roster_episodes.contains(episode));
         let mut restarted = self.honest.clone();
         match self.rng.random_range(0..10) {
