@@ -78,7 +78,7 @@ impl Client {
 
     /// Returns a delivery record with its payload, or [`Error::Pending`] for an undelivered message of this node.
     pub async fn get_message(&self, id: &str) -> Result<Delivery> {
-        read_json(self.get_message_resource(id, "").await?).await
+        read_json(self.get_message_resource(id, "?header=true").await?).await
     }
 
     pub async fn get_payload(&self, id: &str) -> Result<Bytes> {

@@ -29,6 +29,7 @@ mod verify;
 
 pub use client::Client;
 pub use error::{Error, Result};
+pub use nuhaven_proto::roster::SignedRoster;
 pub use publish::{Publication, generate_idempotency_key};
 pub use stream::{DeliveryStream, Filter, Start, StreamOptions};
 pub use subscription::{Event, Subscription, SubscriptionOptions};

@@ -87,7 +87,7 @@ impl Client {
         };
         let Filter { senders, content_types, since, until } = &options.filter;
         let request = request
-            .query(&[("follow", options.follow && !matches!(start, Start::Before(_)))])
+            .query(&[("follow", options.follow && !matches!(start, Start::Before(_))), ("aliases", true)])
             .query(&senders.iter().map(|name| ("sender", name)).collect::<Vec<_>>())
             .query(&content_types.iter().map(|name| ("content_type", name)).collect::<Vec<_>>())
             .query(&[("since", since), ("until", until)]);

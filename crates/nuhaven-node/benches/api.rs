@@ -11,17 +11,23 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 use jiff::Timestamp;
+use nuhaven_client::RecordVerifier;
+use nuhaven_client::types::{Delivery, LogEnd};
 use nuhaven_node::config::{Config, LogLevel};
 use nuhaven_node::federation::{FederationSpec, NodeSpec};
 use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_proto::message::Draft;
 use nuhaven_proto::roster::Budget;
 use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
-use nuhaven_proto::types::{KeyHash, Seq};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
 use nuhaven_store::DiskFileSystem;
 use reqwest::blocking::Client;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const MEASUREMENT_SECONDS: u32 = 10;
+const LOG_SENDER_COUNT: usize = 300;
 const PUBLISHER_COUNT: u32 = 100;
 
 #[derive(Parser)]
@@ -34,6 +40,9 @@ struct Arguments {
     /// Request streams without payloads
     #[arg(long, global = true)]
     no_payload: bool,
+    /// Give each subscriber another filter, which no message matches but the last
+    #[arg(long, global = true)]
+    filtered: bool,
     #[arg(long, global = true, hide = true)]
     bench: bool,
 }
@@ -46,19 +55,25 @@ enum Scenario {
     Subscribers { subscriber_count: NonZeroUsize, messages_per_second: u32 },
     /// Restart with a long log, and read all of it
     Replay { record_count: u32 },
+    /// Filters, pages, replies and checkpoints on a long log
+    Search { record_count: u32 },
+    /// Queue updates at a recovering node, and then let it sign them
+    Queue { update_count: usize },
     #[command(hide = true)]
     Node { config_file: PathBuf },
 }
 
 fn main() -> Result<()> {
-    let Arguments { scenario, size, no_payload, .. } = Arguments::parse();
+    let Arguments { scenario, size, no_payload, filtered, .. } = Arguments::parse();
     let query = format!("payload={}", !no_payload);
     match scenario.unwrap_or(Scenario::Idle { node_count: 10 }) {
         Scenario::Idle { node_count } => measure_idle(node_count, size),
         Scenario::Subscribers { subscriber_count, messages_per_second } => {
-            measure_subscribers(subscriber_count.get(), messages_per_second, size, &query)
+            measure_subscribers(subscriber_count.get(), messages_per_second, size, &query, filtered)
         }
         Scenario::Replay { record_count } => measure_replay(record_count, size, &query),
+        Scenario::Search { record_count } => measure_search(record_count, size),
+        Scenario::Queue { update_count } => measure_queue(update_count, size),
         Scenario::Node { config_file } => nuhaven_node::run(&Config::load(&config_file)?),
     }
 }
@@ -82,12 +97,20 @@ fn measure_idle(node_count: usize, size: usize) -> Result<()> {
     Ok(())
 }
 
-fn measure_subscribers(subscriber_count: usize, rate: u32, size: usize, query: &str) -> Result<()> {
+fn measure_subscribers(subscriber_count: usize, rate: u32, size: usize, query: &str, is_filtered: bool) -> Result<()> {
     let mut network = Network::create(4)?;
     network.start("/readyz")?;
     let (publisher, node, message_count) = (&network.nodes[0], &network.nodes[1], rate * MEASUREMENT_SECONDS);
-    let query = format!("{query}&follow=true&limit={message_count}");
-    let streams = (0..subscriber_count).map(|_| node.open_stream(&query)).collect::<Result<Vec<_>>>()?;
+    let record_count = if is_filtered { 1 } else { message_count };
+    let open_stream = |index| {
+        let filter = if is_filtered {
+            format!("&sender=node-0002&since=2000-01-01T00:00:00.{index:06}Z")
+        } else {
+            String::new()
+        };
+        node.open_stream(&format!("{query}&follow=true&limit={record_count}{filter}"))
+    };
+    let streams = (0..subscriber_count).map(open_stream).collect::<Result<Vec<_>>>()?;
     let usage = node.read_usage()?;
     let latencies = thread::scope(|scope| {
         let readers: Vec<_> = streams.into_iter().map(|stream| scope.spawn(|| read_latencies(stream))).collect();
@@ -100,11 +123,15 @@ fn measure_subscribers(subscriber_count: usize, rate: u32, size: usize, query: &
                 }
             });
         }
+        if is_filtered {
+            thread::sleep(Duration::from_secs(MEASUREMENT_SECONDS.into()));
+            network.nodes[2].publish(size, 0)?;
+        }
         let latencies = readers.into_iter().map(|reader| reader.join().unwrap()).collect::<Result<Vec<_>>>();
         println!("{message_count} messages in {:.1?}", start.elapsed());
         latencies
     })?;
-    ensure!(latencies.iter().all(|values| values.len() == message_count as usize), "a subscriber missed a record");
+    ensure!(latencies.iter().all(|values| values.len() == record_count as usize), "a subscriber missed a record");
     node.print_usage_since(&usage, message_count, "message")?;
     print_percentiles("signature until subscriber", latencies.concat());
     Ok(())
@@ -122,10 +149,7 @@ fn read_latencies(stream: impl BufRead) -> Result<Vec<Duration>> {
 }
 
 fn measure_replay(record_count: u32, size: usize, query: &str) -> Result<()> {
-    let mut network = Network::create(2)?;
-    write_log(&network.nodes[0].config, record_count, size)?;
-    network.nodes.truncate(1);
-    network.start("/livez")?;
+    let network = start_node_with_log(record_count, size)?;
     let node = &network.nodes[0];
     for _ in 0..3 {
         let (usage, start) = (node.read_usage()?, Instant::now());
@@ -142,8 +166,81 @@ fn measure_replay(record_count: u32, size: usize, query: &str) -> Result<()> {
     Ok(())
 }
 
-fn write_log(config: &Config, record_count: u32, size: usize) -> Result<()> {
-    let key = read_key(&config.key_file)?;
+fn measure_search(record_count: u32, size: usize) -> Result<()> {
+    let network = start_node_with_log(record_count, size)?;
+    let node = &network.nodes[0];
+    let parse_records = |text: String| text.lines().map(serde_json::from_str).collect::<Result<Vec<Delivery>, _>>();
+    let records = parse_records(node.get_text("/v1/deliveries?header=true&limit=2000")?)?;
+    let cited_id = records.iter().find_map(|record| record.links.first()).context("no record has a link")?;
+    let (old_cursor, old_time) = (&records[1000].cursor, &records[1000].timestamp);
+    let paths = [
+        "deliveries?sender=node-0001&last=100".to_owned(),
+        format!("deliveries?sender=node-{:04}&last=100", LOG_SENDER_COUNT - 1),
+        "deliveries?content_type=image/*&last=100".to_owned(),
+        "deliveries?content_type=image/*&sender=node-0001&last=100".to_owned(),
+        "deliveries?content_type=video/mp4".to_owned(),
+        format!("deliveries?until={old_time}&last=100"),
+        format!("deliveries?before={old_cursor}&limit=100"),
+        format!("messages/{cited_id}/replies"),
+    ];
+    for path in paths {
+        time_request(&path, || node.get_text(&format!("/v1/{path}")))?;
+    }
+    let LogEnd { checkpoint, .. } = serde_json::from_str(&node.get_text("/v1/checkpoint?last=1000")?)?;
+    time_request("resume from a checkpoint", || {
+        let request = node.client.post(node.config.get_api_url() + "/v1/deliveries").bearer_auth(&node.token);
+        Ok(request.json(&checkpoint).send()?.error_for_status()?.text()?)
+    })?;
+    let (mut verifier, start) = (RecordVerifier::new(read_roster(&node.config.roster_file)?)?, Instant::now());
+    records.iter().try_for_each(|record| verifier.verify_delivery(record))?;
+    println!("verification: {:.1?} per record", start.elapsed() / records.len() as u32);
+    println!("resident {:.1} MB", node.read_metric("process_resident_memory_bytes")? / 1e6);
+    Ok(())
+}
+
+fn time_request(name: &str, send_request: impl Fn() -> Result<String>) -> Result<()> {
+    let (mut durations, mut line_count) = (Vec::new(), 0);
+    for _ in 0..10 {
+        let start = Instant::now();
+        line_count = send_request()?.lines().count();
+        durations.push(start.elapsed());
+    }
+    print_percentiles(&format!("{name}: {line_count} lines"), durations);
+    Ok(())
+}
+
+fn measure_queue(update_count: usize, size: usize) -> Result<()> {
+    let mut network = Network::create(4)?;
+    let peers = network.nodes.split_off(1);
+    network.start("/livez")?;
+    let durations = (0..update_count).map(|_| {
+        let start = Instant::now();
+        network.nodes[0].publish(size, 0).map(|()| start.elapsed())
+    });
+    print_percentiles("publish until queued", durations.collect::<Result<_>>()?);
+    time_request("outbox", || network.nodes[0].get_text("/v1/outbox"))?;
+    network.nodes.extend(peers);
+    network.start("/readyz")?;
+    let start = Instant::now();
+    let latencies = read_latencies(network.nodes[1].open_stream(&format!("follow=true&limit={update_count}"))?)?;
+    ensure!(latencies.len() == update_count, "a subscriber missed a record");
+    println!("all are delivered at a peer after {:.2?}", start.elapsed());
+    Ok(())
+}
+
+fn start_node_with_log(record_count: u32, size: usize) -> Result<Network> {
+    let mut network = Network::create(LOG_SENDER_COUNT)?;
+    write_log(&network, record_count, size)?;
+    network.nodes.truncate(1);
+    network.start("/livez")?;
+    Ok(network)
+}
+
+/// Senders follow Zipf's law. One message in 10 is a reply, and one in 1,000 an image.
+fn write_log(network: &Network, record_count: u32, size: usize) -> Result<()> {
+    let keys = network.nodes.iter().map(|node| read_key(&node.config.key_file)).collect::<Result<Vec<_>>>()?;
+    let mut tips: Vec<Option<MessageRef>> = vec![None; keys.len()];
+    let config = &network.nodes[0].config;
     let file_system = DiskFileSystem::open(&config.data_directory)?;
     let (mut writer, mut flusher, ..) = nuhaven_store::open(file_system, nuhaven_store::Config::new(rand::random()))?;
     let mut draft = Draft { federation: read_roster(&config.roster_file)?.roster().federation, ..Draft::default() };
@@ -151,10 +248,16 @@ fn write_log(config: &Config, record_count: u32, size: usize) -> Result<()> {
     draft.timestamp_micros = Timestamp::now().as_microsecond() as u64;
     let notes = DeliveryNotes { delivered_at_micros: draft.timestamp_micros, ..Default::default() };
     for index in 0..record_count {
-        draft.slot.seq = Seq(Seq::new(1, 1, 0).0 + u64::from(index));
+        let [sender, cited_sender] = [(); 2].map(|()| (keys.len() as f64).powf(rand::random()) as usize);
+        draft.prev = tips[sender];
+        let seq = draft.prev.map_or(Seq::new(1, 1, 0), |prev| Seq(prev.slot.seq.0 + 1));
+        draft.slot = Slot { sender: MemberId(sender as u16), seq };
+        draft.timestamp_micros += 500;
+        draft.content.links = tips[cited_sender].filter(|_| index % 10 == 0).into_iter().collect();
+        draft.content.content_type = if index % 1000 == 0 { "image/png" } else { "text/plain" }.into();
         draft.content.key_hash = KeyHash(rand::random());
-        let message = draft.sign(&key)?;
-        draft.prev = Some(message.header().reference());
+        let message = draft.sign(&keys[sender])?;
+        tips[sender] = Some(message.header().reference());
         writer.append(Record::Message(&message));
         writer.append(Record::Delivery(message.header(), &notes));
         if index % 500 == 0 || index + 1 == record_count {
@@ -198,7 +301,7 @@ impl Network {
 
     fn start(&mut self, health_path: &str) -> Result<()> {
         let start = Instant::now();
-        for node in &mut self.nodes {
+        for node in self.nodes.iter_mut().filter(|node| node.process.is_none()) {
             node.process = Some(Command::new(env::current_exe()?).arg("node").arg(&node.config_file).spawn()?);
         }
         for node in &self.nodes {
@@ -224,11 +327,18 @@ type Usage = [(&'static str, f64); 4];
 
 impl Node {
     fn get_text(&self, path: &str) -> Result<String> {
-        Ok(self.client.get(self.config.get_api_url() + path).send()?.error_for_status()?.text()?)
+        Ok(self
+            .client
+            .get(self.config.get_api_url() + path)
+            .bearer_auth(&self.token)
+            .send()?
+            .error_for_status()?
+            .text()?)
     }
 
     fn publish(&self, size: usize, timeout_ms: u64) -> Result<()> {
-        let request = self.client.post(format!("{}/v1/messages?timeout_ms={timeout_ms}", self.config.get_api_url()));
+        let request =
+            self.client.post(format!("{}/v1/messages?queue=true&timeout_ms={timeout_ms}", self.config.get_api_url()));
         request.bearer_auth(&self.token).body(vec![1; size]).send()?.error_for_status()?.bytes()?;
         Ok(())
     }
@@ -250,12 +360,11 @@ impl Node {
 
     fn read_usage(&self) -> Result<Usage> {
         let process_id = self.process.as_ref().context("the node is not started")?.id();
-        let stat = fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/stat"))?;
-        // User and system time, in ticks of 10 ms.
-        let tick_count = stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
+        let statistics = fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/schedstat"))?;
+        let running_nanoseconds: f64 = statistics.split(' ').next().unwrap_or_default().parse()?;
         Ok([
             ("us CPU", self.read_metric("process_cpu_seconds_total")? * 1e6),
-            ("us on the HTTP thread", tick_count * 1e4),
+            ("us on the HTTP thread", running_nanoseconds / 1e3),
             ("peer bytes sent", self.read_metric("nuhaven_transport_sent_bytes_total")?),
             ("received", self.read_metric("nuhaven_transport_received_bytes_total")?),
         ])

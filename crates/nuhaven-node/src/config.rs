@@ -101,6 +101,14 @@ pub struct TlsConfig {
 pub struct TokenConfig {
     pub file: PathBuf,
     pub scopes: Vec<Scope>,
+    /// Tokens with one name share their idempotency keys. `None` uses `file` as the configuration file spells it.
+    pub name: Option<String>,
+}
+
+impl TokenConfig {
+    pub fn get_name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.file.display().to_string())
+    }
 }
 
 impl Default for Config {
@@ -150,7 +158,9 @@ impl Default for ApiConfig {
             url: None,
             max_connections: 4096,
             tls: None,
-            tokens: tokens.map(|(file, scopes)| TokenConfig { file: file.into(), scopes: scopes.into() }).into(),
+            tokens: tokens
+                .map(|(file, scopes)| TokenConfig { file: file.into(), scopes: scopes.into(), name: None })
+                .into(),
         }
     }
 }
@@ -230,6 +240,7 @@ impl Config {
     }
 
     pub(crate) fn resolve_paths(&mut self, directory: &Path) {
+        self.api.tokens.iter_mut().for_each(|token| token.name = Some(token.get_name()));
         let mut paths = vec![&mut self.key_file, &mut self.roster_file, &mut self.data_directory];
         paths.extend(self.api.tokens.iter_mut().map(|token| &mut token.file));
         if let Some(tls) = &mut self.api.tls {

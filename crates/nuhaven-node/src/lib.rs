@@ -9,8 +9,10 @@ mod console;
 mod driver;
 pub mod federation;
 pub mod files;
+mod logger;
 mod metrics;
 mod node;
+mod outbox;
 mod server;
 mod stream;
 

@@ -1,7 +1,7 @@
 //! Start-up and shutdown.
 
-use std::io::{self, IsTerminal};
 use std::net::TcpListener;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nuhaven_net::{Endpoint, Socket, UdpSocket};
@@ -11,12 +11,13 @@ use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_store::{DiskFileSystem, FileSystem};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::Level;
 
 use crate::api::{self, Tokens};
-use crate::config::{Config, LogConfig, LogFormat, LogLevel};
+use crate::config::Config;
 use crate::driver::{self, Clock};
 use crate::files::{read_key, read_roster};
+use crate::logger::{flush_logger, install_logger};
+use crate::outbox::{Outbox, StoredOutbox};
 use crate::server::{self, Server};
 
 /// Threads that read old records for clients. They start on demand and exit when idle.
@@ -71,7 +72,13 @@ pub fn run(config: &Config) -> Result<()> {
 
 /// [`run`] with substitutions.
 pub fn run_with(config: &Config, hooks: Hooks) -> Result<()> {
-    install_logger(&config.log);
+    install_logger(&config.log)?;
+    let result = run_until_signal(config, hooks);
+    flush_logger();
+    result
+}
+
+fn run_until_signal(config: &Config, hooks: Hooks) -> Result<()> {
     let directory = &config.data_directory;
     let file_system =
         DiskFileSystem::open(directory).with_context(|| format!("cannot open data_directory {directory:?}"))?;
@@ -109,6 +116,8 @@ pub fn run_until(
 
     let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config.to_store_config())
         .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
+    let stored_outbox = StoredOutbox::open(&config.data_directory)
+        .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
     let rosters = RosterHistory::new(configured_roster, &recovered.rosters)
         .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
     let roster = rosters.current().roster().clone();
@@ -134,8 +143,11 @@ pub fn run_until(
     let name = &roster.members[member_id.index()].name;
     tracing::info!(name, %peer_address, %api_address, roster_version = roster.version, "node started");
 
-    let router = api::create_router(handle.clone(), reader, tokens, &server);
-    let result = runtime.block_on(server.serve(router, async {
+    let outbox = Outbox::new(stored_outbox, handle.clone(), reader.clone());
+    runtime.spawn(outbox.clone().run_signer());
+    let router = api::create_router(member_id, handle.clone(), reader, outbox, tokens, &server);
+    let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
+    let result = runtime.block_on(server.serve(router, end_waits, async {
         tokio::select! {
             result = stop => result?,
             () = handle.wait_for_exit() => {}
@@ -147,21 +159,4 @@ pub fn run_until(
     threads.stop()?;
     tracing::info!("node stopped");
     result
-}
-
-fn install_logger(config: &LogConfig) {
-    let level = match config.level {
-        LogLevel::Error => Level::ERROR,
-        LogLevel::Warn => Level::WARN,
-        LogLevel::Info => Level::INFO,
-        LogLevel::Debug => Level::DEBUG,
-        LogLevel::Trace => Level::TRACE,
-    };
-    // Reporting a failed write would panic when standard error is a file on a full disk.
-    let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr).log_internal_errors(false);
-    // An error means that the embedding program has installed its own logger.
-    let _ = match config.format {
-        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).try_init(),
-        LogFormat::Json => builder.json().flatten_event(true).try_init(),
-    };
 }

@@ -1,57 +1,97 @@
 //! Bearer tokens and their scopes.
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use axum::extract::Request;
-use axum::http::{Method, header};
-use nuhaven_client::types::Scope;
+use axum::http::{HeaderMap, Method, header};
+use axum::{Extension, Json};
+use nuhaven_client::types::{Scope, TokenScopes};
+use nuhaven_proto::types::KeyHash;
 
+use super::request::NoQuery;
 use super::{ApiError, ApiResult};
 use crate::config::TokenConfig;
 use crate::files::read_token;
-use crate::server::Authenticated;
+use crate::server::Connection;
 
-/// Tokens are held as `blake3::Hash`, whose equality takes constant time.
-pub struct Tokens(Vec<(blake3::Hash, Vec<Scope>)>);
+/// The origin of a request. Every request under `/v1` carries it as an extension.
+#[derive(Clone)]
+pub struct Caller {
+    pub token: Arc<Token>,
+    pub connection: Arc<Connection>,
+}
 
-impl Tokens {
-    pub fn load(configs: &[TokenConfig]) -> Result<Self> {
-        let mut tokens = Self(Vec::new());
-        for TokenConfig { file, scopes } in configs {
-            let token = read_token(file)?;
-            ensure!(tokens.find_scopes(&token).is_none(), "token file {file:?} repeats an earlier token");
-            tokens.0.push((blake3::hash(token.as_bytes()), scopes.clone()));
-        }
-        Ok(tokens)
+pub struct Token {
+    /// Index in `api.tokens`.
+    pub index: usize,
+    /// The equality of `blake3::Hash` takes constant time.
+    secret_hash: blake3::Hash,
+    name: String,
+    scopes: Vec<Scope>,
+}
+
+impl Token {
+    pub fn has_scope(&self, scope: Scope) -> bool {
+        self.scopes.contains(&scope)
     }
 
-    pub fn authorize(&self, request: &Request) -> ApiResult<()> {
-        let (scope, scope_name) = match (request.method(), request.uri().path()) {
-            (_, path) if !path.starts_with("/v1") => return Ok(()),
-            (&Method::POST, "/v1/messages") => (Scope::Publish, "publish"),
+    pub fn check_scope(&self, method: &Method, path: &str) -> ApiResult<()> {
+        let (scope, scope_name) = match (method, path) {
+            (_, "/v1/token") => return Ok(()),
+            // A publisher may follow its update.
+            (&Method::GET, _) if path.starts_with("/v1/outbox/") && !self.has_scope(Scope::Read) => {
+                (Scope::Publish, "publish")
+            }
+            (&Method::POST, "/v1/messages") | (&Method::DELETE, _) => (Scope::Publish, "publish"),
             (&Method::PUT, "/v1/roster") => (Scope::Admin, "admin"),
             _ => (Scope::Read, "read"),
         };
-        let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let (_, token) = value
-            .and_then(|value| value.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| ApiError::new(401, "missing_token", "send the header `Authorization: Bearer TOKEN`"))?;
-        let scopes = self.find_scopes(token.trim()).ok_or_else(|| {
-            ApiError::new(401, "invalid_token", "the token is not valid at this node; use one of its token files")
-        })?;
-        if let Some(Authenticated(flag)) = request.extensions().get() {
-            flag.store(true, Ordering::Relaxed);
-        }
-        if !scopes.contains(&scope) {
+        if !self.has_scope(scope) {
             return Err(ApiError::new(403, "wrong_scope", format!("the token lacks the scope `{scope_name}`")));
         }
         Ok(())
     }
 
-    fn find_scopes(&self, token: &str) -> Option<&[Scope]> {
-        let hash = blake3::hash(token.as_bytes());
-        self.0.iter().find(|(known, _)| *known == hash).map(|(_, scopes)| scopes.as_slice())
+    /// The result is public, and must survive a new secret, so it depends on the token's name and not on its secret.
+    pub fn hash_idempotency_key(&self, key: &[u8]) -> KeyHash {
+        // A header value contains no NUL, so this equals neither a bare key nor the key of another token.
+        KeyHash::from_key(&[key, b"\0", self.name.as_bytes()].concat())
     }
+}
+
+pub struct Tokens(Vec<Arc<Token>>);
+
+impl Tokens {
+    pub fn load(configs: &[TokenConfig]) -> Result<Self> {
+        let mut tokens = Self(Vec::new());
+        for (index, config @ TokenConfig { file, scopes, .. }) in configs.iter().enumerate() {
+            let (secret, name) = (read_token(file)?, config.get_name());
+            ensure!(tokens.find_token(&secret).is_none(), "token file {file:?} repeats an earlier token");
+            let secret_hash = blake3::hash(secret.as_bytes());
+            tokens.0.push(Arc::new(Token { index, secret_hash, name, scopes: scopes.clone() }));
+        }
+        Ok(tokens)
+    }
+
+    pub fn authenticate(&self, headers: &HeaderMap) -> ApiResult<Arc<Token>> {
+        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let (_, secret) = value
+            .and_then(|value| value.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .ok_or_else(|| ApiError::new(401, "missing_token", "send the header `Authorization: Bearer TOKEN`"))?;
+        self.find_token(secret.trim()).ok_or_else(|| {
+            ApiError::new(401, "invalid_token", "the token is not valid at this node; use one of its token files")
+        })
+    }
+
+    fn find_token(&self, secret: &str) -> Option<Arc<Token>> {
+        let hash = blake3::hash(secret.as_bytes());
+        self.0.iter().find(|token| token.secret_hash == hash).cloned()
+    }
+}
+
+/// Get the scopes of the request's token
+#[utoipa::path(get, path = "/v1/token", responses((status = 200, body = TokenScopes, description = "The scopes")))]
+pub async fn get_token(Extension(caller): Extension<Caller>, _: NoQuery) -> Json<TokenScopes> {
+    Json(TokenScopes { scopes: caller.token.scopes.clone() })
 }

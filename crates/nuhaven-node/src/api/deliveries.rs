@@ -1,31 +1,38 @@
-//! Where a delivery stream starts: after a cursor, near the end, or after a portable checkpoint.
+//! Where a delivery stream starts and ends: at a cursor, near the end, or after a portable checkpoint.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::HeaderMap;
+use axum::{Extension, Json};
 use nuhaven_client::types::{Checkpoint, Delivery, LogEnd};
-use nuhaven_proto::types::{MemberId, Seq, Slot};
-use nuhaven_store::{Cursor, ReadError, ReadOptions, Reader};
+use nuhaven_proto::types::Slot;
+use nuhaven_store::{Cursor, Direction, Filter, ReadError, ReadOptions, Reader};
 
-use super::request::{Query, create_parameter_error, read_body};
-use super::{Api, ApiError, ApiResult, run_blocking};
-use crate::stream::{DeliveryStream, Format, SlotRange, StreamOptions};
+use super::body::BodyLimit;
+use super::messages::{Found, find_message};
+use super::request::{PathId, Query, create_parameter_error};
+use super::stream_parameters::{FilterParameters, FormatParameters};
+use super::{Api, ApiError, ApiResult, Caller, run_blocking};
+use crate::stream::alias::find_original;
+use crate::stream::{DeliveryStream, SlotRange, StreamOptions};
 
 /// About 180,000 incarnations.
-const MAX_CHECKPOINT_SIZE: usize = 8 << 20;
+const CHECKPOINT_LIMIT: BodyLimit = BodyLimit { name: "checkpoint", max_size: 8 << 20 };
 
 /// Read the delivery log
 ///
-/// Each line is a `Delivery`, or an object with the single key `gap`, `heartbeat` or `error`.
+/// Each line is a `Delivery`, or an object with the single key `gap`, `alias`, `heartbeat` or `error`.
 #[utoipa::path(get, path = "/v1/deliveries",
     params(
         ("after" = Option<String>, Query, description = "Start after this cursor; default: the oldest record"),
-        ("last" = Option<u64>, Query, description = "Start this many records before the end"),
+        ("last" = Option<u64>, Query, description = "Start this many matching records before the end"),
+        ("before" = Option<String>, Query, description = "End before the record with this cursor, or at `end`; without `after`, `limit` counts back from there"),
         ("Last-Event-ID" = Option<String>, Header, description = "A cursor that overrides `after` and `last`"),
-        StreamParameters,
+        ("follow" = Option<bool>, Query, description = "Wait for new records, with heartbeats; default false"),
+        FormatParameters,
+        FilterParameters,
     ),
     responses(
         (status = 200, description = "Records in delivery order", content((Delivery = "application/x-ndjson"), ("text/event-stream"))),
@@ -36,29 +43,95 @@ const MAX_CHECKPOINT_SIZE: usize = 8 << 20;
 )]
 pub async fn list_deliveries(
     State(api): State<Arc<Api>>,
+    Extension(caller): Extension<Caller>,
     mut query: Query,
     headers: HeaderMap,
 ) -> ApiResult<DeliveryStream> {
     let after = query.take_one::<String>("after")?;
+    let before = query.take_one::<String>("before")?;
     let last = query.take_one::<u64>("last")?;
-    let options = StreamParameters::take_from(&mut query)?.into_options(&headers);
+    let options = take_stream_options(&api, &mut query, &headers)?;
     query.reject_unknown()?;
-    if after.is_some() && last.is_some() {
-        return Err(create_parameter_error("parameters after and last are mutually exclusive"));
+    if after.is_some() && last.is_some() && before.is_none() {
+        return Err(create_parameter_error("parameters after and last are mutually exclusive, unless before is set"));
     }
-    let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into());
-    let start = match last_event_id.or(after) {
-        Some(text) => api.reader.parse_cursor(&text)?,
-        None => get_cursor_before_end(&api.reader, last.unwrap_or(u64::MAX)),
+    if before.is_some() && options.follow {
+        return Err(create_parameter_error("parameters before and follow=true are mutually exclusive"));
+    }
+    let page_size = (before.is_some() && after.is_none() && options.limit < u64::MAX).then_some(options.limit);
+    let last = last.or(page_size).filter(|_| get_last_event_id(&headers).is_none());
+    let reader = &api.reader;
+    let mut start = parse_start(reader, &headers, after)?;
+    let end = match before.as_deref() {
+        None | Some("end") => reader.get_end_cursor(),
+        Some(text) => reader.get_cursor(reader.parse_cursor(text)?.position().saturating_sub(1)),
     };
-    DeliveryStream::new(api, options, start)
+    if let Some(record_count) = last {
+        let position = if options.filter.is_none() && (before.is_none() || options.format.with_aliases) {
+            end.position().saturating_sub(record_count)
+        } else {
+            find_page_start(reader, start..end, record_count, &options).await?
+        };
+        if position > start.position() {
+            start = reader.get_cursor(position);
+        }
+    }
+    DeliveryStream::new(api, caller, options, start..end)
+}
+
+/// Read the deliveries that cite a message
+#[utoipa::path(get, path = "/v1/messages/{id}/replies",
+    params(
+        ("id" = String, Path),
+        ("after" = Option<String>, Query, description = "Start after this cursor"),
+        FormatParameters,
+    ),
+    responses(
+        (status = 200, description = "Records in delivery order", content((Delivery = "application/x-ndjson"), ("text/event-stream"))),
+        (status = 404, description = "Neither the message nor a reply is retained"),
+        (status = 429, description = "Too many open streams"),
+        (status = 503, description = "The message is not held while recovering"),
+    ),
+)]
+pub async fn list_replies(
+    State(api): State<Arc<Api>>,
+    Extension(caller): Extension<Caller>,
+    PathId(id): PathId,
+    mut query: Query,
+    headers: HeaderMap,
+) -> ApiResult<DeliveryStream> {
+    let after = query.take_one("after")?;
+    let mut options = FormatParameters::take_from(&mut query)?.into_options(&headers);
+    query.reject_unknown()?;
+    let (mut start, end) = (parse_start(&api.reader, &headers, after)?, api.reader.get_end_cursor());
+    let select_replies = |cited_ids| Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
+    options.filter = select_replies(vec![id]);
+    match find_message(&api, id, false).await {
+        Ok(Found::Delivered(_, delivery)) => {
+            let reader = api.reader.clone();
+            let copy_ids = run_blocking(move || reader.list_copy_ids(delivery.header.id())).await?;
+            if !copy_ids.is_empty() {
+                options.filter = select_replies(copy_ids);
+            }
+        }
+        Ok(Found::Pending(..) | Found::Queued(_)) => start = end,
+        // The replies to a pruned message may be retained.
+        Err(error) => {
+            if find_page_start(&api.reader, start..end, 1, &options).await? == end.position() {
+                return Err(error);
+            }
+        }
+    }
+    DeliveryStream::new(api, caller, options, start..end)
 }
 
 /// Read the deliveries that a checkpoint lacks
 #[utoipa::path(post, path = "/v1/deliveries",
     params(
         ("accept_gap" = Option<bool>, Query, description = "Report pruned records as gap lines instead of 410"),
-        StreamParameters,
+        ("follow" = Option<bool>, Query, description = "Wait for new records, with heartbeats; default false"),
+        FormatParameters,
+        FilterParameters,
     ),
     request_body = Checkpoint,
     responses(
@@ -71,17 +144,22 @@ pub async fn list_deliveries(
 )]
 pub async fn resume_deliveries(
     State(api): State<Arc<Api>>,
+    Extension(caller): Extension<Caller>,
     mut query: Query,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<DeliveryStream> {
     let accept_gap = query.take_one("accept_gap")?.unwrap_or(false);
-    let options = StreamParameters::take_from(&mut query)?.into_options(&headers);
+    let options = take_stream_options(&api, &mut query, &headers)?;
     query.reject_unknown()?;
-    let _permit = api.large_body_permits.acquire().await;
-    let body = read_body(body, "checkpoint", MAX_CHECKPOINT_SIZE).await?;
-    let shared_api = api.clone();
-    run_blocking(move || resume_stream(shared_api, options, &body, accept_gap)).await
+    let lease = api.memory.reserve_bytes(&caller, CHECKPOINT_LIMIT.estimate_size(&headers, &body))?;
+    let body = CHECKPOINT_LIMIT.read_body(&headers, body).await?;
+    run_blocking(move || {
+        let checkpoint = parse_checkpoint(&api, &body)?;
+        drop((body, lease));
+        DeliveryStream::resume(api, caller, options, &checkpoint, accept_gap)
+    })
+    .await
 }
 
 /// Get the checkpoint of a position in the log
@@ -92,55 +170,64 @@ pub async fn resume_deliveries(
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Json<LogEnd>> {
     let record_count = query.take_one("last")?.unwrap_or(0);
     query.reject_unknown()?;
-    run_blocking(move || {
-        let (cursor, slots) = compute_frontier(&api.reader, record_count)?;
-        let mut checkpoint = Checkpoint::default();
-        checkpoint.federation = Some(const_hex::encode(api.handle.get_roster().federation.0));
-        slots.iter().for_each(|slot| checkpoint.advance(slot.sender.0, slot.seq.0));
-        Ok(Json(LogEnd { cursor: cursor.to_string(), checkpoint }))
+    let (cursor, slots) = compute_frontier(&api.reader, record_count).await?;
+    let mut checkpoint = Checkpoint::default();
+    checkpoint.federation = Some(const_hex::encode(api.handle.get_roster().federation.0));
+    slots.iter().for_each(|slot| checkpoint.advance(slot.sender.0, slot.seq.0));
+    Ok(Json(LogEnd { cursor: cursor.to_string(), checkpoint }))
+}
+
+fn take_stream_options(api: &Api, query: &mut Query, headers: &HeaderMap) -> ApiResult<StreamOptions> {
+    Ok(StreamOptions {
+        follow: query.take_one("follow")?.unwrap_or(false),
+        filter: FilterParameters::take_from(query)?.into_filter(&api.handle.get_roster())?,
+        ..FormatParameters::take_from(query)?.into_options(headers)
     })
-    .await
 }
 
-#[derive(utoipa::IntoParams)]
-#[into_params(parameter_in = Query)]
-struct StreamParameters {
-    /// End after this many deliveries and gaps
-    limit: Option<u64>,
-    /// Wait for new records, with heartbeats; default false
-    follow: Option<bool>,
-    /// Include payloads; default true
-    payload: Option<bool>,
-    /// Include signed headers; default false
-    header: Option<bool>,
+/// An SSE client that has received no id may send an empty header.
+fn get_last_event_id(headers: &HeaderMap) -> Option<String> {
+    let value = headers.get("last-event-id").filter(|value| !value.is_empty())?;
+    Some(String::from_utf8_lossy(value.as_bytes()).into())
 }
 
-impl StreamParameters {
-    fn take_from(query: &mut Query) -> ApiResult<Self> {
-        Ok(Self {
-            limit: query.take_one("limit")?,
-            follow: query.take_one("follow")?,
-            payload: query.take_one("payload")?,
-            header: query.take_one("header")?,
-        })
+fn parse_start(reader: &Reader, headers: &HeaderMap, after: Option<String>) -> Result<Cursor, ReadError> {
+    get_last_event_id(headers)
+        .or(after)
+        .map_or_else(|| Ok(reader.get_oldest_cursor()), |text| reader.parse_cursor(&text))
+}
+
+/// Returns the position before the last `record_count` records that a stream of `range` would send, or before all of
+/// them if there are fewer. That is the end of `range` if there are none.
+async fn find_page_start(
+    reader: &Reader,
+    mut range: Range<Cursor>,
+    mut record_count: u64,
+    options: &StreamOptions,
+) -> Result<u64, ReadError> {
+    let (filter, with_aliases) = (options.filter.clone().unwrap_or_default(), options.format.with_aliases);
+    let mut start_position = range.end.position();
+    while record_count > 0 && range.start.position() < range.end.position() {
+        let (reader, filter) = (reader.clone(), filter.clone());
+        let search_page = move || {
+            let defaults = ReadOptions::default();
+            let max_count = record_count.min(defaults.max_count as u64) as usize;
+            let read_options = ReadOptions { max_count, with_payload: false, ..defaults };
+            let page = reader.search_entries(range.clone(), &filter, Direction::Backward, read_options)?;
+            for entry in &page.entries {
+                if with_aliases || find_original(&reader, &entry.body)?.is_none() {
+                    (start_position, record_count) = (entry.cursor.position() - 1, record_count - 1);
+                }
+            }
+            range.end = if page.is_complete { range.start } else { page.next };
+            Ok::<_, ReadError>((range, start_position, record_count))
+        };
+        (range, start_position, record_count) = run_blocking(search_page).await?;
     }
-
-    fn into_options(self, headers: &HeaderMap) -> StreamOptions {
-        let mut accepted = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
-        let is_sse = accepted.any(|value| value.to_ascii_lowercase().contains("text/event-stream"));
-        StreamOptions {
-            format: Format {
-                is_sse,
-                with_payload: self.payload.unwrap_or(true),
-                with_header: self.header.unwrap_or(false),
-            },
-            limit: self.limit.unwrap_or(u64::MAX),
-            follow: self.follow.unwrap_or(false),
-        }
-    }
+    Ok(start_position)
 }
 
-fn resume_stream(api: Arc<Api>, options: StreamOptions, body: &[u8], accept_gap: bool) -> ApiResult<DeliveryStream> {
+fn parse_checkpoint(api: &Api, body: &[u8]) -> ApiResult<Checkpoint> {
     let checkpoint: Checkpoint = serde_json::from_slice(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body))
         .map_err(|error| ApiError::new(400, "invalid_body", format!("the checkpoint is invalid: {error}")))?;
     let federation = const_hex::encode(api.handle.get_roster().federation.0);
@@ -148,18 +235,12 @@ fn resume_stream(api: Arc<Api>, options: StreamOptions, body: &[u8], accept_gap:
         let detail = format!("the checkpoint belongs to federation {other:?}, and this node to {federation:?}");
         return Err(ApiError::new(409, "foreign_checkpoint", detail));
     }
-    let slots = checkpoint.entries().map(|seen| Slot { sender: MemberId(seen.sender_id), seq: Seq(seen.seq) });
-    let (start, pruned) = match api.reader.find_resume_cursor(&slots.collect::<Vec<_>>()) {
-        Err(ReadError::Pruned { .. }) if accept_gap => api.reader.get_pruned_frontier(),
-        result => (result?, Vec::new()),
-    };
-    let gaps = pruned.into_iter().map(|last| SlotRange { first_index: 0, last });
-    Ok(DeliveryStream::new(api, options, start)?.with_checkpoint(checkpoint, gaps))
+    Ok(checkpoint)
 }
 
 /// Returns the cursor `record_count` records before the end, and each incarnation's last slot up to that cursor.
-fn compute_frontier(reader: &Reader, record_count: u64) -> Result<(Cursor, Vec<Slot>), ReadError> {
-    let start = get_cursor_before_end(reader, record_count);
+async fn compute_frontier(reader: &Reader, record_count: u64) -> Result<(Cursor, Vec<Slot>), ReadError> {
+    let start = reader.get_cursor(reader.get_end_cursor().position().saturating_sub(record_count));
     let (end, end_slots) = reader.get_end_frontier();
     if start.position() <= reader.get_oldest_cursor().position() {
         return Ok(reader.get_pruned_frontier());
@@ -167,7 +248,8 @@ fn compute_frontier(reader: &Reader, record_count: u64) -> Result<(Cursor, Vec<S
     let mut next_indexes: BTreeMap<_, _> = end_slots.iter().map(|slot| (slot.chain(), slot.index() + 1)).collect();
     let mut cursor = start;
     while cursor.position() < end.position() {
-        for entry in reader.read_entries(cursor, ReadOptions { with_payload: false, ..Default::default() })? {
+        let (reader, options) = (reader.clone(), ReadOptions { with_payload: false, ..Default::default() });
+        for entry in run_blocking(move || reader.read_entries(cursor, options)).await? {
             let range = SlotRange::from(&entry.body);
             next_indexes.entry(range.last.chain()).and_modify(|index| *index = range.first_index.min(*index));
             cursor = entry.cursor;
@@ -175,9 +257,4 @@ fn compute_frontier(reader: &Reader, record_count: u64) -> Result<(Cursor, Vec<S
     }
     let slots = next_indexes.into_iter().filter_map(|(chain, index)| Some(chain.with_index(index.checked_sub(1)?)));
     Ok((start, slots.collect()))
-}
-
-/// Returns the oldest cursor if fewer than `record_count` records are retained.
-fn get_cursor_before_end(reader: &Reader, record_count: u64) -> Cursor {
-    reader.get_cursor(reader.get_end_cursor().position().saturating_sub(record_count))
 }

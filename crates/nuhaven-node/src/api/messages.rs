@@ -1,92 +1,36 @@
-//! Publishing and reading single messages.
+//! Reading single messages.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use axum::Json;
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::extract::State;
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use nuhaven_client::get_content_type;
 use nuhaven_client::types::{self, MessageState, NodeState, Receipt};
-use nuhaven_proto::engine::{PublishError, PublishState};
-use nuhaven_proto::message::{Content, MAX_PAYLOAD_SIZE};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::engine::PublishState;
+use nuhaven_proto::types::{MessageId, MessageRef};
 use nuhaven_store::{Cursor, Delivery};
 
-use super::request::{NoQuery, PathId, Query, create_parameter_error, parse_id, read_body};
-use super::{Api, ApiError, ApiResult, run_blocking};
-use crate::driver::PublishOutcome;
-use crate::stream::encode::{get_content_type, get_member_name, write_delivery};
+use super::outbox::{create_receipt, describe_queued};
+use super::publish::respond_with_receipt;
+use super::request::{NoQuery, PathId, Query};
+use super::{Api, ApiError, ApiResult, check_storage, run_blocking};
+use crate::outbox::{Accepted, QueuedUpdate, parse_outbox_id};
+use crate::stream::encode::DeliveryWriter;
 
-const DEFAULT_TIMEOUT_MS: u64 = 10_000;
-const MAX_TIMEOUT_MS: u64 = 3_600_000;
-const MAX_IDEMPOTENCY_KEY_SIZE: usize = 1024;
-/// The slot of a link that the log does not hold. The engine refuses it, unless the request repeats an earlier one.
-const UNKNOWN_SLOT: Slot = Slot { sender: MemberId(u16::MAX), seq: Seq(0) };
-
-/// Publish a message
-#[utoipa::path(post, path = "/v1/messages",
-    params(
-        ("link" = Option<Vec<String>>, Query, description = "Id of a delivered message to cite, at most 64 times"),
-        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for `saved`; default 10000"),
-        ("Idempotency-Key" = Option<String>, Header, description = "A retry with this key returns the same message"),
-    ),
-    request_body(description = "The payload, 0 to 65,536 bytes", content(("*/*"))),
-    responses(
-        (status = 201, body = Receipt, description = "Delivered at this node and on its disk"),
-        (status = 202, body = Receipt, description = "Signed and on disk; sent when the network allows"),
-        (status = 413, description = "The payload is too large"),
-        (status = 422, description = "Unknown link, too many links, or a key reused with other content"),
-        (status = 429, description = "The quota is exhausted or the outbox is full"),
-        (status = 500, description = "The outcome is unknown; retry with the same key"),
-        (status = 503, description = "Recovering, or storage has failed"),
-    ),
-)]
-pub async fn publish_message(State(api): State<Arc<Api>>, mut query: Query, request: Request) -> ApiResult<Response> {
-    let links = query.take_all("link");
-    let timeout_ms = query.take_one("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
-    query.reject_unknown()?;
-    if timeout_ms > MAX_TIMEOUT_MS {
-        return Err(create_parameter_error(format!("timeout_ms {timeout_ms} exceeds the limit {MAX_TIMEOUT_MS}")));
-    }
-    let links = links.iter().map(|text| parse_id("link", text).map(|id| MessageRef { slot: UNKNOWN_SLOT, id }));
-    let content_type = request.headers().get(header::CONTENT_TYPE).map(|value| value.as_bytes());
-    let mut content = Content {
-        links: links.collect::<ApiResult<_>>()?,
-        content_type: String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned(),
-        key_hash: hash_idempotency_key(request.headers())?,
-        payload: read_body(request.into_body(), "payload", MAX_PAYLOAD_SIZE).await?,
-    };
-    content.check_limits()?;
-    let was_recovering = api.handle.get_heartbeat().state == NodeState::Recovering;
-    for link in &mut content.links {
-        *link = api.reader.find_by_id(link.id)?.unwrap_or(*link);
-    }
-    let (start, timeout) = (Instant::now(), Duration::from_millis(timeout_ms));
-    let outcome = api.handle.call_deferred(move |event_loop, reply| event_loop.publish(content, timeout, reply)).await;
-    match outcome.unwrap_or(PublishOutcome::Unknown) {
-        PublishOutcome::Accepted(reference, state) => {
-            api.metrics.record_publish(start.elapsed());
-            Ok(create_receipt(&api, reference, state))
-        }
-        // Recovery may have delivered the link, and ended, after the lookup.
-        PublishOutcome::Refused(PublishError::UnknownLink(_)) if was_recovering => Err(PublishError::Recovering.into()),
-        PublishOutcome::Refused(error) => Err(error.into()),
-        PublishOutcome::StorageFailed => {
-            Err(ApiError::from_storage_error(api.handle.get_storage_error().unwrap_or_default()))
-        }
-        PublishOutcome::Unknown => Err(ApiError::new(
-            500,
-            "outcome_unknown",
-            "storage failed while the message was being written, so it may be sent after a restart; retry with the \
-             same Idempotency-Key",
-        )),
-    }
+pub enum Found {
+    Delivered(Cursor, Delivery),
+    Pending(MessageRef),
+    Queued(Arc<QueuedUpdate>),
 }
 
 /// Get one delivery record
 #[utoipa::path(get, path = "/v1/messages/{id}",
-    params(("id" = String, Path), ("payload" = Option<bool>, Query, description = "Default true")),
+    params(
+        ("id" = String, Path),
+        ("payload" = Option<bool>, Query, description = "Default true"),
+        ("header" = Option<bool>, Query, description = "Include the signed header; default false"),
+    ),
     responses(
         (status = 200, body = types::Delivery, description = "The message is delivered"),
         (status = 202, body = Receipt, description = "This node's own pending message"),
@@ -96,10 +40,11 @@ pub async fn publish_message(State(api): State<Arc<Api>>, mut query: Query, requ
 )]
 pub async fn get_message(State(api): State<Arc<Api>>, PathId(id): PathId, mut query: Query) -> ApiResult<Response> {
     let with_payload = query.take_one("payload")?.unwrap_or(true);
+    let with_header = query.take_one("header")?.unwrap_or(false);
     query.reject_unknown()?;
     respond_with_delivery(&api, id, with_payload, |cursor, delivery| {
         let mut body = Vec::new();
-        write_delivery(&mut body, cursor, &delivery, &api.handle.get_roster(), true);
+        DeliveryWriter::default().write_delivery(&mut body, cursor, &delivery, &api.handle.get_roster(), with_header);
         ([(header::CONTENT_TYPE, "application/json")], body).into_response()
     })
     .await
@@ -134,45 +79,51 @@ async fn respond_with_delivery(
     with_payload: bool,
     create_response: impl FnOnce(Cursor, Delivery) -> Response,
 ) -> ApiResult<Response> {
-    let read_delivery = || {
+    Ok(match find_message(api, id, with_payload).await? {
+        Found::Delivered(cursor, delivery) => create_response(cursor, delivery),
+        Found::Pending(reference) => {
+            let accepted =
+                Accepted { key_hash: Default::default(), reference: Some(reference), state: MessageState::Pending };
+            respond_with_receipt(Receipt { outbox_id: String::new(), ..create_receipt(api, accepted, None) })
+        }
+        Found::Queued(update) => respond_with_receipt(describe_queued(api, &update).receipt),
+    })
+}
+
+/// Finds a message by its id, or an update of this node by any id that it has had.
+///
+/// An update moves from the queue to the engine and then to the log, so a search in that order cannot miss it.
+pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiResult<Found> {
+    let read_delivery = |id| {
         let reader = api.reader.clone();
         run_blocking(move || reader.read_by_id(id, with_payload))
     };
-    if let Some((cursor, delivery)) = read_delivery().await? {
-        return Ok(create_response(cursor, delivery));
+    if let Some((cursor, delivery)) = read_delivery(id).await? {
+        return Ok(Found::Delivered(cursor, delivery));
     }
-    let (pending, state) =
-        api.handle.call(move |event_loop| (event_loop.engine().find_pending(id), event_loop.get_state())).await?;
-    // The message may have been delivered between the first read and the engine's answer.
-    if let Some((cursor, delivery)) = read_delivery().await? {
-        Ok(create_response(cursor, delivery))
-    } else if let Some((reference, PublishState::Pending)) = pending {
-        Ok(create_receipt(api, reference, MessageState::Pending))
-    } else if let Some(error) = api.handle.get_storage_error() {
-        Err(ApiError::from_storage_error(error))
-    } else if pending.is_some() || state == NodeState::Recovering {
+    let key_hash = parse_outbox_id(id);
+    let queued = key_hash.and_then(|key_hash| api.outbox.find_queued(key_hash));
+    let is_queued = queued.is_some();
+    let lookup = api.handle.call(move |event_loop| {
+        let engine = event_loop.engine();
+        // An update counts as queued until its message is durable, because a crash would discard that id.
+        let published = key_hash.and_then(|key_hash| engine.find_published(key_hash));
+        let published = published.filter(|published| {
+            !is_queued || published.state != PublishState::Pending || published.batch <= engine.durable_batch()
+        });
+        let id = published.map_or(id, |published| published.reference.id);
+        (id, engine.find_pending(id), event_loop.get_state())
+    });
+    let (id, pending, state) = lookup.await?;
+    match (read_delivery(id).await?, pending, queued) {
+        (Some((cursor, delivery)), ..) => return Ok(Found::Delivered(cursor, delivery)),
+        (_, Some((reference, PublishState::Pending)), _) => return Ok(Found::Pending(reference)),
+        (.., Some(update)) => return Ok(Found::Queued(update)),
+        _ => check_storage(&api.handle)?,
+    }
+    if pending.is_some() || state == NodeState::Recovering {
         Err(ApiError::new(503, "recovering", format!("the node is recovering and does not yet hold message {id}")))
     } else {
         Err(ApiError::new(404, "unknown_message", format!("message {id} is not delivered at this node, or is pruned")))
-    }
-}
-
-fn create_receipt(api: &Api, MessageRef { slot, id }: MessageRef, state: MessageState) -> Response {
-    let sender = get_member_name(&api.handle.get_roster(), slot.sender).into_owned();
-    let status = if state == MessageState::Saved { StatusCode::CREATED } else { StatusCode::ACCEPTED };
-    let receipt =
-        Receipt { id: id.to_string(), outbox_id: id.to_string(), sender, seq: slot.seq.0, state, error: None };
-    (status, [(header::LOCATION, format!("/v1/messages/{id}"))], Json(receipt)).into_response()
-}
-
-fn hash_idempotency_key(headers: &HeaderMap) -> ApiResult<KeyHash> {
-    match headers.get("idempotency-key").map(|value| value.as_bytes()) {
-        None => Ok(KeyHash(rand::random())),
-        Some(key) if (1..=MAX_IDEMPOTENCY_KEY_SIZE).contains(&key.len()) => Ok(KeyHash::from_key(key)),
-        Some(key) => Err(ApiError::new(
-            400,
-            "invalid_header",
-            format!("Idempotency-Key of {} bytes is outside the range 1 to {MAX_IDEMPOTENCY_KEY_SIZE}", key.len()),
-        )),
     }
 }

@@ -1,46 +1,70 @@
 //! The HTTP API: routes, and the state that their handlers share.
 
 mod auth;
+mod body;
 mod deliveries;
 mod messages;
 mod openapi;
+mod outbox;
+mod pool;
 mod problem;
+mod publish;
 mod request;
 mod roster;
 mod status;
+mod stream_parameters;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-pub use auth::Tokens;
+pub use auth::{Caller, Tokens};
 use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use bytes::Bytes;
+use nuhaven_proto::types::MemberId;
 use nuhaven_store::Reader;
+pub use pool::{Lease, Pool};
+use pool::{MAX_UNLEASED_SIZE, MemoryPool};
 pub use problem::ApiError;
-use tokio::sync::Semaphore;
 
 use crate::driver::Handle;
 use crate::metrics::HttpMetrics;
-use crate::server::{Server, Shutdown};
+use crate::outbox::Outbox;
+use crate::server::{Connection, Server, Shutdown};
 use crate::stream::Streams;
+
+const DURABILITY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub type ApiResult<T> = Result<T, ApiError>;
 
 pub struct Api {
+    pub member_id: MemberId,
     pub handle: Handle,
     pub reader: Reader,
     pub streams: Streams,
     pub shutdown: Shutdown,
     pub metrics: HttpMetrics,
+    pub outbox: Arc<Outbox>,
+    pub memory: MemoryPool,
+    /// Separate from `memory`, so that no reader can delay a revocation.
+    roster_memory: MemoryPool,
     tokens: Tokens,
-    large_body_permits: Semaphore,
 }
 
-pub fn create_router(handle: Handle, reader: Reader, tokens: Tokens, server: &Server) -> Router {
+pub fn create_router(
+    member_id: MemberId,
+    handle: Handle,
+    reader: Reader,
+    outbox: Arc<Outbox>,
+    tokens: Tokens,
+    server: &Server,
+) -> Router {
     let api = Arc::new(Api {
+        member_id,
         handle,
         reader,
         // The remaining connections stay available to publishers and health checks.
@@ -48,12 +72,18 @@ pub fn create_router(handle: Handle, reader: Reader, tokens: Tokens, server: &Se
         shutdown: server.watch_shutdown(),
         metrics: HttpMetrics::new(),
         tokens,
-        large_body_permits: Semaphore::new(request::MAX_LARGE_BODIES),
+        outbox,
+        memory: MemoryPool::new(),
+        roster_memory: MemoryPool::new(),
     });
     Router::new()
-        .route("/v1/messages", post(messages::publish_message))
+        .route("/v1/messages", post(publish::publish_message))
         .route("/v1/messages/{id}", get(messages::get_message))
         .route("/v1/messages/{id}/payload", get(messages::get_payload))
+        .route("/v1/messages/{id}/replies", get(deliveries::list_replies))
+        .route("/v1/outbox", get(outbox::list_outbox))
+        .route("/v1/outbox/{id}", get(outbox::get_outbox_entry).delete(outbox::delete_outbox_entry))
+        .route("/v1/token", get(auth::get_token))
         .route("/v1/deliveries", get(deliveries::list_deliveries).post(deliveries::resume_deliveries))
         .route("/v1/checkpoint", get(deliveries::get_checkpoint))
         .route("/v1/status", get(status::get_status))
@@ -81,14 +111,56 @@ pub async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send
     tokio::task::spawn_blocking(function).await.expect("the blocking task neither panics nor is cancelled")
 }
 
+pub fn check_storage(handle: &Handle) -> ApiResult<()> {
+    handle.get_storage_error().map(ApiError::from_storage_error).map_or(Ok(()), Err)
+}
+
+pub async fn wait_until_durable(handle: &Handle, batch: u64) -> ApiResult<()> {
+    while handle.call(|event_loop| event_loop.engine().durable_batch()).await? < batch {
+        check_storage(handle)?;
+        tokio::time::sleep(DURABILITY_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
 async fn handle_request(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
-    let mut response = match api.tokens.authorize(&request) {
-        Ok(()) => next.run(request).await,
-        Err(error) => error.into_response(),
-    };
+    let mut response = run_authorized(&api, request, next).await.into_response();
     let headers = response.headers_mut();
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     api.metrics.count_response(response.status().as_u16());
     response
+}
+
+async fn run_authorized(api: &Api, mut request: Request, next: Next) -> ApiResult<Response> {
+    if !request.uri().path().starts_with("/v1") {
+        return Ok(next.run(request).await);
+    }
+    let token = api.tokens.authenticate(request.headers())?;
+    let connection: Arc<Connection> = request.extensions_mut().remove().expect("the server adds the connection");
+    connection.record_authenticated_request();
+    token.check_scope(request.method(), request.uri().path())?;
+    let (caller, is_read) = (Caller { token, connection }, request.method() == Method::GET);
+    request.extensions_mut().insert(caller.clone());
+    let response = next.run(request).await;
+    let body_size = response.body().size_hint().exact().unwrap_or(0) as usize;
+    if !is_read || body_size <= MAX_UNLEASED_SIZE {
+        return Ok(response);
+    }
+    // A client that does not read keeps the body in memory.
+    let lease = api.memory.reserve_bytes(&caller, body_size)?;
+    let (parts, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, body_size).await.expect("a body with an exact size is in memory");
+    Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(LeasedBytes { bytes, _lease: lease }))))
+}
+
+struct LeasedBytes {
+    bytes: Bytes,
+    _lease: Option<Lease>,
+}
+
+impl AsRef<[u8]> for LeasedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }

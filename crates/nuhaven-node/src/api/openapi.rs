@@ -4,20 +4,25 @@ use std::sync::LazyLock;
 
 use axum::http::header;
 use axum::response::IntoResponse;
-use nuhaven_client::types::{Gap, Heartbeat, Problem};
+use nuhaven_client::types::{Alias, Gap, Heartbeat, Problem, Progress};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response, path::Operation};
 
-use super::{deliveries, messages, roster, status};
+use super::{auth, deliveries, messages, outbox, publish, roster, status};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Nuhaven", description = "Byzantine-tolerant, causally ordered broadcast."),
     paths(
-        messages::publish_message,
+        publish::publish_message,
         messages::get_message,
         messages::get_payload,
+        deliveries::list_replies,
+        outbox::list_outbox,
+        outbox::get_outbox_entry,
+        outbox::delete_outbox_entry,
+        auth::get_token,
         deliveries::list_deliveries,
         deliveries::resume_deliveries,
         deliveries::get_checkpoint,
@@ -32,7 +37,7 @@ use super::{deliveries, messages, roster, status};
         status::get_metrics,
         get_document,
     ),
-    components(schemas(Gap, Heartbeat, Problem))
+    components(schemas(Alias, Gap, Heartbeat, Problem, Progress))
 )]
 struct Document;
 
@@ -48,7 +53,7 @@ fn create_document() -> String {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     for (path, item) in &mut document.paths.paths {
-        for operation in [&mut item.get, &mut item.post, &mut item.put].into_iter().flatten() {
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
             add_common_parts(operation, path.starts_with("/v1"));
         }
     }

@@ -11,6 +11,7 @@ use nuhaven_proto::message::MessageError;
 use nuhaven_proto::roster::RosterError;
 use nuhaven_store::ReadError;
 
+use super::body::SUPPORTED_ENCODINGS;
 use crate::driver::Stopped;
 
 const DEFAULT_RETRY_AFTER_MS: u64 = 1000;
@@ -34,6 +35,10 @@ impl ApiError {
         Self::new(503, "storage_failed", format!("{error}; fix the storage and restart the node"))
     }
 
+    pub fn is_transient(&self) -> bool {
+        self.0.retry_after_ms.is_some()
+    }
+
     fn with_retry_after(mut self, delay: Duration) -> Self {
         self.0.retry_after_ms = Some((delay.as_millis() as u64).saturating_add(1));
         self
@@ -49,6 +54,9 @@ impl IntoResponse for ApiError {
         }
         if self.0.status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if self.0.status == StatusCode::UNSUPPORTED_MEDIA_TYPE {
+            headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static(SUPPORTED_ENCODINGS));
         }
         (to_status_code(self.0.status), headers, Json(self.0)).into_response()
     }

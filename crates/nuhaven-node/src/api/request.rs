@@ -1,19 +1,12 @@
-//! Strict parsing of query parameters, message ids and bodies.
+//! Strict parsing of query parameters and message ids.
 
-use std::{fmt::Display, str::FromStr, time::Duration};
+use std::{fmt::Display, str::FromStr};
 
-use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use bytes::Bytes;
-use http_body_util::BodyExt;
 use nuhaven_proto::types::MessageId;
 
 use super::{ApiError, ApiResult};
-
-/// Checkpoints and rosters that are read or parsed at one time.
-pub const MAX_LARGE_BODIES: usize = 16;
-const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The query parameters that a handler has not yet taken.
 pub struct Query {
@@ -83,28 +76,4 @@ pub fn parse_id(name: &str, text: &str) -> ApiResult<MessageId> {
 
 pub fn create_parameter_error(detail: impl ToString) -> ApiError {
     ApiError::new(400, "invalid_parameter", detail)
-}
-
-/// Reads a body of at most `max_size` bytes. `name` is the body's name in errors.
-pub async fn read_body(mut body: Body, name: &str, max_size: usize) -> ApiResult<Bytes> {
-    let check_size = |size: u64, qualifier: &str| {
-        if size <= max_size as u64 {
-            return Ok(size as usize);
-        }
-        let detail = format!("{name}_size {size}{qualifier} exceeds max_{name}_size {max_size}");
-        Err(ApiError::new(413, "payload_too_large", detail))
-    };
-    let mut buffer = Vec::with_capacity(check_size(body.size_hint().lower(), "")?);
-    let read_frames = async {
-        while let Some(frame) = body.frame().await {
-            let data =
-                frame.map_err(|error| ApiError::new(400, "invalid_body", error))?.into_data().unwrap_or_default();
-            check_size((buffer.len() + data.len()) as u64, " or more")?;
-            buffer.extend_from_slice(&data);
-        }
-        Ok(buffer.into())
-    };
-    tokio::time::timeout(BODY_TIMEOUT, read_frames).await.map_err(|_| {
-        ApiError::new(408, "body_timeout", format!("the {name} did not arrive within {} s", BODY_TIMEOUT.as_secs()))
-    })?
 }

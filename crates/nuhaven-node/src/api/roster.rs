@@ -1,18 +1,20 @@
 //! Reading and applying the roster.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use nuhaven_client::types;
 use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, SignedRoster};
 
-use super::request::{NoQuery, Query, read_body};
-use super::{Api, ApiError, ApiResult, run_blocking};
+use super::body::BodyLimit;
+use super::request::{NoQuery, Query};
+use super::{Api, ApiError, ApiResult, Caller, check_storage, run_blocking, wait_until_durable};
 
-const DURABILITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const ROSTER_LIMIT: BodyLimit = BodyLimit { name: "roster", max_size: MAX_ROSTER_SIZE };
 
 /// Get the current roster
 #[utoipa::path(get, path = "/v1/roster", responses((status = 200, body = types::Roster, description = "The roster")))]
@@ -51,22 +53,24 @@ pub async fn get_roster_file(State(api): State<Arc<Api>>, mut query: Query) -> A
         (status = 503, description = "Storage has failed"),
     ),
 )]
-pub async fn apply_roster(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> ApiResult<Json<types::Roster>> {
-    let check_storage = || api.handle.get_storage_error().map(ApiError::from_storage_error).map_or(Ok(()), Err);
-    let _permit = api.large_body_permits.acquire().await;
-    let bytes = read_body(body, "roster", MAX_ROSTER_SIZE).await?;
+pub async fn apply_roster(
+    State(api): State<Arc<Api>>,
+    Extension(caller): Extension<Caller>,
+    _: NoQuery,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<types::Roster>> {
+    let _lease = api.roster_memory.reserve_bytes(&caller, ROSTER_LIMIT.estimate_size(&headers, &body))?;
+    let _protection = caller.connection.protect();
+    let bytes = ROSTER_LIMIT.read_body(&headers, body).await?;
     let signed = run_blocking(|| SignedRoster::decode(bytes)).await?;
     let roster = signed.roster().clone();
-    check_storage()?;
+    check_storage(&api.handle)?;
     let application = api.handle.call(|event_loop| {
         let now = event_loop.now();
         event_loop.engine().apply_roster(now, signed)
     });
-    let batch = application.await??;
-    while api.handle.call(|event_loop| event_loop.engine().durable_batch()).await? < batch {
-        check_storage()?;
-        tokio::time::sleep(DURABILITY_POLL_INTERVAL).await;
-    }
+    wait_until_durable(&api.handle, application.await??).await?;
     Ok(Json(describe_roster(&roster)))
 }
 

@@ -4,16 +4,18 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use nuhaven_client::types::{self, StreamLine};
+use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::types::Slot;
-use nuhaven_store::{Cursor, EntryBody, ReadError, ReadOptions, Reader};
+use nuhaven_proto::types::{MessageId, Slot};
+use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader};
 
-use super::encode::{JsonWriter, get_member_name, write_delivery};
+use super::alias::find_original;
+use super::encode::{DeliveryWriter, JsonWriter, encode_canonical_header, get_member_name};
 
 const MAX_CHUNK_RECORDS: u64 = 512;
 /// The message bytes that open streams divide among their chunks, within [`CHUNK_MESSAGE_BYTES`] for each.
 const TOTAL_CHUNK_MESSAGE_BYTES: usize = 16 << 20;
-const CHUNK_MESSAGE_BYTES: Range<usize> = 64 << 10..512 << 10;
+const CHUNK_MESSAGE_BYTES: Range<usize> = 8 << 10..512 << 10;
 /// About half a second of peak traffic with payloads.
 const MAX_CACHE_BYTES: usize = 8 << 20;
 const MAX_CACHE_CHUNKS: usize = 128;
@@ -27,17 +29,18 @@ pub struct Format {
     pub is_sse: bool,
     pub with_payload: bool,
     pub with_header: bool,
+    pub with_aliases: bool,
 }
 
 impl Format {
-    /// Encodes a heartbeat or an error.
-    pub fn encode_line(self, line: &StreamLine) -> Bytes {
+    /// Encodes a heartbeat or an error. An SSE client resumes from the id of its last event, so these carry `cursor` too.
+    pub fn encode_line(self, cursor: Cursor, line: &StreamLine) -> Bytes {
         let mut output = Vec::new();
         // Gaps and errors have the default event type, so that a client with only `onmessage` cannot miss them.
         if self.is_sse && matches!(line, StreamLine::Heartbeat(_)) {
             output.extend_from_slice(b"event: heartbeat\n");
         }
-        self.write_line(&mut output, None, |output| JsonWriter(output).write_value(line));
+        self.write_line(&mut output, cursor, |output| JsonWriter(output).write_value(line));
         output.into()
     }
 
@@ -55,15 +58,35 @@ impl Format {
             first_seq: last.seq.with_index(first_index).0,
             last_seq: last.seq.0,
         });
-        self.write_line(output, Some(cursor), |output| JsonWriter(output).write_value(&line));
+        self.write_line(output, cursor, |output| JsonWriter(output).write_value(&line));
     }
 
-    fn write_line(self, output: &mut Vec<u8>, cursor: Option<Cursor>, write_json: impl FnOnce(&mut Vec<u8>)) {
+    pub fn write_alias(
+        self,
+        output: &mut Vec<u8>,
+        cursor: Cursor,
+        header: &Header,
+        original: MessageId,
+        roster: &Roster,
+    ) {
+        let (slot, signature) = (header.slot(), header.signature());
+        let line = StreamLine::Alias(types::Alias {
+            cursor: cursor.to_string(),
+            id: header.id().to_string(),
+            sender: get_member_name(roster, slot.sender).into_owned(),
+            sender_id: slot.sender.0,
+            seq: slot.seq.0,
+            prev: header.prev().map(|prev| prev.id.to_string()),
+            duplicate_of: original.to_string(),
+            signature: self.with_header.then(|| const_hex::encode(signature)),
+            header: self.with_header.then(|| encode_canonical_header(header)),
+        });
+        self.write_line(output, cursor, |output| JsonWriter(output).write_value(&line));
+    }
+
+    fn write_line(self, output: &mut Vec<u8>, cursor: Cursor, write_json: impl FnOnce(&mut Vec<u8>)) {
         if self.is_sse {
-            if let Some(cursor) = cursor {
-                JsonWriter(output).write_raw("id: ").write_cursor(cursor).write_raw("\n");
-            }
-            output.extend_from_slice(b"data: ");
+            JsonWriter(output).write_raw("id: ").write_cursor(cursor).write_raw("\ndata: ");
         }
         write_json(output);
         output.extend_from_slice(if self.is_sse { b"\n\n" } else { b"\n" });
@@ -77,12 +100,16 @@ pub struct SlotRange {
     pub last: Slot,
 }
 
+impl From<Slot> for SlotRange {
+    fn from(slot: Slot) -> Self {
+        Self { first_index: slot.index(), last: slot }
+    }
+}
+
 impl From<&EntryBody> for SlotRange {
     fn from(body: &EntryBody) -> Self {
         match body {
-            EntryBody::Delivery(delivery) => {
-                Self { first_index: delivery.header.slot().index(), last: delivery.header.slot() }
-            }
+            EntryBody::Delivery(delivery) => delivery.header.slot().into(),
             EntryBody::Gap(gap) => Self { first_index: gap.first_index, last: gap.last },
         }
     }
@@ -91,52 +118,82 @@ impl From<&EntryBody> for SlotRange {
 pub struct Record {
     pub cursor: Cursor,
     pub slots: SlotRange,
+    /// `None` for a gap or an alias.
+    pub message_id: Option<MessageId>,
+    /// In a shared chunk, the entry without its payload, to which each stream applies its own filter.
+    body: Option<Box<EntryBody>>,
     /// The record's location in [`Chunk::bytes`].
     pub byte_range: Range<usize>,
 }
 
-/// Consecutive log records in one format.
+impl Record {
+    pub fn matches(&self, filter: Option<&Filter>) -> bool {
+        filter.zip(self.body.as_deref()).is_none_or(|(filter, body)| filter.matches(body))
+    }
+}
+
+/// What a stream reads next.
+pub struct ChunkRequest {
+    pub format: Format,
+    /// A shared chunk ignores it.
+    pub filter: Option<Arc<Filter>>,
+    pub is_shared: bool,
+    pub range: Range<Cursor>,
+    pub max_count: u64,
+    pub stream_count: usize,
+}
+
+/// The matching records of a part of the log, in one format.
 pub struct Chunk {
     format: Format,
     start_position: u64,
+    pub end: Cursor,
     records: Vec<Record>,
     pub bytes: Bytes,
 }
 
 impl Chunk {
-    pub fn read(
-        reader: &Reader,
-        roster: &Roster,
-        format: Format,
-        after: Cursor,
-        max_count: u64,
-        stream_count: usize,
-    ) -> Result<Self, ReadError> {
-        let max_count = max_count.min(MAX_CHUNK_RECORDS) as usize;
+    pub fn read(reader: &Reader, roster: &Roster, request: ChunkRequest) -> Result<Self, ReadError> {
+        let ChunkRequest { format, filter, is_shared, range, max_count, stream_count } = request;
+        let max_count = max_count.min(range.end.position() - range.start.position()).min(MAX_CHUNK_RECORDS) as usize;
         let max_bytes =
-            (TOTAL_CHUNK_MESSAGE_BYTES / stream_count).clamp(CHUNK_MESSAGE_BYTES.start, CHUNK_MESSAGE_BYTES.end);
+            (TOTAL_CHUNK_MESSAGE_BYTES / stream_count.max(1)).clamp(CHUNK_MESSAGE_BYTES.start, CHUNK_MESSAGE_BYTES.end);
         let options = ReadOptions { max_count, max_bytes, with_payload: format.with_payload };
-        let entries = reader.read_entries(after, options)?;
-        let mut output = Vec::with_capacity(entries.iter().map(|entry| estimate_size(&entry.body)).sum());
-        let records = entries.iter().map(|entry| {
-            let (start, cursor, slots) = (output.len(), entry.cursor, SlotRange::from(&entry.body));
-            match &entry.body {
-                EntryBody::Delivery(delivery) => {
-                    format.write_line(&mut output, Some(cursor), |output| {
-                        write_delivery(output, cursor, delivery, roster, format.with_header)
+        let (end, entries) = if let Some(filter) = filter.filter(|_| !is_shared) {
+            let page = reader.search_entries(range.clone(), &filter, Direction::Forward, options)?;
+            (page.next, page.entries)
+        } else {
+            let entries = reader.read_entries(range.start, options)?;
+            (entries.last().map_or(range.start, |entry| entry.cursor), entries)
+        };
+        let mut output = Vec::with_capacity(entries.iter().map(|entry| estimate_size(&entry.body, format)).sum());
+        let mut records = Vec::with_capacity(entries.len());
+        let mut writer = DeliveryWriter::default();
+        for &Entry { cursor, ref body } in &entries {
+            let (start, slots, mut message_id) = (output.len(), SlotRange::from(body), None);
+            match (body, find_original(reader, body)?) {
+                (EntryBody::Gap(_), _) => format.write_gap(&mut output, cursor, slots, roster),
+                (EntryBody::Delivery(_), Some(_)) if !format.with_aliases => continue,
+                (EntryBody::Delivery(delivery), Some(original)) => {
+                    format.write_alias(&mut output, cursor, &delivery.header, original, roster);
+                }
+                (EntryBody::Delivery(delivery), None) => {
+                    message_id = Some(delivery.header.id());
+                    format.write_line(&mut output, cursor, |output| {
+                        writer.write_delivery(output, cursor, delivery, roster, format.with_header)
                     });
                 }
-                EntryBody::Gap(_) => format.write_gap(&mut output, cursor, slots, roster),
             }
-            Record { cursor, slots, byte_range: start..output.len() }
-        });
-        Ok(Self { format, start_position: after.position(), records: records.collect(), bytes: output.into() })
+            let body = is_shared.then(|| Box::new(detach_body(body)));
+            records.push(Record { cursor, slots, message_id, body, byte_range: start..output.len() });
+        }
+        Ok(Self { format, start_position: range.start.position(), end, records, bytes: output.into() })
     }
 
-    /// Empty if `cursor` is outside this chunk.
-    pub fn get_records_after(&self, cursor: Cursor) -> &[Record] {
-        let index = cursor.position().checked_sub(self.start_position);
-        index.and_then(|index| self.records.get(index as usize..)).unwrap_or_default()
+    pub fn get_records(&self, range: Range<Cursor>) -> &[Record] {
+        let count_before =
+            |cursor: Cursor| self.records.partition_point(|record| record.cursor.position() <= cursor.position());
+        &self.records[count_before(range.start)..count_before(range.end)]
     }
 }
 
@@ -149,7 +206,11 @@ pub struct ChunkCache {
 impl ChunkCache {
     pub fn find(&self, format: Format, after: Cursor) -> Option<Arc<Chunk>> {
         let mut chunks = self.chunks.iter().rev();
-        chunks.find(|chunk| chunk.format == format && !chunk.get_records_after(after).is_empty()).cloned()
+        chunks
+            .find(|chunk| {
+                chunk.format == format && (chunk.start_position..chunk.end.position()).contains(&after.position())
+            })
+            .cloned()
     }
 
     pub fn insert(&mut self, chunk: Arc<Chunk>) {
@@ -161,8 +222,14 @@ impl ChunkCache {
     }
 }
 
-fn estimate_size(body: &EntryBody) -> usize {
+fn detach_body(body: &EntryBody) -> EntryBody {
+    let EntryBody::Delivery(Delivery { header, notes, .. }) = body else { return body.clone() };
+    EntryBody::Delivery(Delivery { header: header.to_detached(), payload: None, notes: notes.clone() })
+}
+
+fn estimate_size(body: &EntryBody, format: Format) -> usize {
     let EntryBody::Delivery(delivery) = body else { return RECORD_SIZE_ESTIMATE };
     let payload_size = delivery.payload.as_ref().map_or(0, |payload| payload.len().div_ceil(3) * 4);
-    RECORD_SIZE_ESTIMATE + delivery.header.links().len() * ENCODED_LINK_SIZE + payload_size
+    let header_size = if format.with_header { 2 * delivery.header.bytes().len() } else { 0 };
+    RECORD_SIZE_ESTIMATE + header_size + delivery.header.links().len() * ENCODED_LINK_SIZE + payload_size
 }

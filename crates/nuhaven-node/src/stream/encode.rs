@@ -6,6 +6,7 @@ use std::{borrow::Cow, io::Write};
 
 use jiff::fmt::temporal::DateTimePrinter;
 pub use nuhaven_client::{convert_timestamp as to_timestamp, get_content_type};
+use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MemberId, MessageId};
 use nuhaven_store::{Cursor, Delivery};
@@ -13,49 +14,68 @@ use serde::Serialize;
 
 const INFALLIBLE: &str = "writing to a Vec cannot fail";
 
-pub fn write_delivery(output: &mut Vec<u8>, cursor: Cursor, delivery: &Delivery, roster: &Roster, with_header: bool) {
-    let Delivery { header, payload, notes } = delivery;
-    let slot = header.slot();
-    let select_links = |is_unverified: bool| {
-        let links = header.links().enumerate();
-        links
-            .filter(move |(index, _)| (notes.unverified_links >> index & 1 == 1) == is_unverified)
-            .map(|(_, link)| link.id)
-    };
-    let mut json = JsonWriter(output);
-    json.write_raw(r#"{"cursor":""#).write_cursor(cursor);
-    json.write_raw(r#"","id":"#).write_hex(&header.id().0);
-    json.write_raw(r#","sender":"#).write_value(&get_member_name(roster, slot.sender));
-    json.write_raw(r#","seq":""#).write_value(&{ slot.seq.0 });
-    json.write_raw(r#"","prev":"#);
-    match header.prev() {
-        Some(prev) => json.write_hex(&prev.id.0),
-        None => json.write_value(&()),
+#[derive(Default)]
+pub struct DeliveryWriter {
+    timestamp: TimeWriter,
+    delivered_at: TimeWriter,
+}
+
+impl DeliveryWriter {
+    pub fn write_delivery(
+        &mut self,
+        output: &mut Vec<u8>,
+        cursor: Cursor,
+        delivery: &Delivery,
+        roster: &Roster,
+        with_header: bool,
+    ) {
+        let Delivery { header, payload, notes } = delivery;
+        let slot = header.slot();
+        let select_links = |is_unverified: bool| {
+            let links = header.links().enumerate();
+            links
+                .filter(move |(index, _)| (notes.unverified_links >> index & 1 == 1) == is_unverified)
+                .map(|(_, link)| link.id)
+        };
+        let mut json = JsonWriter(output);
+        json.write_raw(r#"{"cursor":""#).write_cursor(cursor);
+        json.write_raw(r#"","id":"#).write_hex(&header.id().0);
+        json.write_raw(r#","sender":"#).write_value(&get_member_name(roster, slot.sender));
+        json.write_raw(r#","seq":""#).write_value(&{ slot.seq.0 });
+        json.write_raw(r#"","prev":"#);
+        match header.prev() {
+            Some(prev) => json.write_hex(&prev.id.0),
+            None => json.write_value(&()),
+        }
+        json.write_raw(r#","links":"#).write_ids(select_links(false));
+        json.write_raw(r#","sender_id":"#).write_value(&slot.sender.0);
+        self.timestamp.write_time(json.write_raw(r#","timestamp":"#), header.timestamp_micros());
+        self.delivered_at.write_time(json.write_raw(r#","delivered_at":"#), notes.delivered_at_micros);
+        json.write_raw(r#","signature":"#).write_hex(&header.signature());
+        json.write_raw(r#","content_type":"#).write_value(&get_content_type(header.content_type()));
+        json.write_raw(r#","size":"#).write_value(&header.payload_size());
+        if notes.is_late {
+            json.write_raw(r#","late":true"#);
+        }
+        if let Some(id) = notes.duplicate_of {
+            json.write_raw(r#","duplicate_of":"#).write_hex(&id.0);
+        }
+        if notes.unverified_links != 0 {
+            json.write_raw(r#","unverified_links":"#).write_ids(select_links(true));
+        }
+        if with_header {
+            json.write_raw(r#","header":"#).write_value(&encode_canonical_header(header));
+        }
+        if let Some(payload) = payload {
+            base64_simd::STANDARD.encode_append(payload, json.write_raw(r#","payload":""#).0);
+            json.write_raw("\"");
+        }
+        json.write_raw("}");
     }
-    json.write_raw(r#","links":"#).write_ids(select_links(false));
-    json.write_raw(r#","sender_id":"#).write_value(&slot.sender.0);
-    json.write_raw(r#","timestamp":"#).write_time(header.timestamp_micros());
-    json.write_raw(r#","delivered_at":"#).write_time(notes.delivered_at_micros);
-    json.write_raw(r#","signature":"#).write_hex(&header.signature());
-    json.write_raw(r#","content_type":"#).write_value(&get_content_type(header.content_type()));
-    json.write_raw(r#","size":"#).write_value(&header.payload_size());
-    if notes.is_late {
-        json.write_raw(r#","late":true"#);
-    }
-    if let Some(id) = notes.duplicate_of {
-        json.write_raw(r#","duplicate_of":"#).write_hex(&id.0);
-    }
-    if notes.unverified_links != 0 {
-        json.write_raw(r#","unverified_links":"#).write_ids(select_links(true));
-    }
-    if with_header {
-        json.write_raw(r#","header":"#).write_value(&const_hex::encode(&header.bytes()[header.signature().len()..]));
-    }
-    if let Some(payload) = payload {
-        base64_simd::STANDARD.encode_append(payload, json.write_raw(r#","payload":""#).0);
-        json.write_raw("\"");
-    }
-    json.write_raw("}");
+}
+
+pub fn encode_canonical_header(header: &Header) -> String {
+    const_hex::encode(&header.bytes()[header.signature().len()..])
 }
 
 /// A member's name never changes, so the current roster names the senders of all earlier messages.
@@ -91,10 +111,43 @@ impl JsonWriter<'_> {
         }
         self.write_raw("]");
     }
+}
 
-    fn write_time(&mut self, unix_micros: u64) {
-        const PRINTER: DateTimePrinter = DateTimePrinter::new().precision(Some(6));
-        PRINTER.print_timestamp(&to_timestamp(unix_micros), &mut *self.write_raw("\"").0).expect(INFALLIBLE);
-        self.write_raw("\"");
+/// Formats times, and converts a second to a date only once while consecutive times share it.
+#[derive(Default)]
+struct TimeWriter {
+    unix_second: Option<i64>,
+    /// The text of `unix_second` without its `Z`.
+    prefix: String,
+}
+
+impl TimeWriter {
+    fn write_time(&mut self, json: &mut JsonWriter, unix_micros: u64) {
+        const PRINTER: DateTimePrinter = DateTimePrinter::new().precision(Some(0));
+        let time = to_timestamp(unix_micros);
+        if self.unix_second.replace(time.as_second()) != self.unix_second {
+            self.prefix.clear();
+            PRINTER.print_timestamp(&time, &mut self.prefix).expect(INFALLIBLE);
+            self.prefix.pop();
+        }
+        let point_index = json.write_raw("\"").write_raw(&self.prefix).0.len();
+        // The leading digit pads the fraction with zeros, and becomes the decimal point.
+        json.write_value(&(1_000_000 + time.subsec_microsecond()));
+        json.write_raw("Z\"").0[point_index] = b'.';
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_do_not_depend_on_earlier_ones() {
+        let mut writer = TimeWriter::default();
+        for unix_micros in [0, 7, 999_999, 1_000_000, 1_799_384_400_412_000, 12, u64::MAX] {
+            let mut output = Vec::new();
+            writer.write_time(&mut JsonWriter(&mut output), unix_micros);
+            assert_eq!(String::from_utf8(output).unwrap(), format!("\"{:.6}\"", to_timestamp(unix_micros)));
+        }
     }
 }

@@ -3,141 +3,203 @@
 //! A stream is a cursor into the log, which advances when the client's socket accepts more bytes. A slow client
 //! therefore loses nothing, delays nobody, and holds one chunk of memory.
 
+pub mod alias;
 mod chunk;
 pub mod encode;
+mod progress;
+mod resume;
 
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::{convert::Infallible, time::Duration};
+use std::collections::VecDeque;
+use std::{convert::Infallible, ops::Range, pin::Pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use chunk::{Chunk, ChunkCache};
+use chunk::{Chunk, ChunkCache, ChunkRequest};
 pub use chunk::{Format, SlotRange};
-use nuhaven_client::types::{CURSOR_HEADER, Checkpoint, StreamLine};
-use nuhaven_proto::types::Seq;
-use nuhaven_store::{Cursor, ReadError};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use nuhaven_client::types::{
+    CURSOR_HEADER, Checkpoint, END_CURSOR_HEADER, Heartbeat, LastSeen, NodeState, Progress, StreamLine,
+};
+use nuhaven_store::{Cursor, Filter, ReadError, Reader};
+use parking_lot::Mutex;
+use progress::FrontierReport;
+use resume::{Action, SeenSet};
+use tokio::sync::watch;
+use tokio::time::{Instant, Sleep, sleep};
 
-use crate::api::{Api, ApiError, ApiResult, run_blocking};
+use crate::api::{Api, ApiError, ApiResult, Caller, Lease, Pool, run_blocking};
 use crate::driver::Stopped;
+use crate::server::Protection;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
-const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a stream without `follow` waits for the repair of a damaged record.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a stream without `follow` waits for a repair, or for the messages of its checkpoint.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that is ready without lag for four times the bound of totality has every message that a client has seen.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A stream within this many records of the end reads pages that were just written, so it reads on the HTTP thread.
 const MAX_TAIL_DISTANCE: u64 = 2048;
+const MAX_GAPS_PER_WRITE: usize = 256;
 
 /// The state that all streams share.
 pub struct Streams {
-    max_count: usize,
-    permits: Arc<Semaphore>,
+    pool: Pool,
     cache: Mutex<ChunkCache>,
 }
 
 impl Streams {
     pub fn new(max_count: usize) -> Self {
-        Self { max_count, permits: Arc::new(Semaphore::new(max_count)), cache: Mutex::default() }
+        Self { pool: Pool::new(max_count), cache: Mutex::default() }
     }
 
     pub fn count_open(&self) -> usize {
-        self.max_count - self.permits.available_permits()
-    }
-
-    fn lock_cache(&self) -> MutexGuard<'_, ChunkCache> {
-        self.cache.lock().expect("no cache operation panics")
+        self.pool.get_used_amount()
     }
 }
 
-#[derive(Clone, Copy)]
 pub struct StreamOptions {
     pub format: Format,
+    /// `None` selects every record.
+    pub filter: Option<Arc<Filter>>,
     pub limit: u64,
     pub follow: bool,
 }
 
 pub struct DeliveryStream {
     api: Arc<Api>,
+    caller: Caller,
     format: Format,
+    filter: Option<Arc<Filter>>,
     cursor: Cursor,
     remaining_count: u64,
-    /// The position at which the stream ends; `None` if it follows the log.
-    end_position: Option<u64>,
-    /// Records in it are skipped.
-    checkpoint: Option<Checkpoint>,
-    /// Encoded records to send before those after `cursor`.
-    prefix: Vec<u8>,
+    /// `None` if the stream follows the log.
+    end: Option<Cursor>,
+    /// `None` once the stream has passed its checkpoint.
+    seen: Option<(SeenSet, Option<Lease>)>,
+    /// The pruned ranges that the checkpoint lacks, which precede the records after `cursor`.
+    pruned_gaps: Option<(VecDeque<SlotRange>, Option<Lease>)>,
+    /// Set if the stream has both a checkpoint and a filter.
+    frontier_report: Option<FrontierReport>,
     log_end: watch::Receiver<Cursor>,
     has_reached_end: bool,
-    next_heartbeat: Instant,
-    damaged_since: Option<Instant>,
-    _permit: OwnedSemaphorePermit,
+    heartbeat_timer: Pin<Box<Sleep>>,
+    blocked: Option<Blocked>,
+    _lease: Lease,
+    _protection: Protection,
+}
+
+/// A wait for the repair of the next record, or for the messages of the checkpoint.
+struct Blocked {
+    start: Instant,
+    /// When the node was last seen to be behind during this wait.
+    last_lag: Instant,
 }
 
 impl DeliveryStream {
-    pub fn new(api: Arc<Api>, options: StreamOptions, cursor: Cursor) -> ApiResult<Self> {
+    /// Without `options.follow`, the stream ends at `range.end`.
+    pub fn new(api: Arc<Api>, caller: Caller, options: StreamOptions, range: Range<Cursor>) -> ApiResult<Self> {
         let oldest_cursor = api.reader.get_oldest_cursor();
-        if cursor.position() < oldest_cursor.position() {
+        if range.start.position() < oldest_cursor.position() {
             return Err(ReadError::Pruned { oldest_cursor }.into());
         }
-        let permit = api.streams.permits.clone().try_acquire_owned().map_err(|_| {
-            let detail = format!("{} streams are open, which is half of api.max_connections", api.streams.max_count);
+        let pool = &api.streams.pool;
+        let lease = pool.try_acquire(&caller, 1).ok_or_else(|| {
+            let detail = format!("{} streams are open, which is half of api.max_connections", pool.capacity());
             ApiError::new(429, "too_many_streams", detail)
         })?;
-        api.reader.register_follower(cursor);
+        api.reader.register_follower(range.start);
         Ok(Self {
             format: options.format,
-            cursor,
+            filter: options.filter,
+            cursor: range.start,
             remaining_count: options.limit,
-            end_position: (!options.follow).then(|| api.reader.get_end_cursor().position()),
-            checkpoint: None,
-            prefix: Vec::new(),
+            end: (!options.follow).then_some(range.end),
+            seen: None,
+            pruned_gaps: None,
+            frontier_report: None,
             log_end: api.handle.watch_log_end(),
             has_reached_end: false,
-            next_heartbeat: Instant::now() + HEARTBEAT_INTERVAL,
-            damaged_since: None,
-            _permit: permit,
+            heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
+            blocked: None,
+            _lease: lease,
+            _protection: caller.connection.protect(),
+            caller,
             api,
         })
     }
 
-    /// Skips the records in `checkpoint`, and starts with a gap line for each part of `pruned` that it lacks.
-    pub fn with_checkpoint(mut self, checkpoint: Checkpoint, pruned: impl Iterator<Item = SlotRange>) -> Self {
-        let roster = self.api.handle.get_roster();
-        for slots in pruned.filter_map(|slots| find_unseen(&checkpoint, slots)).take(self.remaining_count as usize) {
-            self.format.write_gap(&mut self.prefix, self.cursor, slots, &roster);
-            self.remaining_count -= 1;
-        }
-        self.checkpoint = Some(checkpoint);
-        self
+    /// Creates a stream of the records that `checkpoint` lacks. It reads from the disk.
+    pub fn resume(
+        api: Arc<Api>,
+        caller: Caller,
+        options: StreamOptions,
+        checkpoint: &Checkpoint,
+        accept_gap: bool,
+    ) -> ApiResult<Self> {
+        let (reader, mut seen) = (&api.reader, SeenSet::new(checkpoint));
+        let resume_cursor = reader.find_resume_cursor(&seen.list_slots());
+        let (oldest_cursor, mut pruned_frontier) = reader.get_pruned_frontier();
+        pruned_frontier.sort_unstable();
+        let senders = options.filter.as_ref().map_or(&[][..], |filter| &filter.senders);
+        let gaps: VecDeque<_> = (pruned_frontier.iter())
+            .filter(|last| senders.is_empty() || senders.contains(&last.sender))
+            .filter_map(|&last| seen.find_unseen(SlotRange { first_index: 0, last }))
+            .collect();
+        let start = match resume_cursor {
+            _ if !gaps.is_empty() && !accept_gap => return Err(ReadError::Pruned { oldest_cursor }.into()),
+            Err(ReadError::Pruned { .. }) => oldest_cursor,
+            cursor => std::cmp::max_by_key(cursor?, oldest_cursor, |cursor| cursor.position()),
+        };
+        let frontier_report =
+            options.filter.as_ref().map(|_| FrontierReport::new(&api, &caller, Some(&seen))).transpose()?;
+        let end = frontier_report.as_ref().map_or_else(|| reader.get_end_cursor(), |report| report.cursor);
+        seen.remove_pruned_entries(&pruned_frontier);
+        seen.remove_passed_entries(reader, start);
+        let seen_lease = api.memory.reserve_bytes(&caller, seen.get_memory_size())?;
+        let gap_lease = api.memory.reserve_bytes(&caller, gaps.capacity() * size_of::<SlotRange>())?;
+        Ok(Self {
+            seen: (!seen.is_empty()).then_some((seen, seen_lease)),
+            pruned_gaps: (!gaps.is_empty()).then_some((gaps, gap_lease)),
+            frontier_report,
+            ..Self::new(api, caller, options, start..end)?
+        })
     }
 
     /// Returns the next part of the body, or `None` at its end.
     async fn read_next(&mut self) -> ApiResult<Option<Bytes>> {
-        let mut output = Bytes::from(std::mem::take(&mut self.prefix));
+        let mut output = Bytes::new();
         while output.is_empty() {
             let position = self.cursor.position();
-            if self.remaining_count == 0 || self.end_position.is_some_and(|end| position >= end) {
+            if self.remaining_count == 0 {
+                return Ok(None);
+            }
+            if let Some(output) = self.encode_pruned_gaps() {
+                return Ok(Some(output));
+            }
+            if let Some(last_seen) = self.frontier_report.as_mut().and_then(|report| report.take_entries(position)) {
+                return Ok(Some(self.encode_heartbeat(last_seen)));
+            }
+            if self.end.is_some_and(|end| position >= end.position()) {
                 return Ok(None);
             }
             if self.api.shutdown.is_started() {
                 return Err(Stopped.into());
             }
-            if self.end_position.is_none() && Instant::now() >= self.next_heartbeat {
-                return Ok(Some(self.encode_heartbeat()));
+            if self.end.is_none() && Instant::now() >= self.heartbeat_timer.deadline() {
+                self.maintain_checkpoint().await;
+                return Ok(Some(self.encode_heartbeat(Vec::new())));
             }
-            let end = self.end_position.unwrap_or_else(|| self.log_end.borrow_and_update().position());
-            if position < end {
-                output = self.read_records(end - position).await?;
+            let end = self.end.unwrap_or_else(|| *self.log_end.borrow_and_update());
+            if position < end.position() {
+                output = self.read_records(end).await?;
             } else if !std::mem::replace(&mut self.has_reached_end, true) {
-                output = self.encode_heartbeat();
+                self.maintain_checkpoint().await;
+                output = self.encode_heartbeat(Vec::new());
             } else {
                 tokio::select! {
                     biased;
                     _ = self.log_end.changed() => {}
-                    () = sleep_until(self.next_heartbeat) => {}
+                    () = &mut self.heartbeat_timer => {}
                     () = self.api.shutdown.wait() => {}
                 }
             }
@@ -145,74 +207,150 @@ impl DeliveryStream {
         Ok(Some(output))
     }
 
-    fn encode_heartbeat(&mut self) -> Bytes {
-        self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
+    fn encode_pruned_gaps(&mut self) -> Option<Bytes> {
+        let (gaps, _) = self.pruned_gaps.as_mut()?;
+        let (mut output, roster) = (Vec::new(), self.api.handle.get_roster());
+        let gap_count = self.remaining_count.min(gaps.len().min(MAX_GAPS_PER_WRITE) as u64);
+        for slots in gaps.drain(..gap_count as usize) {
+            self.format.write_gap(&mut output, self.cursor, slots, &roster);
+        }
+        self.remaining_count -= gap_count;
+        self.pruned_gaps.take_if(|(gaps, _)| gaps.is_empty());
+        Some(output.into())
+    }
+
+    fn encode_heartbeat(&mut self, last_seen: Vec<LastSeen>) -> Bytes {
+        self.heartbeat_timer.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL);
         let mut heartbeat = self.api.handle.get_heartbeat();
-        if let Some(start) = self.damaged_since {
-            heartbeat.lag_ms = heartbeat.lag_ms.max(start.elapsed().as_millis() as u64);
+        if let Some(blocked) = &self.blocked {
+            heartbeat.lag_ms = heartbeat.lag_ms.max(blocked.start.elapsed().as_millis() as u64);
         }
-        self.format.encode_line(&StreamLine::Heartbeat(heartbeat))
+        let line = match self.filter {
+            Some(_) => StreamLine::Progress(Progress { heartbeat, cursor: self.cursor.to_string(), last_seen }),
+            None => StreamLine::Heartbeat(heartbeat),
+        };
+        self.format.encode_line(self.cursor, &line)
     }
 
-    /// Advances by at most `available_count` records. Returns nothing if all are skipped or the next is damaged.
-    async fn read_records(&mut self, available_count: u64) -> ApiResult<Bytes> {
-        let max_count =
-            if self.checkpoint.is_some() { available_count } else { available_count.min(self.remaining_count) };
-        let is_tail = self.has_reached_end && available_count <= MAX_TAIL_DISTANCE;
-        match self.load_chunk(max_count, is_tail).await {
-            Ok(chunk) => {
-                self.damaged_since = None;
-                Ok(self.consume_chunk(&chunk, max_count))
-            }
-            Err(error @ ReadError::Damaged(_)) => {
-                let wait_time = self.damaged_since.get_or_insert_with(Instant::now).elapsed();
-                if self.end_position.is_some() && wait_time >= REPAIR_TIMEOUT {
-                    return Err(error.into());
-                }
-                sleep(REPAIR_POLL_INTERVAL).await;
-                Ok(Bytes::new())
-            }
-            Err(error) => Err(error.into()),
+    /// Frees the part of the checkpoint that the stream has passed, and renews the frontier report if it is due.
+    async fn maintain_checkpoint(&mut self) {
+        let cursor = self.cursor;
+        self.update_seen_set(move |seen, reader| seen.remove_passed_entries(reader, cursor)).await;
+        if self.frontier_report.as_ref().is_some_and(|report| report.is_stale(&self.api.reader, cursor))
+            && let Ok(report) = FrontierReport::new(&self.api, &self.caller, None)
+        {
+            self.frontier_report = Some(report);
         }
     }
 
-    async fn load_chunk(&self, max_count: u64, is_tail: bool) -> Result<Arc<Chunk>, ReadError> {
-        let (streams, format, cursor) = (&self.api.streams, self.format, self.cursor);
-        if let Some(chunk) = streams.lock_cache().find(format, cursor) {
+    /// Runs `function` off the HTTP thread, unless the stream has passed its checkpoint.
+    async fn update_seen_set<T: Send + 'static>(
+        &mut self,
+        function: impl FnOnce(&mut SeenSet, &Reader) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (mut seen, lease) = self.seen.take()?;
+        let reader = self.api.reader.clone();
+        let (result, seen) = run_blocking(move || (function(&mut seen, &reader), seen)).await;
+        self.seen = (!seen.is_empty()).then_some((seen, lease));
+        Some(result)
+    }
+
+    /// Advances towards `end`. Returns nothing if it only skips records, or if the next record must wait.
+    async fn read_records(&mut self, end: Cursor) -> ApiResult<Bytes> {
+        let start = self.cursor;
+        let cause = match self.try_read_records(end).await {
+            Ok(output) if self.cursor != start => {
+                self.blocked = None;
+                return Ok(output);
+            }
+            Ok(_) => ApiError::new(503, "recovering", "the node has not yet delivered every message in the checkpoint"),
+            Err(error @ ReadError::Damaged(_)) => error.into(),
+            Err(error) => return Err(error.into()),
+        };
+        let now = Instant::now();
+        let blocked = self.blocked.get_or_insert(Blocked { start: now, last_lag: now });
+        if self.end.is_some() && now >= blocked.start + BLOCKED_TIMEOUT {
+            return Err(cause);
+        }
+        if self.api.handle.get_heartbeat() != (Heartbeat { state: NodeState::Ready, lag_ms: 0 }) {
+            blocked.last_lag = now;
+        }
+        if let Some((seen, _)) = &mut self.seen {
+            seen.is_waiting_enabled &= now < blocked.last_lag + CHECKPOINT_TIMEOUT;
+        }
+        sleep(BLOCKED_POLL_INTERVAL).await;
+        Ok(Bytes::new())
+    }
+
+    async fn try_read_records(&mut self, end: Cursor) -> Result<Bytes, ReadError> {
+        let chunk = self.load_chunk(end).await?;
+        let (start, end) = (self.cursor, std::cmp::min_by_key(end, chunk.end, |cursor| cursor.position()));
+        let (shared_chunk, filter) = (chunk.clone(), self.filter.clone());
+        let actions = self.update_seen_set(move |seen, reader| {
+            seen.choose_actions(reader, shared_chunk.get_records(start..end), filter.as_deref())
+        });
+        let actions = actions.await.transpose()?.unwrap_or_default();
+        Ok(self.consume_chunk(&chunk, end, actions))
+    }
+
+    async fn load_chunk(&self, end: Cursor) -> Result<Arc<Chunk>, ReadError> {
+        let (streams, format) = (&self.api.streams, self.format);
+        if let Some(chunk) = streams.cache.lock().find(format, self.cursor) {
             return Ok(chunk);
         }
+        let is_tail = self.has_reached_end && end.position() - self.cursor.position() <= MAX_TAIL_DISTANCE;
         let (api, stream_count) = (self.api.clone(), streams.count_open());
-        let read_chunk =
-            move || Chunk::read(&api.reader, &api.handle.get_roster(), format, cursor, max_count, stream_count);
+        // A damaged record must not block the streams whose filter skips it.
+        let is_shared = is_tail && stream_count > 1 && self.blocked.is_none();
+        let max_count = if is_shared || self.seen.is_some() { u64::MAX } else { self.remaining_count };
+        let request = ChunkRequest {
+            format,
+            filter: self.filter.clone(),
+            is_shared,
+            range: self.cursor..end,
+            max_count,
+            stream_count,
+        };
+        let read_chunk = move || Chunk::read(&api.reader, &api.handle.get_roster(), request);
         let chunk = Arc::new(if is_tail { read_chunk() } else { run_blocking(read_chunk).await }?);
-        if is_tail && stream_count > 1 {
-            streams.lock_cache().insert(chunk.clone());
+        if is_shared {
+            streams.cache.lock().insert(chunk.clone());
         }
         Ok(chunk)
     }
 
-    fn consume_chunk(&mut self, chunk: &Chunk, max_count: u64) -> Bytes {
-        let records = chunk.get_records_after(self.cursor);
-        let records = &records[..records.len().min(max_count as usize)];
-        let find_unseen = |slots| self.checkpoint.as_ref().map_or(Some(slots), |seen| find_unseen(seen, slots));
-        // The result is one contiguous range of the chunk, unless the checkpoint removes records from its middle.
+    /// Advances to `end`, or to the limit or the first record that must wait. A record without an action is sent.
+    fn consume_chunk(&mut self, chunk: &Chunk, mut end: Cursor, actions: Vec<Action>) -> Bytes {
+        let mut actions = actions.into_iter();
+        // The result is one contiguous range of the chunk, unless the checkpoint changes records in its middle.
         let (mut copied, mut range) = (Vec::new(), 0..0);
-        for record in records {
-            if self.remaining_count == 0 {
+        for record in chunk.get_records(self.cursor..end) {
+            let action = match actions.next().unwrap_or(Action::Send) {
+                _ if !record.matches(self.filter.as_deref()) => Action::Skip,
+                Action::SendAlias(..) if !self.format.with_aliases => Action::Skip,
+                action => action,
+            };
+            if self.remaining_count == 0 || matches!(action, Action::Wait) {
+                end = self.cursor;
                 break;
             }
             self.cursor = record.cursor;
-            let Some(unseen) = find_unseen(record.slots) else { continue };
-            self.remaining_count -= 1;
-            if unseen != record.slots {
-                copied.extend_from_slice(&chunk.bytes[std::mem::take(&mut range)]);
-                self.format.write_gap(&mut copied, record.cursor, unseen, &self.api.handle.get_roster());
-            } else if range.end == record.byte_range.start {
-                range.end = record.byte_range.end;
-            } else {
-                copied.extend_from_slice(&chunk.bytes[std::mem::replace(&mut range, record.byte_range.clone())]);
+            self.remaining_count -= u64::from(!matches!(action, Action::Skip));
+            if matches!(action, Action::Send) {
+                range = if range.is_empty() { record.byte_range.start } else { range.start }..record.byte_range.end;
+                continue;
+            }
+            copied.extend_from_slice(&chunk.bytes[std::mem::take(&mut range)]);
+            let (format, handle) = (self.format, &self.api.handle);
+            match action {
+                Action::SendGap(slots) => format.write_gap(&mut copied, record.cursor, slots, &handle.get_roster()),
+                Action::SendAlias(header, id) => {
+                    format.write_alias(&mut copied, record.cursor, &header, id, &handle.get_roster())
+                }
+                Action::Send | Action::Skip | Action::Wait => {}
             }
         }
+        self.cursor = end;
         if copied.is_empty() {
             return chunk.bytes.slice(range);
         }
@@ -225,22 +363,19 @@ impl IntoResponse for DeliveryStream {
     fn into_response(self) -> Response {
         let content_type = if self.format.is_sse { "text/event-stream" } else { "application/x-ndjson" };
         let cursor = self.cursor.to_string();
-        let body = futures_util::stream::unfold(Some(self), async |stream| {
+        let end_header = self.end.map(|end| [(END_CURSOR_HEADER, end.to_string())]);
+        let body = futures_util::stream::unfold(Some(Box::new(self)), async |stream| {
             let mut stream = stream?;
             let (bytes, next) = match stream.read_next().await {
                 Ok(bytes) => (bytes?, Some(stream)),
-                Err(ApiError(problem)) => (stream.format.encode_line(&StreamLine::Error(*problem)), None),
+                Err(ApiError(problem)) => {
+                    (stream.format.encode_line(stream.cursor, &StreamLine::Error(*problem)), None)
+                }
             };
             Some((Ok::<_, Infallible>(bytes), next))
         });
         // `x-accel-buffering` stops a reverse proxy from delaying records.
         let headers = [("content-type", content_type), (CURSOR_HEADER, &cursor), ("x-accel-buffering", "no")];
-        (headers, Body::from_stream(body)).into_response()
+        (headers, end_header, Body::from_stream(body)).into_response()
     }
-}
-
-/// Returns the part of `slots` that `checkpoint` does not contain.
-fn find_unseen(checkpoint: &Checkpoint, SlotRange { first_index, last }: SlotRange) -> Option<SlotRange> {
-    let next_index = checkpoint.get_last_seq(last.sender.0, last.seq.0).map_or(0, |seq| Seq(seq).index() + 1);
-    (next_index <= last.index()).then_some(SlotRange { first_index: first_index.max(next_index), last })
 }

@@ -2,7 +2,7 @@
 
 use nuhaven_client::types::{CURSOR_HEADER, Checkpoint, LogEnd, NodeState, StreamLine};
 
-use crate::network::{Network, RequestExt};
+use crate::network::{Network, Node, RequestExt};
 
 #[test]
 fn parameters_select_the_records() {
@@ -123,4 +123,22 @@ fn stream_limit_leaves_connections_for_publishers() {
     node.publish("update");
     drop(streams);
     node.wait_for_status("/v1/deliveries", 200);
+}
+
+#[test]
+fn every_server_sent_event_has_an_id_to_resume_from() {
+    let mut network = Network::start(2, |_| {});
+    let node = &mut network.nodes[0];
+    node.publish("before the stream");
+    let open_stream =
+        |node: &Node, id: &str| node.get("/v1/deliveries?follow=true&last=0&limit=1").header("last-event-id", id);
+    let response = open_stream(node, "").header("accept", "text/event-stream").expect_status(200);
+    let cursor = response.headers()[CURSOR_HEADER].to_str().unwrap().to_owned();
+    node.stop();
+    let text = response.text().unwrap();
+    assert!(text.contains("event: heartbeat") && text.contains("shutting_down"), "{text}");
+    assert!(text.split_terminator("\n\n").all(|event| event.contains(&format!("id: {cursor}\n"))), "{text}");
+    network.start_stopped_nodes();
+    let id = network.nodes[0].publish("during the reconnect");
+    assert_eq!(open_stream(&network.nodes[0], &cursor).read_ids(), [id]);
 }

@@ -3,10 +3,11 @@
 use nuhaven_client::types::{Checkpoint, EvidenceList, LogEnd, Receipt, Status, StreamLine};
 use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_proto::message::{Content, Draft, Evidence};
-use nuhaven_proto::storage::{Origin, Record, Storage};
+use nuhaven_proto::storage::{Origin, Record};
 use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem};
 
+use crate::history::append_records;
 use crate::network::{Network, RequestExt, UNKNOWN_ID};
 
 #[test]
@@ -120,13 +121,7 @@ fn equivocator_cannot_publish_and_its_evidence_is_listed() {
     let [first, second] = [1, u64::MAX].map(|timestamp_micros| {
         Draft { federation, slot, timestamp_micros, ..Draft::default() }.sign(&key).unwrap().header().clone()
     });
-    {
-        let config = nuhaven_store::Config::new(1);
-        let (mut writer, mut flusher, ..) = nuhaven_store::open(node.file_system.clone(), config).unwrap();
-        writer.append(Record::Evidence(&Evidence { first, second }));
-        writer.commit_batch();
-        flusher.flush_batches().unwrap();
-    }
+    append_records(node, [Record::Evidence(&Evidence { first, second })]);
     network.start_stopped_nodes();
     network.nodes[0].post("/v1/messages").expect_problem(403, "equivocated");
     let [proof] = network.nodes[0].get("/v1/evidence").expect_json::<EvidenceList>(200).evidence.try_into().unwrap();
@@ -146,14 +141,7 @@ fn own_message_restored_from_peers_is_not_reported_as_pending() {
         let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
         let content = Content { key_hash: KeyHash::from_key(b"key"), ..Content::default() };
         let message = Draft { federation, slot, content, ..Draft::default() }.sign(&key).unwrap();
-        {
-            let config = nuhaven_store::Config::new(1);
-            let (mut writer, mut flusher, ..) = nuhaven_store::open(node.file_system.clone(), config).unwrap();
-            writer.append(Record::Origin(message.header().reference(), origin));
-            writer.append(Record::Message(&message));
-            writer.commit_batch();
-            flusher.flush_batches().unwrap();
-        }
+        append_records(node, [Record::Origin(message.header().reference(), origin), Record::Message(&message)]);
         node.start();
         let path = format!("/v1/messages/{}", message.header().id());
         node.get(&path).expect_status(expected_status);

@@ -1,7 +1,13 @@
 //! The HTTP API of whole nodes that talk over loopback sockets.
 
+mod aliases;
 mod deliveries;
 mod faults;
+mod filters;
+mod history;
+mod limits;
 mod network;
 mod operations;
+mod outbox;
 mod publish;
+mod verification;

@@ -114,6 +114,15 @@ impl Node {
         self.request_without_token(method, path).bearer_auth(self.config.read_token().unwrap())
     }
 
+    /// Index 0 of `api.tokens` is the admin token, 1 the publish token and 2 the read token.
+    pub fn read_token(&self, index: usize) -> String {
+        nuhaven_node::files::read_token(&self.config.api.tokens[index].file).unwrap()
+    }
+
+    pub fn create_client(&self) -> nuhaven_client::Client {
+        nuhaven_client::Client::new(&self.config.get_api_url(), &self.read_token(0)).unwrap()
+    }
+
     pub fn get(&self, path: &str) -> RequestBuilder {
         self.request(Method::GET, path)
     }
@@ -177,7 +186,7 @@ pub trait RequestExt: Sized {
         let start = Instant::now();
         self.read_lines().filter_map(move |line| match line {
             StreamLine::Delivery(delivery) => Some(delivery),
-            StreamLine::Heartbeat(_) if start.elapsed() < TIMEOUT => None,
+            StreamLine::Heartbeat(_) | StreamLine::Progress(_) if start.elapsed() < TIMEOUT => None,
             line => panic!("expected a delivery, found {line:?}"),
         })
     }
@@ -195,6 +204,11 @@ impl RequestExt for RequestBuilder {
         assert_eq!(response.status(), expected_status, "{:?}", response.text());
         response
     }
+}
+
+pub fn run_async<T>(future: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(TIMEOUT, future).await.unwrap() })
 }
 
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

@@ -2,11 +2,18 @@
 
 use std::io::Cursor;
 
+use std::io::Read;
+
+use flate2::Compression;
+use flate2::read::{GzEncoder, ZlibEncoder};
 use nuhaven_client::types::{Delivery, MessageState, Receipt, Status};
 use nuhaven_proto::roster::Quota;
+use nuhaven_proto::storage::DeliveryNotes;
+use reqwest::Method;
 use reqwest::blocking::Body;
 
-use crate::network::{Network, RequestExt, UNKNOWN_ID, wait_until};
+use crate::history::{Incarnation, get_id, write_deliveries};
+use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, wait_until};
 
 #[test]
 fn reply_is_delivered_everywhere_after_its_link_with_the_same_bytes() {
@@ -112,7 +119,10 @@ fn pending_message_survives_a_restart_and_is_delivered_once() {
     sender.post("/v1/messages").expect_problem(503, "recovering");
     sender.get(&format!("/v1/messages/{UNKNOWN_ID}")).expect_problem(503, "recovering");
     assert_eq!(sender.get(&format!("/v1/messages/{saved}")).expect_json::<Delivery>(200).id, saved);
-    assert_eq!(sender.get(&format!("/v1/messages/{}", pending.id)).expect_json::<Receipt>(202), pending);
+    assert_eq!(
+        sender.get(&format!("/v1/messages/{}", pending.id)).expect_json::<Receipt>(202),
+        Receipt { outbox_id: String::new(), ..pending.clone() }
+    );
 
     network.start_stopped_nodes();
     for node in &network.nodes {
@@ -160,4 +170,69 @@ fn full_outbox_gets_429() {
         }
     });
     publish().expect_problem(429, "outbox_full");
+}
+
+#[test]
+fn idempotency_keys_belong_to_one_token_and_survive_a_new_secret() {
+    let mut network = Network::start(2, |_| {});
+    let publish = |node: &Node, token_index, payload| {
+        let request =
+            node.request_without_token(Method::POST, "/v1/messages").bearer_auth(node.read_token(token_index));
+        request.header("idempotency-key", "1").body::<&str>(payload)
+    };
+    let node = &mut network.nodes[0];
+    let [first, second] = [0, 1].map(|token_index| publish(node, token_index, "same").expect_json::<Receipt>(201));
+    assert_ne!(first.id, second.id);
+    publish(node, 1, "other").expect_problem(422, &second.id);
+
+    node.stop();
+    std::fs::write(&node.config.api.tokens[1].file, "the-new-secret-of-this-token").unwrap();
+    network.start_stopped_nodes();
+    let retries = [0, 1].map(|token_index| publish(&network.nodes[0], token_index, "same").expect_json::<Receipt>(201));
+    assert_eq!(retries, [first, second]);
+}
+
+#[test]
+fn stored_key_without_a_token_answers_retries() {
+    let mut network = Network::create(2, |_| {});
+    let message = Incarnation::new(&network, 0, 1).sign_text("closure-17");
+    write_deliveries(&network.nodes[0], &[(&message, DeliveryNotes::default())]);
+    network.start_stopped_nodes();
+    let retry = || network.nodes[0].post("/v1/messages").header("idempotency-key", "closure-17");
+    assert_eq!(retry().body("closure-17").expect_json::<Receipt>(201).id, get_id(&message));
+    retry().body("other").expect_problem(422, "key_reused");
+}
+
+#[test]
+fn encoded_body_is_decompressed_or_refused() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let publish =
+        |encoding: &str, body: Vec<u8>| node.post("/v1/messages").header("content-encoding", encoding).body(body);
+    let read_all = |encoder: &mut dyn Read| {
+        let mut bytes = Vec::new();
+        encoder.read_to_end(&mut bytes).unwrap();
+        bytes
+    };
+    let compress = |bytes: &[u8]| read_all(&mut GzEncoder::new(bytes, Compression::fast()));
+    let mut incompressible = vec![0; 65_536];
+    blake3::Hasher::new().finalize_xof().fill(&mut incompressible);
+    let deflated = read_all(&mut ZlibEncoder::new(&incompressible[..], Compression::fast()));
+    let two_members = [compress(&incompressible[..9]), compress(&incompressible[9..])].concat();
+    let bodies = [
+        ("gzip", compress(&incompressible)),
+        ("X-GZip", two_members),
+        ("deflate", deflated),
+        ("identity", incompressible.clone()),
+    ];
+    let ids = bodies.map(|(encoding, body)| publish(encoding, body).expect_json::<Receipt>(201).id);
+    for id in &ids {
+        assert!(node.get(&format!("/v1/messages/{id}/payload")).expect_status(200).bytes().unwrap() == incompressible);
+    }
+    publish("gzip", compress(&vec![0; 5 << 20])).expect_problem(413, "after decompression");
+    publish("gzip", compress(b"truncated")[..20].into()).expect_problem(400, "Content-Encoding");
+    publish("gzip", b"not compressed".into()).expect_problem(400, "Content-Encoding");
+    publish("gzip, gzip", Vec::new()).expect_problem(415, "unsupported_encoding");
+    assert_eq!(publish("br", Vec::new()).expect_status(415).headers()["accept-encoding"], "gzip, deflate");
+    assert_eq!(node.get("/v1/deliveries").read_ids(), ids);
 }

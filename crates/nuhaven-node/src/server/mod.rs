@@ -1,19 +1,24 @@
 //! Accepts HTTP connections, with optional TLS, within connection and time limits.
 
+mod connection;
+
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result};
 use axum::Router;
+use connection::TrackedSocket;
+pub use connection::{Connection, Protection};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::{TlsAcceptor, rustls};
 
@@ -21,6 +26,9 @@ use crate::config::{ApiConfig, TlsConfig};
 
 /// Bounds a request's head, and the response bytes that a connection queues before it writes.
 const MAX_BUFFER_SIZE: usize = 64 << 10;
+/// Bounds the kernel memory of a client that does not read.
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 const LISTEN_BACKLOG: i32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The lifetime of a connection that presents no valid token.
@@ -29,10 +37,6 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A request extension that records whether the connection has presented a valid token.
-#[derive(Clone, Default)]
-pub struct Authenticated(pub Arc<AtomicBool>);
 
 #[derive(Clone)]
 pub struct Shutdown(watch::Receiver<bool>);
@@ -78,14 +82,21 @@ impl Server {
     }
 
     /// Serves until `stop` completes, and then gives open requests [`CLOSE_TIMEOUT`] to finish.
-    pub async fn serve(self, router: Router, stop: impl Future<Output = Result<()>>) -> Result<()> {
+    ///
+    /// `end_waits` makes the requests that wait for the network respond, so that their connections can be evicted.
+    pub async fn serve(
+        self,
+        router: Router,
+        end_waits: impl AsyncFn(),
+        stop: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let permits = Arc::new(Semaphore::new(self.max_connections));
         let shutdown = self.watch_shutdown();
         let listener = TcpListener::from_std(self.listener)?;
         let result = tokio::select! {
             biased;
             result = stop => result,
-            result = accept_connections(listener, self.tls, router, permits.clone(), shutdown) => result,
+            result = accept_connections(listener, self.tls, router, end_waits, permits.clone(), shutdown) => result,
         };
         self.shutdown.send_replace(true);
         let _ = timeout(CLOSE_TIMEOUT, permits.acquire_many(self.max_connections as u32)).await;
@@ -107,43 +118,100 @@ pub fn load_tls(TlsConfig { certificate_file, key_file, .. }: &TlsConfig) -> Res
     Ok(Arc::new(config).into())
 }
 
+/// The open connections by number.
+type Connections = Arc<Mutex<HashMap<u64, Arc<Connection>>>>;
+
 async fn accept_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     router: Router,
+    end_waits: impl AsyncFn(),
     permits: Arc<Semaphore>,
     shutdown: Shutdown,
 ) -> Result<()> {
-    loop {
-        let permit = permits.clone().acquire_owned().await?;
-        let stream = match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
-            Ok(stream) => stream,
+    let connections = Connections::default();
+    for number in 0.. {
+        let socket = match accept_socket(&listener).await {
+            Ok(socket) => socket,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
                 sleep(ACCEPT_RETRY_INTERVAL).await;
                 continue;
             }
         };
-        let (tls, router, shutdown) = (tls.clone(), router.clone(), shutdown.clone());
+        let permit = acquire_permit(&permits, &connections, &end_waits).await?;
+        let connection = Connection::new();
+        connections.lock().insert(number, connection.clone());
+        let socket = TrackedSocket { socket, connection: connection.clone() };
+        let (tls, router, shutdown, connections) = (tls.clone(), router.clone(), shutdown.clone(), connections.clone());
         tokio::spawn(async move {
-            let _permit = permit;
-            let Some(tls) = tls else { return serve_connection(stream, router, shutdown).await };
-            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                serve_connection(stream, router, shutdown).await;
+            let serve = async {
+                let Some(tls) = tls else { return serve_connection(socket, &connection, router, shutdown).await };
+                if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
+                    serve_connection(stream, &connection, router, shutdown).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = serve => {}
+                () = connection.wait_for_close() => {}
             }
+            connections.lock().remove(&number);
+            drop(permit);
         });
+    }
+    Ok(())
+}
+
+async fn accept_socket(listener: &TcpListener) -> std::io::Result<TcpStream> {
+    let (socket, _) = listener.accept().await?;
+    socket.set_nodelay(true)?;
+    // A kernel without this option only buffers more.
+    let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+    Ok(socket)
+}
+
+/// At the connection limit, closes the connection that has been unused for longest. If all are in use for
+/// [`CONNECTION_WAIT_TIMEOUT`], calls `end_waits`.
+async fn acquire_permit(
+    permits: &Arc<Semaphore>,
+    connections: &Connections,
+    end_waits: &impl AsyncFn(),
+) -> Result<OwnedSemaphorePermit> {
+    let start = Instant::now();
+    loop {
+        if permits.available_permits() == 0
+            && !evict_connection(connections)
+            && start.elapsed() >= CONNECTION_WAIT_TIMEOUT
+        {
+            end_waits().await;
+        }
+        if let Ok(permit) = timeout(ACCEPT_RETRY_INTERVAL, permits.clone().acquire_owned()).await {
+            return Ok(permit?);
+        }
     }
 }
 
-async fn serve_connection(mut stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, shutdown: Shutdown) {
-    let authenticated = Authenticated::default();
+fn evict_connection(connections: &Connections) -> bool {
+    let (connections, now) = (connections.lock(), Instant::now());
+    let candidates =
+        connections.values().filter_map(|connection| Some((connection.get_eviction_key(now)?, connection)));
+    candidates.min_by_key(|(key, _)| *key).inspect(|(_, connection)| connection.close()).is_some()
+}
+
+async fn serve_connection(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    state: &Arc<Connection>,
+    router: Router,
+    shutdown: Shutdown,
+) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(authenticated.clone());
+        request.extensions_mut().insert(state.clone());
         router.call(request)
     });
     let wait_for_close = async {
-        if timeout(AUTHENTICATION_TIMEOUT, shutdown.wait()).await.is_err() && authenticated.0.load(Ordering::Relaxed) {
+        if timeout(AUTHENTICATION_TIMEOUT, shutdown.wait()).await.is_err() && state.is_authenticated() {
             shutdown.wait().await;
         }
     };

@@ -1,0 +1,129 @@
+//! The query parameters that select the records of a stream and their format.
+
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, header};
+use jiff::Timestamp;
+use nuhaven_proto::roster::Roster;
+use nuhaven_proto::types::MemberId;
+use nuhaven_store::Filter;
+
+use super::ApiResult;
+use super::request::{Query, create_parameter_error};
+use crate::stream::{Format, StreamOptions};
+
+const MAX_FILTER_VALUES: usize = 256;
+
+#[derive(utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FormatParameters {
+    /// End after this many deliveries, aliases and gaps
+    limit: Option<u64>,
+    /// Include payloads; default true
+    payload: Option<bool>,
+    /// Include signed headers; default false
+    header: Option<bool>,
+    /// Include an alias line for each further copy of an update; default false
+    aliases: Option<bool>,
+}
+
+impl FormatParameters {
+    pub fn take_from(query: &mut Query) -> ApiResult<Self> {
+        Ok(Self {
+            limit: query.take_one("limit")?,
+            payload: query.take_one("payload")?,
+            header: query.take_one("header")?,
+            aliases: query.take_one("aliases")?,
+        })
+    }
+
+    /// Returns the options of a stream without a filter that does not follow the log.
+    pub fn into_options(self, headers: &HeaderMap) -> StreamOptions {
+        let mut accepted = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
+        let format = Format {
+            is_sse: accepted.any(|value| value.to_ascii_lowercase().contains("text/event-stream")),
+            with_payload: self.payload.unwrap_or(true),
+            with_header: self.header.unwrap_or(false),
+            with_aliases: self.aliases.unwrap_or(false),
+        };
+        StreamOptions { format, filter: None, limit: self.limit.unwrap_or(u64::MAX), follow: false }
+    }
+}
+
+#[derive(utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FilterParameters {
+    /// Only messages of these members, at most 256
+    #[param(required = false)]
+    sender: Vec<String>,
+    /// Only these media types, such as `text/plain` or `image/*`, at most 256
+    #[param(required = false)]
+    content_type: Vec<String>,
+    /// Only messages whose `timestamp` is at or after this RFC 3339 time
+    since: Option<String>,
+    /// Only messages whose `timestamp` is before this RFC 3339 time
+    until: Option<String>,
+}
+
+impl FilterParameters {
+    pub fn take_from(query: &mut Query) -> ApiResult<Self> {
+        let mut take_list = |name| match query.take_all(name) {
+            values if values.len() <= MAX_FILTER_VALUES => Ok(values),
+            values => Err(create_parameter_error(format!(
+                "parameter {name} occurs {} times; the limit is {MAX_FILTER_VALUES}",
+                values.len()
+            ))),
+        };
+        Ok(Self {
+            sender: take_list("sender")?,
+            content_type: take_list("content_type")?,
+            since: query.take_one("since")?,
+            until: query.take_one("until")?,
+        })
+    }
+
+    pub fn into_filter(self, roster: &Roster) -> ApiResult<Option<Arc<Filter>>> {
+        let filter = Filter {
+            senders: self.sender.iter().map(|name| find_sender(roster, name)).collect::<ApiResult<_>>()?,
+            content_types: self.content_type.iter().map(|text| parse_media_type(text)).collect::<ApiResult<_>>()?,
+            since_micros: self.since.map(|text| parse_time("since", &text)).transpose()?,
+            until_micros: self.until.map(|text| parse_time("until", &text)).transpose()?,
+            cited_ids: Vec::new(),
+        };
+        Ok((!filter.is_empty()).then(|| Arc::new(filter)))
+    }
+}
+
+fn find_sender(roster: &Roster, name: &str) -> ApiResult<MemberId> {
+    let index = roster.members.iter().position(|member| member.name == name).ok_or_else(|| {
+        create_parameter_error(format!("sender {name:?} is not a member name in roster version {}", roster.version))
+    })?;
+    Ok(MemberId(index as u16))
+}
+
+fn parse_media_type(text: &str) -> ApiResult<String> {
+    let media_type = restore_plus_signs(text.split(';').next().unwrap_or_default());
+    let is_token =
+        |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_graphic() && !b",/".contains(&byte));
+    if !media_type.split_once('/').is_some_and(|(main_type, subtype)| is_token(main_type) && is_token(subtype)) {
+        return Err(create_parameter_error(format!(
+            "content_type {text:?} is not one media type, such as text/plain or image/*"
+        )));
+    }
+    Ok(media_type)
+}
+
+/// Returns Unix microseconds, rounded up.
+fn parse_time(name: &str, text: &str) -> ApiResult<u64> {
+    let time = text.parse().or_else(|_| restore_plus_signs(text).parse::<Timestamp>()).map_err(|_| {
+        create_parameter_error(format!(
+            "{name} {text:?} is not an RFC 3339 time with an offset, such as 2027-01-08T05:00:00Z"
+        ))
+    })?;
+    Ok(u128::try_from(time.as_nanosecond()).unwrap_or(0).div_ceil(1000) as u64)
+}
+
+/// A query string decodes an unescaped `+`, as in `application/geo+json` or `05:00:00+01:00`, to a space.
+fn restore_plus_signs(text: &str) -> String {
+    text.trim().replace(' ', "+")
+}

@@ -1,0 +1,149 @@
+//! The state of a client connection, from which the server decides which one to close when a limit is reached.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+/// A connection whose client accepts no response bytes for this long is closed.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The time that a request has to complete before its connection may be evicted.
+const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
+
+/// Every request carries it as an extension.
+pub struct Connection {
+    activity: Mutex<Activity>,
+    close_request: Notify,
+}
+
+struct Activity {
+    is_authenticated: bool,
+    is_protected: bool,
+    is_write_blocked: bool,
+    last_request: Instant,
+    last_transfer: Instant,
+}
+
+impl Connection {
+    pub fn new() -> Arc<Self> {
+        let now = Instant::now();
+        let activity = Activity {
+            is_authenticated: false,
+            is_protected: false,
+            is_write_blocked: false,
+            last_request: now,
+            last_transfer: now,
+        };
+        Arc::new(Self { activity: Mutex::new(activity), close_request: Notify::new() })
+    }
+
+    pub fn record_authenticated_request(&self) {
+        let mut activity = self.activity.lock();
+        (activity.is_authenticated, activity.last_request) = (true, Instant::now());
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        self.activity.lock().is_authenticated
+    }
+
+    /// The time since the socket last read or wrote a byte.
+    pub fn get_stall_time(&self) -> Duration {
+        self.activity.lock().last_transfer.elapsed()
+    }
+
+    /// Exempts the connection from eviction by a new connection, until the result is dropped.
+    pub fn protect(self: &Arc<Self>) -> Protection {
+        self.activity.lock().is_protected = true;
+        Protection(self.clone())
+    }
+
+    /// The connection with the lowest key is evicted first. `None` if it must stay open.
+    pub fn get_eviction_key(&self, now: Instant) -> Option<(bool, Instant)> {
+        let activity = self.activity.lock();
+        let is_evictable = !activity.is_protected && now >= activity.last_request + MIN_EVICTION_AGE;
+        is_evictable.then_some((activity.is_authenticated, activity.last_request))
+    }
+
+    pub fn close(&self) {
+        self.close_request.notify_one();
+    }
+
+    /// Completes after [`Self::close`], or after [`WRITE_TIMEOUT`].
+    pub async fn wait_for_close(&self) {
+        while timeout(WRITE_CHECK_INTERVAL, self.close_request.notified()).await.is_err() {
+            if self.get_stall_time() >= WRITE_TIMEOUT && self.activity.lock().is_write_blocked {
+                return;
+            }
+        }
+    }
+}
+
+pub struct Protection(Arc<Connection>);
+
+impl Drop for Protection {
+    /// Restarts [`MIN_EVICTION_AGE`], so that the response is written.
+    fn drop(&mut self) {
+        let mut activity = self.0.activity.lock();
+        (activity.is_protected, activity.last_request) = (false, Instant::now());
+    }
+}
+
+/// A socket that records its progress in `connection`.
+pub struct TrackedSocket {
+    pub socket: TcpStream,
+    pub connection: Arc<Connection>,
+}
+
+impl AsyncRead for TrackedSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut self.socket).poll_read(context, buffer);
+        if result.is_ready() {
+            self.connection.activity.lock().last_transfer = Instant::now();
+        }
+        result
+    }
+}
+
+impl AsyncWrite for TrackedSocket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        let mut activity = self.connection.activity.lock();
+        activity.is_write_blocked = result.is_pending();
+        if result.is_ready() {
+            activity.last_transfer = Instant::now();
+        }
+        result
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}

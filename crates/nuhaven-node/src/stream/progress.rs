@@ -1,0 +1,50 @@
+//! Advances the checkpoint of a filtered stream past the records that the filter skips.
+//!
+//! Otherwise retention would overtake the checkpoint, although the client has missed nothing.
+
+use std::time::{Duration, Instant};
+
+use nuhaven_client::types::LastSeen;
+use nuhaven_proto::types::Slot;
+use nuhaven_store::{Cursor, Reader};
+
+use super::resume::SeenSet;
+use crate::api::{Api, ApiResult, Caller, Lease};
+
+/// A report has about 45 bytes per incarnation in the federation, so it is rare.
+const REPORT_INTERVAL: Duration = Duration::from_secs(300);
+const MAX_ENTRIES_PER_LINE: usize = 1024;
+
+/// The frontier at `cursor`, which the client may add to its checkpoint once the stream is there.
+pub struct FrontierReport {
+    pub cursor: Cursor,
+    creation_time: Instant,
+    unsent: Option<(Vec<Slot>, Option<Lease>)>,
+}
+
+impl FrontierReport {
+    /// Takes the frontier at the end of the log, without the entries in `seen`.
+    pub fn new(api: &Api, caller: &Caller, seen: Option<&SeenSet>) -> ApiResult<Self> {
+        let (cursor, mut slots) = api.reader.get_end_frontier();
+        slots.retain(|&slot| seen.is_none_or(|seen| seen.find_unseen(slot.into()).is_some()));
+        slots.shrink_to_fit();
+        let lease = api.memory.reserve_bytes(caller, size_of_val(&slots[..]))?;
+        Ok(Self { cursor, creation_time: Instant::now(), unsent: (!slots.is_empty()).then_some((slots, lease)) })
+    }
+
+    /// Returns the entries of the next line, if a stream at `position` may send one.
+    pub fn take_entries(&mut self, position: u64) -> Option<Vec<LastSeen>> {
+        let (slots, _) = self.unsent.as_mut().filter(|_| position >= self.cursor.position())?;
+        let line_slots = slots.drain(slots.len().saturating_sub(MAX_ENTRIES_PER_LINE)..);
+        let entries = line_slots.map(|slot| LastSeen { sender_id: slot.sender.0, seq: slot.seq.0 }).collect();
+        self.unsent.take_if(|(slots, _)| slots.is_empty());
+        Some(entries)
+    }
+
+    /// Whether a stream at `cursor` has passed this report, and the report is old or in the older half of the log.
+    pub fn is_stale(&self, reader: &Reader, cursor: Cursor) -> bool {
+        let middle_position = reader.get_oldest_cursor().position().midpoint(cursor.position());
+        self.cursor.position() < cursor.position()
+            && (self.cursor.position() <= middle_position || self.creation_time.elapsed() >= REPORT_INTERVAL)
+    }
+}

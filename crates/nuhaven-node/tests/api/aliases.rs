@@ -1,0 +1,122 @@
+//! Updates that were signed twice, and links that a node could not check.
+
+use nuhaven_client::types::{Checkpoint, Delivery, StreamLine};
+use nuhaven_proto::message::{Content, Message};
+use nuhaven_proto::storage::DeliveryNotes;
+use reqwest::blocking::RequestBuilder;
+
+use crate::history::{Incarnation, get_id, write_deliveries};
+use crate::network::{Network, RequestExt};
+
+fn create_plain(message: &Message) -> (&Message, DeliveryNotes) {
+    (message, DeliveryNotes::default())
+}
+
+fn create_copy<'a>(message: &'a Message, original: &Message) -> (&'a Message, DeliveryNotes) {
+    (message, DeliveryNotes { duplicate_of: Some(original.header().id()), ..DeliveryNotes::default() })
+}
+
+fn create_checkpoint(message: &Message) -> Checkpoint {
+    let (mut checkpoint, slot) = (Checkpoint::default(), message.header().slot());
+    checkpoint.advance(slot.sender.0, slot.seq.0);
+    checkpoint
+}
+
+/// Returns the id of each line, and for an alias the id that it stands for.
+fn read_id_pairs(request: RequestBuilder) -> Vec<(String, Option<String>)> {
+    let pairs = request.read_lines().map(|line| match line {
+        StreamLine::Delivery(delivery) => (delivery.id, None),
+        StreamLine::Alias(alias) => (alias.id, Some(alias.duplicate_of)),
+        line => panic!("expected a delivery or an alias, found {line:?}"),
+    });
+    pairs.collect()
+}
+
+#[test]
+fn second_copy_is_an_alias_and_both_ids_resolve() {
+    let mut network = Network::create(4, |_| {});
+    let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
+    let mut replier = Incarnation::new(&network, 3, 1);
+    let replies = [replier.sign_reply("to the first", &[&first]), replier.sign_reply("to the second", &[&second])];
+    let node = &mut network.nodes[0];
+    write_deliveries(
+        node,
+        &[create_plain(&first), create_copy(&second, &first), create_plain(&replies[0]), create_plain(&replies[1])],
+    );
+    node.start();
+    let (first, second, replies) = (get_id(&first), get_id(&second), replies.each_ref().map(get_id));
+
+    let records: Vec<_> = node.get("/v1/deliveries?limit=2").read_deliveries().collect();
+    assert_eq!([&records[0].id, &records[1].id], [&first, &replies[0]]);
+    assert_eq!(node.get(&format!("/v1/deliveries?before={}&limit=1", records[1].cursor)).read_ids(), [first.as_str()]);
+    let expected = [(first.clone(), None), (second.clone(), Some(first.clone()))];
+    assert_eq!(read_id_pairs(node.get("/v1/deliveries?aliases=true&limit=2")), expected);
+    for id in [first, second] {
+        assert_eq!(node.get(&format!("/v1/messages/{id}/payload")).expect_status(200).text().unwrap(), "closed");
+        assert_eq!(node.get(&format!("/v1/messages/{id}/replies")).read_ids(), replies);
+    }
+}
+
+#[test]
+fn same_key_with_other_content_stays_a_message() {
+    let mut network = Network::create(4, |_| {});
+    let first = Incarnation::new(&network, 2, 1).sign_text("closed");
+    let second =
+        Incarnation::new(&network, 2, 2).sign_content(Content { payload: "open".into(), ..first.to_content() });
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[create_plain(&first), create_copy(&second, &first)]);
+    node.start();
+    assert_eq!(node.get("/v1/deliveries?aliases=true").read_ids(), [get_id(&first), get_id(&second)]);
+    assert_eq!(node.resume(&create_checkpoint(&second), "").read_ids(), [get_id(&first)]);
+}
+
+#[test]
+fn failover_between_opposite_orders_yields_the_update_once() {
+    let mut network = Network::create(4, |_| {});
+    let copies = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
+    let other = Incarnation::new(&network, 2, 3).sign_text("other");
+    for (index, node) in network.nodes[..2].iter_mut().enumerate() {
+        let (first, second) = (&copies[index], &copies[1 - index]);
+        write_deliveries(node, &[create_plain(first), create_plain(&other), create_copy(second, first)]);
+        node.start();
+        for (seen, unseen) in [(first, second), (second, first)] {
+            assert_eq!(node.resume(&create_checkpoint(seen), "").read_ids(), [get_id(&other)]);
+            let pairs = read_id_pairs(node.resume(&create_checkpoint(seen), "aliases=true"));
+            assert!(pairs.len() == 2 && pairs.contains(&(get_id(unseen), Some(get_id(seen)))), "{pairs:?}");
+        }
+    }
+}
+
+#[test]
+fn failover_waits_until_the_node_has_the_copy_that_the_client_saw() {
+    let mut network = Network::create(6, |_| {});
+    let [seen, unseen] = [1, 2].map(|number| Incarnation::new(&network, 5, number).sign_text("closed"));
+    write_deliveries(&network.nodes[0], &[create_plain(&unseen)]);
+    for node in &network.nodes[1..] {
+        write_deliveries(node, &[create_plain(&seen), create_copy(&unseen, &seen)]);
+    }
+    network.nodes[0].start();
+    let mut lines =
+        network.nodes[0].resume(&create_checkpoint(&seen), "follow=true&aliases=true").read_lines().take(30);
+    assert!(matches!(lines.next(), Some(StreamLine::Heartbeat(heartbeat)) if heartbeat.lag_ms > 1000));
+    network.start_stopped_nodes();
+    let line = lines.find(|line| !matches!(line, StreamLine::Heartbeat(_)));
+    let Some(StreamLine::Alias(alias)) = line else { panic!("expected an alias, found {line:?}") };
+    assert_eq!((alias.id, alias.duplicate_of), (get_id(&unseen), get_id(&seen)));
+}
+
+#[test]
+fn unverified_link_is_neither_a_link_nor_a_reply() {
+    let mut network = Network::create(4, |_| {});
+    let mut sender = Incarnation::new(&network, 2, 1);
+    let (checked, claimed) = (sender.sign_text("checked"), sender.sign_text("claimed"));
+    let reply = Incarnation::new(&network, 3, 1).sign_reply("reply", &[&claimed, &checked]);
+    let notes = DeliveryNotes { unverified_links: 0b01, ..DeliveryNotes::default() };
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[create_plain(&checked), (&reply, notes), create_plain(&claimed)]);
+    node.start();
+    let record: Delivery = node.get(&format!("/v1/messages/{}?header=true", get_id(&reply))).expect_json(200);
+    record.check_header().unwrap();
+    assert_eq!((record.links, record.unverified_links), (vec![get_id(&checked)], vec![get_id(&claimed)]));
+    assert!(node.get(&format!("/v1/messages/{}/replies", get_id(&claimed))).read_ids().is_empty());
+}

@@ -1,0 +1,73 @@
+//! Writes histories into the logs of stopped nodes.
+
+use nuhaven_node::files::{read_key, read_roster};
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::message::{Content, Draft, Message};
+use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
+use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
+
+use crate::network::{Network, Node};
+
+/// Signs consecutive messages.
+pub struct Incarnation {
+    key: NodeKey,
+    /// The next message.
+    pub draft: Draft,
+}
+
+impl Incarnation {
+    pub fn new(network: &Network, sender: u16, number: u32) -> Self {
+        let config = &network.nodes[usize::from(sender)].config;
+        let federation = read_roster(&config.roster_file).unwrap().roster().federation;
+        let slot = Slot { sender: MemberId(sender), seq: Seq::new(1, number, 0) };
+        Self { key: read_key(&config.key_file).unwrap(), draft: Draft { federation, slot, ..Draft::default() } }
+    }
+
+    pub fn sign_content(&mut self, content: Content) -> Message {
+        self.draft.content = content;
+        let message = self.draft.sign(&self.key).unwrap();
+        self.draft.prev = Some(message.header().reference());
+        self.draft.slot = self.draft.slot.with_index(self.draft.slot.index() + 1);
+        message
+    }
+
+    pub fn sign_text(&mut self, text: &str) -> Message {
+        self.sign_reply(text, &[])
+    }
+
+    /// `text` is both the payload and the idempotency key.
+    pub fn sign_reply(&mut self, text: &str, cited: &[&Message]) -> Message {
+        self.sign_content(Content {
+            links: cited.iter().map(|message| message.header().reference()).collect(),
+            content_type: String::new(),
+            key_hash: KeyHash::from_key(text.as_bytes()),
+            payload: text.to_owned().into(),
+        })
+    }
+}
+
+pub fn get_id(message: &Message) -> String {
+    message.header().id().to_string()
+}
+
+pub fn write_deliveries(node: &Node, deliveries: &[(&Message, DeliveryNotes)]) {
+    let delivered_at_micros = jiff::Timestamp::now().as_microsecond() as u64;
+    let deliveries: Vec<_> = deliveries
+        .iter()
+        .map(|(message, notes)| (*message, DeliveryNotes { delivered_at_micros, ..notes.clone() }))
+        .collect();
+    append_records(
+        node,
+        deliveries
+            .iter()
+            .flat_map(|(message, notes)| [Record::Message(message), Record::Delivery(message.header(), notes)]),
+    );
+}
+
+pub fn append_records<'a>(node: &Node, records: impl IntoIterator<Item = Record<'a>>) {
+    let config = nuhaven_store::Config::new(rand::random());
+    let (mut writer, mut flusher, ..) = nuhaven_store::open(node.file_system.clone(), config).unwrap();
+    records.into_iter().for_each(|record| writer.append(record));
+    writer.commit_batch();
+    flusher.flush_batches().unwrap();
+}

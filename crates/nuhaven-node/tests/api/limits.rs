@@ -1,0 +1,99 @@
+//! Clients that hold connections, streams and buffers do not keep others from the node.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use nuhaven_client::types::Checkpoint;
+use reqwest::Method;
+
+use crate::network::{Network, Node, RequestExt, wait_until};
+
+const READ_TOKEN_INDEX: usize = 2;
+/// Less than the timeouts after which a node closes a connection by itself.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
+
+fn send_request_head(node: &Node, token_index: usize, request_line: &str, body_size: usize) -> TcpStream {
+    let mut socket = TcpStream::connect(node.config.api.listen).unwrap();
+    socket.set_read_timeout(Some(RESPONSE_TIMEOUT)).unwrap();
+    let token = node.read_token(token_index);
+    let head = format!(
+        "{request_line} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\nContent-Length: {body_size}\r\n\r\n"
+    );
+    socket.write_all(head.as_bytes()).unwrap();
+    socket
+}
+
+fn read_status(mut socket: &TcpStream) -> u16 {
+    let mut prefix = *b"HTTP/1.1 000";
+    socket.read_exact(&mut prefix).unwrap();
+    str::from_utf8(&prefix[9..]).unwrap().parse().unwrap()
+}
+
+#[test]
+fn waiting_publishers_and_idle_connections_do_not_block_health_checks() {
+    let mut network = Network::start(2, |node| node.config.api.max_connections = 8);
+    network.nodes[1].stop();
+    let node = &network.nodes[0];
+    let publishers = [(); 8].map(|()| send_request_head(node, 0, "POST /v1/messages?timeout_ms=3600000", 0));
+    node.get("/livez").timeout(RESPONSE_TIMEOUT).expect_status(200);
+    assert_eq!(publishers.each_ref().map(read_status), [202; 8]);
+
+    let _uploads = [(); 8].map(|()| send_request_head(node, READ_TOKEN_INDEX, "POST /v1/deliveries", 100));
+    let _silent = [(); 8].map(|()| TcpStream::connect(node.config.api.listen).unwrap());
+    node.get("/livez").timeout(RESPONSE_TIMEOUT).expect_status(200);
+}
+
+#[test]
+fn unfinished_uploads_block_neither_a_roster_nor_a_checkpoint() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let _uploads = [(); 20].map(|()| send_request_head(node, READ_TOKEN_INDEX, "POST /v1/deliveries", 8 << 20));
+    let roster = node.get("/v1/roster/file").expect_status(200).bytes().unwrap();
+    node.request(Method::PUT, "/v1/roster").timeout(RESPONSE_TIMEOUT).body(roster).expect_status(200);
+    let checkpoint = r#"{"last_seen": []}"#.to_owned() + &" ".repeat(1 << 20);
+    node.post("/v1/deliveries").timeout(RESPONSE_TIMEOUT).body(checkpoint).expect_status(200);
+}
+
+#[test]
+fn checkpoints_of_open_streams_have_a_total_bound() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let mut checkpoint = Checkpoint::default();
+    (0..200_000).for_each(|incarnation| checkpoint.advance(1, incarnation << 18));
+    let body = serde_json::to_vec(&checkpoint).unwrap();
+    let open_stream = || {
+        let mut socket = send_request_head(node, READ_TOKEN_INDEX, "POST /v1/deliveries?follow=true", body.len());
+        // The node may refuse the request before it has read the body.
+        let _ = socket.write_all(&body);
+        Some(socket).filter(|socket| read_status(socket) != 429)
+    };
+    let streams: Vec<_> = std::iter::from_fn(open_stream).take(40).collect();
+    assert!((20..30).contains(&streams.len()), "{} streams", streams.len());
+    node.resume(&Checkpoint::default(), "").expect_status(200);
+    drop(streams);
+    wait_until("free buffers", || open_stream().is_some());
+}
+
+#[test]
+fn token_that_holds_every_stream_yields_to_another_token() {
+    let network = Network::start(2, |node| node.config.api.max_connections = 8);
+    let node = &network.nodes[0];
+    let open_stream = |token_index| {
+        let socket = send_request_head(node, token_index, "GET /v1/deliveries?follow=true", 0);
+        (read_status(&socket), socket)
+    };
+    let streams = [2, 2, 2, 2, 0, 0, 0].map(open_stream);
+    assert_eq!(streams.each_ref().map(|(status, _)| *status), [200, 200, 200, 200, 200, 200, 429]);
+}
+
+#[test]
+fn subscriber_that_does_not_read_yields_to_a_new_one() {
+    let network = Network::start(2, |node| node.config.api.max_connections = 8);
+    let node = &network.nodes[0];
+    let ids: Vec<_> = (0..150).map(|index| node.publish([index; 65_536])).collect();
+    let stalled = [(); 4].map(|()| send_request_head(node, 0, "GET /v1/deliveries?follow=true", 0));
+    assert_eq!(stalled.each_ref().map(read_status), [200; 4]);
+    node.wait_for_status("/v1/deliveries?limit=0", 200);
+    assert_eq!(node.get("/v1/deliveries?payload=false").read_ids(), ids);
+}

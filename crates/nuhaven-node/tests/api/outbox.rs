@@ -1,0 +1,144 @@
+//! Updates that are published while the node cannot sign or send them.
+
+use nuhaven_client::Publication;
+use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Receipt};
+use reqwest::Method;
+use reqwest::blocking::RequestBuilder;
+
+use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, run_async, wait_until};
+
+fn start_recovering_node() -> Network {
+    let mut network = Network::create(2, |_| {});
+    network.nodes[0].start();
+    network
+}
+
+/// `text` is both the payload and the idempotency key.
+fn create_request(node: &Node, text: &str, query: &str) -> RequestBuilder {
+    node.post(&format!("/v1/messages?queue=true&{query}")).header("idempotency-key", text).body(text.to_owned())
+}
+
+fn get_entry(node: &Node, id: &str) -> OutboxEntry {
+    node.get(&format!("/v1/outbox/{id}")).expect_json(200)
+}
+
+fn list_receipts(node: &Node) -> Vec<Receipt> {
+    node.get("/v1/outbox").expect_json::<Outbox>(200).outbox.into_iter().map(|entry| entry.receipt).collect()
+}
+
+fn read_texts(node: &Node) -> Vec<String> {
+    let records = node.get("/v1/deliveries?aliases=true").read_deliveries();
+    records.map(|record| String::from_utf8(record.decode_payload().unwrap()).unwrap()).collect()
+}
+
+fn list_queue_files(node: &Node) -> Vec<std::path::PathBuf> {
+    let entries = std::fs::read_dir(node.config.data_directory.join("outbox")).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+#[test]
+fn queued_updates_survive_a_restart_and_are_signed_in_order() {
+    let mut network = start_recovering_node();
+    let node = &mut network.nodes[0];
+    node.post("/v1/messages").expect_problem(503, "recovering");
+    let first: Receipt = create_request(node, "closed", "").expect_json(202);
+    let second: Receipt = create_request(node, "open again", &format!("link={}", first.id)).expect_json(202);
+    assert_eq!((first.state, first.seq, &first.id), (MessageState::Queued, 0, &first.outbox_id));
+    node.stop();
+    node.start();
+    assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(202), first);
+    create_request(node, "closed", "").body("other").expect_problem(422, "key_reused");
+    node.post("/v1/messages").expect_problem(503, "recovering");
+    assert_eq!(list_receipts(node), [first.clone(), second.clone()]);
+    assert_eq!(node.get(&format!("/v1/messages/{}", first.id)).expect_json::<Receipt>(202), first);
+    assert_eq!(get_entry(node, &first.id).payload.unwrap(), "Y2xvc2Vk");
+
+    // More than one batch, so that a publish could overtake the later ones.
+    let mut expected = vec!["closed".to_owned(), "open again".to_owned()];
+    expected.extend((0..150).map(|index| index.to_string()));
+    expected[2..].iter().for_each(|text| drop(create_request(node, text, "").expect_status(202)));
+    network.nodes[1].start();
+    let node = &network.nodes[0];
+    wait_until("a direct publish", || node.post("/v1/messages").body("direct").send().unwrap().status() == 201);
+    expected.push("direct".to_owned());
+    assert_eq!(read_texts(node), expected);
+    assert_eq!(list_receipts(node), []);
+    let saved = get_entry(node, &first.id).receipt;
+    assert_eq!((saved.state, &saved.outbox_id), (MessageState::Saved, &first.id));
+    assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(201), saved);
+    create_request(node, "open again", &format!("link={}", first.id)).expect_status(201);
+    assert_eq!(node.get(&format!("/v1/messages/{}", second.id)).expect_json::<Delivery>(200).links, [saved.id]);
+}
+
+#[test]
+fn crash_before_the_removal_of_a_signed_update_sends_it_once() {
+    let mut network = start_recovering_node();
+    let queued: Receipt = create_request(&network.nodes[0], "closed", "").expect_json(202);
+    let path = list_queue_files(&network.nodes[0]).remove(0);
+    let content = std::fs::read(&path).unwrap();
+    network.start_stopped_nodes();
+    network.nodes[0].wait_for_delivery(&queued.id);
+    network.nodes.iter_mut().for_each(Node::stop);
+    std::fs::write(path, content).unwrap();
+    network.nodes[0].start();
+    network.nodes[0]
+        .request(Method::DELETE, &format!("/v1/outbox/{}", queued.id))
+        .expect_problem(409, "already_signed");
+    network.start_stopped_nodes();
+    network.nodes[0].publish("later");
+    assert_eq!(read_texts(&network.nodes[0]), ["closed", "later"]);
+}
+
+#[test]
+fn update_that_cannot_be_sent_says_so_and_blocks_no_other() {
+    let mut network = start_recovering_node();
+    let node = &network.nodes[0];
+    let broken: Receipt = create_request(node, "broken", &format!("link={UNKNOWN_ID}")).expect_json(202);
+    let dependent: Receipt = create_request(node, "dependent", &format!("link={}", broken.id)).expect_json(202);
+    let intact: Receipt = create_request(node, "intact", "").expect_json(202);
+    run_async(async {
+        let client = node.create_client();
+        let receipt = client.publish(&Publication { queue: true, ..Publication::new("discarded") }).await.unwrap();
+        assert_eq!(client.get_outbox_entry(&receipt.id).await.unwrap().receipt, receipt);
+        client.delete_outbox_entry(&receipt.id).await.unwrap();
+        assert_eq!(client.list_outbox().await.unwrap().count, 3);
+    });
+    network.start_stopped_nodes();
+    network.nodes[0].wait_for_delivery(&intact.id);
+    wait_until("the end of the batch", || list_receipts(&network.nodes[0]).len() == 2);
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+
+    let node = &network.nodes[0];
+    for id in [&broken.id, &dependent.id] {
+        let OutboxEntry { receipt, payload, .. } = get_entry(node, id);
+        assert_eq!((receipt.state, receipt.error.unwrap().code.as_str()), (MessageState::Failed, "unknown_link"));
+        assert!(!payload.unwrap().is_empty());
+    }
+    let path = format!("/v1/outbox/{}", dependent.id);
+    node.request_without_token(Method::DELETE, &path).bearer_auth(node.read_token(2)).expect_problem(403, "`publish`");
+    node.request(Method::DELETE, &path).expect_status(204);
+    node.get(&path).expect_problem(404, "unknown_message");
+    create_request(node, "broken", "").expect_status(201);
+    assert_eq!(list_receipts(node), []);
+    assert_eq!(read_texts(node), ["intact", "broken"]);
+}
+
+#[test]
+fn queued_update_survives_one_damaged_sector_and_reports_more() {
+    let mut network = start_recovering_node();
+    let node = &mut network.nodes[0];
+    let [lost, kept] = ["lost", "kept"].map(|text| create_request(node, text, "").expect_json::<Receipt>(202).id);
+    node.stop();
+    for (path, damaged_size) in list_queue_files(node).iter().zip([8192, 4096]) {
+        let mut content = std::fs::read(path).unwrap();
+        content[..damaged_size].fill(0);
+        std::fs::write(path, content).unwrap();
+    }
+    network.start_stopped_nodes();
+    network.nodes[0].wait_for_delivery(&kept);
+    assert_eq!(list_receipts(&network.nodes[0])[0].error.as_ref().unwrap().code, "damaged");
+    assert_eq!(get_entry(&network.nodes[0], &lost).receipt.state, MessageState::Failed);
+}
