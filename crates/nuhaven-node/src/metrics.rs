@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuhaven_client::types::{NodeState, Status};
+use nuhaven_client::types::{NodeMode, NodeState, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -44,8 +44,6 @@ pub fn encode_metrics(api: &Api, snapshot: &Snapshot, status: &Status) -> String
     register_process(root.sub_registry_with_prefix("process"));
     let registry = root.sub_registry_with_prefix("nuhaven");
     register_status(registry, status);
-    let cpu_delay = ConstGauge::new(snapshot.engine.cpu_delay.as_secs_f64());
-    registry.register("cpu_delay_seconds", "Time added to the vote interval for lack of CPU", cpu_delay);
     let counters = serde_json::to_value(&snapshot.engine.counters).expect("counters are integers");
     let engine_registry = registry.sub_registry_with_prefix("engine");
     for (name, value) in counters.as_object().into_iter().flatten() {
@@ -69,11 +67,16 @@ fn register_status(registry: &mut Registry, status: &Status) {
         states.get_or_create(&[("state", state.as_str())]).set((state == status.state).into());
     }
     registry.register("state", "1 for the current state", states);
+    let problems = LabeledFamily::<String, Gauge>::default();
+    status.problems.iter().for_each(|problem| _ = problems.get_or_create(&[("kind", problem.kind.clone())]).set(1));
+    registry.register("problem", "1 for each kind of problem in the status", problems);
     let lag = ConstGauge::new(status.lag_ms as f64 / 1000.0);
     registry.register("lag_seconds", "Time spent recovering, cut off or behind", lag);
     let Status { sample, buffers, .. } = status;
     let gauges = [
         ("backlog_messages", "Messages delivered by the sample and not here", status.backlog_messages),
+        ("following", "1 while the node is behind and does not vote", (status.mode == NodeMode::Following).into()),
+        ("throttled", "1 while own messages wait for the send window", status.is_throttled.into()),
         ("uptime_seconds", "Time since the start", status.uptime_seconds),
         ("roster_version", "Current roster version", status.roster_version.into()),
         ("members", "Active members", status.member_count as u64),

@@ -1,18 +1,33 @@
 //! Nuhaven protocol state machines, free of I/O.
 //!
 //! The daemon and the simulator drive the same [`engine::Engine`]. Time, randomness, storage and signature
-//! verification are inputs.
+//! verification are inputs. The engine only routes between the private components; its documentation lists them.
 
+mod broadcast;
+pub mod config;
+mod durability;
 pub mod engine;
+mod flow;
 pub mod frontier;
+mod history;
 pub mod keys;
+mod member_table;
 pub mod message;
 pub mod params;
+mod payloads;
 pub mod prefetch;
+mod publisher;
+mod relay;
+mod repair;
 pub mod roster;
 pub mod sample;
 pub mod storage;
-pub mod topology;
+mod sync;
+#[cfg(test)]
+mod test_support;
 pub mod types;
 pub mod verify;
+mod votes;
 pub mod wire;
+
+pub use relay::topology;

@@ -20,7 +20,6 @@ use bytes::{BufMut, Bytes};
 use smallvec::SmallVec;
 
 use crate::keys::NodeKey;
-use crate::prefetch::prefetch_bytes;
 use crate::types::{FederationId, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 
 pub const MAX_PAYLOAD_SIZE: usize = 65_536;
@@ -155,12 +154,6 @@ impl Header {
         Self { bytes: Bytes::from_owner(SmallVec::<[u8; INLINE_HEADER_SIZE]>::from_slice(&self.bytes)), id: self.id }
     }
 
-    /// Prefetches the fields up to `prev`, and the reference count that precedes a detached header.
-    pub fn prefetch(&self) {
-        const PREFIX_SIZE: usize = 32;
-        prefetch_bytes(self.bytes.as_ptr().wrapping_sub(PREFIX_SIZE).cast(), PREFIX_SIZE + FIXED_SIZE + REFERENCE_SIZE);
-    }
-
     /// The signature and the canonical header.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
@@ -223,6 +216,14 @@ impl Header {
         str::from_utf8(&self.bytes[offset..]).expect("decode accepts only ASCII content types")
     }
 
+    /// Returns whether both headers are copies of one update. A copy may cite other copies of its sender's own updates.
+    pub fn is_same_update(&self, other: &Self) -> bool {
+        let is_foreign = |link: &MessageRef| link.slot.sender != self.slot().sender;
+        (self.slot().sender, self.key_hash(), self.payload_hash(), self.content_type())
+            == (other.slot().sender, other.key_hash(), other.payload_hash(), other.content_type())
+            && self.links().filter(is_foreign).eq(other.links().filter(is_foreign))
+    }
+
     fn read_array<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {
         *self.bytes[offset..].first_chunk().expect("decode checked the header size")
     }
@@ -242,11 +243,19 @@ pub struct Message {
 
 impl Message {
     pub fn decode(bytes: Bytes) -> Result<Self, MessageError> {
+        let actual = bytes.len();
+        let (message, suffix) = Self::decode_prefix(bytes)?;
+        if suffix.is_empty() { Ok(message) } else { Err(MessageError::Size { actual, expected: message.bytes.len() }) }
+    }
+
+    /// Decodes the message at the start of `bytes`, and returns what follows it too.
+    pub fn decode_prefix(mut bytes: Bytes) -> Result<(Self, Bytes), MessageError> {
         let header = Header::decode(bytes.clone())?;
-        if bytes.len() != header.message_size() {
+        if bytes.len() < header.message_size() {
             return Err(MessageError::Size { actual: bytes.len(), expected: header.message_size() });
         }
-        Ok(Self { header, bytes })
+        let suffix = bytes.split_off(header.message_size());
+        Ok((Self { header, bytes }, suffix))
     }
 
     pub fn header(&self) -> &Header {

@@ -58,7 +58,7 @@ pub trait Storage: Send {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lookup {
     /// The reference of the retained delivery in a slot.
     Id(Slot),
@@ -231,4 +231,17 @@ pub struct Recovered {
     /// In append order.
     pub rosters: Vec<Bytes>,
     pub last_incarnation: Option<Seq>,
+}
+
+impl Recovered {
+    /// Adds the headers of the voted messages that `is_selected` chooses, if the log has omitted them.
+    pub fn load_omitted_headers(&mut self, storage: &mut dyn Storage, is_selected: impl Fn(MessageRef) -> bool) {
+        let voted = self.votes.iter().map(|&(reference, _)| reference).filter(|&reference| is_selected(reference));
+        let omitted =
+            voted.filter(|reference| self.messages.binary_search_by_key(reference, Header::reference).is_err());
+        let headers: Vec<_> =
+            omitted.filter_map(|reference| Some(storage.read_message(reference)?.header().to_detached())).collect();
+        self.messages.extend(headers);
+        self.messages.sort_by_key(Header::reference);
+    }
 }

@@ -102,6 +102,11 @@ impl Slot {
         self.seq.index()
     }
 
+    /// One more than the index.
+    pub fn end(self) -> u32 {
+        self.index() + 1
+    }
+
     pub fn with_index(self, index: u32) -> Self {
         Self { sender: self.sender, seq: self.seq.with_index(index) }
     }
@@ -150,8 +155,10 @@ impl Votes {
     pub const ECHO: Self = Self(1);
     pub const READY: Self = Self(2);
     pub const COMMIT: Self = Self(4);
-    /// A delivery report. It appears in answers to queries, never in vote frames or vote records.
+    /// A delivery report, which counts as every other vote too. It never appears in vote records.
     pub const DELIVERED: Self = Self(8);
+    pub const ALL: Self = Self(15);
+    pub const KINDS: [Self; 4] = [Self::ECHO, Self::READY, Self::COMMIT, Self::DELIVERED];
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0
@@ -205,7 +212,7 @@ pub enum Class {
     Vote,
     /// Any other `wire::Packet`.
     Control,
-    /// An encoded message from its sender, which the receiver forwards to the other root relays of its stripe.
+    /// An encoded message from its sender, which the receiver forwards to the other roots of its route.
     Inject,
     /// An encoded message that travels down a relay tree.
     Push,
@@ -228,4 +235,17 @@ pub trait SendQueues {
 
     /// Bytes of all classes that wait only for this node's uplink, not for a peer's window or handshake.
     fn get_uplink_backlog(&self) -> usize;
+}
+
+/// The queues of a transport that sends everything at once.
+pub struct EmptyQueues;
+
+impl SendQueues for EmptyQueues {
+    fn get_queued_bytes(&self, _: MemberId) -> usize {
+        0
+    }
+
+    fn get_uplink_backlog(&self) -> usize {
+        0
+    }
 }

@@ -10,6 +10,7 @@ use nuhaven_client::types::{
     Buffers, Evidence, EvidenceList, NodeMode, NodeState, Peer, PeerList, SampleStatus, SignedHeader, Status,
     StorageStatus,
 };
+use nuhaven_proto::engine::Mode;
 use nuhaven_proto::message::Header;
 
 use super::request::NoQuery;
@@ -105,13 +106,15 @@ fn describe_status(api: &Api, snapshot: &Snapshot) -> Status {
         federation: const_hex::encode(roster.federation.0),
         version: env!("CARGO_PKG_VERSION").to_owned(),
         state: snapshot.heartbeat.state,
-        mode: match snapshot.heartbeat.state {
-            NodeState::Recovering => NodeMode::Recovering,
-            NodeState::Ready => NodeMode::Voting,
-            NodeState::CutOff => NodeMode::Disconnected,
+        mode: match engine.mode {
+            _ if snapshot.heartbeat.state == NodeState::CutOff => NodeMode::Disconnected,
+            Mode::Recovering => NodeMode::Recovering,
+            Mode::Voting => NodeMode::Voting,
+            Mode::Following => NodeMode::Following,
+            Mode::Disconnected => NodeMode::Disconnected,
         },
-        problems: Vec::new(),
-        is_throttled: false,
+        problems: snapshot.problems.clone(),
+        is_throttled: engine.is_throttled,
         lag_ms: snapshot.heartbeat.lag_ms,
         backlog_messages: engine.backlog_messages,
         uptime_seconds: snapshot.uptime.as_secs(),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering, mpsc::Receiver};
 use std::{thread, time::Duration};
 
-use nuhaven_client::types::{Heartbeat, NodeState};
+use nuhaven_client::types::{Heartbeat, NodeProblem, NodeState};
 use nuhaven_net::Endpoint;
 use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol};
 use nuhaven_proto::message::Content;
@@ -12,7 +12,6 @@ use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
-use super::cpu_meter::CpuMeter;
 use super::huge_pages::HugePageSwitch;
 use super::waiters::{PublishOutcome, Waiters};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
@@ -41,6 +40,7 @@ pub struct EventLoop {
 pub struct Snapshot {
     pub member_id: MemberId,
     pub heartbeat: Heartbeat,
+    pub problems: Vec<NodeProblem>,
     pub engine: engine::Status,
     pub transport: nuhaven_net::Counters,
     pub evidence_count: usize,
@@ -116,6 +116,7 @@ impl EventLoop {
         Snapshot {
             member_id: self.engine().member_id(),
             heartbeat: self.create_heartbeat(&status),
+            problems: self.list_problems(&status),
             engine: status,
             transport: self.endpoint.counters(),
             evidence_count: self.engine().list_evidence().len(),
@@ -123,11 +124,18 @@ impl EventLoop {
         }
     }
 
+    fn list_problems(&self, status: &engine::Status) -> Vec<NodeProblem> {
+        status
+            .problems
+            .iter()
+            .map(|problem| NodeProblem { kind: problem.kind().to_owned(), detail: problem.to_string() })
+            .collect()
+    }
+
     pub(super) fn run(mut self, mut jobs: mpsc::Receiver<Job>, lookups: Receiver<FinishedLookup>) {
-        let (mut limiter, mut meter) = (WakeLimiter::default(), CpuMeter::start());
+        let mut limiter = WakeLimiter::default();
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             self.now = self.clock.now();
-            self.engine().record_cpu_usage(meter.take_usage());
             // A node that cannot write leaves the network, as if it had crashed, and keeps answering clients.
             let is_online = self.shared.storage_failure.get().is_none();
             let durable_batch = self.shared.durable_batch.load(Ordering::Acquire);
@@ -161,11 +169,11 @@ impl EventLoop {
             }
             if let Some(delay) = self.get_batch_delay() {
                 // Only the disk thread interrupts this sleep.
-                meter.measure_wait(delay, thread::park_timeout);
+                thread::park_timeout(delay);
             } else if jobs.is_empty() {
                 // Nothing interrupts this sleep, so other threads make no system call to wake this one.
-                meter.measure_wait(limiter.take_token(self.clock.origin.elapsed()), thread::sleep);
-                self.wait_for_input(&mut meter, is_online);
+                thread::sleep(limiter.take_token(self.clock.origin.elapsed()));
+                self.wait_for_input(is_online);
             }
         }
     }
@@ -176,7 +184,7 @@ impl EventLoop {
     }
 
     fn handle_output(&mut self) {
-        self.protocol.poll_output(self.now, &mut self.output);
+        self.protocol.poll_output(self.now, &self.endpoint, &mut self.output);
         // The transport must know a new member before it is given packets for that member.
         for event in &self.output.events {
             if let Event::RosterChanged(roster) = event {
@@ -192,7 +200,14 @@ impl EventLoop {
                 Event::Delivered(header) if header.slot().sender == member_id => {
                     self.waiters.handle_delivery(header.reference());
                 }
-                Event::Replaced { old, new } => self.waiters.handle_replacement(old, new),
+                Event::Replaced { old, new } => {
+                    self.shared
+                        .replacements
+                        .lock()
+                        .expect("no holder of the lock panics")
+                        .push((old, new.reference.id));
+                    self.waiters.handle_replacement(old, new);
+                }
                 Event::Delivered(_) | Event::RosterChanged(_) => {}
             }
         }
@@ -223,12 +238,11 @@ impl EventLoop {
         Some(delay.min(if endpoint.has_delayed_datagrams() { TICK } else { max_delay }))
     }
 
-    fn wait_for_input(&self, meter: &mut CpuMeter, is_online: bool) {
+    fn wait_for_input(&self, is_online: bool) {
         let now = self.clock.origin.elapsed();
         let deadlines =
             [Some(self.protocol.next_deadline()), self.endpoint.next_deadline(), self.waiters.next_deadline()];
         let deadline = deadlines.into_iter().flatten().filter(|_| is_online).fold(now + MAX_WAIT, Duration::min);
-        let wait = |timeout| self.endpoint.wait(&self.shared.waker, timeout, is_online);
-        meter.measure_wait(deadline.saturating_sub(now), wait);
+        self.endpoint.wait(&self.shared.waker, deadline.saturating_sub(now), is_online);
     }
 }

@@ -1,6 +1,5 @@
 //! The engine, disk and lookup threads, and the handle through which HTTP tasks reach them.
 
-mod cpu_meter;
 mod event_loop;
 mod huge_pages;
 mod waiters;
@@ -8,7 +7,7 @@ mod wake_limiter;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -19,7 +18,7 @@ use nuhaven_net::{Endpoint, Waker};
 use nuhaven_proto::engine::Protocol;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::storage::FinishedLookup;
-use nuhaven_proto::types::Now;
+use nuhaven_proto::types::{MessageId, Now};
 use nuhaven_store::{Cursor, Flusher, Reader, StoreError};
 use tokio::sync::{mpsc, oneshot, watch};
 pub use waiters::PublishOutcome;
@@ -90,6 +89,11 @@ impl Handle {
         *self.shared.heartbeat.borrow()
     }
 
+    /// Returns the ids of the pending messages that were replaced since the last call, each with its replacement.
+    pub fn take_replacements(&self) -> Vec<(MessageId, MessageId)> {
+        std::mem::take(&mut self.shared.replacements.lock().expect("no holder of the lock panics"))
+    }
+
     pub fn get_storage_error(&self) -> Option<&str> {
         self.shared.storage_failure.get().map(|failure| failure.message.as_str())
     }
@@ -126,6 +130,7 @@ pub fn start(
         durable_batch: AtomicU64::new(0),
         is_stopping: AtomicBool::new(false),
         storage_failure: OnceLock::new(),
+        replacements: Mutex::default(),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         heartbeat: watch::Sender::new(Heartbeat { state: NodeState::Recovering, lag_ms: 0 }),
         log_end: watch::Sender::new(reader.get_end_cursor()),
@@ -156,6 +161,7 @@ struct Shared {
     durable_batch: AtomicU64,
     is_stopping: AtomicBool,
     storage_failure: OnceLock<StorageFailure>,
+    replacements: Mutex<Vec<(MessageId, MessageId)>>,
     roster: watch::Sender<Arc<Roster>>,
     heartbeat: watch::Sender<Heartbeat>,
     log_end: watch::Sender<Cursor>,

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use super::Engine;
+pub use crate::config::Settings;
 use crate::message::{Header, MessageError};
-use crate::roster::Roster;
-use crate::types::{Class, MemberId, MessageId, MessageRef, Now, Transmit};
+use crate::roster::{Roster, RosterFork};
+pub use crate::sync::Mode;
+use crate::types::{Class, MemberId, MessageId, MessageRef, Now, SendQueues, Transmit};
 
 /// The network side of a node. [`Engine`] implements it; the harness wraps an engine to alter its traffic.
 ///
@@ -20,7 +22,7 @@ pub trait Protocol: Send {
     fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes);
 
     /// Runs the work that is due and appends its results to `output`.
-    fn poll_output(&mut self, now: Now, output: &mut Output);
+    fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output);
 
     /// The monotonic time at which `poll_output` is due without further input.
     fn next_deadline(&self) -> Duration;
@@ -42,40 +44,6 @@ pub enum Event {
     Replaced { old: MessageId, new: Published },
     /// The current roster changed. The transport must open sessions with its active members only.
     RosterChanged(Arc<Roster>),
-}
-
-/// How a driver's thread has spent an interval. In the remaining time it waited for a CPU, or for a disk read.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CpuUsage {
-    pub elapsed_time: Duration,
-    pub running_time: Duration,
-    /// Time in which it waited for input or for a deadline.
-    pub idle_time: Duration,
-}
-
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// Minimum time between vote frames. `None` derives it from the subscriber count and `uplink_bytes_per_second`.
-    pub vote_interval: Option<Duration>,
-    /// Minimum time between signature batches, and between log commits for deliveries.
-    pub batch_interval: Duration,
-    pub uplink_bytes_per_second: u64,
-    /// Whether this node accepts children in a relay tree.
-    pub is_relay: bool,
-    /// The byte limit of the log. Catch-up holds about a quarter of it in undelivered messages at most.
-    pub retention_bytes: u64,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            vote_interval: None,
-            batch_interval: Duration::from_millis(20),
-            uplink_bytes_per_second: 25_000_000,
-            is_relay: true,
-            retention_bytes: u64::MAX,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -117,7 +85,9 @@ pub enum PublishError {
     UnknownLink(MessageId),
     #[error("the idempotency key belongs to message {0}, which has other content")]
     KeyReused(MessageId),
-    #[error("the quota of {messages_per_second} messages/s and {bytes_per_second} bytes/s is exhausted")]
+    #[error(
+        "this member has used a whole day of its quota of {messages_per_second} messages/s and {bytes_per_second} bytes/s"
+    )]
     QuotaExceeded { messages_per_second: u32, bytes_per_second: u64, retry_after: Duration },
     #[error(
         "the outbox holds {message_count} messages and {byte_count} bytes; its limits are {max_messages} and {max_bytes}"
@@ -135,6 +105,10 @@ pub enum NodeState {
 #[derive(Clone, Debug)]
 pub struct Status {
     pub state: NodeState,
+    pub mode: Mode,
+    pub problems: Vec<Problem>,
+    /// This node's messages wait for its send window, because the network delivers them slowly.
+    pub is_throttled: bool,
     /// How long this node has been recovering, cut off or behind its sample; zero if it is up to date.
     pub lag: Duration,
     /// Messages that the sample has delivered and this node has not.
@@ -149,9 +123,35 @@ pub struct Status {
     pub tracked_messages: usize,
     /// Message bytes held in memory.
     pub cache_bytes: usize,
-    /// How much a shortage of CPU time lengthens the vote interval.
-    pub cpu_delay: Duration,
     pub counters: Counters,
+}
+
+/// Why a node does not deliver or cannot publish.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Problem {
+    #[error("{voting_count} of {sample_size} sample members answer and vote; a new message needs {required_count}")]
+    NoQuorum { voting_count: usize, sample_size: usize, required_count: usize },
+    #[error(
+        "roster version {} has been signed with two contents, {} here and {} at other members; sign and apply the next version of the right one",
+        .0.version, hex::encode(&.0.held_hash[..8]), hex::encode(&.0.other_hash[..8])
+    )]
+    RosterFork(RosterFork),
+    #[error(transparent)]
+    CannotSign(PublishError),
+    #[error("undelivered messages of this member's key fill its echo window; the authorities must rotate the key")]
+    WindowExhausted,
+}
+
+impl Problem {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::NoQuorum { .. } => "no_quorum",
+            Self::RosterFork(_) => "roster_fork",
+            Self::CannotSign(PublishError::Equivocated) => "equivocated",
+            Self::CannotSign(_) => "revoked",
+            Self::WindowExhausted => "window_exhausted",
+        }
+    }
 }
 
 /// Totals since the process started.
@@ -163,24 +163,24 @@ pub struct Counters {
     pub pushed_messages: u64,
     pub pulled_messages: u64,
     pub duplicate_messages: u64,
-    pub throttled_messages: u64,
-    pub evicted_messages: u64,
+    pub refused_messages: u64,
     pub repaired_messages: u64,
     pub skipped_messages: u64,
+    pub rerouted_messages: u64,
     pub invalid_signatures: u64,
     pub malformed_packets: u64,
     pub refused_requests: u64,
     pub background_reads: u64,
-    pub refused_reads: u64,
-    pub expired_pushes: u64,
+    pub skipped_pushes: u64,
     pub pull_requests: u64,
     pub pull_timeouts: u64,
+    pub expired_pulls: u64,
     pub parent_changes: u64,
     pub vote_frames: u64,
-    pub blocked_groups: u64,
-    pub mismatched_groups: u64,
+    pub frame_requests: u64,
     pub vote_queries: u64,
-    pub sync_rounds: u64,
+    pub probes: u64,
+    pub following_starts: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -1,45 +1,25 @@
-//! Detects, stores and gossips evidence of equivocation. One piece per signing key is kept.
+//! Detects and gossips evidence of equivocation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::task::Poll;
 
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
-use super::deferred::Request;
+use crate::history::LogHistory;
 use crate::message::{Evidence, Header};
-use crate::storage::{Lookup, NotInMemory, Record};
-use crate::topology::mix;
-use crate::types::{Class, MemberId, MessageRef, Seq, Slot};
+use crate::storage::{Purpose, Record};
+use crate::sync::Liveness;
+use crate::types::{MemberId, Seq, Slot};
 use crate::wire::Packet;
 
 const GOSSIP_FANOUT: usize = 10;
 const MAX_EVIDENCE_PER_REQUEST: usize = 32;
+const MAX_SUSPECTS: usize = 64;
 
-#[derive(Default)]
-pub struct EvidenceSet {
-    by_key: BTreeMap<[u8; 32], Evidence>,
-    slots: BTreeSet<Slot>,
-    /// Hash of the set of keys, for comparison with peers.
-    pub digest: u64,
-}
-
-impl EvidenceSet {
-    pub fn insert(&mut self, key: [u8; 32], evidence: Evidence) {
-        self.slots.insert(evidence.first.slot());
-        if self.by_key.insert(key, evidence).is_none() {
-            self.digest ^= mix(u64::from_le_bytes(std::array::from_fn(|index| key[index])));
-        }
-    }
-
-    pub fn contains_key(&self, key: &[u8; 32]) -> bool {
-        self.by_key.contains_key(key)
-    }
-
-    pub fn covers_slot(&self, slot: Slot) -> bool {
-        self.slots.contains(&slot)
-    }
-}
+/// An unverified header for an occupied slot, and the peer that sent it.
+pub type Suspect = (MemberId, Header);
 
 fn create_packet(evidence: &Evidence) -> Packet {
     Packet::Evidence(evidence.first.bytes().clone(), evidence.second.bytes().clone())
@@ -47,51 +27,40 @@ fn create_packet(evidence: &Evidence) -> Packet {
 
 impl Engine {
     pub fn list_evidence(&self) -> Vec<Evidence> {
-        self.evidence.by_key.values().cloned().collect()
+        self.broadcast.evidence().iter().map(|(_, evidence)| evidence.clone()).collect()
     }
 
     /// Returns whether the key that signs `slot` has equivocated in any slot.
-    pub(super) fn has_evidence(&self, slot: Slot) -> bool {
-        !self.evidence.by_key.is_empty()
-            && self.get_signing_key(slot).is_some_and(|key| self.evidence.contains_key(&key))
+    fn has_evidence(&self, slot: Slot) -> bool {
+        self.rosters.get_signing_key(slot).is_some_and(|key| self.broadcast.evidence().contains_key(&key))
     }
 
-    /// Compares a verified header from `peer` with the other versions of its slot.
-    pub(super) fn detect_equivocation(&mut self, peer: MemberId, header: &Header) {
-        let MessageRef { slot, id } = header.reference();
-        if self.has_evidence(slot) {
+    /// Compares `header` with the other version of its slot, now or when the log has been read.
+    pub(super) fn add_suspect(&mut self, peer: MemberId, header: &Header) {
+        if self.has_evidence(header.slot()) {
             return;
         }
-        let mut headers = self.table.get_versions(slot).iter().filter_map(|&handle| self.table[handle].header.as_ref());
-        if let Some(other) = headers.find(|other| other.id() != id) {
-            return self.add_evidence(&other.clone(), header);
-        }
-        if !self.try_get_delivered_id(slot).is_ok_and(|delivered_id| delivered_id.is_none_or(|other| other == id)) {
-            let lookup = Lookup::Delivery(slot);
-            match self.storage.try_look_up(lookup) {
-                Ok(found) => self.compare_headers(found.into_header(), header),
-                Err(NotInMemory) => self.defer_request(peer, Request::Comparison(header.to_detached()), &[lookup]),
-            }
+        let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
+        match self.broadcast.poll_other_header(peer, header.reference(), history) {
+            Poll::Ready(Some(other)) if self.verify_header(peer, header) => self.add_evidence(&other, header),
+            Poll::Pending if self.suspects.len() < MAX_SUSPECTS => self.suspects.push((peer, header.to_detached())),
+            _ => {}
         }
     }
 
-    /// Compares a verified header with the delivered one of its slot.
-    pub(super) fn compare_headers(&mut self, delivered: Option<Header>, header: &Header) {
-        if let Some(first) = delivered.filter(|first| first.id() != header.id() && !self.has_evidence(header.slot())) {
-            self.add_evidence(&first, header);
-        }
+    pub(super) fn check_suspects(&mut self) {
+        std::mem::take(&mut self.suspects).iter().for_each(|(peer, header)| self.add_suspect(*peer, header));
     }
 
     fn add_evidence(&mut self, first: &Header, second: &Header) {
-        let slot = first.slot();
-        let key = self.get_signing_key(slot).expect("a verified header has a signing key");
-        let evidence = Evidence { first: first.to_detached(), second: second.to_detached() };
+        let (slot, evidence) = (first.slot(), Evidence { first: first.to_detached(), second: second.to_detached() });
         tracing::warn!(?slot, "a member signed two messages for one slot");
-        self.storage.append(Record::Evidence(&evidence));
-        self.commits.has_records = true;
-        let peers: Vec<_> = self.voters.sample(&mut self.rng, GOSSIP_FANOUT).copied().collect();
-        self.send_to_all(peers, Class::Control, &create_packet(&evidence).encode());
-        self.evidence.insert(key, evidence);
+        self.durability.log().append(Record::Evidence(&evidence));
+        self.durability.log().request_sync();
+        let voters: Vec<_> = self.broadcast.samples().voters().sample(&mut self.rng, GOSSIP_FANOUT).copied().collect();
+        voters.into_iter().for_each(|voter| self.send_packet(voter.member, &create_packet(&evidence)));
+        self.broadcast
+            .add_evidence(self.rosters.get_signing_key(slot).expect("a verified header has a signing key"), evidence);
     }
 
     pub(super) fn handle_evidence(&mut self, peer: MemberId, first: Bytes, second: Bytes) {
@@ -107,19 +76,23 @@ impl Engine {
     }
 
     pub(super) fn compare_evidence(&mut self, peer: MemberId, digest: u64) {
-        if digest != self.evidence.digest {
-            let known = self.evidence.slots.iter().map(|slot| (slot.sender, slot.seq.roster_version())).collect();
+        let evidence = self.broadcast.evidence();
+        if digest != evidence.digest()
+            && self.timers.evidence_request.try_fire(self.now.monotonic, Liveness::PROBE_INTERVAL / 2)
+        {
+            let slots = evidence.iter().map(|(_, evidence)| evidence.first.slot());
+            let known = slots.map(|slot| (slot.sender, slot.seq.roster_version())).collect();
             self.send_packet(peer, &Packet::EvidenceRequest { known });
         }
     }
 
     pub(super) fn handle_evidence_request(&mut self, peer: MemberId, known: &[(MemberId, u16)]) {
-        if !self.try_charge_work(peer, (known.len() + self.evidence.by_key.len()) / 8) {
+        if !self.try_charge(peer, 16 * (known.len() + self.broadcast.evidence().iter().len())) {
             return;
         }
         let known_slots = known.iter().map(|&(sender, version)| Slot { sender, seq: Seq::new(version, 0, 0) });
-        let known_keys: BTreeSet<_> = known_slots.filter_map(|slot| self.get_signing_key(slot)).collect();
-        let missing = self.evidence.by_key.iter().filter(|(key, _)| !known_keys.contains(*key));
+        let known_keys: BTreeSet<_> = known_slots.filter_map(|slot| self.rosters.get_signing_key(slot)).collect();
+        let missing = self.broadcast.evidence().iter().filter(|(key, _)| !known_keys.contains(*key));
         let packets: Vec<_> =
             missing.take(MAX_EVIDENCE_PER_REQUEST).map(|(_, evidence)| create_packet(evidence)).collect();
         packets.iter().for_each(|packet| self.send_reply(peer, packet));

@@ -1,99 +1,71 @@
-//! The protocol engine of one node.
+//! The protocol engine of one node. It holds no protocol state of its own: it routes between the components.
 //!
-//! | Concern | Modules |
+//! | Component | Job |
 //! |---|---|
-//! | Broadcast rules | `rules`, `checks`, `delivery`, `evidence`, `table`, `tally` |
-//! | Votes on the wire | `announce`, `reannounce`, `binding`, `query`, `query_queue`, `stall` |
-//! | Payloads | `ingest`, `inject`, `relay`, `push_queue`, `parents`, `pull`, `retry`, `serve` |
-//! | Own messages | `publish`, `outbox`, `send_window` |
-//! | Durability and catch-up | `commit`, `recovery`, `sync`, `claims`, `compare`, `catch_up`, `fetch`, `liveness` |
-//! | Bounds | `abandoned`, `budget`, `cache`, `cpu_load`, `deferred`, `overload`, `peers`, `rate` |
-//! | Rosters | `membership`, `revocation` |
+//! | `publisher` | Signs this node's messages and releases them within its send window |
+//! | `relay` | Pushes messages along the trees, in the fair order of `flow` |
+//! | `payloads` | Verifies arrivals in batches |
+//! | `broadcast` | Votes, decides and delivers |
+//! | `votes` | Encodes this node's votes, and binds those of its sample to ids |
+//! | `repair` | Pulls, serves and queries |
+//! | `sync` | Recovery, liveness and the following mode |
+//! | `durability`, `history` | Writes the log and holds what waits for it; reads it without blocking |
+//!
+//! | Module | Routes |
+//! |---|---|
+//! | `publishing` | A client's message to the relays |
+//! | `receiving` | An arrival to the log, the relay and the rules |
+//! | `voting` | Frames to the rules, and their votes and deliveries to the log and out |
+//! | `repairing` | What is missing to requests, and requests to replies |
+//! | `connectivity` | Probes, recovery and mode changes |
+//! | `membership`, `evidence` | Rosters and evidence |
 
-mod abandoned;
-mod announce;
 mod api;
-mod binding;
-mod budget;
-mod cache;
-mod catch_up;
-mod cells;
-mod checks;
-mod chunked_vec;
-mod claims;
-mod commit;
-mod compare;
-mod cpu_load;
-mod deferred;
-mod delivery;
+mod connectivity;
 mod evidence;
-mod fetch;
-#[cfg(test)]
-mod flood_tests;
-mod ingest;
-mod inject;
-mod liveness;
 mod membership;
-mod name_index;
-mod outbox;
-mod overload;
-mod parents;
-mod peers;
-mod publish;
-mod pull;
-mod push_queue;
-mod query;
-mod query_queue;
-mod rate;
-mod reannounce;
-mod recovery;
-mod relay;
-mod retry;
-mod revocation;
-mod rules;
-mod send_window;
-mod serve;
-mod stall;
+mod publishing;
+mod receiving;
+mod repairing;
 mod status;
-mod sync;
-mod table;
-mod tally;
-#[cfg(test)]
-mod test_support;
-#[cfg(test)]
-mod timing_tests;
+mod voting;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use api::*;
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
-use self::rate::Timer;
-use self::tally::Handle;
-use crate::frontier::Frontier;
-use crate::keys::{NodeKey, PublicKeys};
-use crate::roster::{Roster, RosterHistory, RosterSync};
-use crate::sample::Sample;
+use crate::broadcast::{Announcement, Broadcast};
+use crate::config::Limits;
+use crate::durability::Durability;
+use crate::flow::{Allowances, Pacer, Timer, Usage};
+use crate::history::Lookups;
+use crate::keys::NodeKey;
+use crate::message::Header;
+use crate::payloads::Payloads;
+use crate::publisher::Publisher;
+use crate::relay::Relay;
+use crate::repair::{Queries, Requester, Responder};
+use crate::roster::{RosterHistory, RosterSync};
+use crate::sample::Samples;
 use crate::storage::{Record, Recovered, Storage};
-use crate::topology::Topology;
-use crate::types::{Class, MemberId, MessageRef, Now, Slot, Transmit};
+use crate::sync::{Following, Liveness, Recovery};
+use crate::types::{Class, MemberId, MessageRef, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
+use crate::votes::{Announcer, Binder, Subscriptions};
 use crate::wire::Packet;
 
 /// Timeouts are checked at this interval while anything is in progress.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(2);
+/// A node counts as idle this long after its last vote, delivery or arrival.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A longer time between two calls means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(1500);
-const PACKET_WORK: usize = 3;
-
-/// Seeded from [`Setup::seed`], so iteration order is reproducible and peers cannot predict collisions.
-type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
 
 /// Everything that an engine starts from.
 pub struct Setup {
@@ -108,336 +80,373 @@ pub struct Setup {
     pub seed: [u8; 32],
 }
 
+/// What waits for one sync of the log.
+#[derive(Default)]
+struct HeldOutputs {
+    /// Present if a frame is due.
+    announcements: Option<Vec<Announcement>>,
+    deliveries: Vec<Header>,
+    skipped_count: u64,
+    answers: Vec<(MemberId, Packet)>,
+}
+
+/// Input from a voter, which is applied in order after the messages that arrived with it.
+enum VoterInput {
+    Frame(Bytes),
+    Packet(Packet),
+}
+
+#[derive(Default)]
+struct Timers {
+    batch: Pacer,
+    frame: Pacer,
+    stall_check: Timer,
+    cleanup: Timer,
+    evidence_request: Timer,
+    maintained_at: Duration,
+    /// The last vote, delivery or arrival.
+    active_at: Duration,
+    /// When this node was last recovering, disconnected or paused, and when it last was none of these.
+    degraded_at: Duration,
+    ready_at: Duration,
+}
+
 pub struct Engine {
     settings: Settings,
-    key: NodeKey,
-    public_keys: PublicKeys,
+    limits: Limits,
     member_id: MemberId,
-    storage: Box<dyn Storage>,
-    verifier: Box<dyn Verifier>,
+    now: Now,
     rng: ChaCha12Rng,
-    now: Duration,
-    unix_micros: u64,
-    output: Output,
+    timers: Timers,
     counters: Counters,
+    output: Output,
+    voter_inputs: Vec<(MemberId, VoterInput)>,
 
     rosters: RosterHistory,
     roster_sync: RosterSync,
-    roster: Arc<Roster>,
-    revocations: revocation::Revocations,
-    sample: Sample,
-    /// The samples of older rosters that table entries use.
-    old_samples: BTreeMap<u16, Sample>,
-    /// The other active members of all samples in use.
-    voters: Vec<MemberId>,
-    peers: peers::Peers,
+    revocations: membership::Revocations,
+    durability: Durability<HeldOutputs>,
+    lookups: Lookups,
+    publisher: Publisher,
+    relay: Relay,
+    usage: Usage,
+    allowances: Allowances,
+    payloads: Payloads,
+    broadcast: Broadcast,
+    announcer: Announcer,
+    subscriptions: Subscriptions,
+    binder: Binder,
+    requester: Requester,
+    responder: Responder,
+    queries: Queries,
+    liveness: Liveness,
+    following: Following,
+    recovery: Option<Recovery>,
 
-    frontier: Frontier,
-    summaries: compare::Summaries,
-    table: table::Table,
-    /// Entries by the slot that they wait for.
-    dependents: BTreeSet<(Slot, Handle)>,
-    /// Entries that wait for room in their sender's window.
-    throttled: BTreeSet<(Slot, Handle)>,
-    stall_checks: VecDeque<(Duration, Handle)>,
+    /// These wait for the log's background reader.
+    suspects: Vec<evidence::Suspect>,
+    deferred_queries: BTreeMap<MemberId, repairing::DeferredQuery>,
     /// Delivered messages whose log record must be repaired.
     damaged: BTreeSet<MessageRef>,
-    evidence: evidence::EvidenceSet,
-
-    abandoned: abandoned::Abandoned,
-    admission: budget::Admission,
-    announcer: announce::Announcer,
-    binding: binding::Binding,
-    cache: cache::Cache,
-    catch_up: catch_up::CatchUp,
-    checks: checks::Checks,
-    commits: commit::Commits,
-    cpu_load: cpu_load::CpuLoad,
-    deferred_requests: deferred::DeferredRequests,
-    fetcher: fetch::Fetcher,
-    ingest: ingest::Ingest,
-    injector: inject::Injector,
-    liveness: liveness::Liveness,
-    outbox: outbox::Outbox,
-    overload: overload::Overload,
-    pulls: pull::Pulls,
-    push_queue: push_queue::PushQueue,
-    queries: query::Queries,
-    query_queue: query_queue::QueryQueue,
-    reannouncer: reannounce::Reannouncer,
-    recovery: Option<recovery::Recovery>,
-    relay: relay::Relay,
-    send_window: send_window::SendWindow,
-    signer: publish::Signer,
-    sync: sync::Sync,
-
-    maintained_at: Duration,
-    cleanup_timer: Timer,
-    lagging_since: Option<Duration>,
-    /// When this node was last recovering, cut off or paused.
-    degraded_at: Duration,
 }
 
 impl Engine {
     pub fn new(now: Now, setup: Setup) -> Result<Self, StartError> {
-        let Setup { settings, key, rosters, mut recovered, storage, verifier, seed } = setup;
+        let Setup { settings, key, rosters, mut recovered, mut storage, verifier, seed } = setup;
         let roster = rosters.current().roster().clone();
-        let public_keys = key.public_keys();
-        let member_index = roster.members.iter().position(|member| member.keys == public_keys);
+        let member_index = roster.members.iter().position({
+            let public_keys = key.public_keys();
+            move |member| member.keys == public_keys
+        });
         let member_id = MemberId(member_index.ok_or(StartError::NotAMember(roster.version))? as u16);
-        let mut rng = ChaCha12Rng::from_seed(seed);
-        let hash_state = FixedState::with_seed(rng.random());
+        let (mut rng, limits, samples) =
+            (ChaCha12Rng::from_seed(seed), Limits::new(&settings, &roster), Samples::new(&key, &roster));
+        recovered.load_omitted_headers(storage.as_mut(), |reference| reference.slot.sender == member_id);
         let mut engine = Self {
-            sample: Sample::new(&key, &roster),
-            relay: relay::Relay::new(Topology::new(&roster), member_id),
-            signer: publish::Signer::new(now, recovered.last_incarnation),
-            recovery: Some(recovery::Recovery::new(publish::Signer::get_earliest_signing_time(now))),
-            table: table::Table::new(HashMap::with_hasher(hash_state.clone())),
-            binding: binding::Binding::new(HashMap::with_hasher(hash_state.clone())),
-            ingest: ingest::Ingest::new(HashMap::with_hasher(hash_state.clone())),
-            pulls: pull::Pulls::new(HashMap::with_hasher(hash_state)),
-            admission: budget::Admission::new(),
-            summaries: compare::Summaries::new(&recovered.frontier),
-            frontier: std::mem::take(&mut recovered.frontier),
-            now: now.monotonic,
-            unix_micros: now.unix_micros,
-            maintained_at: now.monotonic,
-            degraded_at: now.monotonic,
-            lagging_since: Some(now.monotonic),
             settings,
-            key,
-            public_keys,
+            limits,
             member_id,
-            storage,
-            verifier,
-            rng,
+            now,
+            timers: Timers {
+                active_at: now.monotonic,
+                degraded_at: now.monotonic,
+                ready_at: now.monotonic,
+                ..Timers::default()
+            },
+            counters: Counters::default(),
+            output: Output::default(),
+            voter_inputs: Vec::new(),
             rosters,
-            roster,
-            output: Default::default(),
-            counters: Default::default(),
-            roster_sync: Default::default(),
+            roster_sync: RosterSync::default(),
             revocations: Default::default(),
-            old_samples: Default::default(),
-            voters: Default::default(),
-            peers: Default::default(),
-            dependents: Default::default(),
-            throttled: Default::default(),
-            stall_checks: Default::default(),
-            damaged: Default::default(),
-            evidence: Default::default(),
-            abandoned: Default::default(),
-            announcer: Default::default(),
-            cache: Default::default(),
-            catch_up: Default::default(),
-            checks: Default::default(),
-            commits: Default::default(),
-            cpu_load: Default::default(),
-            deferred_requests: Default::default(),
-            fetcher: Default::default(),
-            injector: Default::default(),
-            liveness: Default::default(),
-            outbox: Default::default(),
-            overload: Default::default(),
-            push_queue: Default::default(),
-            queries: Default::default(),
-            query_queue: Default::default(),
-            reannouncer: Default::default(),
-            send_window: Default::default(),
-            sync: Default::default(),
-            cleanup_timer: Default::default(),
+            durability: Durability::new(storage),
+            lookups: Lookups::default(),
+            relay: Relay::new(member_id, &roster, limits),
+            usage: Usage::default(),
+            allowances: Allowances::default(),
+            payloads: Payloads::new(verifier),
+            announcer: Announcer::new(rng.random()),
+            subscriptions: Subscriptions::new(key.sample_secret(), samples.tag_size()),
+            binder: Binder::default(),
+            broadcast: Broadcast::new(member_id, roster, samples, std::mem::take(&mut recovered.frontier)),
+            publisher: Publisher::new(now, key, member_id, &recovered),
+            requester: Requester::default(),
+            responder: Responder::default(),
+            queries: Queries::default(),
+            liveness: Liveness::new(now.monotonic, limits.vote_interval),
+            following: Following::new(now.monotonic),
+            recovery: Some(Recovery::default()),
+            suspects: Vec::new(),
+            deferred_queries: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            rng,
         };
-        engine.announcer.stream = engine.rng.random();
-        engine.grow_member_tables();
-        engine.update_voters();
-        // The log must hold the roster of every message in it, even if the configured roster file is replaced.
-        let encoded_roster = engine.rosters.current().encode();
-        if !recovered.rosters.contains(&encoded_roster) {
-            engine.storage.append(Record::Roster(&encoded_roster));
-        }
-        for evidence in recovered.evidence.drain(..) {
-            if let Some(key) = engine.get_signing_key(evidence.first.slot()) {
-                engine.evidence.insert(key, evidence);
+        engine.apply_limits();
+        engine.restore_state(recovered);
+        Ok(engine)
+    }
+
+    fn apply_limits(&mut self) {
+        self.binder.set_member_count(self.limits.member_count);
+        self.broadcast.set_lookahead(self.limits.lookahead_count);
+    }
+
+    fn restore_state(&mut self, recovered: Recovered) {
+        let (broadcast, log) = (&mut self.broadcast, self.durability.log());
+        broadcast.set_time(self.now.monotonic);
+        for evidence in recovered.evidence {
+            if let Some(signing_key) = self.rosters.get_signing_key(evidence.first.slot()) {
+                broadcast.add_evidence(signing_key, evidence);
             }
         }
-        engine.restore_abandoned(&mut recovered);
-        engine.restore_entries(recovered);
-        engine.start_round();
-        engine.maintain_parents();
-        Ok(engine)
+        let insert_header = |broadcast: &mut Broadcast, header: Header| {
+            if let Some(roster) = self.rosters.get(header.slot().seq.roster_version()) {
+                broadcast.insert_header(header, roster, true);
+            }
+        };
+        recovered.messages.into_iter().for_each(|header| {
+            // An unsent message of this node stays in the outbox until the send window has room for it.
+            let has_votes =
+                recovered.votes.binary_search_by_key(&header.reference(), |&(reference, _)| reference).is_ok();
+            if has_votes
+                || header.slot().sender != self.member_id
+                || recovered.origins.contains_key(&header.reference())
+            {
+                insert_header(broadcast, header);
+            }
+        });
+        for (reference, votes) in recovered.votes {
+            if !broadcast.is_stored(reference)
+                && let Some(message) = log.storage.read_message(reference)
+            {
+                insert_header(broadcast, message.header().to_detached());
+                broadcast.release_header(reference);
+            }
+            broadcast.restore_votes(reference, votes);
+        }
+        // A peer learns the other chains from `prev`, or from the floor of the next chain if that is pruned too.
+        let chains: Vec<_> = broadcast.frontier().chains().copied().collect();
+        for (index, chain) in chains.iter().enumerate().filter(|(_, chain)| chain.is_tip) {
+            let next = chains.get(index + 1).filter(|next| next.last.sender == chain.last.sender);
+            let mut is_pruned = |slot: crate::types::Slot| slot.index() < log.storage.get_retention_floor(slot);
+            if !next.is_some_and(|next| is_pruned(chain.last) && is_pruned(next.last.chain())) {
+                broadcast.mark_unannounced(chain.last.chain());
+            }
+        }
+        self.announcer.announce(
+            self.durability.certify_recovered(broadcast.take_announcements()),
+            false,
+            &mut Vec::new(),
+        );
+        // The log must hold the roster of every message in it, even if the configured roster file is replaced.
+        let encoded_roster = self.rosters.current().encode();
+        if !recovered.rosters.contains(&encoded_roster) {
+            self.durability.log().append(Record::Roster(&encoded_roster));
+        }
     }
 
     /// Reports that all batches up to `batch` are durable.
     pub fn handle_durable(&mut self, batch: u64) {
-        self.commits.last_durable = self.commits.last_durable.max(batch);
+        self.durability.handle_durable(batch);
     }
 
-    /// No message is verified and no vote frame is started before this time, so a busy node loses little by reading
-    /// its input only then. It is in the past on a node with little load, and on one that is catching up.
+    /// No batch starts before this time, so a busy node loses little by reading its input only then. It is in the past
+    /// on a node with little load.
     pub fn next_batch_time(&self) -> Duration {
-        let (verify_time, frame_time) = (self.ingest.pacer.ready_at, self.commits.frame_pacer.ready_at);
-        // A frame starts with a signature batch, which replaces one that is due shortly before it.
-        let is_merged = verify_time > self.now && frame_time < verify_time + self.get_batch_interval() / 3;
-        let batch_time = if is_merged { frame_time } else { verify_time.min(frame_time) };
-        if self.lagging_since.is_some() { self.now } else { batch_time }
+        self.timers.batch.ready_at
     }
 
     fn set_time(&mut self, now: Now) {
-        let is_resumed = now.monotonic > self.now + self.settings.extend_timeout(PAUSE_THRESHOLD);
-        (self.now, self.unix_micros) = (now.monotonic.max(self.now), now.unix_micros);
+        let is_resumed = now.monotonic > self.now.monotonic + PAUSE_THRESHOLD.max(2 * self.limits.vote_interval);
+        self.now = Now { monotonic: now.monotonic.max(self.now.monotonic), ..now };
+        self.broadcast.set_time(self.now.monotonic);
         if is_resumed {
-            self.degraded_at = self.now;
-            self.peers.iter_mut().for_each(|peer| peer.unanswered_since = None);
+            self.liveness.handle_resume(now.monotonic);
             self.handle_outage_end();
         }
     }
 
-    fn send_bytes(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
-        if self.revocations.contains_key(&peer) {
-            return;
-        }
-        self.peers.record_upload(bytes.len());
-        self.output.transmits.push(Transmit { peer, class, bytes });
-    }
-
     fn send_packet(&mut self, peer: MemberId, packet: &Packet) {
-        self.send_bytes(peer, Class::Control, packet.encode());
+        if peer != self.member_id {
+            self.output.transmits.push(Transmit { peer, class: Class::Control, bytes: packet.encode() });
+        }
     }
 
-    /// Sends a packet that `peer` caused, unless it has used up its share of the uplink.
+    /// Sends a packet that `peer` has requested, and charges it to the peer's next requests.
     fn send_reply(&mut self, peer: MemberId, packet: &Packet) {
         let bytes = packet.encode();
-        if self.try_charge_bytes(peer, bytes.len()) {
-            self.send_bytes(peer, Class::Control, bytes);
-        }
+        self.allowances.try_charge(self.now.monotonic, &self.limits, peer, bytes.len());
+        self.output.transmits.push(Transmit { peer, class: Class::Control, bytes });
+    }
+
+    fn try_charge(&mut self, peer: MemberId, cost: usize) -> bool {
+        let is_allowed = self.allowances.try_charge(self.now.monotonic, &self.limits, peer, cost);
+        self.counters.refused_requests += u64::from(!is_allowed);
+        is_allowed
     }
 
     fn handle_control(&mut self, peer: MemberId, bytes: &[u8]) {
-        if !self.try_charge_work(peer, PACKET_WORK + bytes.len() / 256) {
-            return;
-        }
         let Some(packet) = Packet::decode(bytes) else {
             self.counters.malformed_packets += 1;
             return;
         };
+        let now = self.now.monotonic;
         match packet {
-            Packet::Probe(probe) => self.handle_probe(peer, probe),
-            Packet::ProbeReply(reply) => self.handle_probe_reply(peer, reply),
-            Packet::FrameRequest { first_number, count } => self.handle_frame_request(peer, first_number, count),
-            Packet::EntryRequest { first_entry, count } => self.handle_entry_request(peer, first_entry, count),
-            Packet::EntryReply { stream, first_entry, entries } => {
-                self.handle_entry_reply(peer, stream, first_entry, &entries);
+            // This node's own requests bound the work for these.
+            Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) => {
+                self.voter_inputs.push((peer, VoterInput::Packet(packet)));
             }
-            Packet::VoteQuery(query) => self.handle_vote_query(peer, query),
-            Packet::VoteReply(reply) => self.handle_vote_reply(peer, reply),
-            Packet::FrontierQuery(query) => self.handle_frontier_query(peer, query),
-            Packet::FrontierReply(reply) => self.handle_frontier_reply(peer, reply),
-            Packet::Pull { targets, is_header_only } => self.handle_pull(peer, targets, is_header_only),
-            Packet::Headers(headers) => headers.into_iter().for_each(|bytes| self.handle_header(peer, bytes)),
-            Packet::Unavailable(targets) => self.handle_unavailable(peer, &targets),
-            Packet::Attach { stripe } => self.handle_attach(peer, stripe),
-            Packet::AttachReply { stripe, is_accepted } => self.handle_attach_reply(peer, stripe, is_accepted),
-            Packet::Detach { stripe } => self.handle_detach(peer, stripe),
+            Packet::Unavailable(slots) => {
+                slots.into_iter().for_each(|slot| self.requester.handle_refusal(now, peer, slot))
+            }
+            Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),
+            _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
+            Packet::Probe(probe) => self.handle_probe(peer, &probe),
+            Packet::FrameRequest(_) => self.voter_inputs.push((peer, VoterInput::Packet(packet))),
+            Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
+            Packet::Query(slots) => self.handle_query(peer, slots),
+            Packet::Pull(targets) => self.handle_pull(peer, targets),
+            Packet::Attach => self.relay.handle_attach(now, peer),
+            Packet::Detach => self.relay.handle_detach(peer),
             Packet::Evidence(first, second) => self.handle_evidence(peer, first, second),
             Packet::EvidenceRequest { known } => self.handle_evidence_request(peer, &known),
             Packet::Roster(packet) => self.handle_roster_packet(peer, packet),
         }
     }
 
-    fn get_maintenance_time(&self) -> Duration {
-        let is_idle = self.stall_checks.is_empty() && (self.lagging_since.is_none() || self.liveness.is_cut_off);
-        // The end of a recovery takes two passes.
-        let is_fetching = self.is_recovering() && !self.is_first_round_open();
-        let cpu_delay = if is_fetching { Duration::ZERO } else { self.cpu_load.delay / 2 };
-        self.maintained_at + if is_idle { liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL + cpu_delay }
+    /// Returns when the next batch is due, if there is work for one.
+    fn get_batch_time(&self) -> Option<Duration> {
+        let has_input = !self.payloads.is_empty()
+            || !self.voter_inputs.is_empty()
+            || self.broadcast.has_changes()
+            || self.durability.is_sync_requested();
+        let due_at = if has_input { Some(Duration::ZERO) } else { self.get_frame_time() };
+        due_at.map(|due_at| due_at.max(self.timers.batch.ready_at))
     }
 
-    fn run_maintenance(&mut self) {
-        self.maintain_overload(self.now - self.maintained_at);
-        self.maintained_at = self.now;
-        self.maintain_liveness();
-        self.maintain_parents();
-        self.maintain_children();
-        self.maintain_round();
-        self.maintain_catch_up();
-        self.maintain_recovery();
-        self.admission.update_fair_level(self.now, &self.roster);
-        self.maintain_send_window();
-        self.retry_throttled();
-        self.retry_injections();
-        self.retry_mismatched_groups();
-        self.request_overdue_groups();
-        self.reannounce_open_entries();
-        self.check_stalls();
-        self.maintain_checks();
-        self.expire_deferred_requests();
-        self.check_outbox();
-        self.mirror_pending_messages();
-        self.poll_damaged();
-        self.expire_closed_entries();
-        self.update_lag();
-        if self.cleanup_timer.try_fire(self.now, CLEANUP_INTERVAL) {
-            self.prune_blocked_keys();
-            self.recycle_retired_handles();
-            self.unload_unused_samples();
+    /// The path of every message: verify and store it, count the votes, apply the rules, and sync the log once.
+    fn run_batch(&mut self, queues: &dyn SendQueues) {
+        self.accept_arrivals();
+        self.check_suspects();
+        self.apply_voter_inputs(queues);
+        self.apply_rules();
+        self.start_frame();
+        self.durability.start_requested_sync();
+    }
+
+    fn get_maintenance_time(&self) -> Duration {
+        let is_idle = self.now.monotonic >= self.timers.active_at + IDLE_TIMEOUT
+            && (self.liveness.is_disconnected()
+                || (self.recovery.is_none() && self.requester.is_idle() && !self.relay.has_injections()))
+            && self.responder.is_idle()
+            && !self.relay.has_queued_pushes()
+            && !self.liveness.has_requests();
+        self.timers.maintained_at + if is_idle { Liveness::PROBE_INTERVAL } else { MAINTENANCE_INTERVAL }
+    }
+
+    fn run_maintenance(&mut self, queues: &dyn SendQueues) {
+        let now = self.now.monotonic;
+        self.timers.maintained_at = now;
+        if self.timers.stall_check.try_fire(now, STALL_CHECK_INTERVAL) {
+            self.check_stalls();
         }
+        self.maintain_connectivity();
+        self.maintain_recovery();
+        self.maintain_relay();
+        self.maintain_outbox(queues);
+        if self.timers.cleanup.try_fire(now, CLEANUP_INTERVAL) {
+            self.release_memory();
+        }
+    }
+
+    fn release_memory(&mut self) {
+        let now = self.now.monotonic;
+        self.broadcast.release_memory();
+        self.binder.remove_obsolete(&self.broadcast, self.broadcast.samples());
+        for &voter in self.broadcast.samples().voters().iter().filter(|&&voter| self.binder.needs_restart(voter)) {
+            self.subscriptions.restart_stream(voter);
+        }
+        // A subscriber probes each of its voters once per round.
+        let subscription_lifetime = Liveness::PROBE_INTERVAL * (3 * self.limits.sample_size as u32 + 120);
+        self.announcer
+            .remove_expired(now.saturating_sub(subscription_lifetime), |chain| self.broadcast.is_chain_closed(chain));
+        self.requester.remove_unused_sources(now);
+        self.lookups.expire_results();
     }
 }
 
 impl Protocol for Engine {
     fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes) {
         self.set_time(now);
-        if peer == self.member_id || self.commits.is_backlogged() {
-            return;
-        }
-        // A sample member is active, which saves a cache miss in the roster.
-        if !(self.sample.contains(peer) || self.roster.get_active(peer).is_some()) {
+        // A voter is active, which saves a cache miss in the roster.
+        let is_voter = self.broadcast.samples().get_voter(peer).is_some();
+        if !is_voter && self.rosters.current().roster().get_active(peer).is_none() {
             return self.handle_revoked_packet(peer, class, &bytes);
         }
-        self.record_packet(peer);
+        self.liveness.record_packet(now.monotonic, peer);
         match class {
-            Class::Vote => self.handle_frame(peer, bytes),
+            _ if peer == self.member_id => {}
+            Class::Vote
+                if is_voter && self.allowances.try_charge_frame(now.monotonic, &self.limits, peer, bytes.len()) =>
+            {
+                self.voter_inputs.push((peer, VoterInput::Frame(bytes)));
+            }
+            Class::Vote => self.handle_unexpected_frame(peer, is_voter, &bytes),
             Class::Control => self.handle_control(peer, &bytes),
             Class::Inject | Class::Push | Class::Pull => self.handle_message(peer, class, bytes),
         }
     }
 
-    fn poll_output(&mut self, now: Now, output: &mut Output) {
+    fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output) {
         self.set_time(now);
-        self.estimate_uplink_delay();
-        self.release_durable_batches();
-        self.poll_ingest();
-        // Frames name the messages that wait for verification. Their votes have no effect before the next commit.
-        if self.ingest.next_deadline().is_none() || self.commits.next_deadline().is_some_and(|time| time <= self.now) {
-            self.apply_frames();
+        let now = self.now.monotonic;
+        self.release_durable_outputs();
+        self.send_own_messages(queues);
+        let is_maintenance_due = now >= self.get_maintenance_time() || self.timers.maintained_at.is_zero();
+        let is_batch_due = is_maintenance_due || self.get_batch_time().is_some_and(|due_at| due_at <= now);
+        if is_batch_due && self.timers.batch.try_start(now, self.get_batch_interval()) {
+            self.run_batch(queues);
+            self.update_mode();
+            if is_maintenance_due {
+                self.run_maintenance(queues);
+            }
+            self.send_requests();
         }
-        self.apply_rules();
-        if self.now >= self.get_maintenance_time() {
-            self.run_maintenance();
-            self.apply_rules();
-        }
-        self.poll_pushes();
-        self.evict_excess();
-        self.poll_catch_up();
-        self.poll_pulls();
-        self.poll_queries();
+        let (frontier, transmits) = (self.broadcast.frontier(), &mut self.output.transmits);
+        self.relay.poll_pushes(now, queues, |slot| frontier.contains(slot), transmits);
+        self.send_responses(queues);
         self.poll_roster_sync();
-        self.poll_commit();
+        std::mem::take(&mut self.relay.packets).iter().for_each(|(peer, packet)| self.send_packet(*peer, packet));
         output.transmits.append(&mut self.output.transmits);
         output.events.append(&mut self.output.events);
     }
 
     fn next_deadline(&self) -> Duration {
-        let has_output = !self.output.transmits.is_empty() || !self.output.events.is_empty();
-        let has_frames = !self.binding.frames.is_empty() && self.ingest.next_deadline().is_none();
-        let deadlines = [
-            (has_output || has_frames || !self.table.tallies.changed.is_empty()).then_some(self.now),
-            self.ingest.next_deadline(),
-            self.commits.next_deadline(),
-            self.pulls.next_deadline(),
-            self.push_queue.next_deadline(),
-            self.get_catch_up_deadline(),
-        ];
-        deadlines.into_iter().flatten().fold(self.get_maintenance_time(), Duration::min)
+        if !self.output.transmits.is_empty() || !self.output.events.is_empty() {
+            return self.now.monotonic;
+        }
+        let maintenance_time = self.get_maintenance_time().max(self.timers.batch.ready_at);
+        self.get_batch_time().map_or(maintenance_time, |batch_time| batch_time.min(maintenance_time))
     }
 
     fn engine(&mut self) -> &mut Engine {

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use super::{Engine, NodeState, PeerStatus, PublishState, Status};
+use super::{Counters, Engine, Mode, NodeState, PeerStatus, Problem, Status};
 use crate::roster::RosterHistory;
-use crate::types::{MemberId, MessageId, MessageRef};
+use crate::types::{MemberId, MessageId, Slot};
+
+/// A sender counts as throttled if a message has waited this long for its window.
+const THROTTLE_DELAY: Duration = Duration::from_secs(1);
 
 impl Engine {
     pub fn member_id(&self) -> MemberId {
@@ -17,73 +20,107 @@ impl Engine {
 
     /// This node's sample under the current roster.
     pub fn sample(&self) -> &[MemberId] {
-        self.sample.members()
+        self.broadcast.samples().current().members()
     }
 
     pub fn durable_batch(&self) -> u64 {
-        self.commits.last_durable
+        self.durability.last_durable()
     }
 
-    /// Returns this node's own message with this id, unless its delivery is durable.
-    pub fn find_pending(&self, id: MessageId) -> Option<(MessageRef, PublishState)> {
-        // A recovering node delivers again what it confirmed as saved before it lost its disk.
-        let find_unsynced =
-            || self.commits.unsynced_deliveries().find(|header| header.id() == id && !self.is_recovering());
-        let reference = self.outbox.find_by_id(id).or_else(find_unsynced)?.reference();
-        (reference.slot.sender == self.member_id).then(|| (reference, self.get_undelivered_state(reference)))
+    /// Returns whether a member reports the undelivered message `id` as delivered. An earlier process of this node may
+    /// then have delivered it too, so "not found" would be a wrong answer.
+    pub fn is_reported_as_delivered(&self, id: MessageId) -> bool {
+        self.broadcast.has_delivery_report(id) || self.find_unsynced_delivery(id).is_some()
+    }
+
+    pub fn mode(&self) -> Mode {
+        if self.recovery.is_some() {
+            Mode::Recovering
+        } else if self.liveness.is_disconnected() {
+            Mode::Disconnected
+        } else if self.following.is_following() {
+            Mode::Following
+        } else {
+            Mode::Voting
+        }
     }
 
     pub fn state(&self) -> NodeState {
-        if self.is_recovering() {
-            NodeState::Recovering
-        } else if self.liveness.is_cut_off {
-            NodeState::CutOff
-        } else {
-            NodeState::Ready
+        match self.mode() {
+            Mode::Recovering => NodeState::Recovering,
+            Mode::Disconnected => NodeState::CutOff,
+            Mode::Voting | Mode::Following => NodeState::Ready,
         }
     }
 
     pub fn get_status(&self) -> Status {
+        let (now, (outbox_messages, outbox_bytes)) = (self.now.monotonic, self.publisher.get_outbox_size());
+        let lag = match self.state() {
+            NodeState::Ready => Some(self.following.get_lag(now))
+                .filter(|&lag| lag > self.limits.stall_timeout && self.broadcast.backlog().delivered > 0),
+            _ => Some(now - self.timers.ready_at),
+        };
         Status {
             state: self.state(),
-            lag: self.lagging_since.map_or(Duration::ZERO, |since| self.now - since),
-            backlog_messages: self.catch_up.backlog(),
-            sample_size: self.sample.members().len(),
-            responsive_sample_size: self.liveness.responsive_count,
-            subscriber_count: self.announcer.subscribers.len(),
-            outbox_messages: self.outbox.len(),
-            outbox_bytes: self.outbox.byte_count,
-            tracked_messages: self.table.len(),
-            cache_bytes: self.cache.total_bytes,
-            cpu_delay: self.cpu_load.delay,
-            counters: self.counters.clone(),
+            mode: self.mode(),
+            problems: self.list_problems(),
+            is_throttled: self.state() == NodeState::Ready && self.publisher.get_send_delay(now) > Some(THROTTLE_DELAY),
+            lag: lag.unwrap_or_default(),
+            backlog_messages: lag.map_or(0, |_| self.broadcast.backlog().delivered),
+            sample_size: self.sample().len(),
+            responsive_sample_size: self.liveness.responsive_count(),
+            subscriber_count: self.announcer.subscriber_count(),
+            outbox_messages,
+            outbox_bytes,
+            tracked_messages: self.broadcast.version_count(),
+            cache_bytes: self.relay.queued_bytes(),
+            counters: self.get_counters(),
         }
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        Counters {
+            published_messages: self.publisher.signed_count,
+            skipped_pushes: self.relay.skipped_push_count,
+            parent_changes: self.relay.parent_change_count(),
+            pull_timeouts: self.requester.timeout_count,
+            expired_pulls: self.responder.expired_count,
+            following_starts: self.following.start_count,
+            ..self.counters.clone()
+        }
+    }
+
+    fn list_problems(&self) -> Vec<Problem> {
+        let thresholds = self.broadcast.samples().current().thresholds;
+        let (voting_count, sample_size) = (self.liveness.voting_count(), self.sample().len());
+        let required_count = thresholds.echo_threshold.max(thresholds.ready_threshold).into();
+        let has_window_room =
+            self.broadcast.has_window_room(*Slot::range_of(self.member_id).end(), self.publisher.signing_key());
+        let problems = [
+            self.get_send_error().map(Problem::CannotSign),
+            self.roster_sync.get_fork(self.now.monotonic, &self.rosters).map(Problem::RosterFork),
+            (voting_count < required_count).then_some(Problem::NoQuorum { voting_count, sample_size, required_count }),
+            (!has_window_room).then_some(Problem::WindowExhausted),
+        ];
+        problems.into_iter().flatten().collect()
     }
 
     /// Lists the members that this node exchanges votes or pushed messages with.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
-        let parents = self.relay.list_parents();
-        let statuses = self.roster.active_ids().filter(|&member| member != self.member_id).map(|member| {
-            let peer = &self.peers[member];
+        let (now, members) = (self.now.monotonic, self.rosters.current().roster().active_ids());
+        let statuses = members.filter(|&member| member != self.member_id).map(|member| {
+            let heard_at = self.liveness.get_heard_time(member);
             PeerStatus {
                 member,
-                is_in_sample: self.sample.contains(member),
-                is_subscriber: self.announcer.subscribers.contains_key(&member),
-                is_parent: parents.contains(&member),
-                is_child: self.relay.children.iter().any(|child| child.member == member),
-                is_responsive: peer.heard_at.is_some() && peer.is_responsive(self.now),
-                idle_time: peer.heard_at.map(|heard_at| self.now - heard_at),
-                round_trip_time: peer.min_round_trip_time,
+                is_in_sample: self.broadcast.samples().current().contains(member),
+                is_subscriber: self.announcer.is_subscriber(member),
+                is_parent: self.relay.is_parent(member),
+                is_child: self.relay.is_child(member),
+                is_responsive: heard_at.is_some() && self.liveness.is_responsive(now, member),
+                idle_time: heard_at.map(|heard_at| now - heard_at),
+                round_trip_time: self.liveness.get_round_trip_time(member),
             }
         });
         statuses.filter(|peer| peer.is_in_sample || peer.is_subscriber || peer.is_parent || peer.is_child).collect()
-    }
-
-    pub(super) fn update_lag(&mut self) {
-        if self.state() != NodeState::Ready {
-            self.degraded_at = self.now;
-        }
-        let is_lagging = self.state() != NodeState::Ready || self.catch_up.backlog() > 0;
-        self.lagging_since = is_lagging.then(|| self.lagging_since.unwrap_or(self.now));
     }
 }

@@ -65,6 +65,11 @@ impl RosterHistory {
         self.get_signed(version).map(SignedRoster::roster)
     }
 
+    /// Returns the key that signs `slot`, if the slot's roster is held and lists its sender as active.
+    pub fn get_signing_key(&self, slot: crate::types::Slot) -> Option<[u8; 32]> {
+        Some(self.get(slot.seq.roster_version())?.get_active(slot.sender)?.keys.signing)
+    }
+
     pub fn get_signed(&self, version: u16) -> Option<&SignedRoster> {
         self.versions.get(&version)
     }

@@ -1,260 +1,268 @@
-//! Vote frames.
+//! A frame: the indexes of one voter that have changed since its previous frame.
 //!
-//! A voter numbers the message versions that it votes for consecutively within a stream, which lasts for one process.
-//! A frame introduces new entries by [`Name`], binds their ids with one salted hash per group, and casts votes as
-//! bitmaps over entry numbers.
+//! Integers are LEB128 unless a size is given. An *end* is one more than the highest index with a vote.
 //!
-//! A few late votes make a bitmap long and sparse. A frame that exceeds one datagram therefore has *packed* bitmaps:
-//! for each eight bytes, a mask of those that are not zero, followed by them.
+//! | Part | Encoding |
+//! |---|---|
+//! | Position | kind (1 byte), stream (4 bytes), number |
+//! | [`Frame::chains`] | count; each: sender gap, flags (1 byte), roster version if it differs from the previous one, incarnation (4 bytes), tip index, and for each flagged vote kind the tip's end minus that kind's end |
+//! | [`Frame::steps`], three times | count; each: 6 bits of sender gap and 2 bits of value, then the excess of either over its maximum |
+//! | [`Frame::explicit`] | count; each: sender, seq (8 bytes), id (32 bytes), votes (1 byte) |
+//! | [`Frame::tags`] | 2 or 8 bytes each |
+//!
+//! Only the tags differ between subscribers.
 
-use std::hint::select_unpredictable;
-
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
-use super::Nonce;
-use crate::types::{MemberId, Slot};
+use super::TagSize;
+use crate::roster::MAX_MEMBER_COUNT;
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 
-pub const GROUP_SIZE: usize = 32;
-pub const MAX_FRAME_ENTRIES: usize = 4096;
-/// Upper bound of [`VoteFrame::retained_entries`] plus the frame's own entries.
-pub const MAX_RETAINED_ENTRIES: usize = 16_384;
+const MAX_INLINE_GAP: u64 = 63;
+const MAX_INLINE_VALUE: u64 = 3;
+const CURRENT_FLAG: u8 = 16;
+const VERSION_FLAG: u8 = 32;
 
-const MAX_NUMBER: u64 = 1 << 62;
-/// The bit of [`VoteFrame::retained_entries`] that marks packed bitmaps.
-const PACKED_FLAG: u16 = 1 << 15;
-/// A frame of this size fits in one datagram at the minimum MTU.
-const MAX_UNPACKED_FRAME_SIZE: usize = 1150;
-
-pub type GroupHash = [u8; 16];
-
-/// A short, ambiguous name of a slot: the sender and 16 bits derived from `seq`.
-///
-/// It only selects the id to check against a group hash, so a collision costs time and cannot miscount a vote.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Name(pub u32);
-
-impl Name {
-    pub fn from_slot(slot: Slot) -> Self {
-        let offset = (slot.chain().seq.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16;
-        Self::new(slot.sender.0, offset.wrapping_add(slot.index() as u16))
-    }
-
-    pub fn sender(self) -> MemberId {
-        MemberId((self.0 >> 16) as u16)
-    }
-
-    fn new(sender: u16, suffix: u16) -> Self {
-        Self(u32::from(sender) << 16 | u32::from(suffix))
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VoteFrame<'a> {
-    pub stream: Nonce,
-    pub number: u64,
-    pub salt: Nonce,
-    /// Number of the first entry that this frame introduces.
-    pub first_entry: u64,
-    /// How many entries before `first_entry` this and later frames may refer to. In a decoded frame, the top bit
-    /// marks packed bitmaps.
-    pub retained_entries: u16,
-    /// See [`encode_names`].
-    pub names: &'a [u8],
-    /// The entry count of each group, from 1 to [`GROUP_SIZE`].
-    pub group_sizes: &'a [u8],
-    /// The concatenated [`GroupHash`] of each group.
-    pub group_hashes: &'a [u8],
-    /// Echo, ready and commit votes.
-    #[serde(borrow)]
-    pub bitmaps: [Bitmap<'a>; 3],
-}
-
-/// Bit `i`, least significant first, is a vote for entry `first_entry + i`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bitmap<'a> {
-    pub first_entry: u64,
-    pub bits: &'a [u8],
+pub enum StreamKind {
+    /// Echo, ready and commit votes. Only [`Frame::chains`] and [`Frame::explicit`] state deliveries.
+    #[default]
+    Votes,
+    /// Delivery reports alone, for following nodes.
+    Reports,
 }
 
-impl<'a> VoteFrame<'a> {
-    pub fn encode(&self) -> Bytes {
-        let unpacked = super::encode(self);
-        if unpacked.len() <= MAX_UNPACKED_FRAME_SIZE || self.is_packed() {
-            return unpacked;
+impl StreamKind {
+    /// The votes that a tip step states.
+    pub fn tip_votes(self) -> Votes {
+        match self {
+            Self::Votes => Votes::ECHO,
+            Self::Reports => Votes::DELIVERED,
         }
-        let bits = self.bitmaps.map(|bitmap| pack_bits(bitmap.bits));
-        let bitmaps = std::array::from_fn(|kind| Bitmap { bits: &bits[kind], ..self.bitmaps[kind] });
-        let retained_entries = self.retained_entries | PACKED_FLAG;
-        let packed = super::encode(&VoteFrame { bitmaps, retained_entries, ..self.clone() });
-        if packed.len() < unpacked.len() && bitmaps.iter().all(Bitmap::is_valid) { packed } else { unpacked }
-    }
-
-    fn is_packed(&self) -> bool {
-        self.retained_entries & PACKED_FLAG != 0
-    }
-
-    /// Returns the first entry that this and later frames may refer to.
-    pub fn get_oldest_entry(&self) -> u64 {
-        self.first_entry.saturating_sub((self.retained_entries & !PACKED_FLAG).into())
-    }
-
-    /// Returns the words of bitmap `kind` that are not zero, each with the entry of its least significant bit.
-    #[inline]
-    pub fn iter_vote_words(&self, kind: usize) -> impl Iterator<Item = (u64, u64)> {
-        let (Bitmap { first_entry, mut bits }, is_packed) = (self.bitmaps[kind], self.is_packed());
-        let words = std::iter::from_fn(move || {
-            let mut mask = if is_packed { *bits.split_off_first()? } else { bits.first().map(|_| u8::MAX)? };
-            if let (u8::MAX, Some((word, rest))) = (mask, bits.split_first_chunk()) {
-                bits = rest;
-                return Some(u64::from_le_bytes(*word));
-            }
-            let mut word = 0;
-            while mask != 0
-                && let Some(&byte) = bits.split_off_first()
-            {
-                word |= u64::from(byte) << (mask.trailing_zeros() * 8);
-                mask &= mask - 1;
-            }
-            Some(word)
-        });
-        (first_entry..).step_by(64).zip(words).filter(|&(_, word)| word != 0)
-    }
-
-    /// Decodes and validates a frame, and replaces the content of `names` with those of its new entries.
-    pub fn decode(bytes: &'a [u8], names: &mut Vec<Name>) -> Option<Self> {
-        let frame: Self = postcard::from_bytes(bytes).ok()?;
-        decode_names(frame.names, names)?;
-        let is_valid = frame.number.max(frame.first_entry) < MAX_NUMBER
-            && frame.group_hashes.len() == frame.group_sizes.len() * size_of::<GroupHash>()
-            && frame.group_sizes.iter().all(|&size| (1..=GROUP_SIZE).contains(&size.into()))
-            && frame.group_sizes.iter().map(|&size| usize::from(size)).sum::<usize>() == names.len()
-            && usize::from(frame.retained_entries & !PACKED_FLAG) + names.len() <= MAX_RETAINED_ENTRIES
-            && frame.bitmaps.iter().all(Bitmap::is_valid);
-        is_valid.then_some(frame)
     }
 }
 
-impl Bitmap<'_> {
-    fn is_valid(&self) -> bool {
-        self.first_entry < MAX_NUMBER && self.bits.len() * 8 <= MAX_RETAINED_ENTRIES
-    }
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamPosition {
+    pub kind: StreamKind,
+    /// Random. Within one stream, all indexes of a chain lie on one branch.
+    pub stream: u32,
+    /// Ascends from 1.
+    pub number: u64,
 }
 
-fn pack_bits(bits: &[u8]) -> Vec<u8> {
-    let mut packed = Vec::with_capacity(bits.len());
-    for bytes in bits.chunks(8) {
-        packed.push(bytes.iter().rev().fold(0, |mask, &byte| mask << 1 | u8::from(byte != 0)));
-        packed.extend(bytes.iter().filter(|&&byte| byte != 0));
-    }
-    packed
+/// A voter's indexes in one chain, independent of earlier frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainVotes {
+    pub tip: Slot,
+    /// In the order of [`Votes::KINDS`]. None exceeds the end of `tip`.
+    pub ends: [u32; 4],
+    /// Later steps for this sender refer to `tip`.
+    pub is_current: bool,
 }
 
-/// Returns `first_entry` and `bits` of the [`Bitmap`] that has exactly `entries` set.
-pub fn build_bitmap(entries: &[u64]) -> (u64, Vec<u8>) {
-    let (Some(&first), Some(&last)) = (entries.iter().min(), entries.iter().max()) else {
-        return (0, Vec::new());
-    };
-    let mut bits = vec![0; (last - first) as usize / 8 + 1];
-    for offset in entries.iter().map(|entry| (entry - first) as usize) {
-        bits[offset / 8] |= 1 << (offset % 8);
-    }
-    (first, bits)
+/// A change relative to the voter's tip in the sender's current chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub sender: MemberId,
+    pub value: u32,
 }
 
-const SUCCESSOR_TAG: u8 = 254;
-const ABSOLUTE_TAG: u8 = 255;
+/// `chains` and each list of steps are sorted by sender.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Frame {
+    pub position: StreamPosition,
+    pub chains: Vec<ChainVotes>,
+    /// List 0 advances tips by `value + 1`, with [`StreamKind::tip_votes`]. Lists 1 and 2 hold ready and commit votes
+    /// for the index that is `value` below the tip.
+    pub steps: [Vec<Step>; 3],
+    /// Votes on the branches of an equivocator's chain. Each covers its ancestors.
+    pub explicit: Vec<(MessageRef, Votes)>,
+    /// One for each element of `chains`, then one for each tip step.
+    pub tags: Vec<u64>,
+}
 
-/// Encodes each name relative to the one before it: one byte for its successor, three bytes for a sender at most
-/// 253 higher, and otherwise five bytes.
-pub fn encode_names(names: impl IntoIterator<Item = Name>) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    let mut previous = Name::default();
-    for name in names {
-        let encoded = name.0.to_le_bytes();
-        match u8::try_from(name.sender().0.wrapping_sub(previous.sender().0)) {
-            _ if name.0 == previous.0.wrapping_add(1) => bytes.push(SUCCESSOR_TAG),
-            Ok(delta) if delta < SUCCESSOR_TAG => bytes.extend([delta, encoded[0], encoded[1]]),
-            _ => bytes.extend([ABSOLUTE_TAG].into_iter().chain(encoded)),
+impl Frame {
+    pub fn encode(&self, tag_size: TagSize) -> Bytes {
+        let mut buffer = self.encode_body();
+        self.tags.iter().for_each(|&tag| buffer.put_uint_le(tag, tag_size.byte_count()));
+        buffer.into()
+    }
+
+    /// Encodes everything but the tags.
+    pub fn encode_body(&self) -> Vec<u8> {
+        let mut buffer = vec![self.position.kind as u8];
+        buffer.put_u32_le(self.position.stream);
+        put_varint(&mut buffer, self.position.number);
+        put_varint(&mut buffer, self.chains.len() as u64);
+        let mut previous = Slot::default();
+        for chain in &self.chains {
+            encode_chain(&mut buffer, chain, std::mem::replace(&mut previous, chain.tip));
         }
-        previous = name;
+        self.steps.iter().for_each(|steps| encode_steps(&mut buffer, steps));
+        put_varint(&mut buffer, self.explicit.len() as u64);
+        for (MessageRef { slot, id }, votes) in &self.explicit {
+            put_varint(&mut buffer, slot.sender.0.into());
+            buffer.put_u64_le(slot.seq.0);
+            buffer.put_slice(&id.0);
+            buffer.put_u8(votes.0);
+        }
+        buffer
     }
-    bytes
+
+    pub fn decode(bytes: &[u8], tag_size: TagSize) -> Option<Self> {
+        let mut frame = Self::default();
+        frame.decode_from(bytes, tag_size).map(|()| frame)
+    }
+
+    /// Replaces the contents and keeps the allocations. After a failure the contents are arbitrary.
+    pub fn decode_from(&mut self, mut bytes: &[u8], tag_size: TagSize) -> Option<()> {
+        let bytes = &mut bytes;
+        self.position = decode_position(bytes)?;
+        self.chains.clear();
+        for _ in 0..get_varint(bytes)? {
+            let previous = self.chains.last().map(|chain| chain.tip).unwrap_or_default();
+            self.chains.push(decode_chain(bytes, previous)?);
+        }
+        self.steps.iter_mut().try_for_each(|steps| decode_steps(bytes, steps))?;
+        self.explicit.clear();
+        for _ in 0..get_varint(bytes)? {
+            let slot = Slot { sender: to_member_id(get_varint(bytes)?)?, seq: Seq(bytes.try_get_u64_le().ok()?) };
+            let mut id = MessageId::default();
+            bytes.try_copy_to_slice(&mut id.0).ok()?;
+            self.explicit.push((MessageRef { slot, id }, Votes(bytes.try_get_u8().ok()?)));
+        }
+        self.tags.clear();
+        match tag_size {
+            TagSize::Short => self.tags.extend(bytes.as_chunks().0.iter().map(|&tag| u16::from_le_bytes(tag) as u64)),
+            TagSize::Long => self.tags.extend(bytes.as_chunks().0.iter().map(|&tag| u64::from_le_bytes(tag))),
+        }
+        (bytes.len() == (self.chains.len() + self.steps[0].len()) * tag_size.byte_count()).then_some(())
+    }
+
+    pub fn peek_position(mut bytes: &[u8]) -> Option<StreamPosition> {
+        decode_position(&mut bytes)
+    }
 }
 
-fn decode_names(mut bytes: &[u8], names: &mut Vec<Name>) -> Option<()> {
-    names.clear();
-    let mut name = Name::default();
-    while let Some((&tag, rest)) = bytes.split_first() {
-        (name, bytes) = match tag {
-            // The two common forms alternate at random, so they share a path without branches.
-            ..ABSOLUTE_TAG if let Some(suffix) = rest.first_chunk() => {
-                let relative = Name::new(name.sender().0.wrapping_add(tag.into()), u16::from_le_bytes(*suffix));
-                let is_successor = tag == SUCCESSOR_TAG;
-                let size = select_unpredictable(is_successor, 0, suffix.len());
-                (select_unpredictable(is_successor, Name(name.0.wrapping_add(1)), relative), &rest[size..])
-            }
-            SUCCESSOR_TAG => (Name(name.0.wrapping_add(1)), rest),
-            ABSOLUTE_TAG => rest.split_first_chunk().map(|(name, rest)| (Name(u32::from_le_bytes(*name)), rest))?,
-            _ => return None,
-        };
-        if names.len() == MAX_FRAME_ENTRIES {
-            return None;
-        }
-        names.push(name);
+fn decode_position(bytes: &mut &[u8]) -> Option<StreamPosition> {
+    let kind = *[StreamKind::Votes, StreamKind::Reports].get(usize::from(bytes.try_get_u8().ok()?))?;
+    Some(StreamPosition { kind, stream: bytes.try_get_u32_le().ok()?, number: get_varint(bytes)? })
+}
+
+fn encode_chain(buffer: &mut Vec<u8>, &ChainVotes { tip, ends, is_current }: &ChainVotes, previous: Slot) {
+    let lags = ends.map(|end| (tip.index() + 1).saturating_sub(end));
+    let has_version = tip.seq.roster_version() != previous.seq.roster_version();
+    let lag_flags = (0..4).fold(0, |flags, kind| flags | u8::from(lags[kind] > 0) << kind);
+    put_varint(buffer, tip.sender.0.wrapping_sub(previous.sender.0).into());
+    buffer.put_u8(lag_flags | (u8::from(is_current) * CURRENT_FLAG) | (u8::from(has_version) * VERSION_FLAG));
+    if has_version {
+        put_varint(buffer, tip.seq.roster_version().into());
+    }
+    buffer.put_u32_le(tip.seq.incarnation());
+    put_varint(buffer, tip.index().into());
+    lags.into_iter().filter(|&lag| lag > 0).for_each(|lag| put_varint(buffer, lag.into()));
+}
+
+fn decode_chain(bytes: &mut &[u8], previous: Slot) -> Option<ChainVotes> {
+    let sender = to_member_id(get_varint(bytes)? + u64::from(previous.sender.0))?;
+    let flags = bytes.try_get_u8().ok()?;
+    let version =
+        if flags & VERSION_FLAG == 0 { previous.seq.roster_version() } else { get_varint(bytes)?.try_into().ok()? };
+    let (incarnation, index) = (bytes.try_get_u32_le().ok()?, to_index(get_varint(bytes)?)?);
+    let mut ends = [index + 1; 4];
+    for kind in (0..4).filter(|kind| flags >> kind & 1 == 1) {
+        ends[kind] = ends[kind].checked_sub(get_varint(bytes)?.try_into().ok()?)?;
+    }
+    let tip = Slot { sender, seq: Seq::new(version, incarnation, index) };
+    (version <= Seq::MAX_ROSTER_VERSION).then_some(ChainVotes { tip, ends, is_current: flags & CURRENT_FLAG != 0 })
+}
+
+fn encode_steps(buffer: &mut Vec<u8>, steps: &[Step]) {
+    put_varint(buffer, steps.len() as u64);
+    let mut previous = 0;
+    for step in steps {
+        let gap = u64::from(step.sender.0.wrapping_sub(std::mem::replace(&mut previous, step.sender.0)));
+        let value = u64::from(step.value);
+        buffer.put_u8((gap.min(MAX_INLINE_GAP) << 2 | value.min(MAX_INLINE_VALUE)) as u8);
+        let excesses = [gap.checked_sub(MAX_INLINE_GAP), value.checked_sub(MAX_INLINE_VALUE)];
+        excesses.into_iter().flatten().for_each(|excess| put_varint(buffer, excess));
+    }
+}
+
+fn decode_steps(bytes: &mut &[u8], steps: &mut Vec<Step>) -> Option<()> {
+    steps.clear();
+    let mut sender = 0;
+    for _ in 0..get_varint(bytes)? {
+        let head = u64::from(bytes.try_get_u8().ok()?);
+        let mut extend = |inline, maximum| Some(if inline == maximum { inline + get_varint(bytes)? } else { inline });
+        sender += extend(head >> 2, MAX_INLINE_GAP)?;
+        steps.push(Step { sender: to_member_id(sender)?, value: to_index(extend(head & 3, MAX_INLINE_VALUE)?)? });
     }
     Some(())
 }
 
-/// The first 16 bytes of SHA-256 over the salt and the ids.
-pub fn hash_group(salt: Nonce, ids: &[[u8; 32]]) -> GroupHash {
-    let digest = Sha256::new().chain_update(salt).chain_update(ids.as_flattened()).finalize();
-    std::array::from_fn(|index| digest[index])
+fn to_member_id(value: u64) -> Option<MemberId> {
+    (value < MAX_MEMBER_COUNT as u64).then_some(MemberId(value as u16))
+}
+
+fn to_index(value: u64) -> Option<u32> {
+    (value <= Seq::MAX_INDEX.into()).then_some(value as u32)
+}
+
+fn put_varint(buffer: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        buffer.put_u8(value as u8 | 0x80);
+        value >>= 7;
+    }
+    buffer.put_u8(value as u8);
+}
+
+/// Accepts up to 56 bits, so that sums of a few values cannot overflow.
+fn get_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..56).step_by(7) {
+        let byte = bytes.try_get_u8().ok()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn names_round_trip_in_every_form() {
-        let expected = [1, 2, 0x5_0007, 0x5_0008, 0x5_0001, 0x102_ffff, 0x103_0000, 0x201_0000, u32::MAX, 0].map(Name);
-        let mut names = Vec::new();
-        decode_names(&encode_names(expected), &mut names).unwrap();
-        assert_eq!(names, expected);
-    }
-
-    #[test]
-    fn decode_rejects_groups_that_do_not_cover_the_names() {
-        let names = encode_names([Name(1), Name(2)]);
-        let decode = |group_sizes| {
-            let bytes = VoteFrame { names: &names, group_sizes, group_hashes: &[0; 16], ..Default::default() }.encode();
-            VoteFrame::decode(&bytes, &mut Vec::new()).is_some()
+    fn create_frame() -> Frame {
+        let create_chain = |sender, version, ends| ChainVotes {
+            tip: Slot { sender: MemberId(sender), seq: Seq::new(version, 77, 300) },
+            ends,
+            is_current: sender > 3,
         };
-        assert!(decode(&[2]));
-        assert!(!decode(&[1]) && !decode(&[3]) && !decode(&[1, 1]));
-    }
-
-    #[test]
-    fn only_large_sparse_frames_are_packed_and_all_keep_their_votes() {
-        for (end_entry, step, expected) in [(500, 37, false), (16_384, 1, false), (9000, 37, true), (16_384, 999, true)]
-        {
-            let entries: Vec<u64> = (7..200).chain((200..end_entry).step_by(step)).collect();
-            let (first_entry, bits) = build_bitmap(&entries);
-            let bitmaps = [Bitmap { first_entry, bits: &bits }; 3];
-            let bytes = VoteFrame { first_entry: 90, retained_entries: 83, bitmaps, ..Default::default() }.encode();
-            let frame = VoteFrame::decode(&bytes, &mut Vec::new()).unwrap();
-            assert_eq!((frame.is_packed(), frame.get_oldest_entry(), frame.encode()), (expected, 7, bytes.clone()));
-            let words = frame.iter_vote_words(2);
-            let voted = words
-                .flat_map(|(entry, word)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| entry + bit));
-            assert_eq!(Vec::from_iter(voted), entries);
+        let steps = [(0, 0), (62, 2), (125, 3), (4999, Seq::MAX_INDEX)];
+        let steps = steps.map(|(sender, value)| Step { sender: MemberId(sender), value });
+        Frame {
+            position: StreamPosition { kind: StreamKind::Reports, stream: 9, number: 1 << 40 },
+            chains: vec![
+                create_chain(3, 1, [301; 4]),
+                create_chain(3, 2, [301, 7, 0, 0]),
+                create_chain(900, 2, [0; 4]),
+            ],
+            steps: [steps.to_vec(), Vec::new(), steps[1..].to_vec()],
+            explicit: vec![(MessageRef { slot: create_chain(5, 1, [0; 4]).tip, id: MessageId([7; 32]) }, Votes::READY)],
+            tags: (1000..1007).collect(),
         }
     }
 
     #[test]
-    fn bitmap_starts_at_the_lowest_entry() {
-        assert_eq!(build_bitmap(&[108, 100, 101]), (100, vec![0b11, 0b1]));
+    fn frame_survives_encoding_and_no_prefix_decodes() {
+        for tag_size in [TagSize::Short, TagSize::Long] {
+            let bytes = create_frame().encode(tag_size);
+            assert_eq!(Frame::decode(&bytes, tag_size), Some(create_frame()));
+            assert!((0..bytes.len()).all(|size| Frame::decode(&bytes[..size], tag_size).is_none()));
+        }
     }
 }

@@ -1,69 +1,46 @@
 //! Packets between members. The transport handshake binds the wire format version.
 //!
-//! [`Class::Vote`](crate::types::Class::Vote) carries a [`VoteFrame`] and
-//! [`Class::Control`](crate::types::Class::Control) a [`Packet`], both in the `postcard` encoding. The other classes
-//! carry one encoded message.
+//! [`Class::Vote`](crate::types::Class::Vote) carries a [`Frame`], [`Class::Control`](crate::types::Class::Control) a
+//! [`Packet`] in the `postcard` encoding, and the other classes a [`RoutedMessage`].
 
 mod frame;
-mod parallel_hash;
+mod routed;
+mod tag;
 
 use bytes::Bytes;
-pub use frame::*;
-pub use parallel_hash::hash_groups;
+pub use frame::{ChainVotes, Frame, Step, StreamKind, StreamPosition};
+pub use routed::{Reroute, RoutedMessage};
 use serde::{Deserialize, Serialize};
+pub use tag::{TagKey, TagSeed, TagSize};
 
-use crate::roster::RosterPacket;
+use crate::roster::{RosterDigest, RosterPacket};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
-pub const MAX_PULL_TARGETS: usize = 64;
-pub const MAX_QUERY_SLOTS: usize = 1024;
-pub const MAX_EXPLICIT_VOTES: usize = 1024;
-pub const MAX_UNLISTED_CHAINS: usize = 3072;
-pub const MAX_FLOORS: usize = 512;
+pub const MAX_PULL_TARGETS: usize = 256;
+pub const MAX_QUERY_SLOTS: usize = 256;
+/// Bounds the branches of one chain in an [`Answer`].
+pub const MAX_ANSWER_VOTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Packet {
     Probe(Probe),
     ProbeReply(ProbeReply),
-    /// Asks for lost vote frames again.
-    FrameRequest {
-        first_number: u64,
-        count: u8,
-    },
-    /// Asks a voter for the explicit ids of one group.
-    EntryRequest {
-        first_entry: u64,
-        count: u8,
-    },
-    EntryReply {
-        stream: Nonce,
-        first_entry: u64,
-        entries: Vec<MessageRef>,
-    },
-    VoteQuery(VoteQuery),
-    VoteReply(VoteReply),
-    FrontierQuery(FrontierQuery),
-    FrontierReply(FrontierReply),
-    /// Answered with messages in the pull class or with `Headers`, and with `Unavailable` for the remainder.
-    Pull {
-        targets: Vec<Target>,
-        is_header_only: bool,
-    },
-    Headers(Vec<Bytes>),
-    /// The peer is busy or does not hold these messages.
-    Unavailable(Vec<Target>),
+    FrameRequest(FrameRequest),
+    MergedFrame(MergedFrame),
+    Unsubscribe(StreamKind),
+    /// Asks for the receiver's votes up to each slot in that slot's chain, with explicit ids.
+    Query(Vec<Slot>),
+    Answers(Vec<Answer>),
+    /// Answered with messages in the pull class, and with `Unavailable` for those that the receiver does not hold.
+    Pull(Vec<Target>),
+    Unavailable(Vec<Slot>),
     /// Asks to become or remain the receiver's child.
-    Attach {
-        stripe: u8,
-    },
+    Attach,
     /// Also sent unasked to dismiss a child.
     AttachReply {
-        stripe: u8,
         is_accepted: bool,
     },
-    Detach {
-        stripe: u8,
-    },
+    Detach,
     /// Two signed headers for one slot.
     Evidence(Bytes, Bytes),
     /// Asks for evidence other than that for the listed senders and roster versions.
@@ -75,7 +52,7 @@ pub enum Packet {
 
 impl Packet {
     pub fn encode(&self) -> Bytes {
-        encode(self)
+        postcard::to_stdvec(self).expect("packets contain only serializable types").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
@@ -84,93 +61,97 @@ impl Packet {
 
     fn is_within_limits(&self) -> bool {
         match self {
-            Self::EntryReply { entries, .. } => entries.len() <= GROUP_SIZE,
-            Self::VoteQuery(query) => query.slots.len() <= MAX_QUERY_SLOTS,
-            Self::VoteReply(reply) => reply.explicit.len() <= MAX_EXPLICIT_VOTES,
-            Self::FrontierReply(reply) => {
-                reply.unlisted.len() <= MAX_UNLISTED_CHAINS && reply.floors.len() <= MAX_FLOORS
-            }
-            Self::Pull { targets, .. } | Self::Unavailable(targets) => targets.len() <= MAX_PULL_TARGETS,
-            Self::Headers(headers) => headers.len() <= MAX_PULL_TARGETS,
+            Self::MergedFrame(merged) => merged.part_index < merged.part_count && merged.part_count <= MAX_FRAME_PARTS,
+            Self::Query(slots) => slots.len() <= MAX_QUERY_SLOTS,
+            Self::Answers(answers) => answers.len() <= MAX_QUERY_SLOTS && answers.iter().all(Answer::is_valid),
+            Self::Pull(targets) => targets.len() <= MAX_PULL_TARGETS,
+            Self::Unavailable(slots) => slots.len() <= MAX_PULL_TARGETS,
             _ => true,
         }
     }
 }
 
-/// A random value: a hash salt, a request id or a stream id.
-pub type Nonce = [u8; 8];
+/// A roster version, and a digest of its content.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterSummary {
+    pub version: u16,
+    pub digest: RosterDigest,
+}
 
-/// A liveness check that also starts, renews or ends a vote subscription.
+/// A liveness check.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
-    pub roster_version: u16,
-    pub is_subscribed: bool,
+    pub nonce: u32,
+    pub roster: RosterSummary,
+    /// Differs at every start of the prober.
+    pub stream: u32,
     /// Asks for [`ProbeReply::latest_header`].
     pub is_recovering: bool,
-    /// Asks for [`ProbeReply::frontier_digest`].
-    pub salt: Option<Nonce>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProbeReply {
-    pub roster_version: u16,
-    /// The probe's salt, and the hash of the responder's frontier under it.
-    pub frontier_digest: Option<(Nonce, u64)>,
-    pub evidence_digest: u64,
-    /// The highest header signed by the prober that the responder holds.
-    pub latest_header: Option<Bytes>,
-}
-
-/// Asks for a snapshot of the receiver's votes and delivery reports, and subscribes to its later votes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VoteQuery {
-    pub salt: Nonce,
-    pub slots: Vec<Slot>,
-    /// Asks for all votes in [`VoteReply::explicit`].
-    pub is_explicit: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VoteReply {
-    pub salt: Nonce,
-    /// One element per queried slot; empty for an explicit query. One further element marks a partial reply, in which
-    /// a slot without votes may not have been looked up.
-    pub votes: Vec<Votes>,
-    /// For each [`GROUP_SIZE`] slots, the hash of the ids of those with votes.
-    pub hashes: Vec<GroupHash>,
-    /// Also holds the slots in which the responder voted for several versions.
-    pub explicit: Vec<(MessageRef, Votes)>,
-}
-
-/// Asks what the receiver has delivered beyond the requester's frontier.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FrontierQuery {
-    pub salt: Nonce,
-    /// For each sender in ascending order: its highest delivered slot, and a hash of its older incarnations.
-    pub latest: Vec<(Slot, u32)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FrontierReply {
-    pub salt: Nonce,
-    /// For each element of `latest`, how many more messages of that incarnation the responder has delivered.
-    pub leads: Vec<u32>,
-    /// The last delivered slot of other incarnations in which the requester may be behind.
-    pub unlisted: Vec<Slot>,
-    /// The last pruned slot of incarnations in which the requester lacks it, with the id if it ends the incarnation.
-    pub floors: Vec<(Slot, Option<MessageId>)>,
-    /// True if incarnations that the requester lacks did not fit into `unlisted`.
-    pub is_truncated: bool,
+pub struct ProbeReply {
+    pub nonce: u32,
+    pub roster: RosterSummary,
+    /// The last frame of the stream that the prober subscribes to.
+    pub position: Option<StreamPosition>,
+    /// If false, the responder sends no frames of [`StreamKind::Votes`].
+    pub is_voting: bool,
+    pub evidence_digest: u64,
+    /// The highest undelivered header signed by the prober that the responder holds.
+    pub latest_header: Option<Bytes>,
 }
 
-/// A message to pull, named as precisely as the requester can.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Target {
-    Exact(MessageRef),
-    Name(Name),
-    Slot(Slot),
+/// Subscribes to a stream, which ends a subscription to the other kind, and asks for a [`MergedFrame`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameRequest {
+    /// The last frame that the subscriber has applied. Frame 0, or another stream, asks for the whole state.
+    pub since: StreamPosition,
+    pub tag_seed: TagSeed,
+    pub tag_size: TagSize,
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("packets contain only serializable types").into()
+pub const MAX_FRAME_PARTS: u8 = 64;
+
+/// One part of the present votes in all chains that have changed after frame `since_number`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MergedFrame {
+    pub since_number: u64,
+    pub part_index: u8,
+    pub part_count: u8,
+    /// An encoded [`Frame`] without steps.
+    pub frame: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub slot: Slot,
+    /// Each element covers its ancestors within the chain.
+    pub votes: Vec<(MessageRef, Votes)>,
+    /// Present if the responder has pruned `slot`.
+    pub floor: Option<Floor>,
+}
+
+impl Answer {
+    fn is_valid(&self) -> bool {
+        self.votes.len() <= MAX_ANSWER_VOTES
+            && self.votes.iter().all(|(reference, _)| reference.slot.chain() == self.slot.chain())
+    }
+}
+
+/// The pruned prefix of a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    pub last_index: u32,
+    /// The id at `last_index`, if that is the chain's last delivery.
+    pub last_id: Option<MessageId>,
+    /// The last delivered slot of the sender's preceding chain.
+    pub preceding: Option<Slot>,
+}
+
+/// A message to pull. Without an id, it is the version that the receiver has delivered, or else any that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    pub slot: Slot,
+    pub id: Option<MessageId>,
 }

@@ -1,0 +1,225 @@
+//! Which messages are stored and can be echoed. Only echo has limits, and the window bounds what a key can leave here.
+
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::chain::{Chain, KeyState};
+use super::links::poll_delivered_id;
+use super::{Broadcast, EvidenceSet};
+use crate::config::Window;
+use crate::flow::Rate;
+use crate::history::History;
+use crate::message::Header;
+use crate::publisher::MAX_RANDOM_STEP;
+use crate::roster::Roster;
+use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
+
+/// Incarnations that are not explained by a roster change or an exhausted index.
+const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 64.0);
+/// Every incarnation is remembered forever, so its rate falls with the square of a sender's count divided by this.
+const INCARNATION_COUNT_SCALE: f64 = 64.0;
+/// Every tip of a sender's history is in every complete merged frame. The limit applies to each roster version.
+const MAX_TIP_COUNT: usize = 16;
+/// Above this total, stalled chains become dormant.
+const MAX_ACTIVE_VERSIONS: usize = 16_384;
+const DORMANCY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A message without a vote is kept this long after it has become impossible to echo.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+/// Echoed messages of superseded incarnations leave a key's window at one window per this time.
+const WINDOW_RELEASE_TIME: Duration = Duration::from_secs(30 * 86_400);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Store,
+    /// Others have voted for it, but its key's window is full. The payload is pulled after the decision.
+    HeaderOnly,
+    Known,
+    /// Its slot is delivered or has another version.
+    Occupied,
+    Refused,
+}
+
+impl Chain {
+    pub(super) fn update_key_state(&mut self, roster: &Roster, evidence: &EvidenceSet) {
+        self.key_state = get_key_state(self.first.sender, self.signing_key, roster, evidence);
+    }
+}
+
+fn get_key_state(sender: MemberId, key: Option<[u8; 32]>, roster: &Roster, evidence: &EvidenceSet) -> KeyState {
+    match (key.filter(|key| !evidence.contains_key(key)), roster.get_active(sender)) {
+        (Some(key), Some(member)) if member.keys.signing == key => KeyState::Current,
+        (Some(_), Some(_)) => KeyState::Replaced,
+        _ => KeyState::Barred,
+    }
+}
+
+impl Broadcast {
+    /// Decides what becomes of a message, if `signing_key` has signed it.
+    pub fn check_admission(&self, MessageRef { slot, id }: MessageRef, signing_key: [u8; 32]) -> Admission {
+        let chain = self.get_chain(slot);
+        let version = chain.and_then(|chain| Some(&chain.versions[chain.find_version(slot.index(), id)?]));
+        match version {
+            Some(version) if version.is_stored() => return Admission::Known,
+            Some(version) if version.is_decided => return Admission::Store,
+            None if self.frontier.contains(slot) => return Admission::Occupied,
+            None if chain.is_some_and(|chain| !chain.find_slot(slot.index()).is_empty()) => return Admission::Occupied,
+            _ => {}
+        }
+        let is_needed = version.is_some() || chain.is_some_and(|chain| slot.index() < chain.ends.voted);
+        let is_echo_possible = || {
+            get_key_state(slot.sender, Some(signing_key), &self.roster, &self.evidence) != KeyState::Barred
+                && !self.is_superseded(slot)
+        };
+        if (is_needed || is_echo_possible()) && self.has_window_room(slot, signing_key) {
+            Admission::Store
+        } else if is_needed && version.is_none_or(|version| !version.is_signed) {
+            Admission::HeaderOnly
+        } else {
+            Admission::Refused
+        }
+    }
+
+    pub fn has_window_room(&self, slot: Slot, signing_key: [u8; 32]) -> bool {
+        let (mut usage, mut other_chain_count) = (Window::default(), 0);
+        for chain in self.chains[slot.sender].iter().filter(|chain| chain.signing_key == Some(signing_key)) {
+            usage.message_count += chain.window_usage.message_count;
+            usage.byte_count += chain.window_usage.byte_count;
+            other_chain_count += u64::from(chain.first != slot.chain() && chain.window_usage.message_count > 0);
+        }
+        self.get_window(slot.sender).has_room(usage, other_chain_count, 1)
+    }
+
+    pub fn get_window(&self, sender: MemberId) -> Window {
+        let members = &self.roster.members;
+        members.get(sender.index()).map(|member| Window::for_member(members.len(), &member.quota)).unwrap_or_default()
+    }
+
+    /// Returns the header of another version in the slot of `reference`, which `peer` has sent.
+    pub fn poll_other_header(
+        &self,
+        peer: MemberId,
+        reference: MessageRef,
+        history: &mut impl History,
+    ) -> Poll<Option<Header>> {
+        let slot = reference.slot;
+        let other_id = if self.frontier.contains(slot) {
+            ready!(poll_delivered_id(&self.frontier, history, peer, slot)).filter(|&id| id != reference.id)
+        } else {
+            self.get_chain(slot).and_then(|chain| {
+                let mut versions = chain.versions.range(chain.find_slot(slot.index()));
+                Some(versions.find(|version| version.is_signed && version.id != reference.id)?.id)
+            })
+        };
+        let Some(other) = other_id.map(|id| MessageRef { slot, id }) else { return Poll::Ready(None) };
+        self.get_header(other).map_or_else(|| history.poll_header(other), |header| Poll::Ready(Some(header.clone())))
+    }
+
+    /// Returns whether this node has delivered from a newer incarnation of the slot's sender.
+    pub fn is_superseded(&self, slot: Slot) -> bool {
+        self.frontier.get_chains(slot.sender).last().is_some_and(|latest| latest.last.chain() > slot.chain())
+    }
+
+    /// Returns whether `header` opens an incarnation that skips a delivered one which may have been opened later, or
+    /// forks a history with too many tips. The former is a message that was lost with a disk and has the higher `seq`.
+    /// It must not make its sender's saved messages late.
+    pub fn is_refused_fork(&self, header: &Header) -> bool {
+        let (slot, prev) = (header.slot(), header.prev().map(|prev| prev.slot));
+        let chains = self.frontier.get_chains(slot.sender);
+        let mut skipped = chains.iter().rev().take_while(|chain| prev < Some(chain.last.chain()));
+        let is_counted_tip = |chain: &&crate::frontier::Chain| {
+            chain.is_tip && chain.last_id.is_some() && chain.last.seq.roster_version() == slot.seq.roster_version()
+        };
+        slot.index() == 0
+            && prev < chains.last().map(|chain| chain.last)
+            && (skipped
+                .any(|chain| chain.last.seq.incarnation().saturating_add(MAX_RANDOM_STEP) > slot.seq.incarnation())
+                || chains.iter().filter(is_counted_tip).count() >= MAX_TIP_COUNT)
+    }
+
+    pub(super) fn exceeds_incarnation_rate(&mut self, header: &Header) -> bool {
+        is_restart(header) && self.drain_incarnation_bucket(header.slot().sender) >= INCARNATION_RATE.burst
+    }
+
+    pub(super) fn charge_incarnation(&mut self, header: &Header) {
+        if is_restart(header) {
+            self.drain_incarnation_bucket(header.slot().sender);
+            self.incarnation_buckets[header.slot().sender].add(1.0, INCARNATION_RATE.burst + 1.0);
+        }
+    }
+
+    fn drain_incarnation_bucket(&mut self, sender: MemberId) -> f64 {
+        let divisor = 1.0 + (self.frontier.get_chains(sender).len() as f64 / INCARNATION_COUNT_SCALE).powi(2);
+        self.incarnation_buckets[sender].drain(self.now, INCARNATION_RATE.per_second / divisor)
+    }
+
+    /// Makes stalled chains dormant, and discards messages that can never be echoed. Call it every few seconds.
+    pub fn release_memory(&mut self) {
+        let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
+        self.version_count = self.chains.values().flatten().map(|chain| chain.versions.len()).sum();
+        for sender in senders {
+            let mut chains = std::mem::take(&mut self.chains[sender]);
+            let mut may_release = true;
+            for chain in &mut chains {
+                let idle_time = self.now - chain.advanced_at;
+                if self.version_count > MAX_ACTIVE_VERSIONS && idle_time >= DORMANCY_TIMEOUT {
+                    if !chain.is_dormant || self.now < chain.changed_at + DORMANCY_TIMEOUT {
+                        chain.make_dormant();
+                    }
+                }
+                let discarded_count = self.changes.discarded.len();
+                let is_superseded = self.is_superseded(chain.first);
+                // The outbox needs this node's own messages until they are signed again.
+                let is_barred = chain.key_state == KeyState::Barred && sender != self.member_id;
+                if (is_superseded || is_barred) && self.now >= chain.changed_at + DISCARD_TIMEOUT {
+                    self.discard_messages(chain, is_superseded && std::mem::take(&mut may_release));
+                }
+                if (chain.is_rate_limited || self.changes.discarded.len() > discarded_count)
+                    && !std::mem::replace(&mut chain.is_changed, true)
+                {
+                    self.changed_chains.push(chain.first);
+                }
+            }
+            self.chains[sender] = chains;
+        }
+        let chains = &self.chains;
+        self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == *waiter));
+        self.samples.remove_unused_samples();
+    }
+
+    /// Discards from the end of `chain` what has no vote. With `may_release`, one echoed message goes when it is due.
+    fn discard_messages(&mut self, chain: &mut Chain, may_release: bool) {
+        while let Some(version) = chain.versions.back().filter(|version| version.index >= chain.ends.committed) {
+            if version.votes.is_empty() && version.index >= chain.ends.voted {
+                let position = chain.versions.len() - 1;
+                self.changes.discarded.push(chain.get_reference(position));
+                chain.remove_version(position);
+                continue;
+            }
+            let Some(position) = chain.versions.iter().rposition(|version| version.is_stored()) else { return };
+            let (version, window) = (&mut chain.versions[position], self.get_window(chain.first.sender));
+            let messages_per_window = window.message_count.min(window.byte_count / u64::from(version.stored_size));
+            let release_time =
+                chain.released_at.max(chain.advanced_at) + WINDOW_RELEASE_TIME / messages_per_window.max(1) as u32;
+            if may_release && !version.is_decided && self.now >= release_time {
+                version.votes = version.votes.without(Votes::ECHO);
+                (chain.released_at, chain.is_forked) = (self.now, true);
+                let has_votes = !version.votes.is_empty();
+                self.changes.discarded.push(chain.get_reference(position));
+                chain.set_stored_size(position, 0);
+                if !has_votes && position + 1 == chain.versions.len() {
+                    chain.ends.voted = chain.ends.voted.min(chain.versions[position].index);
+                    chain.remove_version(position);
+                }
+            }
+            return;
+        }
+    }
+}
+
+fn is_restart(header: &Header) -> bool {
+    let seq = header.slot().seq;
+    let is_explained = |prev: MessageRef| {
+        prev.slot.seq.roster_version() != seq.roster_version() || prev.slot.index() == Seq::MAX_INDEX
+    };
+    seq.index() == 0 && !header.prev().is_some_and(is_explained)
+}

@@ -1,0 +1,97 @@
+//! This node's votes and deliveries, in the form in which peers get them.
+
+use std::task::{Poll, ready};
+
+use super::Broadcast;
+use super::links::poll_delivered_id;
+use crate::history::History;
+use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
+use crate::wire::MAX_ANSWER_VOTES;
+
+/// Votes that all lie on the branch that ends at `tip`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Branch {
+    pub tip: MessageRef,
+    /// In the order of [`Votes::KINDS`].
+    pub ends: [u32; 4],
+}
+
+/// The present state of one chain.
+#[derive(Clone, Debug, Default)]
+pub struct Announcement {
+    pub chain: Slot,
+    pub delivered: Option<Branch>,
+    /// Extends every earlier branch of this chain, unless `restarts_stream` is set.
+    pub branch: Option<Branch>,
+    pub explicit: Vec<(MessageRef, Votes)>,
+    /// A gap has replaced slots that this node voted in, so it no longer knows which branch it is on.
+    pub restarts_stream: bool,
+}
+
+impl Broadcast {
+    pub fn mark_unannounced(&mut self, chain: Slot) {
+        self.unannounced_chains.push(chain);
+    }
+
+    pub fn has_announcements(&self) -> bool {
+        !self.unannounced_chains.is_empty()
+    }
+
+    /// Returns whether a peer can learn everything about `chain` from its sender's later chains.
+    pub fn is_chain_closed(&self, chain: Slot) -> bool {
+        self.frontier.get_chain(chain).is_none_or(|delivered| !delivered.is_tip) && self.get_chain(chain).is_none()
+    }
+
+    /// Returns the chains that have changed since the last call, in ascending order.
+    pub fn take_announcements(&mut self) -> Vec<Announcement> {
+        self.unannounced_chains.sort_unstable();
+        self.unannounced_chains.dedup();
+        let announcements = self.unannounced_chains.iter().map(|&chain| self.create_announcement(chain)).collect();
+        self.unannounced_chains.clear();
+        self.has_skipped_votes = false;
+        announcements
+    }
+
+    fn create_announcement(&self, first: Slot) -> Announcement {
+        let last = self.frontier.get_chain(first);
+        // The id at the end of a gap may be unknown. The index then tells peers what exists, and binds to no version.
+        let tip = last.map(|last| MessageRef { slot: last.last, id: last.last_id.unwrap_or_default() });
+        let delivered = tip.map(|tip| Branch { tip, ends: [tip.slot.end(); 4] });
+        let is_forked = self.forked_chains.contains(&first);
+        let (mut branch, mut explicit) = (delivered.filter(|_| !is_forked), Vec::new());
+        if let Some(chain) = self.get_chain(first) {
+            let (mut ends, mut length) = ([chain.next_index; 4], 0);
+            for (position, version) in chain.versions.iter().enumerate().take_while(|_| !is_forked) {
+                let is_connected =
+                    if position == 0 { chain.is_next(version) } else { chain.find_prev(position).is_some() };
+                let mut has_advanced = false;
+                for (end, kind) in ends.iter_mut().zip(Votes::KINDS) {
+                    if is_connected && *end == version.index && version.votes.contains(kind) {
+                        (*end, has_advanced) = (version.index + 1, true);
+                    }
+                }
+                if !has_advanced {
+                    break;
+                }
+                length += 1;
+            }
+            if length > 0 {
+                branch = Some(Branch { tip: chain.get_reference(length - 1), ends });
+            }
+            explicit = chain.list_vote_tips(length, Seq::MAX_INDEX);
+        }
+        explicit.extend(tip.filter(|_| is_forked).map(|tip| (tip, Votes::DELIVERED)));
+        Announcement { chain: first, delivered, branch, explicit, restarts_stream: self.has_skipped_votes }
+    }
+
+    /// Returns this node's votes up to `slot`, for a query of `peer`.
+    pub fn poll_votes(&self, peer: MemberId, slot: Slot, history: &mut impl History) -> Poll<Vec<(MessageRef, Votes)>> {
+        let mut votes = self.get_chain(slot).map(|chain| chain.list_vote_tips(0, slot.index())).unwrap_or_default();
+        votes.drain(..votes.len().saturating_sub(MAX_ANSWER_VOTES - 1));
+        if let Some(slot) = self.frontier.get_chain(slot).map(|chain| chain.last.min(slot)) {
+            let id = ready!(poll_delivered_id(&self.frontier, history, peer, slot));
+            votes.extend(id.map(|id| (MessageRef { slot, id }, Votes::DELIVERED)));
+        }
+        Poll::Ready(votes)
+    }
+}

@@ -1,0 +1,355 @@
+//! The undelivered versions of one chain, which is one incarnation of a sender under one roster version.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::links::LinkCheck;
+use super::tally::{Ballot, Cell, Tally};
+use crate::config::Window;
+use crate::message::Header;
+use crate::sample::{Sample, Voter};
+use crate::types::{MessageId, MessageRef, Slot, Votes};
+
+#[derive(Default)]
+pub struct Version {
+    pub index: u32,
+    pub id: MessageId,
+    /// `None` without a verified header, and at index 0.
+    pub prev_id: Option<MessageId>,
+    /// The preceding element of [`Chain::versions`] is its `prev`.
+    follows_previous: bool,
+    /// In a dormant chain, the position of its first known ancestor.
+    root_position: u32,
+    /// A verified header has been seen. Otherwise only votes or a descendant have named the id.
+    pub is_signed: bool,
+    /// The size of the message in the log, or 0.
+    pub stored_size: u32,
+    /// This node's votes.
+    pub votes: Votes,
+    pub is_decided: bool,
+    /// A descendant is signed with the sender's current key.
+    pub is_vouched: bool,
+    /// Empty once it is decided.
+    pub tally: Tally,
+    /// Absent without a header, and in most versions of a dormant chain.
+    pub details: Option<Box<Details>>,
+}
+
+pub struct Details {
+    pub header: Header,
+    pub links: LinkCheck,
+    pub received_at: Duration,
+    /// Its chain has waited for a slot that this message cites.
+    pub has_waited: bool,
+}
+
+impl Details {
+    pub fn new(now: Duration, header: Header) -> Box<Self> {
+        Box::new(Self { header, links: LinkCheck::default(), received_at: now, has_waited: false })
+    }
+}
+
+impl Version {
+    pub fn is_stored(&self) -> bool {
+        self.stored_size > 0
+    }
+}
+
+/// Whether a chain's signing key can get echoes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeyState {
+    Current,
+    /// Only for ancestors of a message that is signed with the current key.
+    Replaced,
+    /// It is unknown, revoked or has equivocated.
+    #[default]
+    Barred,
+}
+
+/// Each is one more than an index that an honest node has reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ends {
+    /// By any vote.
+    pub voted: u32,
+    pub committed: u32,
+    pub delivered: u32,
+}
+
+impl Ends {
+    pub fn from_delivered(end: u32) -> Self {
+        Self { voted: end, committed: end, delivered: end }
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            voted: self.voted.max(other.voted),
+            committed: self.committed.max(other.committed),
+            delivered: self.delivered.max(other.delivered),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Chain {
+    /// The slot at index 0.
+    pub first: Slot,
+    /// The index of the *head*, which is the first undelivered slot.
+    pub next_index: u32,
+    /// The id before the head, unless it is inside a gap.
+    pub last_id: Option<MessageId>,
+    /// Sorted by index.
+    pub versions: VecDeque<Version>,
+    /// Known from the first verified header.
+    pub signing_key: Option<[u8; 32]>,
+    pub sample: Option<Arc<Sample>>,
+    pub key_state: KeyState,
+    /// The stored, undecided versions.
+    pub window_usage: Window,
+    pub ends: Ends,
+    /// What this chain contributes to the totals of the backlog.
+    pub backlog: Ends,
+    /// Missing slots below this have been reported.
+    pub scanned_end: u32,
+    pub extra_lookahead: u32,
+    /// Most members have pruned the slots below this.
+    pub floor: u32,
+    /// The time of the last delivery, or of the chain's creation.
+    pub advanced_at: Duration,
+    pub changed_at: Duration,
+    pub released_at: Duration,
+    pub is_changed: bool,
+    /// A slot has had several versions.
+    pub is_forked: bool,
+    /// To save memory, only versions without a known `prev` have a tally.
+    pub is_dormant: bool,
+    /// Tallies below this lack the votes that arrived while the chain was dormant.
+    pub uncounted_end: u32,
+    pub is_rate_limited: bool,
+}
+
+impl Chain {
+    pub fn get_reference(&self, position: usize) -> MessageRef {
+        let version = &self.versions[position];
+        MessageRef { slot: self.first.with_index(version.index), id: version.id }
+    }
+
+    pub fn head(&self) -> Slot {
+        self.first.with_index(self.next_index)
+    }
+
+    /// Returns the positions of the versions at `index`.
+    #[inline]
+    pub fn find_slot(&self, index: u32) -> Range<usize> {
+        let guess = index.wrapping_sub(self.next_index) as usize;
+        if !self.is_forked && self.versions.get(guess).is_some_and(|version| version.index == index) {
+            return guess..guess + 1;
+        }
+        let start = self.versions.partition_point(|version| version.index < index);
+        start..start + self.versions.range(start..).take_while(|version| version.index == index).count()
+    }
+
+    pub fn find_version(&self, index: u32, id: MessageId) -> Option<usize> {
+        self.find_slot(index).find(|&position| self.versions[position].id == id)
+    }
+
+    #[inline]
+    pub fn find_prev(&self, position: usize) -> Option<usize> {
+        let version = &self.versions[position];
+        if version.follows_previous {
+            position.checked_sub(1)
+        } else if self.is_forked {
+            self.find_version(version.index.checked_sub(1)?, version.prev_id?)
+        } else {
+            None
+        }
+    }
+
+    /// Returns whether the version continues the delivered prefix.
+    pub fn is_next(&self, version: &Version) -> bool {
+        version.index == self.next_index
+            && (version.index == 0 || self.last_id.is_none() || self.last_id == version.prev_id)
+    }
+
+    /// Returns the end of the run of slots from the head that have a signed version.
+    pub fn get_signed_end(&self) -> u32 {
+        let signed = self.versions.iter().filter(|version| version.is_signed);
+        signed.fold(self.next_index, |end, version| end + u32::from(version.index == end))
+    }
+
+    /// Returns the position of the version, which inherits what its known descendants imply.
+    pub fn find_or_insert(&mut self, index: u32, id: MessageId, voters: &[Voter]) -> usize {
+        if let Some(position) = self.find_version(index, id) {
+            return position;
+        }
+        let others = self.find_slot(index);
+        let position = others.end;
+        self.is_forked |= !others.is_empty();
+        if self.versions.is_empty() {
+            self.versions.reserve_exact(1);
+        }
+        self.versions.insert(position, Version { index, id, ..Version::default() });
+        self.link_version(position + 1);
+        for child in self.find_slot(index + 1) {
+            if self.versions[child].prev_id == Some(id) {
+                self.copy_to_prev(child, voters);
+            }
+        }
+        position
+    }
+
+    pub fn set_header(&mut self, now: Duration, position: usize, header: Header, voters: &[Voter]) {
+        let version = &mut self.versions[position];
+        version.prev_id = header.prev().filter(|_| version.index > 0).map(|prev| prev.id);
+        (version.is_signed, version.details) = (true, Some(Details::new(now, header)));
+        self.link_version(position);
+        self.copy_to_prev(position, voters);
+    }
+
+    pub fn set_stored_size(&mut self, position: usize, size: usize) {
+        let version = &mut self.versions[position];
+        if !version.is_decided && version.is_stored() {
+            self.window_usage.remove_message(version.stored_size as usize);
+        }
+        if !version.is_decided && size > 0 {
+            self.window_usage.add_message(size);
+        }
+        version.stored_size = size as u32;
+    }
+
+    fn link_version(&mut self, position: usize) {
+        if position > 0 && position < self.versions.len() {
+            let (previous, version) = (&self.versions[position - 1], &self.versions[position]);
+            let follows_previous = previous.index + 1 == version.index && Some(previous.id) == version.prev_id;
+            self.versions[position].follows_previous = follows_previous;
+        }
+        if self.is_dormant {
+            self.update_roots();
+        }
+    }
+
+    fn update_roots(&mut self) {
+        for position in 0..self.versions.len() {
+            let root = self.find_prev(position).map_or(position as u32, |prev| self.versions[prev].root_position);
+            self.versions[position].root_position = root;
+        }
+    }
+
+    fn copy_to_prev(&mut self, position: usize, voters: &[Voter]) {
+        let Some(prev) = self.find_prev(position) else { return };
+        if self.versions[position].is_vouched {
+            self.vouch_for_ancestors(prev);
+        }
+        if self.versions[position].is_decided {
+            self.decide_with_ancestors(prev);
+        } else if !self.versions[position].tally.is_empty() {
+            for &voter in voters {
+                self.count_votes(prev, voter, self.versions[position].tally.get_cell(voter));
+            }
+        }
+    }
+
+    /// Returns the position of the version that holds the tally for the one at `position`.
+    #[inline]
+    pub fn get_tally_position(&self, position: usize) -> usize {
+        if self.is_dormant { self.versions[position].root_position as usize } else { position }
+    }
+
+    /// Counts `cell` for a version and its ancestors. Returns whether any of it is new.
+    #[inline]
+    pub fn count_votes(&mut self, position: usize, voter: Voter, cell: Cell) -> bool {
+        let ballot = Ballot::new(voter, self.sample.as_deref());
+        let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
+        while let Some(position) = next {
+            let version = &mut self.versions[position];
+            if version.is_decided || !version.tally.add(ballot, cell) {
+                break;
+            }
+            (next, is_new) = (self.find_prev(position), true);
+        }
+        is_new
+    }
+
+    /// Counts every cell again, after a change of the samples.
+    pub fn recount_votes(&mut self, voters: &[Voter]) {
+        for version in self.versions.iter_mut().filter(|version| !version.tally.is_empty()) {
+            let previous = std::mem::take(&mut version.tally);
+            for &voter in voters {
+                version.tally.add(Ballot::new(voter, self.sample.as_deref()), previous.get_cell(voter));
+            }
+        }
+    }
+
+    /// Only `prev` vouches for a message, never a link.
+    pub fn decide_with_ancestors(&mut self, position: usize) {
+        let mut next = Some(position);
+        while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
+            let version = &mut self.versions[position];
+            if version.is_stored() {
+                self.window_usage.remove_message(version.stored_size as usize);
+            }
+            (version.is_decided, version.tally) = (true, Tally::default());
+            self.ends = self.ends.max(Ends::from_delivered(version.index + 1));
+            next = self.find_prev(position);
+        }
+    }
+
+    pub fn vouch_for_ancestors(&mut self, position: usize) {
+        let mut next = Some(position);
+        while let Some(position) = next.filter(|&position| !self.versions[position].is_vouched) {
+            self.versions[position].is_vouched = true;
+            next = self.find_prev(position);
+        }
+    }
+
+    pub fn remove_version(&mut self, position: usize) {
+        self.set_stored_size(position, 0);
+        self.versions.remove(position);
+        self.link_version(position);
+    }
+
+    /// Records a delivery or a gap that ends at `last_index`.
+    pub fn advance(&mut self, now: Duration, last_index: u32, last_id: Option<MessageId>) {
+        if std::mem::take(&mut self.is_dormant) {
+            self.uncounted_end = self.versions.back().map_or(0, |version| version.index + 1);
+        }
+        while self.versions.front().is_some_and(|version| version.index <= last_index) {
+            self.remove_version(0);
+        }
+        (self.next_index, self.last_id, self.advanced_at, self.extra_lookahead) = (last_index + 1, last_id, now, 0);
+    }
+
+    /// Frees the tallies and headers that the next delivery does not need.
+    pub fn make_dormant(&mut self) {
+        self.is_dormant = true;
+        self.update_roots();
+        let mut root_count = 0;
+        for (position, version) in self.versions.iter_mut().enumerate() {
+            let is_root = version.root_position as usize == position;
+            root_count += usize::from(is_root);
+            if !is_root || (version.index > self.next_index && root_count > 2) {
+                version.tally = Tally::default();
+                version.details.take_if(|details| version.index > 0 && !details.has_waited);
+            }
+        }
+        self.versions.shrink_to_fit();
+    }
+
+    /// Returns this node's votes up to `max_index`, without those that a listed descendant covers.
+    pub fn list_vote_tips(&self, first_position: usize, max_index: u32) -> Vec<(MessageRef, Votes)> {
+        let end = self.find_slot(max_index).end;
+        let (mut covered, mut tips) = (Vec::new(), Vec::new());
+        for position in (first_position..end).rev().filter(|&position| !self.versions[position].votes.is_empty()) {
+            covered.resize(end, Votes::NONE);
+            let votes = self.versions[position].votes;
+            if !covered[position].contains(votes) {
+                tips.push((self.get_reference(position), votes));
+            }
+            if let Some(prev) = self.find_prev(position) {
+                covered[prev] = covered[prev] | covered[position] | votes;
+            }
+        }
+        tips
+    }
+}

@@ -1,0 +1,337 @@
+//! Collects the facts about each changed version, and takes the steps that the rules allow.
+
+use std::task::Poll;
+
+use super::Broadcast;
+use super::chain::{Chain, Details, Ends, KeyState};
+use super::links::poll_delivered_id;
+use super::progress::Certainty;
+use super::rules::{Facts, PrevState, Quorums, apply_rules};
+use super::tally::Cell;
+use crate::history::History;
+use crate::message::Header;
+use crate::types::{MessageRef, Slot, Votes};
+
+/// Lookups of idempotency keys that one chain starts at once.
+const MAX_PARALLEL_KEY_LOOKUPS: usize = 32;
+const DELIVERED_PREV: PrevState = PrevState { is_echoed: true, is_ready: true, is_committed: true, is_delivered: true };
+
+/// The votes that this node may cast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permission {
+    None,
+    /// Ready and commit for undecided versions, which totality needs.
+    Feedback,
+    All,
+}
+
+pub struct Delivery {
+    pub header: Header,
+    pub is_late: bool,
+    /// The earlier delivery of the same update.
+    pub original: Option<MessageRef>,
+    pub unverified_links: u64,
+}
+
+/// What a version implies for a slot that may be in another chain.
+enum Effect {
+    Decide(MessageRef),
+    Vouch(MessageRef),
+    Fetch(MessageRef),
+    /// An honest member has delivered the slot.
+    Require(Slot),
+    Echoed(Slot),
+}
+
+impl Broadcast {
+    /// Applies the rules to every changed chain. Deliveries are left to [`Self::poll_delivery`].
+    pub fn evaluate_changes(&mut self, history: &mut impl History, permission: Permission) {
+        let mut effects = Vec::new();
+        while let Some(first) = self.changed_chains.pop() {
+            let index = self.search_chain(first).expect("a changed chain is removed only here");
+            let mut chain = self.chains[first.sender].remove(index);
+            (chain.is_changed, chain.changed_at, chain.is_rate_limited) = (false, self.now, false);
+            let quorums = self.get_quorums(&chain);
+            for position in 0..chain.versions.len() {
+                while self.evaluate_version(&mut chain, position, &quorums, permission, history, &mut effects) {}
+            }
+            for position in 0..chain.versions.len() {
+                self.collect_effects(&mut chain, position, &quorums, &mut effects);
+            }
+            if chain.find_slot(chain.next_index).any(|position| chain.versions[position].is_decided) {
+                self.deliverable_chains.push_back(first);
+            }
+            if chain.is_forked {
+                self.forked_chains.insert(first);
+            }
+            self.update_progress(&mut chain);
+            if !chain.versions.is_empty() || chain.ends.voted > chain.next_index {
+                self.chains[first.sender].insert(index, chain);
+            }
+            effects.drain(..).for_each(|effect| self.apply_effect(effect));
+        }
+    }
+
+    pub(super) fn get_quorums(&self, chain: &Chain) -> Quorums {
+        let current = self.samples.current();
+        Quorums {
+            votes: chain.sample.as_deref().unwrap_or(current).thresholds,
+            report_threshold: current.thresholds.feedback_threshold,
+            committee_threshold: self.samples.committee().report_threshold,
+        }
+    }
+
+    /// Returns true if this node's own new vote has changed the tally.
+    #[inline]
+    fn evaluate_version(
+        &mut self,
+        chain: &mut Chain,
+        position: usize,
+        quorums: &Quorums,
+        permission: Permission,
+        history: &mut impl History,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        let version = &chain.versions[position];
+        let needs_echo = permission == Permission::All && !version.votes.contains(Votes::ECHO);
+        let mut facts = self.collect_vote_facts(chain, position);
+        if facts.is_stored && (needs_echo || version.is_decided) {
+            self.collect_message_facts(chain, position, &mut facts, history, effects);
+        }
+        let steps = apply_rules(&facts, quorums);
+        let version = &chain.versions[position];
+        if steps.decide && !version.is_decided {
+            self.changes.decision_times.extend(version.details.as_ref().map(|details| self.now - details.received_at));
+            chain.decide_with_ancestors(position);
+        }
+        let allowed =
+            Votes(u8::from(steps.echo && needs_echo) | u8::from(steps.ready) << 1 | u8::from(steps.commit) << 2);
+        let votes = allowed.without(chain.versions[position].votes);
+        if votes.is_empty() || permission == Permission::None || (permission == Permission::Feedback && steps.decide) {
+            return false;
+        }
+        let reference = chain.get_reference(position);
+        chain.versions[position].votes |= votes;
+        self.changes.votes.push((reference, votes));
+        if self.unannounced_chains.last() != Some(&chain.first) {
+            self.unannounced_chains.push(chain.first);
+        }
+        if votes.contains(Votes::ECHO) && !self.chains[chain.first.sender].is_empty() {
+            effects.push(Effect::Echoed(reference.slot));
+        }
+        let own_voter = self.samples.get_voter(self.member_id);
+        own_voter.is_some_and(|voter| chain.count_votes(position, voter, Cell::from_explicit(votes)))
+    }
+
+    /// The facts that ready, commit and decide depend on. The others are false.
+    #[inline]
+    pub(super) fn collect_vote_facts(&self, chain: &Chain, position: usize) -> Facts {
+        let version = &chain.versions[position];
+        let prev = match chain.find_prev(position).map(|prev| chain.versions[prev].votes) {
+            Some(votes) => PrevState {
+                is_echoed: votes.contains(Votes::ECHO),
+                is_ready: votes.contains(Votes::READY),
+                is_committed: votes.contains(Votes::COMMIT),
+                is_delivered: false,
+            },
+            None if version.index == 0 => PrevState { is_echoed: false, is_delivered: false, ..DELIVERED_PREV },
+            None if chain.is_next(version) => DELIVERED_PREV,
+            None => PrevState::default(),
+        };
+        let has_evidence = || self.evidence.covers_slot(chain.first.with_index(version.index));
+        Facts {
+            counts: version.tally.get_counts(self.samples.tag_margin()),
+            is_stored: version.is_stored(),
+            has_other_version: (chain.is_forked && chain.find_slot(version.index).len() > 1)
+                || (chain.key_state == KeyState::Barred && has_evidence()),
+            prev,
+            is_prev_of_decided: version.is_decided,
+            ..Facts::default()
+        }
+    }
+
+    /// Adds the facts that echo and deliver depend on, and registers the chain as a waiter for what blocks them.
+    /// It runs before `prev` is complete, so that the messages of one chain wait for the disk in parallel.
+    fn collect_message_facts(
+        &mut self,
+        chain: &mut Chain,
+        position: usize,
+        facts: &mut Facts,
+        history: &mut impl History,
+        effects: &mut Vec<Effect>,
+    ) {
+        let (reference, key_state) = (chain.get_reference(position), chain.key_state);
+        let version = &mut chain.versions[position];
+        let is_first = version.index == 0;
+        facts.is_sender_eligible = (facts.prev.is_echoed || is_first)
+            && (key_state == KeyState::Current || (key_state == KeyState::Replaced && version.is_vouched))
+            && !self.is_superseded(reference.slot);
+        if version.details.is_none() && (version.is_decided || facts.is_sender_eligible) {
+            match history.poll_header(reference) {
+                Poll::Ready(Some(header)) => version.details = Some(Details::new(self.now, header)),
+                Poll::Ready(None) => {
+                    chain.scanned_end = chain.scanned_end.min(reference.slot.index());
+                    return chain.set_stored_size(position, 0);
+                }
+                Poll::Pending => {}
+            }
+        }
+        let Some(Details { header, links, has_waited, .. }) = version.details.as_deref_mut() else { return };
+        let mut awaited = if links.is_complete { None } else { links.update(header, &self.frontier, history) };
+        (facts.are_links_delivered, facts.has_false_reference) = (links.is_complete, links.has_mismatch);
+        if is_first {
+            awaited = self.collect_prev_facts(header, facts, history).or(awaited);
+            if !version.is_decided && facts.prev.is_echoed && !links.is_complete {
+                awaited = header.links().map(|link| link.slot).find(|&slot| !self.frontier.contains(slot));
+            }
+            chain.is_rate_limited = facts.is_sender_eligible && self.exceeds_incarnation_rate(header);
+            facts.is_sender_eligible &= !chain.is_rate_limited && !self.is_refused_fork(header);
+        }
+        let is_blocking =
+            if version.is_decided { is_first || facts.prev.is_delivered } else { facts.is_sender_eligible };
+        if let Some(slot) = awaited.filter(|_| is_blocking) {
+            *has_waited = true;
+            self.waiters.insert((slot, chain.first));
+            effects.extend(version.is_decided.then_some(Effect::Require(slot)));
+        }
+    }
+
+    /// For the first message of a chain. Returns the slot of `prev` if it is undelivered.
+    fn collect_prev_facts(&self, header: &Header, facts: &mut Facts, history: &mut impl History) -> Option<Slot> {
+        let Some(prev) = header.prev() else {
+            facts.prev = DELIVERED_PREV;
+            return None;
+        };
+        if !self.frontier.contains(prev.slot) {
+            facts.prev.is_echoed = self.get_version(prev).is_some_and(|version| version.votes.contains(Votes::ECHO));
+            return Some(prev.slot);
+        }
+        // Unlike a link, `prev` must match an id that this node holds.
+        let delivered_id = poll_delivered_id(&self.frontier, history, prev.slot.sender, prev.slot);
+        facts.has_false_reference |= delivered_id != Poll::Ready(Some(prev.id));
+        facts.prev = DELIVERED_PREV;
+        None
+    }
+
+    /// Records what a version shows about its chain, and about a `prev` that the chain does not hold.
+    #[inline]
+    fn collect_effects(&mut self, chain: &mut Chain, position: usize, quorums: &Quorums, effects: &mut Vec<Effect>) {
+        let has_prev = chain.find_prev(position).is_some();
+        let version = &chain.versions[position];
+        let (slot, feedback_threshold) = (chain.first.with_index(version.index), quorums.votes.feedback_threshold);
+        let has_honest_vote = version.tally.get_voter_count(0) >= feedback_threshold;
+        if has_honest_vote {
+            chain.ends.voted = chain.ends.voted.max(slot.end());
+            if version.tally.get_counts(0).commits >= feedback_threshold {
+                chain.ends.committed = chain.ends.committed.max(slot.end());
+            }
+        }
+        if version.is_decided && !version.is_stored() && slot.index() < chain.scanned_end {
+            self.changes.missing.push((slot, Certainty::Committed));
+        }
+        let prev = match version.index {
+            _ if has_prev => None,
+            0 => version.details.as_ref().and_then(|details| details.header.prev()),
+            index => version.prev_id.map(|id| MessageRef { slot: slot.with_index(index - 1), id }),
+        };
+        let is_open = |prev: &MessageRef| {
+            version.index > chain.next_index || (version.index == 0 && !self.frontier.contains(prev.slot))
+        };
+        let Some(prev) = prev.filter(is_open) else { return };
+        if version.is_decided {
+            effects.push(Effect::Decide(prev));
+        } else if has_honest_vote && (version.index == 0 || !chain.find_slot(prev.slot.index()).is_empty()) {
+            effects.push(Effect::Fetch(prev));
+        }
+        if version.index == 0 && (version.is_vouched || chain.key_state == KeyState::Current) {
+            effects.push(Effect::Vouch(prev));
+        }
+    }
+
+    fn apply_effect(&mut self, effect: Effect) {
+        match effect {
+            Effect::Decide(prev) if !self.is_decided(prev) => {
+                let (index, position) = self.find_or_insert_version(prev);
+                self.chains[prev.slot.sender][index].decide_with_ancestors(position);
+            }
+            Effect::Vouch(prev) if self.get_version(prev).is_some_and(|version| !version.is_vouched) => {
+                let (index, position) = self.find_or_insert_version(prev);
+                self.chains[prev.slot.sender][index].vouch_for_ancestors(position);
+            }
+            Effect::Fetch(prev) if self.get_version(prev).is_none() => self.insert_reference(prev),
+            Effect::Fetch(prev) => self.raise_ends(prev.slot, Ends { voted: prev.slot.end(), ..Ends::default() }),
+            Effect::Require(slot) => self.raise_ends(slot, Ends::from_delivered(slot.end())),
+            Effect::Echoed(slot) => self.wake_waiters(slot),
+            Effect::Decide(_) | Effect::Vouch(_) => {}
+        }
+    }
+
+    /// Delivers the next message. The caller must append it to the log before the next call, which may look it up.
+    pub fn poll_delivery(&mut self, history: &mut impl History) -> Option<Delivery> {
+        let mut effects = Vec::new();
+        while let Some(&first) = self.deliverable_chains.front() {
+            let delivery = self.search_chain(first).ok().and_then(|index| {
+                let mut chain = self.chains[first.sender].remove(index);
+                let delivery = self.try_deliver_head(&mut chain, history, &mut effects);
+                self.chains[first.sender].insert(index, chain);
+                delivery
+            });
+            effects.drain(..).for_each(|effect| self.apply_effect(effect));
+            let Some(delivery) = delivery else {
+                self.deliverable_chains.pop_front();
+                continue;
+            };
+            let (header, slot) = (&delivery.header, delivery.header.slot());
+            self.charge_incarnation(header);
+            self.frontier.advance(slot, Some(header.id()), header.prev().map(|prev| prev.slot));
+            if self.unannounced_chains.last() != Some(&first) {
+                self.unannounced_chains.push(first);
+            }
+            self.mark_changed(first);
+            self.wake_waiters(slot);
+            return Some(delivery);
+        }
+        None
+    }
+
+    fn try_deliver_head(
+        &mut self,
+        chain: &mut Chain,
+        history: &mut impl History,
+        effects: &mut Vec<Effect>,
+    ) -> Option<Delivery> {
+        let position = chain.find_slot(chain.next_index).find(|&position| chain.versions[position].is_decided)?;
+        let mut facts = self.collect_vote_facts(chain, position);
+        if facts.is_stored {
+            self.collect_message_facts(chain, position, &mut facts, history, effects);
+        }
+        if !apply_rules(&facts, &self.get_quorums(chain)).deliver {
+            return None;
+        }
+        let header = &chain.versions[position].details.as_ref()?.header;
+        let Poll::Ready(original) =
+            (if self.may_repeat(header) { history.poll_original(header) } else { Poll::Ready(None) })
+        else {
+            let following = chain.versions.range(position + 1..).take(MAX_PARALLEL_KEY_LOOKUPS);
+            for details in following.filter_map(|version| version.details.as_ref()) {
+                let _ = history.poll_original(&details.header);
+            }
+            return None;
+        };
+        let Details { header, links, .. } = *chain.versions[position].details.take()?;
+        chain.advance(self.now, header.slot().index(), Some(header.id()));
+        Some(Delivery {
+            is_late: self.is_superseded(header.slot()),
+            header,
+            original,
+            unverified_links: links.unverified_links,
+        })
+    }
+
+    /// An honest sender repeats an update only across a fork of its history, or in the first message under a new key.
+    fn may_repeat(&self, header: &Header) -> bool {
+        let chains = self.frontier.get_chains(header.slot().sender);
+        let earlier_chains = &chains[..chains.len().saturating_sub(1)];
+        (header.slot().index() == 0 && !chains.is_empty()) || earlier_chains.iter().any(|chain| chain.is_tip)
+    }
+}

@@ -1,0 +1,40 @@
+//! Evidence of equivocation. One piece per signing key is kept.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+
+use crate::message::Evidence;
+use crate::topology::mix;
+use crate::types::Slot;
+
+#[derive(Default)]
+pub struct EvidenceSet {
+    by_key: BTreeMap<[u8; 32], Evidence>,
+    slots: BTreeSet<Slot>,
+    digest: u64,
+}
+
+impl EvidenceSet {
+    pub(super) fn insert(&mut self, key: [u8; 32], evidence: Evidence) {
+        self.slots.insert(evidence.first.slot());
+        if self.by_key.insert(key, evidence).is_none() {
+            self.digest ^= mix(u64::from_le_bytes(std::array::from_fn(|index| key[index])));
+        }
+    }
+
+    pub fn contains_key(&self, key: &[u8; 32]) -> bool {
+        self.by_key.contains_key(key)
+    }
+
+    pub fn covers_slot(&self, slot: Slot) -> bool {
+        self.slots.contains(&slot)
+    }
+
+    /// A hash of the set of keys, for comparison with peers.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn iter(&self) -> btree_map::Iter<'_, [u8; 32], Evidence> {
+        self.by_key.iter()
+    }
+}

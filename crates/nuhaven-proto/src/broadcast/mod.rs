@@ -1,0 +1,426 @@
+//! The broadcast protocol: which versions this node votes for, decides and delivers.
+//!
+//! Its inputs are verified headers and [`BoundVotes`]. It sends nothing, writes nothing and has no timer; it only labels
+//! changes with the caller's time.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `rules` | The five rules |
+//! | `evaluation` | Collects the facts for the rules, and takes the steps that they allow |
+//! | `admission` | Which messages are stored and can be echoed |
+//! | `chain`, `tally`, `links`, `evidence` | State |
+//! | `announcement` | This node's votes, as subscribers get them |
+//! | `progress` | What is missing or stalled |
+
+mod admission;
+mod announcement;
+mod chain;
+mod evaluation;
+mod evidence;
+mod links;
+mod progress;
+mod rules;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use admission::Admission;
+pub use announcement::{Announcement, Branch};
+pub use chain::Ends;
+use chain::{Chain, Version};
+pub use evaluation::{Delivery, Permission};
+pub use evidence::EvidenceSet;
+pub use progress::{Backlog, Certainty, Stall};
+use tally::Cell;
+
+use crate::flow::Bucket;
+use crate::frontier::Frontier;
+use crate::member_table::MemberTable;
+use crate::message::{Evidence, Header};
+use crate::roster::{Roster, RosterHistory};
+use crate::sample::{Samples, Voter};
+use crate::storage::Gap;
+use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
+use crate::votes::{BoundVotes, Located, VersionTable};
+
+/// What the caller must act on.
+#[derive(Default)]
+pub struct Changes {
+    /// New votes of this node, to append to the log.
+    pub votes: Vec<(MessageRef, Votes)>,
+    /// Messages to release from the log.
+    pub discarded: Vec<MessageRef>,
+    pub missing: Vec<(Slot, Certainty)>,
+    /// New versions, to which waiting votes may bind.
+    pub inserted: Vec<MessageRef>,
+    /// For each decision, the time since the message arrived.
+    pub decision_times: Vec<Duration>,
+}
+
+pub struct Broadcast {
+    member_id: MemberId,
+    roster: Arc<Roster>,
+    samples: Samples,
+    now: Duration,
+    frontier: Frontier,
+    /// Each sender's chains with undelivered versions, in ascending order.
+    chains: MemberTable<Vec<Chain>>,
+    evidence: EvidenceSet,
+    incarnation_buckets: MemberTable<Bucket>,
+    changed_chains: Vec<Slot>,
+    deliverable_chains: VecDeque<Slot>,
+    /// Pairs of an undelivered slot and a chain that waits for it.
+    waiters: BTreeSet<(Slot, Slot)>,
+    unannounced_chains: Vec<Slot>,
+    /// Chains in which this node's votes may not lie on one branch.
+    forked_chains: BTreeSet<Slot>,
+    has_skipped_votes: bool,
+    backlog: Backlog,
+    version_count: usize,
+    pub changes: Changes,
+}
+
+impl Broadcast {
+    pub fn new(member_id: MemberId, roster: Arc<Roster>, samples: Samples, frontier: Frontier) -> Self {
+        Self {
+            member_id,
+            roster,
+            samples,
+            frontier,
+            now: Duration::ZERO,
+            chains: MemberTable::default(),
+            evidence: EvidenceSet::default(),
+            incarnation_buckets: MemberTable::default(),
+            changed_chains: Vec::new(),
+            deliverable_chains: VecDeque::new(),
+            waiters: BTreeSet::new(),
+            unannounced_chains: Vec::new(),
+            forked_chains: BTreeSet::new(),
+            has_skipped_votes: false,
+            backlog: Backlog::default(),
+            version_count: 0,
+            changes: Changes::default(),
+        }
+    }
+
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    pub fn samples(&self) -> &Samples {
+        &self.samples
+    }
+
+    pub fn evidence(&self) -> &EvidenceSet {
+        &self.evidence
+    }
+
+    /// As of the last [`Self::release_memory`].
+    pub fn version_count(&self) -> usize {
+        self.version_count
+    }
+
+    /// Adds a header that is verified under `roster`. With `is_stored`, the log has the whole message.
+    pub fn insert_header(&mut self, header: Header, roster: &Roster, is_stored: bool) {
+        let (reference, size) = (header.reference(), header.message_size());
+        let (index, position) = self.find_or_insert_version(reference);
+        let chain = &mut self.chains[reference.slot.sender][index];
+        if chain.sample.is_none() {
+            chain.sample = Some(self.samples.load_sample(roster));
+            chain.signing_key = roster.get_active(reference.slot.sender).map(|member| member.keys.signing);
+            chain.update_key_state(&self.roster, &self.evidence);
+            chain.recount_votes(self.samples.voters());
+        }
+        chain.set_header(self.now, position, header, self.samples.voters());
+        if is_stored {
+            chain.set_stored_size(position, size);
+        }
+        if chain.key_state == chain::KeyState::Replaced {
+            // A later chain may vouch for it.
+            self.mark_sender_changed(reference.slot.sender);
+        }
+    }
+
+    /// Frees a header that the log has. It is read again when it is needed.
+    pub fn release_header(&mut self, reference: MessageRef) {
+        let (index, position) = self.find_or_insert_version(reference);
+        self.chains[reference.slot.sender][index].versions[position].details.take_if(|_| reference.slot.index() > 0);
+    }
+
+    /// Adds a version of which only the id is known, and that an honest member has voted for.
+    pub fn insert_reference(&mut self, reference: MessageRef) {
+        if !self.frontier.contains(reference.slot) {
+            self.find_or_insert_version(reference);
+            self.raise_ends(reference.slot, Ends { voted: reference.slot.end(), ..Ends::default() });
+        }
+    }
+
+    /// Adds votes that an earlier process of this node has cast.
+    pub fn restore_votes(&mut self, reference: MessageRef, votes: Votes) {
+        let (index, position) = self.find_or_insert_version(reference);
+        let chain = &mut self.chains[reference.slot.sender][index];
+        chain.versions[position].votes |= votes;
+        if let Some(voter) = self.samples.get_voter(self.member_id) {
+            chain.count_votes(position, voter, Cell::from_explicit(votes));
+        }
+        self.unannounced_chains.push(chain.first);
+    }
+
+    pub fn raise_ends(&mut self, slot: Slot, ends: Ends) {
+        let known = self.get_chain(slot).map(|chain| chain.ends).unwrap_or_default();
+        let known = known.max(Ends::from_delivered(self.frontier.get_next_index(slot)));
+        if known.max(ends) != known {
+            let index = self.mark_changed(slot);
+            self.chains[slot.sender][index].ends = known.max(ends);
+        }
+    }
+
+    pub fn add_evidence(&mut self, signing_key: [u8; 32], evidence: Evidence) {
+        let sender = evidence.first.slot().sender;
+        self.evidence.insert(signing_key, evidence);
+        self.chains[sender].iter_mut().for_each(|chain| chain.update_key_state(&self.roster, &self.evidence));
+    }
+
+    /// Applies a new current roster, or new content of any version after a fork of the roster.
+    pub fn handle_rosters(&mut self, rosters: &RosterHistory) {
+        self.roster = rosters.current().roster().clone();
+        self.samples.set_roster(&self.roster);
+        for chain in self.chains.values_mut().flatten().filter(|chain| chain.sample.is_some()) {
+            let roster = rosters.get(chain.first.seq.roster_version());
+            if chain.signing_key == rosters.get_signing_key(chain.first) {
+                chain.sample = roster.map(|roster| self.samples.load_sample(roster));
+            } else {
+                while let Some(position) = chain.versions.len().checked_sub(1) {
+                    self.changes.discarded.push(chain.get_reference(position));
+                    chain.remove_version(position);
+                }
+                (chain.sample, chain.signing_key, chain.is_forked, chain.scanned_end) = (None, None, true, 0);
+            }
+            chain.update_key_state(&self.roster, &self.evidence);
+        }
+        self.chains.values_mut().flatten().for_each(|chain| chain.recount_votes(self.samples.voters()));
+        self.mark_all_changed();
+    }
+
+    /// Skips history that no member serves.
+    pub fn skip_history(&mut self, gap: Gap) {
+        let index = self.mark_changed(gap.last);
+        let chain = &mut self.chains[gap.last.sender][index];
+        self.has_skipped_votes |= chain.versions.iter().any(|version| !version.votes.is_empty());
+        chain.advance(self.now, gap.last.index(), gap.last_id);
+        chain.scanned_end = 0;
+        self.frontier.advance(gap.last, gap.last_id, None);
+        self.unannounced_chains.push(gap.last.chain());
+        self.wake_waiters(gap.last);
+    }
+
+    /// Evaluates every chain again, after a change of the [`Permission`].
+    pub fn mark_all_changed(&mut self) {
+        let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
+        senders.into_iter().for_each(|sender| self.mark_sender_changed(sender));
+    }
+
+    pub fn mark_sender_changed(&mut self, sender: MemberId) {
+        for chain in self.chains[sender].iter_mut().filter(|chain| !chain.is_changed) {
+            chain.is_changed = true;
+            self.changed_chains.push(chain.first);
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed_chains.is_empty() || !self.deliverable_chains.is_empty()
+    }
+
+    pub fn is_decided(&self, reference: MessageRef) -> bool {
+        self.get_version(reference).is_some_and(|version| version.is_decided)
+    }
+
+    pub fn is_stored(&self, reference: MessageRef) -> bool {
+        self.get_version(reference).is_some_and(Version::is_stored)
+    }
+
+    /// Returns the stored, undelivered version of `slot` with `id`, or else the one that has come furthest.
+    pub fn find_stored(&self, slot: Slot, id: Option<MessageId>) -> Option<MessageRef> {
+        let chain = self.get_chain(slot)?;
+        let versions = chain.versions.range(chain.find_slot(slot.index()));
+        let stored = versions.filter(|version| version.is_stored() && id.is_none_or(|id| id == version.id));
+        Some(MessageRef { slot, id: stored.max_by_key(|version| (version.is_decided, version.votes.0))?.id })
+    }
+
+    pub fn is_forked(&self, slot: Slot) -> bool {
+        self.get_chain(slot).is_some_and(|chain| chain.is_forked)
+    }
+
+    /// Returns the number of undelivered versions in the chain of `slot`.
+    pub fn count_versions(&self, slot: Slot) -> usize {
+        self.get_chain(slot).map_or(0, |chain| chain.versions.len())
+    }
+
+    /// Returns whether `slot` is delivered or has a verified header.
+    pub fn is_slot_signed(&self, slot: Slot) -> bool {
+        let is_signed =
+            |chain: &Chain| chain.find_slot(slot.index()).any(|position| chain.versions[position].is_signed);
+        self.frontier.contains(slot) || self.get_chain(slot).is_some_and(is_signed)
+    }
+
+    /// Lists the undelivered versions of `sender` that have a verified header or a vote of this node, in ascending order.
+    pub fn list_signed(&self, sender: MemberId) -> impl DoubleEndedIterator<Item = MessageRef> + '_ {
+        self.chains[sender].iter().flat_map(|chain| {
+            let is_signed = |version: &Version| version.is_signed || !version.votes.is_empty();
+            let positions = (0..chain.versions.len()).filter(move |&position| is_signed(&chain.versions[position]));
+            positions.map(|position| chain.get_reference(position))
+        })
+    }
+
+    /// Returns the header of an undelivered version, if it is in memory.
+    pub fn get_header(&self, reference: MessageRef) -> Option<&Header> {
+        Some(&self.get_version(reference)?.details.as_ref()?.header)
+    }
+
+    fn get_version(&self, MessageRef { slot, id }: MessageRef) -> Option<&Version> {
+        let chain = self.get_chain(slot)?;
+        Some(&chain.versions[chain.find_version(slot.index(), id)?])
+    }
+
+    #[inline]
+    fn search_chain(&self, slot: Slot) -> Result<usize, usize> {
+        self.chains[slot.sender].binary_search_by_key(&slot.chain().seq, |chain| chain.first.seq)
+    }
+
+    fn get_chain(&self, slot: Slot) -> Option<&Chain> {
+        Some(&self.chains[slot.sender][self.search_chain(slot).ok()?])
+    }
+
+    /// Queues the chain of `slot` for evaluation, and returns its index among its sender's chains.
+    fn mark_changed(&mut self, slot: Slot) -> usize {
+        let index = self.search_chain(slot).unwrap_or_else(|index| {
+            let last_id = self.frontier.get_chain(slot).and_then(|chain| chain.last_id);
+            let next_index = self.frontier.get_next_index(slot);
+            let chains = &mut self.chains[slot.sender];
+            chains.reserve_exact(1);
+            chains.insert(
+                index,
+                Chain { first: slot.chain(), next_index, last_id, advanced_at: self.now, ..Chain::default() },
+            );
+            index
+        });
+        if !std::mem::replace(&mut self.chains[slot.sender][index].is_changed, true) {
+            self.changed_chains.push(slot.chain());
+        }
+        index
+    }
+
+    fn find_or_insert_version(&mut self, reference: MessageRef) -> (usize, usize) {
+        let MessageRef { slot, id } = reference;
+        let index = self.mark_changed(slot);
+        let chain = &mut self.chains[slot.sender][index];
+        let version_count = chain.versions.len();
+        let position = chain.find_or_insert(slot.index(), id, self.samples.voters());
+        if chain.versions.len() > version_count {
+            self.changes.inserted.push(reference);
+            chain.scanned_end = chain.scanned_end.min(if chain.is_forked { slot.index() } else { u32::MAX });
+        }
+        (index, position)
+    }
+
+    /// Wakes the chains that wait for `last`, or for an earlier slot of its chain.
+    fn wake_waiters(&mut self, last: Slot) {
+        let range = (last.chain(), Slot::default())..=(last, *Slot::range_of(MemberId(u16::MAX)).end());
+        while let Some((_, waiter)) = self.waiters.extract_if(range.clone(), |_| true).next() {
+            if let Ok(index) = self.chains[waiter.sender].binary_search_by_key(&waiter, |chain| chain.first) {
+                let chain = &mut self.chains[waiter.sender][index];
+                if !std::mem::replace(&mut chain.is_changed, true) {
+                    self.changed_chains.push(waiter);
+                }
+                self.deliverable_chains.push_back(waiter);
+            }
+        }
+    }
+}
+
+/// Valid until the next insertion or delivery.
+#[derive(Clone, Copy)]
+pub struct VersionHandle {
+    sender: MemberId,
+    chain_index: usize,
+    position: usize,
+}
+
+impl VersionTable for Broadcast {
+    type Handle = VersionHandle;
+
+    fn get_next_index(&self, slot: Slot) -> u32 {
+        self.frontier.get_next_index(slot)
+    }
+
+    fn is_chain_active(&self, slot: Slot) -> bool {
+        self.search_chain(slot).is_ok()
+            || self.frontier.get_chains(slot.sender).last().is_some_and(|latest| latest.last.chain() == slot.chain())
+    }
+
+    #[inline]
+    fn locate_slot(&self, slot: Slot) -> Located<VersionHandle> {
+        let Ok(chain_index) = self.search_chain(slot) else {
+            return if self.frontier.contains(slot) { Located::Decided } else { Located::Unknown };
+        };
+        let chain = &self.chains[slot.sender][chain_index];
+        if slot.index() < chain.next_index {
+            return Located::Decided;
+        }
+        let positions = chain.find_slot(slot.index());
+        match positions.len() {
+            0 => Located::Unknown,
+            _ if positions.clone().any(|position| chain.versions[position].is_decided) => Located::Decided,
+            1 => Located::Single(VersionHandle { sender: slot.sender, chain_index, position: positions.start }),
+            _ => Located::Several,
+        }
+    }
+
+    fn locate_version(&self, MessageRef { slot, id }: MessageRef) -> Option<VersionHandle> {
+        let chain_index = self.search_chain(slot).ok()?;
+        let position = self.chains[slot.sender][chain_index].find_version(slot.index(), id)?;
+        Some(VersionHandle { sender: slot.sender, chain_index, position })
+    }
+
+    #[inline]
+    fn get_id(&self, handle: VersionHandle) -> &MessageId {
+        &self.chains[handle.sender][handle.chain_index].versions[handle.position].id
+    }
+
+    #[inline]
+    fn is_on_branch(&self, handle: VersionHandle, voter: Voter) -> bool {
+        let chain = &self.chains[handle.sender][handle.chain_index];
+        chain.versions[chain.get_tally_position(handle.position)].tally.is_on_branch(voter)
+    }
+
+    fn clear_branches(&mut self, voter: Voter) {
+        for chain in self.chains.values_mut().flatten() {
+            let last_position = chain.versions.len().saturating_sub(1);
+            let has_one_tally = last_position > 0 && !chain.is_forked && chain.get_tally_position(last_position) == 0;
+            let versions = chain.versions.iter_mut().take(if has_one_tally { 1 } else { usize::MAX });
+            versions.for_each(|version| version.tally.clear_branch(voter));
+        }
+    }
+
+    #[inline]
+    fn count_votes(&mut self, bound: BoundVotes<VersionHandle>) {
+        let (handle, voter, votes) = (bound.version(), bound.voter(), bound.votes());
+        let cell = if bound.has_explicit_id() { Cell::from_explicit(votes) } else { Cell::from_stream(votes) };
+        let chain = &mut self.chains[handle.sender][handle.chain_index];
+        if chain.count_votes(handle.position, voter, cell) && !std::mem::replace(&mut chain.is_changed, true) {
+            self.changed_chains.push(chain.first);
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! What this node lacks, and which chains do not advance.
+
+use std::time::Duration;
+
+use super::Broadcast;
+use super::chain::{Chain, Ends, KeyState};
+use super::rules::{Facts, apply_rules};
+use crate::storage::Gap;
+use crate::types::{MessageId, Slot, Votes};
+use crate::wire::Target;
+
+/// Every chain may fetch this many slots beyond its share of the lookahead.
+const MIN_LOOKAHEAD: u32 = 32;
+/// A chain whose fetched messages nobody can confirm fetches this many more at a time, to reach one that somebody can.
+const LOOKAHEAD_STEP: u32 = 1024;
+/// The slots before an arrived message that are requested without any vote for them.
+const MAX_HOLE_SIZE: u32 = 16;
+/// They take about 90 MB.
+const MAX_CATCH_UP_VERSIONS: usize = 150_000;
+/// Bounds the walk from a blocked message to the cause.
+const MAX_DEPENDENCY_DEPTH: usize = 256;
+
+/// Why a missing message is assumed to exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Certainty {
+    /// A later message of its chain has arrived. Its sender may withhold it.
+    Hole,
+    /// An honest member has voted for it. A push may be on its way.
+    Voted,
+    Committed,
+}
+
+/// The sums of [`Ends`] over all chains, less what is delivered.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    pub voted: u64,
+    pub committed: u64,
+    pub delivered: u64,
+    /// The missing slots that are reported at most.
+    lookahead_count: u64,
+}
+
+/// A chain that does not advance.
+#[derive(Clone, Copy, Debug)]
+pub struct Stall {
+    pub head: Slot,
+    /// The last slot of the run of headers from the head, or without one the last known slot. `None` if it is decided.
+    pub undecided_tip: Option<Slot>,
+    /// The first slot without a header, if it has been reported as missing.
+    pub first_missing: Option<Slot>,
+    /// Most members have pruned `first_missing`.
+    pub is_pruned: bool,
+    pub ends: Ends,
+    /// The head is decided and stored, so it waits only for another chain.
+    pub is_head_complete: bool,
+    /// The highest count for a version of the head.
+    pub voter_count: u16,
+    /// Votes have arrived that only an explicit id would make count, or followers may hold the missing ones.
+    pub needs_all_votes: bool,
+    pub changed_at: Duration,
+}
+
+impl Chain {
+    /// Returns what to pull for the slot at `index`, if anything.
+    fn find_target(&self, index: u32) -> Option<Target> {
+        let (slot, versions) = (self.first.with_index(index), self.versions.range(self.find_slot(index)));
+        let id = match versions.clone().find(|version| version.is_decided) {
+            _ if index < self.next_index || self.is_inside_pruned_run(index) => return None,
+            Some(decided) => Some((!decided.is_stored()).then_some(decided.id)?),
+            None if versions.len() == 0 => None,
+            None => Some(versions.clone().find(|version| !version.is_signed)?.id),
+        };
+        Some(Target { slot, id })
+    }
+
+    /// A member that retains part of a pruned run has the end of it, so only that and the head are requested.
+    fn is_inside_pruned_run(&self, index: u32) -> bool {
+        index > self.next_index && index + 1 < self.floor && {
+            let mut later = self.versions.range(self.find_slot(index).end..);
+            later.find(|version| version.is_signed).is_none_or(|version| version.index > index + MAX_HOLE_SIZE)
+        }
+    }
+}
+
+impl Broadcast {
+    pub fn set_lookahead(&mut self, lookahead_count: u64) {
+        self.backlog.lookahead_count = lookahead_count;
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.backlog
+    }
+
+    pub fn find_target(&self, slot: Slot) -> Option<Target> {
+        match self.get_chain(slot) {
+            Some(chain) => chain.find_target(slot.index()),
+            None => (!self.frontier.contains(slot)).then_some(Target { slot, id: None }),
+        }
+    }
+
+    pub fn get_ends(&self, slot: Slot) -> Ends {
+        let ends = self.get_chain(slot).map(|chain| chain.ends).unwrap_or_default();
+        ends.max(Ends::from_delivered(self.frontier.get_next_index(slot)))
+    }
+
+    /// Reports the slots before an arrived message that no vote accounts for, or that most members have pruned.
+    pub fn report_hole(&mut self, slot: Slot) {
+        let Some(chain) = self.search_chain(slot).ok().map(|index| &self.chains[slot.sender][index]) else { return };
+        let (start, certainty) = if slot.index() <= chain.floor {
+            (chain.next_index, Certainty::Committed)
+        } else {
+            (chain.next_index.max(chain.ends.voted), Certainty::Hole)
+        };
+        let indexes = (start.max(slot.index().saturating_sub(MAX_HOLE_SIZE))..slot.index()).rev();
+        let hole = indexes.take_while(|&index| chain.find_target(index).is_some());
+        self.changes.missing.extend(hole.map(|index| (slot.with_index(index), certainty)));
+    }
+
+    /// Records that most members have pruned up to `last`. The chain is then fetched from there, in both directions.
+    pub fn raise_floor(&mut self, last: Slot) {
+        if self.get_chain(last).is_some_and(|chain| chain.floor < last.end()) {
+            let index = self.mark_changed(last);
+            let chain = &mut self.chains[last.sender][index];
+            (chain.floor, chain.ends) = (last.end(), chain.ends.max(Ends::from_delivered(last.end())));
+            self.changes.missing.push((last, Certainty::Committed));
+        }
+    }
+
+    /// Returns the pruned slots from the head of the chain of `slot` up to the first message that can be delivered.
+    pub fn find_gap(&self, slot: Slot) -> Option<Gap> {
+        let chain = self.get_chain(slot)?;
+        let complete = chain.versions.iter().find(|version| version.is_decided && version.is_stored());
+        let end = complete.map_or(chain.floor, |version| version.index.min(chain.floor));
+        let last_index = end.checked_sub(1).filter(|&index| index >= chain.next_index)?;
+        let decided = chain.versions.range(chain.find_slot(last_index)).find(|version| version.is_decided);
+        Some(Gap {
+            first_index: chain.next_index,
+            last: slot.with_index(last_index),
+            last_id: decided.map(|version| version.id),
+        })
+    }
+
+    pub fn extend_lookahead(&mut self, slot: Slot) {
+        let index = self.mark_changed(slot);
+        let chain = &mut self.chains[slot.sender][index];
+        chain.extra_lookahead = chain.get_signed_end() - chain.next_index + LOOKAHEAD_STEP;
+    }
+
+    /// Each chain fetches ahead by its share of the backlog, so all chains cover about the same period of history.
+    pub(super) fn update_progress(&mut self, chain: &mut Chain) {
+        let totals = &mut self.backlog;
+        for (total, counted, end) in [
+            (&mut totals.voted, &mut chain.backlog.voted, chain.ends.voted),
+            (&mut totals.committed, &mut chain.backlog.committed, chain.ends.committed),
+            (&mut totals.delivered, &mut chain.backlog.delivered, chain.ends.delivered),
+        ] {
+            *total -= u64::from(std::mem::replace(counted, end.saturating_sub(chain.next_index)));
+            *total += u64::from(*counted);
+        }
+        let start = chain.next_index.max(chain.floor);
+        if chain.ends.voted <= start.max(chain.scanned_end) {
+            return;
+        }
+        let share = (totals.lookahead_count * u64::from(chain.backlog.voted) / totals.voted) as u32;
+        let end = chain.ends.voted.min(start + MIN_LOOKAHEAD + chain.extra_lookahead + share);
+        for index in start.max(chain.scanned_end)..end {
+            let certainty = if index < chain.ends.committed { Certainty::Committed } else { Certainty::Voted };
+            self.changes.missing.extend(chain.find_target(index).map(|target| (target.slot, certainty)));
+        }
+        chain.scanned_end = chain.scanned_end.max(end);
+    }
+
+    /// Lists the chains that have delivered nothing for `timeout`, or that lack votes since they were dormant.
+    pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
+        let is_stalled =
+            move |chain: &&Chain| self.now >= chain.advanced_at + timeout || chain.uncounted_end > chain.next_index;
+        self.chains.values().flatten().filter(is_stalled).map(|chain| self.describe_stall(chain))
+    }
+
+    fn describe_stall(&self, chain: &Chain) -> Stall {
+        let heads = chain.find_slot(chain.next_index);
+        let head_versions = chain.versions.range(heads.clone());
+        // A dormant chain counts only the votes for its head.
+        let is_head_signed = head_versions.clone().any(|version| version.is_signed);
+        let signed_end = if chain.is_dormant && chain.ends.committed <= chain.next_index {
+            chain.next_index + u32::from(is_head_signed)
+        } else {
+            chain.get_signed_end()
+        };
+        let quorums = self.get_quorums(chain);
+        let needs_all_votes = |position| {
+            let (facts, version) = (self.collect_vote_facts(chain, position), &chain.versions[position]);
+            let facts_without_margin = Facts { counts: version.tally.get_counts(0), ..facts };
+            apply_rules(&facts, &quorums) != apply_rules(&facts_without_margin, &quorums)
+                || (chain.key_state == KeyState::Barred && version.votes.contains(Votes::READY))
+        };
+        let tip_index =
+            if is_head_signed { Some(signed_end - 1) } else { chain.versions.back().map(|version| version.index) };
+        let is_undecided =
+            |&index: &u32| !chain.versions.range(chain.find_slot(index)).any(|version| version.is_decided);
+        Stall {
+            head: chain.head(),
+            undecided_tip: tip_index.filter(is_undecided).map(|index| chain.first.with_index(index)),
+            first_missing: (signed_end < chain.scanned_end.max(chain.floor))
+                .then(|| chain.first.with_index(signed_end)),
+            is_pruned: signed_end < chain.floor,
+            ends: chain.ends,
+            is_head_complete: head_versions.clone().any(|version| version.is_decided && version.is_stored()),
+            voter_count: chain
+                .versions
+                .iter()
+                .take(2)
+                .map(|version| version.tally.get_voter_count(0))
+                .max()
+                .unwrap_or(0),
+            needs_all_votes: chain.uncounted_end > chain.next_index || heads.clone().any(needs_all_votes),
+            changed_at: chain.changed_at,
+        }
+    }
+
+    /// Returns whether no honest member has voted in the chain of `slot` for `timeout`.
+    pub fn is_withheld(&self, slot: Slot, timeout: Duration) -> bool {
+        self.get_chain(slot)
+            .is_some_and(|chain| self.now >= chain.advanced_at + timeout && chain.ends.voted <= chain.next_index)
+    }
+
+    /// Returns whether a long catch-up has accumulated so many pushed messages that it must fetch the rest later.
+    pub fn is_full_of_later_messages(&self) -> bool {
+        self.version_count > MAX_CATCH_UP_VERSIONS && self.backlog.delivered > MAX_CATCH_UP_VERSIONS as u64
+    }
+
+    /// Lists the last slot of each chain that an honest member has delivered and this node has not.
+    pub fn list_delivered_elsewhere(&self) -> impl Iterator<Item = Slot> + '_ {
+        let behind = self.chains.values().flatten().filter(|chain| chain.ends.delivered > chain.next_index);
+        behind.map(|chain| chain.first.with_index(chain.ends.delivered - 1))
+    }
+
+    /// Returns whether an earlier chain of the slot's sender lacks messages that are delivered elsewhere.
+    pub fn has_earlier_backlog(&self, slot: Slot) -> bool {
+        self.chains[slot.sender]
+            .iter()
+            .any(|chain| chain.first < slot.chain() && chain.ends.delivered > chain.next_index)
+    }
+
+    /// Returns the undecided head that the delivery of `slot` waits for, if there is one.
+    pub fn find_undecided_dependency(&self, mut slot: Slot) -> Option<Slot> {
+        for _ in 0..MAX_DEPENDENCY_DEPTH {
+            let chain = self.get_chain(slot)?;
+            let Some(head) = chain.versions.range(chain.find_slot(chain.next_index)).find(|version| version.is_decided)
+            else {
+                return Some(chain.head());
+            };
+            let header = &head.details.as_ref()?.header;
+            slot =
+                header.prev().into_iter().chain(header.links()).find(|cited| !self.frontier.contains(cited.slot))?.slot;
+        }
+        None
+    }
+
+    /// Returns whether `id` is undelivered here, and a member of the sample reports it as delivered.
+    pub fn has_delivery_report(&self, id: MessageId) -> bool {
+        let chains = self.chains.values().flatten();
+        let mut versions =
+            chains.flat_map(|chain| chain.versions.iter().take(if chain.is_dormant { 1 } else { usize::MAX }));
+        versions.any(|version| version.id == id && (version.is_decided || version.tally.get_counts(0).reports > 0))
+    }
+}

@@ -1,0 +1,181 @@
+//! The settings of a node, and the limits and intervals that follow from them and from the roster.
+
+use std::time::Duration;
+
+use crate::roster::{Quota, Roster};
+use crate::wire::TagSize;
+
+const MIN_VOTE_INTERVAL: Duration = Duration::from_millis(50);
+const FULL_VOTE_INTERVAL: Duration = Duration::from_millis(125);
+const FULL_SAMPLE_SIZE: u16 = 512;
+/// A node whose uplink is slower than this and than the budget relays nothing.
+const MIN_RELAY_UPLINK: u64 = 10_000_000;
+/// The rate that calculations assume for a faster or unpaced uplink.
+const MAX_UPLINK: u64 = 1_250_000_000;
+/// Above this sample size, the margin of short tags is under 3% of the sample.
+const MAX_LONG_TAG_SAMPLE_SIZE: u16 = 200;
+/// The probability that, in one equivocator's chain, any node miscounts more votes than its margin.
+const MAX_MISCOUNT_PROBABILITY: f64 = 1e-12;
+
+/// What a fifth of the members can store at a node: half of the default retention, and about 250 MB of memory.
+const COALITION_WINDOW: Window = Window { message_count: 1_300_000, byte_count: 10 << 30 };
+const MIN_WINDOW: Window = Window { message_count: 2048, byte_count: 16 << 20 };
+const MAX_WINDOW: Window = Window { message_count: 65_536, byte_count: 256 << 20 };
+/// The first message of a chain takes this fraction of a window's message count, which bounds a key's open chains.
+const CHAINS_PER_WINDOW: u64 = 16;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Minimum time between vote frames. `None` derives it from the sample size and `uplink_bytes_per_second`.
+    pub vote_interval: Option<Duration>,
+    /// Minimum time between batches. A batch verifies signatures, counts votes, applies the rules and syncs the log.
+    pub batch_interval: Duration,
+    pub uplink_bytes_per_second: u64,
+    /// Whether this node accepts children in a relay tree.
+    pub is_relay: bool,
+    /// The byte limit of the log. Catch-up holds about a quarter of it in undelivered messages at most.
+    pub retention_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            vote_interval: None,
+            batch_interval: Duration::from_millis(20),
+            uplink_bytes_per_second: 25_000_000,
+            is_relay: true,
+            retention_bytes: u64::MAX,
+        }
+    }
+}
+
+impl Settings {
+    /// Returns the time between the vote frames of a busy node whose uplink is not the limit.
+    pub fn get_base_vote_interval(&self, sample_size: u16) -> Duration {
+        let interval = MIN_VOTE_INTERVAL + scale_to_sample(FULL_VOTE_INTERVAL - MIN_VOTE_INTERVAL, sample_size);
+        self.vote_interval.unwrap_or(interval)
+    }
+}
+
+fn scale_to_sample(interval: Duration, sample_size: u16) -> Duration {
+    interval * sample_size.min(FULL_SAMPLE_SIZE).into() / FULL_SAMPLE_SIZE.into()
+}
+
+/// An amount of undecided messages, or the limit of that amount for one signing key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Window {
+    pub message_count: u64,
+    pub byte_count: u64,
+}
+
+impl Window {
+    /// Returns the echo window of a member with `quota` in a roster of `member_count` members.
+    pub fn for_member(member_count: usize, quota: &Quota) -> Self {
+        let coalition_size = (member_count as u64 / 5).max(1);
+        let message_count = (COALITION_WINDOW.message_count / coalition_size).max(4 * u64::from(quota.burst_messages));
+        Self {
+            message_count: message_count.clamp(MIN_WINDOW.message_count, MAX_WINDOW.message_count),
+            byte_count: (COALITION_WINDOW.byte_count / coalition_size)
+                .clamp(MIN_WINDOW.byte_count, MAX_WINDOW.byte_count),
+        }
+    }
+
+    /// Returns whether `usage`, in which `chain_count` messages open a chain, is below `1 / divisor` of this window.
+    pub fn has_room(self, usage: Self, chain_count: u64, divisor: u64) -> bool {
+        let message_count = usage.message_count + chain_count * self.message_count / CHAINS_PER_WINDOW;
+        message_count < self.message_count / divisor && usage.byte_count < self.byte_count / divisor
+    }
+
+    pub fn add_message(&mut self, size: usize) {
+        (self.message_count, self.byte_count) = (self.message_count + 1, self.byte_count + size as u64);
+    }
+
+    pub fn remove_message(&mut self, size: usize) {
+        (self.message_count, self.byte_count) = (self.message_count - 1, self.byte_count - size as u64);
+    }
+}
+
+/// What several components derive from the settings and the current roster.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub member_count: usize,
+    pub sample_size: usize,
+    /// Bytes per second.
+    pub uplink_rate: f64,
+    /// The roster's budget, in [`Self::get_cost`] units per second.
+    pub budget_rate: f64,
+    min_cost: f64,
+    pub is_relay: bool,
+    pub vote_interval: Duration,
+    /// The vote interval at light load. It gives a small sample the packet rate of a full one.
+    pub min_vote_interval: Duration,
+    pub batch_interval: Duration,
+    /// A chain that has delivered nothing for this long is stalled: four votes' time, plus the payload's.
+    pub stall_timeout: Duration,
+    /// The undelivered messages that catch-up fetches at most, apart from a few per chain.
+    pub lookahead_count: u64,
+}
+
+impl Limits {
+    pub fn new(settings: &Settings, roster: &Roster) -> Self {
+        let (budget, sample_size) = (roster.budget, roster.thresholds.sample_size);
+        let vote_interval = settings.get_base_vote_interval(sample_size);
+        Self {
+            member_count: roster.members.len(),
+            sample_size: sample_size.into(),
+            uplink_rate: settings.uplink_bytes_per_second.min(MAX_UPLINK) as f64,
+            budget_rate: budget.bytes_per_second as f64,
+            min_cost: budget.bytes_per_second as f64 / f64::from(budget.messages_per_second),
+            is_relay: settings.is_relay
+                && settings.uplink_bytes_per_second >= budget.bytes_per_second.min(MIN_RELAY_UPLINK),
+            vote_interval,
+            min_vote_interval: settings.vote_interval.unwrap_or(scale_to_sample(FULL_VOTE_INTERVAL, sample_size)),
+            batch_interval: settings.batch_interval,
+            stall_timeout: Duration::from_millis(400) + 4 * vote_interval,
+            lookahead_count: (settings.retention_bytes / (16 << 10)).clamp(2048, 32_768),
+        }
+    }
+
+    /// The cost of an encoded message. A small one costs as much as makes the budget's message rate its byte rate.
+    pub fn get_cost(&self, message_size: usize) -> f64 {
+        self.min_cost.max(message_size as f64)
+    }
+
+    /// Returns the bytes that the uplink sends in `duration`.
+    pub fn get_uplink_bytes(&self, duration: Duration) -> usize {
+        (self.uplink_rate * duration.as_secs_f64()) as usize
+    }
+}
+
+pub fn choose_tag_size(sample_size: u16) -> TagSize {
+    if sample_size > MAX_LONG_TAG_SAMPLE_SIZE { TagSize::Short } else { TagSize::Long }
+}
+
+/// Returns how many of a node's tag-bound votes for one version can belong to another, by a union bound over all nodes.
+pub fn compute_tag_margin(tag_size: TagSize, member_count: usize, sample_size: u16) -> u16 {
+    let expected_count = f64::from(sample_size) / 256_f64.powi(tag_size.byte_count() as i32);
+    let (mut margin, mut probability) = (0, member_count as f64 * expected_count);
+    while probability > MAX_MISCOUNT_PROBABILITY {
+        margin += 1;
+        probability *= expected_count / f64::from(margin + 1);
+    }
+    margin
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn margin_is_five_votes_at_full_size_and_zero_with_long_tags() {
+        assert_eq!(compute_tag_margin(choose_tag_size(512), 3000, 512), 5);
+        assert_eq!(compute_tag_margin(choose_tag_size(200), 300, 200), 0);
+    }
+
+    #[test]
+    fn coalition_fills_half_of_the_default_retention() {
+        let window = Window::for_member(3000, &Quota::DEFAULT);
+        assert_eq!((window.message_count, window.byte_count >> 20), (2166, 17));
+        assert!(window.has_room(Window::default(), 15, 1) && !window.has_room(Window::default(), 16, 1));
+    }
+}

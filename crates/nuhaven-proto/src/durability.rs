@@ -1,0 +1,143 @@
+//! Group sync: owns the log, and holds every output that must wait for its records.
+
+use std::collections::VecDeque;
+
+use crate::storage::{Record, Storage};
+
+/// With more unsynced data the node takes no payloads, which bounds the memory that waits for a slow or failed disk.
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+const MAX_UNSYNCED_BATCHES: usize = 1024;
+/// Messages that no output waits for are synced at this size.
+const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// A value that only this module can construct: every record that was appended before it is on disk.
+pub struct Durable<T>(T);
+
+impl<T> Durable<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+
+    /// Moves a part of the value out.
+    pub fn take_part<P>(&mut self, take: fn(&mut T) -> Option<P>) -> Option<Durable<P>> {
+        take(&mut self.0).map(Durable)
+    }
+
+    #[cfg(test)]
+    pub fn assume(value: T) -> Self {
+        Self(value)
+    }
+}
+
+#[derive(Default)]
+struct Batch<T> {
+    number: u64,
+    message_bytes: usize,
+    outputs: T,
+}
+
+/// `T` collects the outputs of one batch.
+pub struct Durability<T> {
+    log: Log,
+    outputs: T,
+    in_flight: VecDeque<Batch<T>>,
+    in_flight_bytes: usize,
+    last_durable: u64,
+}
+
+/// The write side of the log.
+pub struct Log {
+    pub storage: Box<dyn Storage>,
+    open_batch: u64,
+    message_bytes: usize,
+    is_sync_requested: bool,
+}
+
+impl Log {
+    pub fn append(&mut self, record: Record<'_>) {
+        if let Record::Message(message)
+        | Record::Mirror(message)
+        | Record::Displaced(message)
+        | Record::Repair(message) = record
+        {
+            self.message_bytes += message.bytes().len();
+            self.is_sync_requested |= self.message_bytes >= MAX_BATCH_BYTES;
+        }
+        self.storage.append(record);
+    }
+
+    /// Returns the number of the batch that makes all records so far durable.
+    pub fn request_sync(&mut self) -> u64 {
+        self.is_sync_requested = true;
+        self.open_batch
+    }
+}
+
+impl<T: Default> Durability<T> {
+    pub fn new(storage: Box<dyn Storage>) -> Self {
+        let log = Log { storage, open_batch: 1, message_bytes: 0, is_sync_requested: false };
+        Self { log, outputs: T::default(), in_flight: VecDeque::new(), in_flight_bytes: 0, last_durable: 0 }
+    }
+
+    /// Wraps a value that derives only from what the log held at start-up.
+    pub fn certify_recovered<P>(&self, value: P) -> Durable<P> {
+        assert!(self.log.open_batch == 1 && !self.log.is_sync_requested, "the log has changed since start-up");
+        Durable(value)
+    }
+
+    pub fn log(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
+    /// Requests a sync, and returns the outputs that wait for it.
+    pub fn hold_outputs(&mut self) -> &mut T {
+        self.log.request_sync();
+        &mut self.outputs
+    }
+
+    pub fn iter_held_outputs(&self) -> impl Iterator<Item = &T> {
+        self.in_flight.iter().map(|batch| &batch.outputs).chain([&self.outputs])
+    }
+
+    pub fn is_sync_requested(&self) -> bool {
+        self.log.is_sync_requested
+    }
+
+    pub fn start_requested_sync(&mut self) {
+        if std::mem::take(&mut self.log.is_sync_requested) {
+            let (number, message_bytes) =
+                (self.log.storage.commit_batch(), std::mem::take(&mut self.log.message_bytes));
+            self.log.open_batch = number + 1;
+            self.in_flight_bytes += message_bytes;
+            self.in_flight.push_back(Batch { number, message_bytes, outputs: std::mem::take(&mut self.outputs) });
+        }
+    }
+
+    pub fn handle_durable(&mut self, batch: u64) {
+        self.last_durable = self.last_durable.max(batch);
+    }
+
+    pub fn last_durable(&self) -> u64 {
+        self.last_durable
+    }
+
+    pub fn poll_durable(&mut self) -> Option<Durable<T>> {
+        let batch = self.in_flight.pop_front_if(|batch| batch.number <= self.last_durable)?;
+        self.in_flight_bytes -= batch.message_bytes;
+        Some(Durable(batch.outputs))
+    }
+
+    /// True while the disk has failed or is seconds behind.
+    pub fn is_backlogged(&self) -> bool {
+        self.in_flight.len() > MAX_UNSYNCED_BATCHES || self.get_unsynced_bytes() > MAX_UNSYNCED_BYTES
+    }
+
+    /// True while writes that can be postponed must wait, so that they do not cause [`Self::is_backlogged`].
+    pub fn is_congested(&self) -> bool {
+        self.is_backlogged() || self.get_unsynced_bytes() > MAX_UNSYNCED_BYTES / 2
+    }
+
+    fn get_unsynced_bytes(&self) -> usize {
+        self.in_flight_bytes + self.log.message_bytes
+    }
+}

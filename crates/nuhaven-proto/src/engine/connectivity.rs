@@ -1,0 +1,287 @@
+//! Routes probes, and applies the changes of mode: recovery, following and disconnection.
+
+use std::collections::BTreeMap;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::{Engine, NodeState};
+use crate::flow::Allowances;
+use crate::message::Header;
+use crate::publisher::Publisher;
+use crate::sync::Progress;
+use crate::types::{MemberId, Slot};
+use crate::wire::{MAX_PULL_TARGETS, Packet, Probe, ProbeReply, StreamKind, Target};
+
+/// The slots of other senders that are requested from one member on its word alone.
+const MAX_HINTS_PER_MEMBER: usize = 64;
+/// The members that are asked at once for one of this node's own lost chains.
+const OWN_CHAIN_SOURCE_COUNT: usize = 4;
+
+impl Engine {
+    pub(super) fn handle_probe(&mut self, peer: MemberId, probe: &Probe) {
+        let now = self.now.monotonic;
+        self.handle_roster_summary(peer, probe.roster);
+        if self.liveness.record_probe(now, peer, probe.stream) {
+            self.liveness.request_probes(self.broadcast.samples().get_voter(peer).map(|voter| voter.member));
+            self.relay.handle_peer_return(now, peer);
+        }
+        let latest = self.broadcast.list_signed(peer).next_back().filter(|_| probe.is_recovering);
+        let latest_header = latest.and_then(|reference| Some(self.broadcast.get_header(reference)?.bytes().clone()));
+        let reply = ProbeReply {
+            nonce: probe.nonce,
+            roster: self.get_roster_summary(),
+            position: self.announcer.renew_subscription(now, peer),
+            is_voting: self.recovery.is_none() && !self.following.is_following(),
+            evidence_digest: self.broadcast.evidence().digest(),
+            latest_header,
+        };
+        self.send_reply(peer, &Packet::ProbeReply(reply));
+    }
+
+    pub(super) fn handle_probe_reply(&mut self, peer: MemberId, reply: ProbeReply) {
+        let (now, roster) = (self.now.monotonic, self.get_roster_summary());
+        self.handle_roster_summary(peer, reply.roster);
+        // A member on another branch of the roster is not part of this node's network.
+        if reply.roster.version == roster.version && reply.roster != roster {
+            return;
+        }
+        let Some(has_returned) = self.liveness.record_reply(now, peer, reply.nonce, reply.is_voting) else { return };
+        if let Some(voter) = self.broadcast.samples().get_voter(peer)
+            && (self.subscriptions.handle_position(voter, reply.position, reply.is_voting) || has_returned)
+        {
+            self.liveness.record_change();
+        }
+        if has_returned {
+            self.relay.handle_peer_return(now, peer);
+        }
+        self.compare_evidence(peer, reply.evidence_digest);
+        if let Some(header) = reply.latest_header.and_then(|bytes| Header::decode(bytes).ok()) {
+            self.handle_own_header(peer, &header);
+        }
+    }
+
+    fn handle_own_header(&mut self, peer: MemberId, header: &Header) {
+        let slot = header.slot();
+        let is_new = |recovery: &crate::sync::Recovery| {
+            !recovery.list_own_tips().any(|(tip, _)| tip.chain() == slot.chain() && tip >= slot)
+        };
+        if slot.sender == self.member_id
+            && self.recovery.as_ref().is_some_and(is_new)
+            && self.verify_header(peer, header)
+            && let Some(recovery) = &mut self.recovery
+        {
+            self.publisher.record_own_slot(&self.rosters, slot);
+            recovery.record_own_tip(slot, peer);
+        }
+    }
+
+    /// Verifies one header outside the batch, at the expense of `peer`.
+    pub(super) fn verify_header(&mut self, peer: MemberId, header: &Header) -> bool {
+        let Some(signing_key) = self.rosters.get_signing_key(header.slot()) else { return false };
+        if header.federation() != self.rosters.current().roster().federation
+            || self.payloads.is_banned(self.now.monotonic, peer)
+            || !self.try_charge(peer, Allowances::SIGNATURE_COST)
+        {
+            return false;
+        }
+        let is_valid = self.payloads.verify_header(self.now.monotonic, peer, signing_key, header);
+        self.counters.invalid_signatures += u64::from(!is_valid);
+        is_valid
+    }
+
+    pub(super) fn maintain_connectivity(&mut self) {
+        let (now, was_disconnected) = (self.now.monotonic, self.liveness.is_disconnected());
+        if self.liveness.update_connectivity(now, self.broadcast.samples()) {
+            self.handle_outage_end();
+        }
+        if was_disconnected != self.liveness.is_disconnected() {
+            tracing::info!(
+                is_disconnected = !was_disconnected,
+                responsive_count = self.liveness.responsive_count(),
+                "connectivity changed"
+            );
+        }
+        *(if self.state() == NodeState::Ready { &mut self.timers.ready_at } else { &mut self.timers.degraded_at }) =
+            now;
+        let (members, nonce) =
+            self.liveness.poll_probes(now, self.member_id, self.broadcast.samples(), self.following.is_following());
+        let (roster, stream) = (self.get_roster_summary(), self.announcer.stream());
+        let probe = Packet::Probe(Probe { nonce, roster, stream, is_recovering: self.recovery.is_some() });
+        self.counters.probes += members.len() as u64;
+        members.into_iter().for_each(|member| self.send_packet(member, &probe));
+    }
+
+    /// Restarts the timeouts that a partition or a pause has distorted.
+    pub(super) fn handle_outage_end(&mut self) {
+        self.timers.degraded_at = self.now.monotonic;
+        self.relay.handle_outage_end(self.now.monotonic);
+        self.subscriptions.reset_timeouts();
+        self.requester.reset();
+        self.queries.reset();
+    }
+
+    /// Returns how many voters have sent their whole state: of the committee in any stream, and of the sample with
+    /// their votes. The last value says whether a responsive member of the sample has not.
+    fn count_answers(&self) -> (u16, u16, bool) {
+        let (mut committee_count, mut sample_count, mut has_stragglers) = (0, 0, false);
+        for &voter in self.broadcast.samples().voters().iter().filter(|voter| voter.is_in_current_sample) {
+            let (has_state, has_votes) =
+                if voter.member == self.member_id { (true, true) } else { self.subscriptions.get_progress(voter) };
+            committee_count += u16::from(has_state && voter.is_in_committee);
+            sample_count += u16::from(has_votes);
+            has_stragglers |= !has_votes && self.liveness.has_answered(self.now.monotonic, voter.member);
+        }
+        (committee_count, sample_count, has_stragglers)
+    }
+
+    pub(super) fn update_mode(&mut self) {
+        let (now, was_following) = (self.now.monotonic, self.following.is_following());
+        let delivered_count = self.counters.delivered_messages + self.counters.skipped_messages;
+        let unsynced_count: u64 = self
+            .durability
+            .iter_held_outputs()
+            .map(|outputs| outputs.deliveries.len() as u64 + outputs.skipped_count)
+            .sum();
+        let reported_count = delivered_count + unsynced_count + self.broadcast.backlog().committed;
+        let progress = Progress { pushed_count: self.counters.pushed_messages, reported_count, delivered_count };
+        // Most of the committee answers unless most of the network is down, and then this node's votes are needed.
+        let may_vote = self.recovery.is_none()
+            || !was_following
+            || now >= self.timers.ready_at + 2 * self.limits.stall_timeout + 4 * self.liveness.median_round_trip_time()
+            || 3 * self.count_answers().0 > 2 * self.broadcast.samples().committee().sample_size;
+        self.following.update(
+            now,
+            progress,
+            self.limits.stall_timeout + self.liveness.median_round_trip_time(),
+            may_vote,
+        );
+        if was_following != self.following.is_following() {
+            self.subscriptions.set_kind(if was_following { StreamKind::Votes } else { StreamKind::Reports });
+            self.broadcast.mark_all_changed();
+            let (backlog, lag_ms) = (reported_count - delivered_count, self.following.get_lag(now).as_millis());
+            match (was_following, self.recovery.is_some()) {
+                (_, true) => {}
+                (true, _) => tracing::info!(backlog, "voting again"),
+                (false, _) => tracing::info!(backlog, lag_ms, "behind the network; following without voting"),
+            }
+        }
+    }
+
+    pub(super) fn maintain_recovery(&mut self) {
+        if self.recovery.is_none() {
+            return;
+        }
+        let (now, (_, answer_count, has_stragglers)) = (self.now.monotonic, self.count_answers());
+        let (Some(mut recovery), broadcast) = (self.recovery.take(), &self.broadcast) else { return };
+        // Liars can claim an index and withhold its id. In a cold start, that must not keep all nodes from casting the
+        // votes that the message needs.
+        let is_unconfirmed = |target| {
+            broadcast
+                .find_undecided_dependency(target)
+                .is_some_and(|head| self.queries.is_unconfirmed(head, broadcast.samples()))
+        };
+        let is_pending = |target| !broadcast.frontier().contains(target) && !is_unconfirmed(target);
+        let has_quorum = answer_count >= broadcast.samples().current().thresholds.commit_threshold;
+        let mut is_complete = recovery.poll_targets(
+            now,
+            has_quorum,
+            has_stragglers,
+            || broadcast.list_delivered_elsewhere().collect(),
+            is_pending,
+        );
+        if is_complete && recovery.final_batch.is_none() {
+            let hints = self.list_hints(None, recovery.list_own_tips().collect());
+            let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
+            match recovery.poll_hints(now, response_time, hints) {
+                Some(hints) => self.pull_hints(hints),
+                None => {
+                    self.run_publisher(Publisher::restore_from_peers);
+                    recovery.final_batch = Some(self.durability.log().request_sync());
+                }
+            }
+        }
+        is_complete &= recovery.final_batch.is_some_and(|batch| batch <= self.durability.last_durable());
+        if !is_complete {
+            self.recovery = Some(recovery);
+            return;
+        }
+        tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");
+        self.run_publisher(Publisher::repair_outbox);
+        self.broadcast.mark_all_changed();
+        // A first publish then needs no handshake.
+        self.liveness.request_probes(self.relay.list_usual_roots());
+    }
+
+    /// Lists the messages that single members have delivered, and this node's own that single members hold.
+    fn list_hints(
+        &mut self,
+        only_member: Option<MemberId>,
+        mut own_tips: Vec<(Slot, MemberId)>,
+    ) -> BTreeMap<MemberId, Vec<Slot>> {
+        let (broadcast, mut hints) = (&self.broadcast, BTreeMap::<_, Vec<_>>::new());
+        let mut add_hints = |member, first_index: u32, last: Slot, limit: usize| {
+            let slots = (first_index..=last.index()).take(16 * MAX_PULL_TARGETS).map(|index| last.with_index(index));
+            let room = limit.saturating_sub(hints.get(&member).map_or(0, Vec::len));
+            slots
+                .filter(|&slot| broadcast.find_target(slot).is_some())
+                .take(room)
+                .for_each(|slot| hints.entry(member).or_default().push(slot));
+        };
+        for (member, chain, ends) in
+            self.binder.list_claims().filter(|&(member, ..)| only_member.is_none_or(|only| only == member))
+        {
+            if chain.sender == self.member_id && ends.voted > 0 {
+                own_tips.push((chain.with_index(ends.voted - 1), member));
+            } else if ends.delivered > 0 {
+                add_hints(
+                    member,
+                    broadcast.frontier().get_next_index(chain).max(broadcast.get_ends(chain).voted),
+                    chain.with_index(ends.delivered - 1),
+                    MAX_HINTS_PER_MEMBER,
+                );
+            }
+        }
+        // The log's votes show own messages that are damaged, and `prev` shows earlier incarnations.
+        for reference in broadcast.list_signed(self.member_id).filter(|_| only_member.is_none()) {
+            let prev = broadcast.get_header(reference).and_then(Header::prev).filter(|_| reference.slot.index() == 0);
+            let holders: Vec<_> = own_tips
+                .iter()
+                .filter(|(tip, _)| prev.is_some() && tip.chain() == reference.slot.chain())
+                .map(|&(_, holder)| holder)
+                .collect();
+            let voters =
+                broadcast.samples().voters().sample(&mut self.rng, OWN_CHAIN_SOURCE_COUNT).map(|voter| voter.member);
+            if let Some(tip) =
+                prev.map(|prev| prev.slot).or((!broadcast.is_stored(reference)).then_some(reference.slot))
+            {
+                own_tips.extend(holders.into_iter().chain(voters).map(|member| (tip, member)));
+            }
+        }
+        own_tips.shuffle(&mut self.rng);
+        own_tips.sort_by_key(|&(tip, _)| tip);
+        for &(tip, member) in own_tips
+            .chunk_by(|first, second| first.0 == second.0)
+            .flat_map(|tips| tips.iter().take(OWN_CHAIN_SOURCE_COUNT))
+        {
+            add_hints(member, broadcast.frontier().get_next_index(tip), tip, MAX_PULL_TARGETS);
+        }
+        hints.remove(&self.member_id);
+        hints
+    }
+
+    /// For a member that was unreachable during the recovery.
+    pub(super) fn pull_hints_of(&mut self, member: MemberId) {
+        let hints = self.list_hints(Some(member), Vec::new());
+        self.pull_hints(hints);
+    }
+
+    fn pull_hints(&mut self, hints: BTreeMap<MemberId, Vec<Slot>>) {
+        for (member, mut slots) in hints {
+            slots.sort_unstable();
+            slots.dedup();
+            let targets: Vec<_> = slots.into_iter().map(|slot| Target { slot, id: None }).collect();
+            self.requester.expect_responses(self.now.monotonic, member, &targets);
+            self.send_pulls([(member, targets)].into());
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Routes a client's message through the publisher to the relays.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::{Engine, Event, PublishError, PublishState, Published};
+use crate::broadcast::Admission;
+use crate::message::{Content, Header, Message};
+use crate::publisher::{Context, Publisher};
+use crate::topology::Route;
+use crate::types::{Class, KeyHash, MessageId, MessageRef, Now, SendQueues};
+use crate::wire::{Reroute, RoutedMessage};
+
+/// It is above the limits of all other traffic, so that none of it can starve this node's own messages.
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(500);
+const MAX_RETRIES_PER_PASS: usize = 256;
+
+impl Engine {
+    /// Signs and broadcasts `content`, or returns the message that already has its `key_hash`.
+    pub fn publish(&mut self, now: Now, content: Content) -> Result<Published, PublishError> {
+        self.publish_written_at(now, content, now.unix_micros)
+    }
+
+    /// Like [`Self::publish`], for an update that was written at `timestamp_micros`.
+    pub fn publish_written_at(
+        &mut self,
+        now: Now,
+        content: Content,
+        timestamp_micros: u64,
+    ) -> Result<Published, PublishError> {
+        self.set_time(now);
+        content.check_limits()?;
+        self.check_outbox();
+        if let Some(published) = self.find_published(content.key_hash) {
+            return self
+                .publisher
+                .check_content(self.durability.log(), published.reference, &content)
+                .map(|()| published);
+        }
+        self.publisher.check_signing_key(&self.rosters, &self.broadcast)?;
+        if self.recovery.is_some() {
+            return Err(PublishError::Recovering);
+        }
+        let (quota, size) = (self.get_quota(self.member_id), content.payload.len());
+        if let Some(retry_after) = self.usage.get_quota_delay(now.monotonic, self.member_id, &quota, 1.0) {
+            let (messages_per_second, bytes_per_second) = (quota.messages_per_second, quota.bytes_per_second);
+            return Err(PublishError::QuotaExceeded { messages_per_second, bytes_per_second, retry_after });
+        }
+        let published =
+            self.run_publisher(|publisher, context| publisher.publish(context, content, timestamp_micros))?;
+        self.usage.charge_quota(now.monotonic, self.member_id, &quota, size);
+        Ok(published)
+    }
+
+    /// Returns this node's saved or pending message with the idempotency key.
+    pub fn find_published(&mut self, key_hash: KeyHash) -> Option<Published> {
+        self.publisher.find_published(self.durability.log(), key_hash)
+    }
+
+    /// Returns this node's own message with this id, unless its delivery is durable.
+    pub fn find_pending(&self, id: MessageId) -> Option<(MessageRef, PublishState)> {
+        // A recovering node delivers again what it confirmed as saved before it lost its disk.
+        let find_unsynced = || {
+            self.find_unsynced_delivery(id)
+                .filter(|reference| reference.slot.sender == self.member_id && self.recovery.is_none())
+        };
+        let pending = self.publisher.find_pending(id).map(|published| (published.reference, published.state));
+        pending.or_else(|| find_unsynced().map(|reference| (reference, self.publisher.get_closed_state(id))))
+    }
+
+    /// The undelivered messages of this node's clients, in order.
+    pub fn list_pending(&self) -> Vec<Header> {
+        self.publisher.list_pending()
+    }
+
+    pub fn read_pending(&mut self, id: MessageId) -> Option<Message> {
+        let unsynced = self.find_pending(id).and_then(|_| self.find_unsynced_delivery(id));
+        let log = self.durability.log();
+        self.publisher.read_pending(log, id).or_else(|| log.storage.read_message(unsynced?))
+    }
+
+    /// Returns why this node's pending messages cannot be sent with its present key.
+    pub fn get_send_error(&self) -> Option<PublishError> {
+        self.publisher.check_signing_key(&self.rosters, &self.broadcast).err()
+    }
+
+    pub(super) fn run_publisher<T>(&mut self, function: impl FnOnce(&mut Publisher, &mut Context<'_>) -> T) -> T {
+        let mut context = Context {
+            now: self.now,
+            limits: &self.limits,
+            rosters: &self.rosters,
+            broadcast: &self.broadcast,
+            log: self.durability.log(),
+            rng: &mut self.rng,
+            adjust_timestamp: &|unix_micros, rng| self.relay.choose_timestamp(self.now.monotonic, unix_micros, rng),
+            degraded_at: self.timers.degraded_at,
+        };
+        let result = function(&mut self.publisher, &mut context);
+        self.output.events.extend(self.publisher.replacements.drain(..).map(|(old, new)| Event::Replaced { old, new }));
+        result
+    }
+
+    fn check_outbox(&mut self) {
+        if self.recovery.is_none() {
+            self.run_publisher(Publisher::check_outbox);
+        }
+    }
+
+    /// Returns how many more bytes of this node's own messages the transport may get.
+    fn get_uplink_room(&self, queues: &dyn SendQueues) -> usize {
+        self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG).saturating_sub(queues.get_uplink_backlog())
+    }
+
+    pub(super) fn send_own_messages(&mut self, queues: &dyn SendQueues) {
+        let (durable_batch, mut room) = (self.durability.last_durable(), self.get_uplink_room(queues));
+        while room > 0
+            && self.recovery.is_none()
+            && let Some(message) =
+                self.run_publisher(|publisher, context| publisher.poll_sendable(context, durable_batch))
+        {
+            let (reference, slot) = (message.header().reference(), message.header().slot());
+            let (Some(roster), Some(signing_key)) =
+                (self.rosters.get(slot.seq.roster_version()), self.rosters.get_signing_key(slot))
+            else {
+                continue;
+            };
+            let (admission, header) = (
+                self.broadcast.check_admission(reference, signing_key),
+                self.durability.log().storage.detach_header(&message),
+            );
+            if admission != Admission::Known {
+                self.broadcast.insert_header(header.clone(), roster, true);
+            }
+            if admission == Admission::Occupied {
+                self.add_suspect(self.member_id, &header);
+            }
+            let routed = RoutedMessage { message, reroute: None };
+            let route = self.relay.find_better_route(self.now.monotonic, &routed, &mut self.rng);
+            let reroute = route.map(|route| (route, self.rng.random()));
+            if !self.has_spread(reference) {
+                room = room.saturating_sub(self.inject_message(routed.message, reroute));
+            }
+        }
+    }
+
+    /// Members pull a message that an honest one has voted for.
+    fn has_spread(&self, reference: MessageRef) -> bool {
+        has_spread(&self.broadcast, &self.publisher, reference)
+    }
+
+    /// Returns the bytes sent.
+    fn inject_message(&mut self, message: Message, reroute: Option<(Route, u32)>) -> usize {
+        let (now, id) = (self.now.monotonic, message.header().id());
+        let reroute =
+            reroute.map(|(route, nonce)| Box::new(Reroute::sign(self.publisher.key(), id, route as u16, nonce)));
+        let (routed, transmits) = (RoutedMessage { message, reroute }, &mut self.output.transmits);
+        let first_transmit = transmits.len();
+        self.relay.inject_message(now, &routed, |root| self.liveness.has_answered(now, root), transmits);
+        let byte_count = transmits[first_transmit..].iter().map(|transmit| transmit.bytes.len()).sum();
+        let share = self.get_share(routed.message.header());
+        self.usage.charge_credit(share);
+        self.relay.forward_message(Class::Push, &routed, share);
+        self.counters.rerouted_messages += u64::from(routed.reroute.is_some());
+        self.timers.active_at = now;
+        byte_count
+    }
+
+    pub(super) fn maintain_outbox(&mut self, queues: &dyn SendQueues) {
+        let now = self.now.monotonic;
+        self.check_outbox();
+        if !self.durability.is_congested() {
+            self.publisher.mirror_messages(now, self.durability.log());
+        }
+        // New messages get the other half of the uplink's room.
+        let mut room =
+            self.get_uplink_room(queues).saturating_sub(self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG / 4));
+        if room == 0 || self.liveness.is_disconnected() || self.get_send_error().is_some() {
+            return;
+        }
+        let round_trip_time = self.liveness.median_round_trip_time();
+        let retries = self.relay.list_retries(now, round_trip_time, &mut self.rng, |reference| {
+            has_spread(&self.broadcast, &self.publisher, reference)
+        });
+        for (reference, route, nonce) in retries.into_iter().take(MAX_RETRIES_PER_PASS) {
+            if let Some(message) = (room > 0).then(|| self.durability.log().storage.read_message(reference)).flatten() {
+                room = room.saturating_sub(self.inject_message(message, Some((route, nonce))));
+            }
+        }
+    }
+}
+
+fn has_spread(
+    broadcast: &crate::broadcast::Broadcast,
+    publisher: &Publisher,
+    MessageRef { slot, id }: MessageRef,
+) -> bool {
+    slot.index() < broadcast.get_ends(slot).voted || publisher.find_pending(id).is_none()
+}

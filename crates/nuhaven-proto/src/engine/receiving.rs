@@ -1,0 +1,176 @@
+//! Routes an arriving message through its verification to the log, the relay and the rules.
+
+use bytes::Bytes;
+
+use super::Engine;
+use crate::broadcast::Admission;
+use crate::flow::{Allowances, Share};
+use crate::message::Header;
+use crate::payloads::Arrival;
+use crate::relay::Duty;
+use crate::roster::Quota;
+use crate::storage::{Origin, Record};
+use crate::types::{Class, MemberId};
+use crate::wire::RoutedMessage;
+
+/// A sender stops at one day of its quota. Its peers allow more, since each has counted from its own start.
+const MAX_BORROWED_DAYS: f64 = 2.0;
+
+impl Engine {
+    pub(super) fn get_quota(&self, member: MemberId) -> Quota {
+        self.rosters.current().roster().members.get(member.index()).map_or(Quota::DEFAULT, |member| member.quota)
+    }
+
+    pub(super) fn get_share(&mut self, header: &Header) -> Share {
+        let sender = header.slot().sender;
+        self.usage.get_share(self.now.monotonic, &self.limits, sender, &self.get_quota(sender), header.message_size())
+    }
+
+    /// Drops a message that is unsolicited, known or not admitted before it costs a signature check.
+    pub(super) fn handle_message(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
+        let now = self.now.monotonic;
+        let routed = RoutedMessage::decode(bytes);
+        let Some(routed) =
+            routed.filter(|routed| routed.message.header().federation() == self.rosters.current().roster().federation)
+        else {
+            self.counters.malformed_packets += 1;
+            return;
+        };
+        let (header, reference) = (routed.message.header(), routed.message.header().reference());
+        let duty = match class {
+            _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => Duty::Refuse,
+            Class::Pull if self.requester.handle_response(now, peer, reference.slot) => Duty::Receive,
+            Class::Pull => Duty::Refuse,
+            _ => self.relay.screen_push(now, peer, class, &routed),
+        };
+        let Some(signing_key) = self.rosters.get_signing_key(reference.slot) else {
+            return self.roster_sync.handle_advertisement(
+                now,
+                peer,
+                reference.slot.seq.roster_version(),
+                &self.rosters,
+            );
+        };
+        let admission = if duty == Duty::Refuse {
+            Admission::Refused
+        } else {
+            self.broadcast.check_admission(reference, signing_key)
+        };
+        let should_verify = match admission {
+            Admission::Refused => false,
+            Admission::Occupied => {
+                self.add_suspect(peer, header);
+                self.damaged.contains(&reference)
+            }
+            _ if duty == Duty::Forward => {
+                let share = self.get_share(header);
+                self.relay.has_room(share) && self.is_within_quota(header)
+            }
+            Admission::Known => self.relay.may_withdraw(&routed) && self.try_charge(peer, Allowances::SIGNATURE_COST),
+            Admission::Store | Admission::HeaderOnly => self.is_within_quota(header),
+        };
+        if should_verify {
+            self.payloads.push_arrival(Arrival { peer, class, signing_key, routed });
+            if self.payloads.is_full() {
+                self.accept_arrivals();
+            }
+        } else if matches!(admission, Admission::Known | Admission::Occupied) {
+            self.counters.duplicate_messages += 1;
+            self.relay.record_copy(now, peer, class, &routed, false);
+        } else {
+            self.counters.refused_messages += 1;
+        }
+    }
+
+    /// No limit applies to a message that an honest member has voted for.
+    fn is_within_quota(&mut self, header: &Header) -> bool {
+        let slot = header.slot();
+        self.usage
+            .get_quota_delay(self.now.monotonic, slot.sender, &self.get_quota(slot.sender), MAX_BORROWED_DAYS)
+            .is_none()
+            || slot.index() < self.broadcast.get_ends(slot).voted
+    }
+
+    pub(super) fn accept_arrivals(&mut self) {
+        if self.payloads.is_empty() {
+            return;
+        }
+        let mut stored_slots = Vec::new();
+        for (arrival, is_valid) in self.payloads.verify_batch(self.now.monotonic) {
+            let Arrival { peer, class, signing_key, routed } = &arrival;
+            let is_relayed =
+                *class != Class::Pull && (self.relay.is_relay_of(routed) || self.relay.may_withdraw(routed));
+            let reroute = routed.reroute.as_ref().filter(|_| is_relayed);
+            if !is_valid || reroute.is_some_and(|reroute| !reroute.is_valid(*signing_key, routed.message.header().id()))
+            {
+                self.counters.invalid_signatures += 1;
+                self.payloads.ban_peer(self.now.monotonic, *peer);
+                self.relay.remove_parent(*peer);
+                continue;
+            }
+            let share = self.get_share(routed.message.header());
+            let admission = self.store_arrival(&arrival);
+            if admission == Admission::Store {
+                self.usage.charge_credit(share);
+                stored_slots.push(routed.message.header().slot());
+            }
+            if is_relayed && matches!(admission, Admission::Store | Admission::Known) {
+                self.relay.forward_message(
+                    *class,
+                    routed,
+                    Share { has_credit: share.has_credit && admission == Admission::Store, ..share },
+                );
+            }
+        }
+        // The descendants of a withheld message cause no requests.
+        stored_slots.retain(|&slot| !self.broadcast.is_withheld(slot, 2 * self.limits.stall_timeout));
+        stored_slots.into_iter().for_each(|slot| self.broadcast.report_hole(slot));
+    }
+
+    fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref routed }: &Arrival) -> Admission {
+        let (now, message, reference) = (self.now.monotonic, &routed.message, routed.message.header().reference());
+        let (slot, admission) = (reference.slot, self.broadcast.check_admission(reference, signing_key));
+        let (log, roster) = (self.durability.log(), self.rosters.get(slot.seq.roster_version()));
+        if self.damaged.remove(&reference) {
+            log.append(Record::Repair(message));
+            log.request_sync();
+            self.counters.repaired_messages += 1;
+        }
+        let is_new = matches!(admission, Admission::Store | Admission::HeaderOnly);
+        if let Some(roster) = roster.filter(|_| is_new) {
+            if admission == Admission::Store {
+                if slot.sender == self.member_id && !self.publisher.is_from_client(reference.id) {
+                    log.append(Record::Origin(reference, Origin::Peer));
+                }
+                log.append(Record::Message(message));
+            }
+            self.broadcast.insert_header(log.storage.detach_header(message), roster, admission == Admission::Store);
+            self.usage.charge_quota(now, slot.sender, &self.get_quota(slot.sender), message.header().payload_size());
+            self.requester.record_arrival(slot);
+            self.timers.active_at = now;
+        }
+        if class == Class::Pull && is_new {
+            self.queries.record_arrival(now, slot);
+        }
+        self.relay.record_copy(now, peer, class, routed, is_new);
+        *match admission {
+            Admission::Refused => &mut self.counters.refused_messages,
+            _ if !is_new => &mut self.counters.duplicate_messages,
+            _ if class == Class::Pull => &mut self.counters.pulled_messages,
+            _ => &mut self.counters.pushed_messages,
+        } += 1;
+        if admission == Admission::Occupied || (is_new && self.broadcast.is_forked(slot)) {
+            self.add_suspect(peer, message.header());
+        }
+        admission
+    }
+
+    pub(super) fn maintain_relay(&mut self) {
+        let now = self.now.monotonic;
+        let is_behind = self.following.is_following()
+            && (self.following.start_count > 0 || self.following.get_lag(now) > self.limits.stall_timeout);
+        self.relay.maintain(now, is_behind, !self.broadcast.is_full_of_later_messages(), |member| {
+            self.liveness.estimate_round_trip_time(now, member).filter(|_| !self.payloads.is_banned(now, member))
+        });
+    }
+}

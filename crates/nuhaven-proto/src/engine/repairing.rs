@@ -1,0 +1,254 @@
+//! Routes what is missing or stalled to requests, and the requests of peers to replies.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::Poll;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::Engine;
+use crate::broadcast::{Broadcast, Certainty, Ends};
+use crate::flow::Allowances;
+use crate::history::LogHistory;
+use crate::repair::QueryInput;
+use crate::sample::Voter;
+use crate::storage::{FinishedLookup, Gap, Lookup, Purpose, Record};
+use crate::sync::Demand;
+use crate::types::{MemberId, MessageRef, Now, SendQueues, Slot};
+use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Target};
+
+/// A peer's queried slots that may wait for the disk, and for how long.
+const MAX_DEFERRED_SLOTS: usize = 1024;
+const DEFERRED_QUERY_LIFETIME: Duration = Duration::from_secs(2);
+/// So many of them wait for the disk at once.
+const MAX_PARALLEL_QUERY_LOOKUPS: usize = 64;
+/// An element of an answer takes at most 45 bytes, and an answer with a floor counts as two.
+const MAX_ELEMENTS_PER_PACKET: usize = 1800;
+/// Damage beyond this is found again by the next read.
+const MAX_DAMAGED_MESSAGES: usize = 16_384;
+/// Silent voters are probed for this long after the last change of a stalled chain.
+const STALL_PROBE_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct DeferredQuery {
+    slots: VecDeque<(Duration, Slot)>,
+    has_results: bool,
+}
+
+impl Engine {
+    /// Sends the due pulls and frame requests.
+    pub(super) fn send_requests(&mut self) {
+        let (now, liveness, samples) = (self.now.monotonic, &self.liveness, self.broadcast.samples());
+        let estimate_round_trip_time =
+            |member| liveness.estimate_round_trip_time(now, member).filter(|_| member != self.member_id);
+        let frame_requests =
+            self.subscriptions.poll_requests(now, &self.limits, samples.voters(), estimate_round_trip_time);
+        let sources: Vec<_> = self
+            .requester
+            .list_sources()
+            .filter(|&member| !self.requester.is_idle() && samples.get_voter(member).is_none())
+            .collect();
+        let list_peers = || {
+            let members = samples.voters().iter().map(|voter| voter.member).chain(sources.iter().copied());
+            let usable = members.filter(|&member| !self.payloads.is_banned(now, member));
+            usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect()
+        };
+        if !self.durability.is_congested() {
+            let find_target = |slot| find_target(&self.broadcast, &self.damaged, slot);
+            let pulls = self.requester.poll_requests(now, liveness.median_round_trip_time(), list_peers, find_target);
+            self.send_pulls(pulls);
+        }
+        self.counters.frame_requests += frame_requests.len() as u64;
+        frame_requests.into_iter().for_each(|(peer, request)| self.send_packet(peer, &Packet::FrameRequest(request)));
+    }
+
+    pub(super) fn send_pulls(&mut self, pulls: BTreeMap<MemberId, Vec<Target>>) {
+        for (peer, targets) in pulls {
+            self.counters.pull_requests += targets.len() as u64;
+            targets
+                .chunks(MAX_PULL_TARGETS)
+                .for_each(|targets| self.send_packet(peer, &Packet::Pull(targets.to_vec())));
+        }
+    }
+
+    pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>) {
+        for Target { slot, id } in targets {
+            let lookup = if !self.broadcast.frontier().contains(slot) {
+                self.broadcast.find_stored(slot, id).map(Lookup::Message)
+            } else if slot.index() < self.durability.log().storage.get_retention_floor(slot) {
+                None
+            } else {
+                Some(id.map_or(Lookup::Delivery(slot), |id| Lookup::Message(MessageRef { slot, id })))
+            };
+            match lookup {
+                Some(lookup) => self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup),
+                None => self.responder.refuse(peer, slot),
+            }
+        }
+    }
+
+    pub(super) fn send_responses(&mut self, queues: &dyn SendQueues) {
+        let storage = self.durability.log().storage.as_mut();
+        self.responder.poll_responses(self.now.monotonic, &self.limits, queues, storage, &mut self.output.transmits);
+        for (peer, slots) in std::mem::take(&mut self.responder.unavailable) {
+            slots
+                .chunks(MAX_PULL_TARGETS)
+                .for_each(|slots| self.send_packet(peer, &Packet::Unavailable(slots.to_vec())));
+        }
+        let peers: Vec<_> =
+            self.deferred_queries.iter().filter(|(_, query)| query.has_results).map(|(&peer, _)| peer).collect();
+        peers.into_iter().for_each(|peer| self.answer_query(peer));
+    }
+
+    /// Reports the result of a lookup from [`crate::storage::Storage::start_lookups`].
+    pub fn handle_lookup(&mut self, now: Now, FinishedLookup { owner, lookup, found }: FinishedLookup) {
+        self.set_time(now);
+        self.counters.background_reads += 1;
+        if owner.purpose == Purpose::Pull {
+            return self.responder.handle_read(&self.limits, owner.member, lookup, found, &mut self.output.transmits);
+        }
+        self.lookups.handle_result(owner.member, lookup, found);
+        self.broadcast.mark_sender_changed(owner.member);
+        self.deferred_queries.entry(owner.member).and_modify(|query| query.has_results = true);
+    }
+
+    pub(super) fn handle_query(&mut self, peer: MemberId, slots: Vec<Slot>) {
+        let cost = slots.iter().map(|&slot| Allowances::LOOKUP_COST + self.broadcast.count_versions(slot)).sum();
+        if self.try_charge(peer, cost) && !self.durability.is_backlogged() {
+            let (query, expires_at) =
+                (self.deferred_queries.entry(peer).or_default(), self.now.monotonic + DEFERRED_QUERY_LIFETIME);
+            let room = MAX_DEFERRED_SLOTS - query.slots.len();
+            query.slots.extend(slots.into_iter().take(room).map(|slot| (expires_at, slot)));
+            self.answer_query(peer);
+        }
+    }
+
+    /// Answers the slots whose ids are in memory. The answers state votes, so they wait for the next sync.
+    fn answer_query(&mut self, peer: MemberId) {
+        let Some(DeferredQuery { mut slots, .. }) = self.deferred_queries.remove(&peer) else { return };
+        let (mut packets, mut element_count, mut pending_count) = (Vec::<Vec<Answer>>::new(), 0, 0);
+        slots.retain(|&(expires_at, slot)| {
+            if self.now.monotonic >= expires_at || pending_count == MAX_PARALLEL_QUERY_LOOKUPS {
+                return self.now.monotonic < expires_at;
+            }
+            let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
+            let Poll::Ready(votes) = self.broadcast.poll_votes(peer, slot, history) else {
+                pending_count += 1;
+                return true;
+            };
+            if packets
+                .last()
+                .is_none_or(|answers| answers.len() == MAX_QUERY_SLOTS || element_count >= MAX_ELEMENTS_PER_PACKET)
+            {
+                packets.push(Vec::new());
+                element_count = 0;
+            }
+            element_count += votes.len() + 2;
+            let answer = Answer { slot, votes, floor: self.find_floor(slot) };
+            packets.last_mut().expect("a packet has been pushed").push(answer);
+            false
+        });
+        for answers in packets {
+            self.durability.hold_outputs().answers.push((peer, Packet::Answers(answers)));
+        }
+        self.deferred_queries
+            .extend((!slots.is_empty()).then_some((peer, DeferredQuery { slots, has_results: false })));
+    }
+
+    fn find_floor(&mut self, slot: Slot) -> Option<Floor> {
+        let floor = self.durability.log().storage.get_retention_floor(slot);
+        let last_index = floor.checked_sub(1).filter(|&last_index| last_index >= slot.index())?;
+        let chains = self.broadcast.frontier().get_chains(slot.sender);
+        let (chain, earlier) =
+            chains[..chains.partition_point(|chain| chain.last.chain() <= slot.chain())].split_last()?;
+        let last_id = chain.last_id.filter(|_| chain.last.index() == last_index);
+        Some(Floor { last_index, last_id, preceding: earlier.last().map(|chain| chain.last) })
+    }
+
+    pub(super) fn handle_answers(&mut self, voter: Voter, answers: &[Answer]) {
+        if !self.queries.accept_answers(voter.member, answers.len()) {
+            return;
+        }
+        for answer in answers {
+            self.queries.record_answer(voter, answer);
+            for &(reference, votes) in &answer.votes {
+                self.binder.bind_explicit(&mut self.broadcast, voter, reference, votes);
+            }
+        }
+    }
+
+    pub(super) fn check_stalls(&mut self) {
+        let now = self.now.monotonic;
+        self.queries.remove_finished(|head| self.broadcast.frontier().contains(head));
+        let mut stalls: Vec<_> = self.broadcast.list_stalls(self.limits.stall_timeout).collect();
+        let last_change = stalls.iter().map(|stall| stall.changed_at).max();
+        self.liveness.set_demand(last_change.map_or(Demand::None, |at| {
+            if now < at + STALL_PROBE_TIME { Demand::Silent } else { Demand::Unresponsive }
+        }));
+        if self.liveness.is_disconnected() {
+            return;
+        }
+        // The rate limit must not always cut off the same senders.
+        let offset = self.rng.random_range(0..stalls.len().max(1));
+        stalls.rotate_left(offset);
+        for stall in stalls {
+            let is_fetching =
+                stall.first_missing.is_some_and(|slot| !stall.is_pruned && !self.requester.is_searching(slot));
+            let input = QueryInput { stall, claims: self.binder.get_claims(stall.head), is_fetching };
+            if self.queries.plan_queries(now, &self.limits, self.broadcast.samples(), input) {
+                self.broadcast.extend_lookahead(stall.head);
+            }
+        }
+        for (peer, slots) in self.queries.take_requests() {
+            self.counters.vote_queries += slots.len() as u64;
+            if self.liveness.is_responsive(now, peer) {
+                slots.chunks(MAX_QUERY_SLOTS).for_each(|slots| self.send_packet(peer, &Packet::Query(slots.to_vec())));
+            }
+        }
+        self.search_history();
+    }
+
+    /// Asks all members for what the usual peers lack, and records a gap for pruned history that none of them serves.
+    fn search_history(&mut self) {
+        let now = self.now.monotonic;
+        for reference in self.durability.log().storage.take_damaged() {
+            if self.damaged.len() < MAX_DAMAGED_MESSAGES && self.damaged.insert(reference) {
+                self.requester.add_missing(now, reference.slot, Certainty::Committed);
+            }
+        }
+        for (last, preceding) in self.queries.list_floors(now, self.broadcast.samples()) {
+            self.broadcast.raise_floor(last);
+            preceding.into_iter().for_each(|slot| self.broadcast.raise_ends(slot, Ends::from_delivered(slot.end())));
+        }
+        let list_members =
+            || self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id).collect();
+        let pulls = self.requester.search(now, list_members, |slot| find_target(&self.broadcast, &self.damaged, slot));
+        self.send_pulls(pulls);
+        for (head, last) in self.queries.list_failed_searches(now) {
+            // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.
+            if let Some(gap) = self.broadcast.find_gap(head).filter(|_| !self.broadcast.has_earlier_backlog(head)) {
+                let last_id = gap.last_id.or(last.filter(|&(index, _)| index == gap.last.index()).map(|(_, id)| id));
+                self.skip_history(Gap { last_id, ..gap });
+            }
+        }
+    }
+
+    fn skip_history(&mut self, gap: Gap) {
+        let (now, first, log) = (self.now.monotonic, gap.last.with_index(gap.first_index), self.durability.log());
+        tracing::warn!(?first, last = ?gap.last, "skipping history that no member serves");
+        if first.sender == self.member_id {
+            self.publisher.close_slots(now, &self.limits, log, first.seq, gap.last.seq, gap.last_id);
+        }
+        log.append(Record::Gap(gap));
+        self.durability.hold_outputs().skipped_count += u64::from(gap.last.end() - gap.first_index);
+        self.broadcast.skip_history(gap);
+        self.queries.record_gap(now);
+    }
+}
+
+fn find_target(broadcast: &Broadcast, damaged: &std::collections::BTreeSet<MessageRef>, slot: Slot) -> Option<Target> {
+    broadcast.find_target(slot).or_else(|| {
+        let reference = damaged.range(MessageRef { slot, ..MessageRef::default() }..).next()?;
+        (reference.slot == slot).then_some(Target { slot, id: Some(reference.id) })
+    })
+}

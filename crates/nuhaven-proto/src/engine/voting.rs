@@ -1,0 +1,197 @@
+//! Routes frames to the rules, and the resulting votes and deliveries through the log to subscribers and clients.
+
+use std::time::Duration;
+
+use super::{Engine, Event, PublishState, Published, VoterInput};
+use crate::broadcast::{Delivery, Permission};
+use crate::flow::Allowances;
+use crate::history::LogHistory;
+use crate::storage::{DeliveryNotes, Purpose, Record};
+use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
+use crate::votes::FrameResult;
+use crate::wire::{Frame, FrameRequest, Packet};
+
+/// Frames take at most this share of the uplink.
+const VOTE_UPLINK_SHARE: f64 = 0.3;
+/// Below the full vote interval, the interval grows by this for each chain in the last frame.
+const INTERVAL_PER_CHAIN: Duration = Duration::from_millis(5);
+/// A subscriber asks again for a merged frame that a slow uplink has no room for.
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(400);
+
+impl Engine {
+    pub(super) fn get_permission(&self) -> Permission {
+        match (&self.recovery, self.following.is_following()) {
+            (Some(_), _) => Permission::None,
+            (None, true) => Permission::Feedback,
+            (None, false) => Permission::All,
+        }
+    }
+
+    pub(super) fn handle_unexpected_frame(&mut self, peer: MemberId, is_voter: bool, bytes: &[u8]) {
+        self.counters.refused_requests += 1;
+        if let Some(position) =
+            Frame::peek_position(bytes).filter(|_| !is_voter && self.try_charge(peer, Allowances::SIGNATURE_COST))
+        {
+            self.send_packet(peer, &Packet::Unsubscribe(position.kind));
+        }
+    }
+
+    pub(super) fn apply_voter_inputs(&mut self, queues: &dyn SendQueues) {
+        self.retry_claims();
+        let (now, mut inputs) = (self.now.monotonic, std::mem::take(&mut self.voter_inputs));
+        for (peer, input) in inputs.drain(..) {
+            let result = match (input, self.broadcast.samples().get_voter(peer)) {
+                (VoterInput::Frame(bytes), Some(voter)) => {
+                    self.liveness.record_frame(now, peer);
+                    self.subscriptions.handle_frame(now, voter, bytes, &mut self.binder, &mut self.broadcast)
+                }
+                (VoterInput::Packet(Packet::MergedFrame(merged)), Some(voter)) => {
+                    self.subscriptions.handle_merged_frame(voter, &merged, &mut self.binder, &mut self.broadcast)
+                }
+                (VoterInput::Packet(packet), voter) => {
+                    match (packet, voter) {
+                        (Packet::Answers(answers), Some(voter)) => self.handle_answers(voter, &answers),
+                        (Packet::ProbeReply(reply), _) => self.handle_probe_reply(peer, reply),
+                        (Packet::FrameRequest(request), _) => self.handle_frame_request(peer, &request, queues),
+                        _ => {}
+                    }
+                    continue;
+                }
+                (VoterInput::Frame(_), None) => continue,
+            };
+            match result {
+                FrameResult::Unsubscribe(kind) => self.send_packet(peer, &Packet::Unsubscribe(kind)),
+                FrameResult::Malformed => self.counters.malformed_packets += 1,
+                FrameResult::FirstMerged if self.recovery.is_none() => self.pull_hints_of(peer),
+                FrameResult::FirstMerged | FrameResult::Applied | FrameResult::Deferred => {}
+            }
+        }
+        self.voter_inputs = inputs;
+        for (chain, ends) in self.binder.take_honest_ends(self.broadcast.samples()) {
+            self.broadcast.raise_ends(chain, ends);
+        }
+        self.binder
+            .take_honest_ids(self.broadcast.samples())
+            .into_iter()
+            .for_each(|reference| self.broadcast.insert_reference(reference));
+    }
+
+    fn handle_frame_request(&mut self, peer: MemberId, request: &FrameRequest, queues: &dyn SendQueues) {
+        let has_room = queues.get_uplink_backlog() < self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG);
+        if has_room && self.try_charge(peer, self.limits.member_count) {
+            self.announcer
+                .handle_request(self.now.monotonic, peer, request)
+                .iter()
+                .for_each(|packet| self.send_reply(peer, packet));
+        }
+    }
+
+    fn retry_claims(&mut self) {
+        let mut inserted = std::mem::take(&mut self.broadcast.changes.inserted);
+        self.binder.retry_claims(&mut self.broadcast, &mut inserted);
+        self.broadcast.changes.inserted = inserted;
+    }
+
+    /// Applies the rules until nothing changes, and appends the votes and deliveries to the log.
+    pub(super) fn apply_rules(&mut self) {
+        let (now, permission) = (self.now.monotonic, self.get_permission());
+        while self.broadcast.has_changes() {
+            self.retry_claims();
+            let (log, lookups) = (self.durability.log(), &mut self.lookups);
+            self.broadcast.evaluate_changes(&mut LogHistory::new(log, lookups, Purpose::Check), permission);
+            self.broadcast
+                .changes
+                .votes
+                .drain(..)
+                .for_each(|(reference, votes)| log.append(Record::Votes(reference, votes)));
+            self.broadcast.changes.discarded.drain(..).for_each(|reference| log.append(Record::Discard(reference)));
+            while let Some(delivery) = self.broadcast.poll_delivery(&mut LogHistory::new(
+                self.durability.log(),
+                &mut self.lookups,
+                Purpose::Check,
+            )) {
+                self.append_delivery(delivery);
+            }
+        }
+        let changes = &mut self.broadcast.changes;
+        changes.missing.drain(..).for_each(|(slot, certainty)| self.requester.add_missing(now, slot, certainty));
+        changes.decision_times.drain(..).for_each(|time| self.following.record_decision_time(time));
+    }
+
+    fn append_delivery(&mut self, Delivery { header, is_late, original, unverified_links }: Delivery) {
+        let (slot, log) = (header.slot(), self.durability.log());
+        if slot.sender == self.member_id {
+            self.publisher.close_slots(self.now.monotonic, &self.limits, log, slot.seq, slot.seq, Some(header.id()));
+            let new = original.map(|reference| Published {
+                reference,
+                batch: log.request_sync(),
+                state: PublishState::Saved,
+            });
+            self.output.events.extend(new.map(|new| Event::Replaced { old: header.id(), new }));
+        }
+        let duplicate_of = original.map(|reference| reference.id);
+        log.append(Record::Delivery(
+            &header,
+            &DeliveryNotes { delivered_at_micros: self.now.unix_micros, is_late, duplicate_of, unverified_links },
+        ));
+        self.durability.hold_outputs().deliveries.push(header);
+    }
+
+    pub(super) fn find_unsynced_delivery(&self, id: MessageId) -> Option<MessageRef> {
+        let mut deliveries = self.durability.iter_held_outputs().flat_map(|outputs| &outputs.deliveries);
+        Some(deliveries.find(|header| header.id() == id)?.reference())
+    }
+
+    /// Returns when the next frame is due, if there is anything to announce.
+    pub(super) fn get_frame_time(&self) -> Option<Duration> {
+        let has_resumed = self.announcer.has_unsent_votes() && self.get_permission() == Permission::All;
+        (self.broadcast.has_announcements() || has_resumed).then_some(self.timers.frame.ready_at)
+    }
+
+    /// It is shorter while there is little to batch, and longer if the uplink cannot carry the frames.
+    fn get_vote_interval(&self) -> Duration {
+        let by_load = (INTERVAL_PER_CHAIN * self.announcer.last_element_count as u32)
+            .clamp(self.limits.min_vote_interval, self.limits.vote_interval);
+        by_load.max(Duration::from_secs_f64(
+            self.announcer.last_byte_count as f64 / (self.limits.uplink_rate * VOTE_UPLINK_SHARE),
+        ))
+    }
+
+    pub(super) fn get_batch_interval(&self) -> Duration {
+        let share = self.get_vote_interval().div_duration_f64(self.limits.vote_interval);
+        self.limits.batch_interval.mul_f64(share.min(1.0))
+    }
+
+    pub(super) fn start_frame(&mut self) {
+        // A frame that would just miss this batch would wait for the next one.
+        let now = self.now.monotonic + self.get_batch_interval() / 2;
+        if self.get_frame_time().is_some() && self.timers.frame.try_start(now, self.get_vote_interval()) {
+            let announcements = self.broadcast.take_announcements();
+            self.durability.hold_outputs().announcements = Some(announcements);
+        }
+    }
+
+    pub(super) fn release_durable_outputs(&mut self) {
+        let now = self.now.monotonic;
+        while let Some(mut outputs) = self.durability.poll_durable() {
+            if let Some(announcements) = outputs.take_part(|outputs| outputs.announcements.take()) {
+                self.announcer.announce(
+                    announcements,
+                    self.get_permission() == Permission::All,
+                    &mut self.output.transmits,
+                );
+                self.counters.vote_frames += 1;
+                self.timers.active_at = now;
+                self.liveness.record_own_frame(now);
+            }
+            let outputs = outputs.into_inner();
+            outputs.answers.iter().for_each(|(peer, packet)| self.send_reply(*peer, packet));
+            self.counters.skipped_messages += outputs.skipped_count;
+            for header in outputs.deliveries {
+                self.counters.delivered_messages += 1;
+                self.counters.delivered_payload_bytes += header.payload_size() as u64;
+                self.output.events.push(Event::Delivered(header));
+            }
+        }
+    }
+}

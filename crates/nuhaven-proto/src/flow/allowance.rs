@@ -1,0 +1,42 @@
+//! Bounds the work and the replies that a peer can cause. Work is counted as the bytes that take as long to send.
+
+use std::time::Duration;
+
+use super::{Bucket, Rate};
+use crate::config::Limits;
+use crate::member_table::MemberTable;
+use crate::types::MemberId;
+
+/// Divided equally among the members.
+const RESERVED_RATE: f64 = 2.5e6;
+const RESERVED_BURST: f64 = 128e3;
+/// For members that have used their reserved share.
+const POOL_RATE: Rate = Rate::new(1.5e6, 4e6);
+/// The most that one message adds to an honest voter's frames, and the size of frames without votes per second.
+const FRAME_BYTES_PER_MESSAGE: f64 = 16.0;
+const FRAME_OVERHEAD_RATE: f64 = 100e3;
+
+#[derive(Default)]
+pub struct Allowances {
+    reserved: MemberTable<Bucket>,
+    pool: Bucket,
+    frames: MemberTable<Bucket>,
+}
+
+impl Allowances {
+    pub const PACKET_COST: usize = 400;
+    pub const LOOKUP_COST: usize = 60;
+    pub const SIGNATURE_COST: usize = 20_000;
+
+    /// Charges `cost` unless the peer's share and the pool are both used up.
+    pub fn try_charge(&mut self, now: Duration, limits: &Limits, peer: MemberId, cost: usize) -> bool {
+        let rate = Rate::new(RESERVED_RATE / limits.member_count as f64, RESERVED_BURST);
+        self.reserved[peer].try_take(now, rate, cost as f64) || self.pool.try_take(now, POOL_RATE, cost as f64)
+    }
+
+    /// Returns whether a frame is within what an honest voter sends at the full budget.
+    pub fn try_charge_frame(&mut self, now: Duration, limits: &Limits, voter: MemberId, size: usize) -> bool {
+        let per_second = FRAME_OVERHEAD_RATE + FRAME_BYTES_PER_MESSAGE * limits.budget_rate / limits.get_cost(0);
+        self.frames[voter].try_take(now, Rate::new(per_second, per_second), (size + 64) as f64)
+    }
+}

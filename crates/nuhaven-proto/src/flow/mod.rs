@@ -1,0 +1,18 @@
+//! Flow control. Senders are ordered, not refused by rate.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `queue` | Fair order by quota, paced at the budget |
+//! | `usage` | Each sender's credit, and the day of quota that it can borrow |
+//! | `allowance` | The work that a peer's requests and frames may cause |
+//! | `rate` | Buckets and timers |
+
+mod allowance;
+mod queue;
+mod rate;
+mod usage;
+
+pub use allowance::Allowances;
+pub use queue::{FairQueue, Share};
+pub use rate::{Bucket, Median, Pacer, Rate, Timer};
+pub use usage::Usage;

@@ -1,0 +1,85 @@
+//! What each sender has used of its credit and of its quota.
+
+use std::time::Duration;
+
+use super::{Bucket, Share};
+use crate::config::Limits;
+use crate::member_table::MemberTable;
+use crate::roster::Quota;
+use crate::types::MemberId;
+
+const MAX_CREDIT: f64 = (128 << 10) as f64;
+/// All credits together are at most this time of the budget, so a coalition's credits delay others by a fifth of it.
+const TOTAL_CREDIT_SECONDS: f64 = 2.0;
+/// A sender can use idle capacity up to this time of its quota.
+const BORROWING_SECONDS: f64 = 86_400.0;
+
+#[derive(Default)]
+struct Account {
+    credit: Bucket,
+    messages: Bucket,
+    bytes: Bucket,
+}
+
+#[derive(Default)]
+pub struct Usage {
+    accounts: MemberTable<Account>,
+}
+
+impl Usage {
+    /// Returns the share of a message of `size` bytes, without charging it.
+    pub fn get_share(&mut self, now: Duration, limits: &Limits, sender: MemberId, quota: &Quota, size: usize) -> Share {
+        let (cost, equal_rate) = (limits.get_cost(size), limits.budget_rate / limits.member_count as f64);
+        let used_credit = self.accounts[sender].credit.drain(now, equal_rate);
+        Share {
+            sender,
+            cost,
+            weight: limits.budget_rate.min(quota.bytes_per_second as f64),
+            has_credit: used_credit + cost <= MAX_CREDIT.min(equal_rate * TOTAL_CREDIT_SECONDS),
+        }
+    }
+
+    pub fn charge_credit(&mut self, share: Share) {
+        if share.has_credit {
+            self.accounts[share.sender].credit.add(share.cost, f64::INFINITY);
+        }
+    }
+
+    pub fn charge_quota(&mut self, now: Duration, sender: MemberId, quota: &Quota, size: usize) {
+        self.get_quota_delay(now, sender, quota, 1.0);
+        self.accounts[sender].messages.add(1.0, f64::INFINITY);
+        self.accounts[sender].bytes.add(size as f64, f64::INFINITY);
+    }
+
+    /// Returns how long `sender` stays above `day_count` days of its quota.
+    pub fn get_quota_delay(
+        &mut self,
+        now: Duration,
+        sender: MemberId,
+        quota: &Quota,
+        day_count: f64,
+    ) -> Option<Duration> {
+        let Account { messages, bytes, .. } = &mut self.accounts[sender];
+        let get_seconds = |bucket: &mut Bucket, per_second: f64| bucket.drain(now, per_second) / per_second;
+        let seconds = get_seconds(messages, quota.messages_per_second.into())
+            .max(get_seconds(bytes, quota.bytes_per_second as f64));
+        Duration::try_from_secs_f64(seconds - day_count * BORROWING_SECONDS).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sender_borrows_a_day_of_its_quota() {
+        let (mut usage, quota, sender) = (Usage::default(), Quota::DEFAULT, MemberId(0));
+        let mut message_count = 0;
+        while usage.get_quota_delay(Duration::ZERO, sender, &quota, 1.0).is_none() {
+            usage.charge_quota(Duration::ZERO, sender, &quota, 64 << 10);
+            message_count += 1;
+        }
+        assert_eq!(message_count, 43_200);
+        assert_eq!(usage.get_quota_delay(Duration::from_secs(1), sender, &quota, 1.0), None);
+    }
+}

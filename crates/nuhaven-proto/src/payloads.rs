@@ -1,0 +1,82 @@
+//! Verifies received messages in batches, and bans the peers that send forgeries.
+
+use std::time::Duration;
+
+use crate::member_table::MemberTable;
+use crate::message::Header;
+use crate::types::{Class, MemberId};
+use crate::verify::Verifier;
+use crate::wire::RoutedMessage;
+
+/// Honest members relay only what they have verified.
+const FORGERY_BAN: Duration = Duration::from_secs(300);
+const MAX_BATCH_SIZE: usize = 512;
+
+pub struct Arrival {
+    pub peer: MemberId,
+    pub class: Class,
+    pub signing_key: [u8; 32],
+    pub routed: RoutedMessage,
+}
+
+pub struct Payloads {
+    verifier: Box<dyn Verifier>,
+    arrivals: Vec<Arrival>,
+    banned_until: MemberTable<Duration>,
+}
+
+impl Payloads {
+    pub fn new(verifier: Box<dyn Verifier>) -> Self {
+        Self { verifier, arrivals: Vec::new(), banned_until: MemberTable::default() }
+    }
+
+    pub fn is_banned(&self, now: Duration, peer: MemberId) -> bool {
+        now < self.banned_until[peer]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.arrivals.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.arrivals.len() >= MAX_BATCH_SIZE
+    }
+
+    pub fn push_arrival(&mut self, arrival: Arrival) {
+        self.arrivals.push(arrival);
+    }
+
+    /// Returns each arrival, in order, and whether its signature and payload are valid.
+    pub fn verify_batch(&mut self, now: Duration) -> impl Iterator<Item = (Arrival, bool)> + use<> {
+        let arrivals = std::mem::replace(&mut self.arrivals, Vec::with_capacity(64));
+        let get_message = |index: usize| &arrivals[index].routed.message;
+        let mut indexes: Vec<_> = (0..arrivals.len()).collect();
+        indexes.sort_unstable_by_key(|&index| get_message(index).header().id());
+        let mut copies: Vec<_> =
+            indexes.chunk_by(|&first, &second| get_message(first).bytes() == get_message(second).bytes()).collect();
+        copies.retain(|copies| self.verifier.verify_payload(get_message(copies[0])));
+        let items: Vec<_> =
+            copies.iter().map(|copies| (arrivals[copies[0]].signing_key, get_message(copies[0]).header())).collect();
+        let mut results = vec![false; arrivals.len()];
+        for (copies, is_valid) in copies.iter().zip(self.verifier.verify_signatures(&items)) {
+            copies.iter().for_each(|&index| results[index] = is_valid);
+        }
+        for (arrival, _) in arrivals.iter().zip(&results).filter(|(_, is_valid)| !**is_valid) {
+            self.banned_until[arrival.peer] = now + FORGERY_BAN;
+        }
+        arrivals.into_iter().zip(results)
+    }
+
+    /// Verifies one header from `peer` outside the batch.
+    pub fn verify_header(&mut self, now: Duration, peer: MemberId, signing_key: [u8; 32], header: &Header) -> bool {
+        let is_valid = self.verifier.verify_signatures(&[(signing_key, header)])[0];
+        if !is_valid {
+            self.ban_peer(now, peer);
+        }
+        is_valid
+    }
+
+    pub fn ban_peer(&mut self, now: Duration, peer: MemberId) {
+        self.banned_until[peer] = now + FORGERY_BAN;
+    }
+}

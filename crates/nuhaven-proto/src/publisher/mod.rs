@@ -1,0 +1,386 @@
+//! This node's own messages, from a client's request to their delivery.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `signer` | Incarnation numbers |
+//! | `outbox` | The undelivered messages |
+//! | `send_window` | How many of them are in the network |
+//! | `chain_repair` | Keeps them one chain that can be echoed, across disk losses and key changes |
+
+mod chain_repair;
+mod outbox;
+mod send_window;
+mod signer;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use outbox::{Outbox, Pending};
+use rand_chacha::ChaCha12Rng;
+use send_window::SendWindow;
+pub use signer::MAX_RANDOM_STEP;
+use signer::Signer;
+
+use crate::broadcast::Broadcast;
+use crate::config::Limits;
+use crate::durability::Log;
+use crate::engine::{PublishError, PublishState, Published};
+use crate::keys::{NodeKey, PublicKeys};
+use crate::message::{Content, Draft, Header, Message};
+use crate::roster::RosterHistory;
+use crate::storage::{Origin, Record, Recovered};
+use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
+
+const MAX_OUTBOX_MESSAGES: usize = 16_384;
+const MAX_OUTBOX_BYTES: usize = 128 << 20;
+/// A sender has at most this fraction of its echo window in flight.
+const WINDOW_DIVISOR: u64 = 4;
+/// A message that is pending for this long may have reached no peer, so the log gets a second copy of it.
+const MIRROR_DELAY: Duration = Duration::from_secs(2);
+const MAX_MIRRORS_PER_PASS: usize = 64;
+
+/// The log, and read-only views of what the publisher's decisions depend on.
+pub struct Context<'a> {
+    pub now: Now,
+    pub limits: &'a Limits,
+    pub rosters: &'a RosterHistory,
+    pub broadcast: &'a Broadcast,
+    pub log: &'a mut Log,
+    pub rng: &'a mut ChaCha12Rng,
+    /// Returns the time near its argument that selects the message's route.
+    pub adjust_timestamp: &'a dyn Fn(u64, &mut ChaCha12Rng) -> u64,
+    /// When this node was last recovering, disconnected or paused.
+    pub degraded_at: Duration,
+}
+
+pub struct Publisher {
+    key: NodeKey,
+    public_keys: PublicKeys,
+    member_id: MemberId,
+    signer: Signer,
+    outbox: Outbox,
+    window: SendWindow,
+    /// Messages of clients of which the log has only the votes, because they were damaged.
+    damaged_client_ids: BTreeSet<MessageId>,
+    /// Delivered messages of clients, and the batches that make the deliveries durable.
+    closed_client_ids: VecDeque<(u64, MessageId)>,
+    /// The messages below this have a second copy.
+    next_mirror_seq: Seq,
+    /// The ids of pending messages, and what carries their idempotency keys now.
+    pub replacements: Vec<(MessageId, Published)>,
+    pub signed_count: u64,
+}
+
+impl Publisher {
+    pub fn new(now: Now, key: NodeKey, member_id: MemberId, recovered: &Recovered) -> Self {
+        // Logs of release 0.1.0 may lack origin records, but no log has signed a message above its last incarnation.
+        let is_from_client = |reference: MessageRef| match recovered.origins.get(&reference) {
+            Some(&origin) => origin == Origin::Client,
+            None => {
+                reference.slot.sender == member_id && Some(reference.slot.chain().seq) <= recovered.last_incarnation
+            }
+        };
+        let mut publisher = Self {
+            public_keys: key.public_keys(),
+            key,
+            member_id,
+            signer: Signer::new(now.unix_micros, recovered.last_incarnation),
+            outbox: Outbox::default(),
+            window: SendWindow::default(),
+            damaged_client_ids: BTreeSet::new(),
+            closed_client_ids: VecDeque::new(),
+            next_mirror_seq: Seq(0),
+            replacements: Vec::new(),
+            signed_count: 0,
+        };
+        for header in recovered.messages.iter().filter(|header| header.slot().sender == member_id) {
+            publisher.restore_pending(Pending::new(
+                now.monotonic,
+                header.clone(),
+                0,
+                is_from_client(header.reference()),
+            ));
+        }
+        for header in &recovered.displaced_messages {
+            let mut pending = Pending::new(now.monotonic, header.clone(), 0, true);
+            pending.is_displaced = true;
+            publisher.outbox.insert(pending);
+        }
+        let voted =
+            recovered.votes.iter().map(|&(reference, _)| reference).filter(|&reference| is_from_client(reference));
+        publisher.damaged_client_ids =
+            voted.map(|reference| reference.id).filter(|&id| publisher.outbox.find_by_id(id).is_none()).collect();
+        publisher
+    }
+
+    /// A message that a peer supplied never displaces another version.
+    fn restore_pending(&mut self, pending: Pending) {
+        if pending.is_from_client || self.outbox.get_mut(pending.header.slot().seq).is_none() {
+            self.outbox.insert(pending);
+        }
+    }
+
+    pub fn key(&self) -> &NodeKey {
+        &self.key
+    }
+
+    pub fn signing_key(&self) -> [u8; 32] {
+        self.public_keys.signing
+    }
+
+    /// The number of pending messages and their bytes.
+    pub fn get_outbox_size(&self) -> (usize, usize) {
+        (self.outbox.len(), self.outbox.byte_count)
+    }
+
+    /// Returns how long the oldest unsent message has waited.
+    pub fn get_send_delay(&self, now: Duration) -> Option<Duration> {
+        self.outbox.first_unsent().map(|pending| now - pending.created_at)
+    }
+
+    pub fn list_pending(&self) -> Vec<Header> {
+        let is_first_copy = |pending: &&Pending| {
+            self.outbox.find_by_key(pending.header.key_hash()).is_some_and(|first| first.header == pending.header)
+        };
+        self.outbox
+            .range(..)
+            .filter(|pending| pending.is_from_client)
+            .filter(is_first_copy)
+            .map(|pending| pending.header.clone())
+            .collect()
+    }
+
+    pub fn find_pending(&self, id: MessageId) -> Option<Published> {
+        self.outbox.find_by_id(id).map(Pending::to_published)
+    }
+
+    pub fn is_from_client(&self, id: MessageId) -> bool {
+        self.outbox
+            .find_by_id(id)
+            .map_or_else(|| self.damaged_client_ids.contains(&id), |pending| pending.is_from_client)
+    }
+
+    /// Returns the state that an own message had before its delivery, which must not be durable yet.
+    pub fn get_closed_state(&self, id: MessageId) -> PublishState {
+        if self.closed_client_ids.iter().any(|&(_, other)| other == id) {
+            PublishState::Pending
+        } else {
+            PublishState::Restored
+        }
+    }
+
+    pub fn read_pending(&self, log: &mut Log, id: MessageId) -> Option<Message> {
+        log.storage.read_message(self.outbox.find_by_id(id)?.get_stored_reference())
+    }
+
+    pub fn find_published(&self, log: &mut Log, key_hash: KeyHash) -> Option<Published> {
+        let saved = log.storage.find_by_key(self.member_id, key_hash);
+        let saved =
+            saved.map(|reference| Published { reference, batch: log.request_sync(), state: PublishState::Saved });
+        saved.or_else(|| self.outbox.find_by_key(key_hash).map(Pending::to_published))
+    }
+
+    /// Checks that the published message `reference` has `content`.
+    pub fn check_content(&self, log: &mut Log, reference: MessageRef, content: &Content) -> Result<(), PublishError> {
+        let stored_reference = self.outbox.find_by_id(reference.id).map_or(reference, Pending::get_stored_reference);
+        let original = log.storage.read_message(stored_reference).ok_or(PublishError::Recovering)?;
+        let is_same = original.payload() == content.payload
+            && original.header().content_type() == content.content_type
+            && original.header().links().map(|link| link.id).eq(content.links.iter().map(|link| link.id));
+        if is_same { Ok(()) } else { Err(PublishError::KeyReused(reference.id)) }
+    }
+
+    pub fn check_signing_key(&self, rosters: &RosterHistory, broadcast: &Broadcast) -> Result<(), PublishError> {
+        let roster = rosters.current().roster();
+        if roster.get_active(self.member_id).is_none_or(|member| member.keys != self.public_keys) {
+            Err(PublishError::Revoked(roster.version))
+        } else if broadcast.evidence().contains_key(&self.public_keys.signing) {
+            Err(PublishError::Equivocated)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Signs a new message, which may cite delivered messages and this node's pending ones.
+    pub fn publish(
+        &mut self,
+        context: &mut Context<'_>,
+        content: Content,
+        timestamp_micros: u64,
+    ) -> Result<Published, PublishError> {
+        for link in &content.links {
+            let is_known = if context.broadcast.frontier().contains(link.slot) {
+                get_delivered_id(context, link.slot).is_none_or(|id| id == link.id)
+            } else {
+                self.outbox
+                    .find_by_id(link.id)
+                    .is_some_and(|pending| pending.is_from_client && pending.header.slot() == link.slot)
+            };
+            if !is_known {
+                return Err(PublishError::UnknownLink(link.id));
+            }
+        }
+        let (message_count, byte_count) = self.get_outbox_size();
+        if message_count >= MAX_OUTBOX_MESSAGES || byte_count >= MAX_OUTBOX_BYTES {
+            return Err(PublishError::OutboxFull {
+                message_count,
+                byte_count,
+                max_messages: MAX_OUTBOX_MESSAGES,
+                max_bytes: MAX_OUTBOX_BYTES,
+            });
+        }
+        self.sign_message(context, content, timestamp_micros)
+    }
+
+    fn sign_message(
+        &mut self,
+        context: &mut Context<'_>,
+        content: Content,
+        timestamp_micros: u64,
+    ) -> Result<Published, PublishError> {
+        let roster = context.rosters.current().roster();
+        // A slot above this process's last message is signed only if the key is stolen.
+        let tail = self.signer.tail.filter(|tail| {
+            tail.slot.seq.roster_version() == roster.version
+                && tail.slot.index() < Seq::MAX_INDEX
+                && !context.broadcast.is_superseded(tail.slot)
+                && !context.broadcast.is_slot_signed(tail.slot.with_index(tail.slot.end()))
+        });
+        let (slot, prev) = match tail {
+            Some(tail) => (tail.slot.with_index(tail.slot.end()), Some(tail)),
+            None => self.open_incarnation(context)?,
+        };
+        let timestamp_micros = (context.adjust_timestamp)(timestamp_micros, context.rng);
+        let message = Draft { federation: roster.federation, slot, prev, timestamp_micros, content }.sign(&self.key)?;
+        context.log.append(Record::Message(&message));
+        let pending = Pending::new(
+            context.now.monotonic,
+            context.log.storage.detach_header(&message),
+            context.log.request_sync(),
+            true,
+        );
+        let published = pending.to_published();
+        self.outbox.insert(pending);
+        (self.signer.tail, self.signed_count) = (Some(published.reference), self.signed_count + 1);
+        Ok(published)
+    }
+
+    /// Returns the first slot of a new incarnation and its `prev`.
+    fn open_incarnation(&mut self, context: &mut Context<'_>) -> Result<(Slot, Option<MessageRef>), PublishError> {
+        let (sender, broadcast) = (self.member_id, context.broadcast);
+        let delivered = broadcast.frontier().chains_of(sender).map(|chain| chain.last);
+        for slot in delivered.chain(broadcast.list_signed(sender).map(|reference| reference.slot)) {
+            self.record_own_slot(context.rosters, slot);
+        }
+        let incarnation =
+            self.signer.open_incarnation(context.now.unix_micros, context.rng).ok_or(PublishError::Equivocated)?;
+        let seq = Seq::new(context.rosters.current_version(), incarnation, 0);
+        context.log.append(Record::Incarnation(seq));
+        let latest = broadcast.frontier().chains_of(sender).next_back();
+        let latest = latest.and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
+        Ok((
+            Slot { sender, seq },
+            self.outbox.range(..).next_back().map(|pending| pending.header.reference()).max(latest),
+        ))
+    }
+
+    /// Records a slot that this member has signed. A stolen, replaced key may have exhausted its incarnations.
+    pub fn record_own_slot(&mut self, rosters: &RosterHistory, slot: Slot) {
+        if rosters.get_signing_key(slot) == Some(self.public_keys.signing) {
+            self.signer.record_incarnation(slot.seq.incarnation());
+        }
+    }
+
+    /// Returns the next message that is durable and fits the windows.
+    pub fn poll_sendable(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
+        while self.closed_client_ids.pop_front_if(|(batch, _)| *batch <= durable_batch).is_some() {}
+        let pending = self.outbox.first_unsent().filter(|pending| pending.batch <= durable_batch)?;
+        let (seq, stored_reference) = (pending.header.slot().seq, pending.get_stored_reference());
+        let echo_window = context.broadcast.get_window(self.member_id);
+        let has_room = self.window.has_room(self.outbox.in_flight_cost)
+            && echo_window.has_room(self.outbox.in_flight, self.outbox.count_other_chains(seq), WINDOW_DIVISOR);
+        // Messages of a replaced key get no echo before the first one of the current key has arrived.
+        let is_awaited = || {
+            self.outbox
+                .range(..seq)
+                .next_back()
+                .is_some_and(|previous| self.has_replaced_key(context, &previous.header))
+        };
+        if !has_room && !is_awaited() {
+            return None;
+        }
+        self.outbox.record_sending(context.now.monotonic, seq, context.limits.get_cost(pending.header.message_size()));
+        let message = context.log.storage.read_message(stored_reference);
+        self.outbox.get_mut(seq)?.is_damaged = message.is_none();
+        message
+    }
+
+    /// Records a delivery or a gap in this node's own slots. It must precede the record that closes them.
+    pub fn close_slots(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        log: &mut Log,
+        first: Seq,
+        last: Seq,
+        last_id: Option<MessageId>,
+    ) {
+        let closed = self.outbox.range(first..=last).filter(|pending| !pending.is_displaced);
+        for seq in closed.map(|pending| pending.header.slot().seq).collect::<Vec<_>>() {
+            let mut pending = self.outbox.remove(seq).expect("the outbox has listed it");
+            if seq != last || last_id.is_none_or(|id| id == pending.header.id()) {
+                self.closed_client_ids
+                    .extend(pending.is_from_client.then(|| (log.request_sync(), pending.header.id())));
+                if let Some(sending) = pending.sending() {
+                    self.window.record_delivery(
+                        now,
+                        limits,
+                        now - sending.at,
+                        sending.in_flight_cost,
+                        self.outbox.len() == 0,
+                    );
+                }
+            } else if pending.is_from_client
+                && let Some(message) = read_content(log, &pending)
+            {
+                tracing::warn!(id = %pending.header.id(), "another holder of this key has used the slot of a pending message; rotate the key");
+                log.append(Record::Displaced(&message));
+                (pending.is_displaced, pending.batch) = (true, log.request_sync());
+                self.outbox.insert(pending);
+            }
+        }
+    }
+
+    /// Writes a second copy of the messages that wait while none of this node's messages is being delivered.
+    pub fn mirror_messages(&mut self, now: Duration, log: &mut Log) {
+        let first = self.outbox.range(..).next();
+        if first.is_none_or(|first| now < first.sending().map_or(first.created_at, |sending| sending.at) + MIRROR_DELAY)
+        {
+            return;
+        }
+        let due =
+            self.outbox.range(self.next_mirror_seq..).take_while(|pending| now >= pending.created_at + MIRROR_DELAY);
+        for pending in due.take(MAX_MIRRORS_PER_PASS) {
+            self.next_mirror_seq = Seq(pending.header.slot().seq.0.saturating_add(1));
+            if let Some(message) =
+                log.storage.read_message(pending.header.reference()).filter(|_| !pending.is_displaced)
+            {
+                log.append(Record::Mirror(&message));
+                log.request_sync();
+            }
+        }
+    }
+}
+
+/// It may read a file, so no peer may cause a call.
+fn get_delivered_id(context: &mut Context<'_>, slot: Slot) -> Option<MessageId> {
+    let chain = context.broadcast.frontier().get_chain(slot).filter(|chain| chain.last >= slot)?;
+    if chain.last == slot { chain.last_id } else { context.log.storage.get_delivered_id(slot) }
+}
+
+fn read_content(log: &mut Log, pending: &Pending) -> Option<Message> {
+    log.storage.read_message(pending.get_stored_reference()).or_else(|| {
+        tracing::error!(id = %pending.header.id(), "every copy of a pending message is damaged; publish it again");
+        None
+    })
+}

@@ -1,0 +1,134 @@
+//! This node's own undelivered messages.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
+use std::time::Duration;
+
+use crate::config::Window;
+use crate::engine::{PublishState, Published};
+use crate::message::Header;
+use crate::storage::to_displaced_reference;
+use crate::types::{KeyHash, MessageId, MessageRef, Seq};
+
+#[derive(Clone, Copy)]
+pub struct Sending {
+    pub at: Duration,
+    pub cost: f64,
+    /// Of all sent messages, including this one.
+    pub in_flight_cost: f64,
+}
+
+pub struct Pending {
+    pub header: Header,
+    /// The batch that makes it durable.
+    pub batch: u64,
+    pub created_at: Duration,
+    /// Otherwise a peer supplied it, or it has a replacement. It is then never signed again.
+    pub is_from_client: bool,
+    /// Another holder of the key got its version of the slot delivered.
+    pub is_displaced: bool,
+    pub is_damaged: bool,
+    sending: Option<Sending>,
+}
+
+impl Pending {
+    pub fn new(now: Duration, header: Header, batch: u64, is_from_client: bool) -> Self {
+        Self { header, batch, created_at: now, is_from_client, is_displaced: false, is_damaged: false, sending: None }
+    }
+
+    pub fn sending(&self) -> Option<Sending> {
+        self.sending
+    }
+
+    /// Returns the reference under which the log holds it.
+    pub fn get_stored_reference(&self) -> MessageRef {
+        if self.is_displaced { to_displaced_reference(self.header.reference()) } else { self.header.reference() }
+    }
+
+    pub fn to_published(&self) -> Published {
+        let state = if self.is_from_client { PublishState::Pending } else { PublishState::Restored };
+        Published { reference: self.header.reference(), batch: self.batch, state }
+    }
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    messages: BTreeMap<Seq, Pending>,
+    by_key: BTreeSet<(KeyHash, Seq)>,
+    by_id: BTreeMap<MessageId, Seq>,
+    unsent: BTreeSet<Seq>,
+    pub byte_count: usize,
+    /// The sent messages, their cost, and their number in each chain.
+    pub in_flight: Window,
+    pub in_flight_cost: f64,
+    in_flight_chains: BTreeMap<Seq, usize>,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.messages.len()
+    }
+
+    pub fn insert(&mut self, pending: Pending) {
+        let seq = pending.header.slot().seq;
+        self.remove(seq);
+        self.by_key.insert((pending.header.key_hash(), seq));
+        self.by_id.insert(pending.header.id(), seq);
+        self.unsent.extend((!pending.is_displaced).then_some(seq));
+        self.byte_count += pending.header.message_size();
+        self.messages.insert(seq, Pending { sending: None, ..pending });
+    }
+
+    pub fn remove(&mut self, seq: Seq) -> Option<Pending> {
+        let pending = self.messages.remove(&seq)?;
+        self.by_key.remove(&(pending.header.key_hash(), seq));
+        self.by_id.remove(&pending.header.id());
+        self.unsent.remove(&seq);
+        self.byte_count -= pending.header.message_size();
+        if let Some(sending) = pending.sending {
+            self.in_flight.remove_message(pending.header.message_size());
+            self.in_flight_cost =
+                if self.in_flight.message_count == 0 { 0.0 } else { self.in_flight_cost - sending.cost };
+            self.in_flight_chains.entry(seq.with_index(0)).and_modify(|count| *count -= 1);
+            self.in_flight_chains.retain(|_, count| *count > 0);
+        }
+        Some(pending)
+    }
+
+    pub fn first_unsent(&self) -> Option<&Pending> {
+        self.messages.get(self.unsent.first()?)
+    }
+
+    /// Returns the number of chains with sent messages, other than that of `seq`.
+    pub fn count_other_chains(&self, seq: Seq) -> u64 {
+        self.in_flight_chains.keys().filter(|&&chain| chain != seq.with_index(0)).count() as u64
+    }
+
+    pub fn record_sending(&mut self, now: Duration, seq: Seq, cost: f64) {
+        if let Some(pending) = self.messages.get_mut(&seq).filter(|_| self.unsent.remove(&seq)) {
+            self.in_flight.add_message(pending.header.message_size());
+            self.in_flight_cost += cost;
+            *self.in_flight_chains.entry(seq.with_index(0)).or_default() += 1;
+            pending.sending = Some(Sending { at: now, cost, in_flight_cost: self.in_flight_cost });
+        }
+    }
+
+    pub fn get_mut(&mut self, seq: Seq) -> Option<&mut Pending> {
+        self.messages.get_mut(&seq)
+    }
+
+    /// Returns the first message of a client with the key, or else the last restored one.
+    pub fn find_by_key(&self, key_hash: KeyHash) -> Option<&Pending> {
+        let copies =
+            self.by_key.range((key_hash, Seq(0))..=(key_hash, Seq(u64::MAX))).map(|(_, seq)| &self.messages[seq]);
+        copies.clone().find(|pending| pending.is_from_client).or_else(|| copies.clone().next_back())
+    }
+
+    pub fn find_by_id(&self, id: MessageId) -> Option<&Pending> {
+        self.messages.get(self.by_id.get(&id)?)
+    }
+
+    pub fn range(&self, range: impl RangeBounds<Seq>) -> impl DoubleEndedIterator<Item = &Pending> {
+        self.messages.range(range).map(|(_, pending)| pending)
+    }
+}

@@ -1,0 +1,209 @@
+//! Chooses the routes and the first recipients of this node's own messages, and sends again what does not spread.
+//!
+//! A sender with little traffic pushes to every root of the route. A busy one injects at a few *entry* roots, which
+//! forward to the others. A message has passed its route when it comes back through this node's own parent.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand_chacha::ChaCha12Rng;
+
+use super::topology::{Role, Route, Topology};
+use crate::config::Limits;
+use crate::flow::{Bucket, Median, Rate};
+use crate::types::{Class, MemberId, MessageRef, Seq};
+
+/// Pushing to every root may use this share of the uplink, up to [`MAX_DIRECT_RATE`].
+const DIRECT_UPLINK_SHARE: f64 = 0.02;
+const MAX_DIRECT_RATE: f64 = 500_000.0;
+const DIRECT_BURST_SECONDS: f64 = 2.0;
+/// Routes with this many roots get a third entry.
+const MANY_ROOTS: usize = 8;
+const MIN_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+const AVOIDANCE_TIME: Duration = Duration::from_secs(4);
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+const RECENT_ROUTE_COUNT: usize = 32;
+
+struct Injection {
+    reference: MessageRef,
+    route: Route,
+    /// The stripe's rotation when it was sent.
+    rotation: usize,
+    sent_at: Duration,
+    attempt_count: u32,
+    has_returned: bool,
+}
+
+#[derive(Clone, Default)]
+struct Stripe {
+    /// Selects the group and the entries.
+    rotation: usize,
+    failure_count: u32,
+    avoided_until: Duration,
+}
+
+pub struct Injector {
+    member_id: MemberId,
+    /// The sent messages that few members have voted for.
+    pending: BTreeMap<Seq, Injection>,
+    /// When the first of `pending` became the first. Members could not echo it before.
+    blocking_since: Duration,
+    stripes: Vec<Stripe>,
+    /// The routes of the latest pushes, which are known to work.
+    recent_routes: VecDeque<Route>,
+    return_times: Median,
+    direct_bucket: Bucket,
+}
+
+impl Injector {
+    pub fn new(member_id: MemberId) -> Self {
+        let (pending, blocking_since, recent_routes, return_times, direct_bucket) = Default::default();
+        let stripes = vec![Stripe::default(); super::topology::MAX_STRIPE_COUNT];
+        Self { member_id, pending, blocking_since, stripes, recent_routes, return_times, direct_bucket }
+    }
+
+    /// A sender keeps to one route per stripe, so that it needs few sessions.
+    pub fn get_usual_route(&self, topology: &Topology, stripe: usize) -> Route {
+        topology.get_route(
+            stripe,
+            self.member_id.index() / topology.stripe_count() + stripe + self.stripes[stripe].rotation,
+        )
+    }
+
+    pub fn is_avoided(&self, now: Duration, topology: &Topology, route: Route) -> bool {
+        let stripes = &self.stripes[..topology.stripe_count()];
+        let avoided_count = stripes.iter().filter(|stripe| now < stripe.avoided_until).count();
+        // Attackers cannot break most stripes, and the rest could not carry all traffic.
+        topology.get_roots(route).is_empty()
+            || (now < stripes[topology.get_stripe(route)].avoided_until && 2 * avoided_count <= stripes.len())
+    }
+
+    pub fn choose_route(&self, now: Duration, topology: &Topology, rng: &mut ChaCha12Rng) -> Route {
+        let routes = (0..topology.stripe_count()).map(|stripe| self.get_usual_route(topology, stripe));
+        routes.filter(|&route| !self.is_avoided(now, topology, route)).choose(rng).unwrap_or_default()
+    }
+
+    fn choose_retry_route(&self, now: Duration, topology: &Topology, failed: Route, rng: &mut ChaCha12Rng) -> Route {
+        let is_usable = |route: &Route| {
+            *route < topology.route_count() && *route != failed && !self.is_avoided(now, topology, *route)
+        };
+        let routes: Vec<_> = self.recent_routes.iter().copied().filter(is_usable).collect();
+        routes.choose(rng).copied().unwrap_or_else(|| self.choose_route(now, topology, rng))
+    }
+
+    pub fn record_push(&mut self, route: Route) {
+        self.recent_routes.truncate(RECENT_ROUTE_COUNT - 1);
+        self.recent_routes.push_front(route);
+    }
+
+    pub fn record_return(&mut self, now: Duration, topology: &Topology, seq: Seq, route: Route) {
+        if let Some(injection) = self.pending.get_mut(&seq).filter(|injection| !injection.has_returned) {
+            injection.has_returned = true;
+            self.return_times.record(now - injection.sent_at + MIN_TIMEOUT * injection.attempt_count);
+        }
+        let stripe = &mut self.stripes[topology.get_stripe(route)];
+        stripe.failure_count = stripe.failure_count.saturating_sub(u32::from(now >= stripe.avoided_until));
+    }
+
+    /// Returns the first recipients of a message of `size` bytes, and their class.
+    #[expect(clippy::too_many_arguments)]
+    pub fn start_injection(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        topology: &Topology,
+        reference: MessageRef,
+        size: usize,
+        route: Route,
+        is_responsive: impl Fn(MemberId) -> bool,
+    ) -> (Vec<MemberId>, Class) {
+        let mut roots = topology.get_roots(route).to_vec();
+        let is_root = topology.get_role(self.member_id, route) == Role::Root;
+        let entry_count = if roots.len() >= MANY_ROOTS { 3 } else { 2 };
+        roots.retain(|&root| root != self.member_id);
+        let rotation = self.stripes[topology.get_stripe(route)].rotation;
+        let attempt_count = self.pending.get(&reference.slot.seq).map_or(0, |injection| injection.attempt_count + 1);
+        let is_blocking = attempt_count > 0 && self.pending.keys().next() == Some(&reference.slot.seq);
+        let injection = Injection { reference, route, rotation, sent_at: now, attempt_count, has_returned: is_root };
+        self.pending.insert(reference.slot.seq, injection);
+        let direct_rate = (limits.uplink_rate * DIRECT_UPLINK_SHARE).min(MAX_DIRECT_RATE);
+        let (direct_rate, direct_cost) =
+            (Rate::new(direct_rate, direct_rate * DIRECT_BURST_SECONDS), (roots.len() * size) as f64);
+        if roots.len() <= entry_count
+            || (limits.is_relay && (is_root || is_blocking))
+            || (direct_cost < 2.0 * direct_rate.burst && self.direct_bucket.try_take(now, direct_rate, direct_cost))
+        {
+            return (roots, Class::Push);
+        }
+        let offset = (self.member_id.index() + rotation * entry_count) % roots.len();
+        roots.rotate_left(offset);
+        roots.sort_by_key(|&root| !is_responsive(root));
+        roots.truncate(entry_count);
+        (roots, Class::Inject)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Makes every message overdue, after an outage of this node.
+    pub fn expire_all(&mut self) {
+        self.stripes.iter_mut().for_each(|stripe| (stripe.failure_count, stripe.avoided_until) = Default::default());
+        for injection in self.pending.values_mut() {
+            (injection.sent_at, injection.attempt_count, injection.has_returned, injection.rotation) =
+                (Duration::ZERO, 0, false, usize::MAX);
+        }
+    }
+
+    /// Returns the overdue messages, each with a new route. Members pull those for which `has_spread` is true.
+    pub fn list_retries(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        topology: &Topology,
+        round_trip_time: Duration,
+        rng: &mut ChaCha12Rng,
+        has_spread: impl Fn(MessageRef) -> bool,
+    ) -> Vec<(MessageRef, Route, u32)> {
+        while self.pending.first_key_value().is_some_and(|(_, injection)| has_spread(injection.reference)) {
+            self.pending.pop_first();
+            self.blocking_since = now;
+        }
+        let Some((&first_seq, first)) = self.pending.first_key_value() else { return Vec::new() };
+        // Four hops take about two round trips.
+        let timeout = MIN_TIMEOUT + self.return_times.compute().map_or(2 * round_trip_time, |median| median * 3 / 2);
+        let get_timeout = |injection: &Injection| {
+            (timeout * (1 << injection.attempt_count.min(MAX_BACKOFF_EXPONENT))).min(MAX_TIMEOUT.max(timeout))
+        };
+        // Hostile relays can return a message to its sender alone.
+        let is_blocked = now >= first.sent_at.max(self.blocking_since) + get_timeout(first) + 2 * limits.vote_interval;
+        let suspect_route = is_blocked.then_some(first.route);
+        let is_overdue = |injection: &&Injection| {
+            (is_blocked && injection.reference.slot.seq == first_seq)
+                || (now >= injection.sent_at + get_timeout(injection)
+                    && (!injection.has_returned || suspect_route == Some(injection.route)))
+        };
+        let overdue: Vec<_> = self
+            .pending
+            .values()
+            .filter(is_overdue)
+            .map(|injection| (injection.reference, injection.route, injection.rotation))
+            .collect();
+        for &(_, route, rotation) in &overdue {
+            let is_usual = self.get_usual_route(topology, topology.get_stripe(route)) == route;
+            let stripe = &mut self.stripes[topology.get_stripe(route)];
+            if is_usual && stripe.rotation == rotation {
+                stripe.avoided_until = now + AVOIDANCE_TIME * (1 << stripe.failure_count);
+                (stripe.rotation, stripe.failure_count) =
+                    (rotation + 1, (stripe.failure_count + 1).min(MAX_BACKOFF_EXPONENT));
+            }
+        }
+        overdue
+            .into_iter()
+            .map(|(reference, route, _)| (reference, self.choose_retry_route(now, topology, route, rng), rng.random()))
+            .collect()
+    }
+}

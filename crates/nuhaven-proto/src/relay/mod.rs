@@ -1,0 +1,375 @@
+//! Pushes messages along the relay trees. Safety never depends on this layer.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `topology` | Stripes, routes and candidates |
+//! | `injector` | The routes of this node's own messages |
+//! | `parents`, `children` | This node's position in the trees |
+
+mod children;
+mod injector;
+mod parents;
+pub mod topology;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use children::Children;
+use injector::Injector;
+use parents::Parents;
+use rand_chacha::ChaCha12Rng;
+use topology::{Role, Route, Topology};
+
+use crate::config::Limits;
+use crate::flow::{Bucket, FairQueue, Rate, Share, Timer};
+use crate::member_table::MemberTable;
+use crate::message::MAX_MESSAGE_SIZE;
+use crate::roster::Roster;
+use crate::types::{Class, MemberId, MessageId, MessageRef, SendQueues, Slot, Transmit};
+use crate::wire::{Packet, RoutedMessage};
+
+/// In seconds of a stripe's share of the budget: the burst that it forwards at once, the length of its queue, and the
+/// transport's queue above which a child is skipped.
+const BURST_SECONDS: f64 = 0.6;
+const QUEUE_SECONDS: f64 = 3.0;
+const CHILD_QUEUE_SECONDS: f64 = 0.8;
+/// A parent may push this multiple of its stripe's share.
+const INTAKE_FACTOR: f64 = 1.5;
+/// Messages wait in fair order, not in the transport, while the uplink is this far behind.
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(200);
+const FORWARD_MEMORY: Duration = Duration::from_secs(5);
+
+/// A message and its [`crate::wire::Reroute::nonce`].
+type Attempt = (MessageId, Option<u32>);
+
+struct Forward {
+    slot: Slot,
+    attempt: Attempt,
+    bytes: Bytes,
+    route: Route,
+    to_roots: bool,
+    to_children: bool,
+}
+
+/// What this node does with a pushed copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// The peer may not send it.
+    Refuse,
+    Receive,
+    Forward,
+}
+
+pub struct Relay {
+    member_id: MemberId,
+    topology: Topology,
+    limits: Limits,
+    parents: Parents,
+    children: Children,
+    injector: Injector,
+    queue: FairQueue<Forward>,
+    /// For each recent attempt, whether it went to the other roots too.
+    forwarded: [BTreeMap<Attempt, bool>; 2],
+    /// The latest attempt of each message that its sender has sent again. It withdraws the earlier ones.
+    rerouted: [BTreeMap<MessageId, u32>; 2],
+    memory_timer: Timer,
+    intake_buckets: MemberTable<Bucket>,
+    accepts_children: bool,
+    /// Control packets to send.
+    pub packets: Vec<(MemberId, Packet)>,
+    pub skipped_push_count: u64,
+}
+
+impl Relay {
+    pub fn new(member_id: MemberId, roster: &Roster, limits: Limits) -> Self {
+        let topology = Topology::new(roster);
+        Self {
+            member_id,
+            parents: Parents::new(member_id, &topology),
+            topology,
+            limits,
+            children: Children::default(),
+            injector: Injector::new(member_id),
+            queue: FairQueue::default(),
+            forwarded: Default::default(),
+            rerouted: Default::default(),
+            memory_timer: Timer::default(),
+            intake_buckets: MemberTable::default(),
+            accepts_children: limits.is_relay,
+            packets: Vec::new(),
+            skipped_push_count: 0,
+        }
+    }
+
+    pub fn set_roster(&mut self, roster: &Roster, limits: Limits) {
+        (self.topology, self.limits) = (Topology::new(roster), limits);
+        self.parents.remove_parents(|member| roster.get_active(member).is_none());
+        self.parents.set_topology(&self.topology);
+        self.children.set_topology(&self.topology, self.member_id);
+    }
+
+    pub fn is_parent(&self, member: MemberId) -> bool {
+        self.parents.iter_members().any(|parent| parent == member)
+    }
+
+    pub fn is_child(&self, member: MemberId) -> bool {
+        self.children.contains(member)
+    }
+
+    pub fn parent_change_count(&self) -> u64 {
+        self.parents.change_count
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queue.total_cost() as usize
+    }
+
+    pub fn has_queued_pushes(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn has_injections(&self) -> bool {
+        !self.injector.is_idle()
+    }
+
+    /// The members that this node usually hands its messages to.
+    pub fn list_usual_roots(&self) -> Vec<MemberId> {
+        let routes =
+            (0..self.topology.stripe_count()).map(|stripe| self.injector.get_usual_route(&self.topology, stripe));
+        routes
+            .flat_map(|route| self.topology.get_roots(route))
+            .copied()
+            .filter(|&root| root != self.member_id)
+            .collect()
+    }
+
+    /// Returns `seconds` of a stripe's share of the budget, or four maximal messages if that is more.
+    fn get_stripe_bytes(&self, seconds: f64) -> f64 {
+        (self.get_stripe_rate() * seconds).max(4.0 * MAX_MESSAGE_SIZE as f64)
+    }
+
+    fn get_stripe_rate(&self) -> f64 {
+        self.limits.budget_rate / self.topology.stripe_count() as f64
+    }
+
+    fn get_route(&self, routed: &RoutedMessage) -> Route {
+        match &routed.reroute {
+            Some(reroute) => usize::from(reroute.route) % self.topology.route_count(),
+            None => self.topology.get_message_route(routed.message.header()),
+        }
+    }
+
+    /// Returns whether the copy still has to go to the other roots, and to the children.
+    fn find_recipients(&self, class: Class, routed: &RoutedMessage) -> (bool, bool) {
+        let (attempt, role) = (get_attempt(routed), self.topology.get_role(self.member_id, self.get_route(routed)));
+        let went_to_roots = self.forwarded.iter().find_map(|forwarded| forwarded.get(&attempt)).copied();
+        let to_roots =
+            class == Class::Inject && role == Role::Root && self.limits.is_relay && went_to_roots != Some(true);
+        (to_roots, role != Role::Leaf && went_to_roots.is_none())
+    }
+
+    /// Classifies a pushed or injected copy before it is verified.
+    pub fn screen_push(&mut self, now: Duration, peer: MemberId, class: Class, routed: &RoutedMessage) -> Duty {
+        let (slot, route) = (routed.message.header().slot(), self.get_route(routed));
+        let role = self.topology.get_role(self.member_id, route);
+        let is_authorized = match role {
+            Role::Root => peer == slot.sender || (class == Class::Push && self.topology.get_home_route(peer) == route),
+            _ => class == Class::Push && self.parents.accept_push(now, &self.topology, peer, &mut self.packets),
+        };
+        if !is_authorized {
+            return Duty::Refuse;
+        }
+        if slot.sender == self.member_id {
+            self.injector.record_return(now, &self.topology, slot.seq, route);
+        }
+        if role == Role::Leaf {
+            let rate = Rate::new(self.get_stripe_rate() * INTAKE_FACTOR, self.get_stripe_bytes(QUEUE_SECONDS));
+            let cost = self.limits.get_cost(routed.message.bytes().len());
+            return if self.intake_buckets[peer].try_take(now, rate, cost) { Duty::Receive } else { Duty::Refuse };
+        }
+        if self.find_recipients(class, routed) == (false, false) { Duty::Receive } else { Duty::Forward }
+    }
+
+    pub fn is_relay_of(&self, routed: &RoutedMessage) -> bool {
+        self.topology.get_role(self.member_id, self.get_route(routed)) != Role::Leaf
+    }
+
+    /// If false, the message waits on its sender's disk.
+    pub fn has_room(&self, share: Share) -> bool {
+        self.queue.has_room(share, self.get_stripe_bytes(QUEUE_SECONDS))
+    }
+
+    /// Judges the parents by a copy of another member's message.
+    pub fn record_copy(&mut self, now: Duration, peer: MemberId, class: Class, routed: &RoutedMessage, is_first: bool) {
+        let (MessageRef { slot, id }, route) = (routed.message.header().reference(), self.get_route(routed));
+        let pusher = (class != Class::Pull).then_some(peer);
+        if is_first {
+            self.parents.record_first_copy(now, &self.topology, route, slot.sender, id, pusher);
+            pusher.into_iter().for_each(|_| self.injector.record_push(route));
+        } else if let Some(pusher) = pusher {
+            self.parents.record_second_copy(&self.topology, route, id, pusher);
+        }
+    }
+
+    /// Returns whether a verified [`crate::wire::Reroute`] of this message could withdraw a queued copy.
+    pub fn may_withdraw(&self, routed: &RoutedMessage) -> bool {
+        let id = routed.message.header().id();
+        routed.reroute.is_some()
+            && self.has_queued_pushes()
+            && self
+                .forwarded
+                .iter()
+                .any(|forwarded| forwarded.range((id, None)..=(id, Some(u32::MAX))).next().is_some())
+    }
+
+    /// Queues a verified copy for the members that this node has not sent it to.
+    pub fn forward_message(&mut self, class: Class, routed: &RoutedMessage, share: Share) {
+        let (attempt @ (id, nonce), (to_roots, to_children)) =
+            (get_attempt(routed), self.find_recipients(class, routed));
+        self.rerouted[0].extend(nonce.map(|nonce| (id, nonce)));
+        if to_roots || to_children {
+            self.forwarded[0].insert(attempt, to_roots);
+            let (slot, route) = (routed.message.header().slot(), self.get_route(routed));
+            let forward = Forward { slot, attempt, bytes: routed.encode(), route, to_roots, to_children };
+            self.skipped_push_count += self.queue.push(share, forward, self.get_stripe_bytes(QUEUE_SECONDS));
+        }
+    }
+
+    /// Sends what the budget and the uplink allow. The children have pulled a message that is delivered here.
+    pub fn poll_pushes(
+        &mut self,
+        now: Duration,
+        queues: &dyn SendQueues,
+        is_delivered: impl Fn(Slot) -> bool,
+        transmits: &mut Vec<Transmit>,
+    ) {
+        let rate = Rate::new(self.get_stripe_rate(), self.get_stripe_bytes(BURST_SECONDS));
+        let max_queued_bytes = self.get_stripe_bytes(CHILD_QUEUE_SECONDS) as usize;
+        let mut backlog = queues.get_uplink_backlog();
+        let is_obsolete = |&Forward { slot, attempt: (id, nonce), .. }: &Forward| {
+            let latest = self.rerouted.iter().find_map(|rerouted| rerouted.get(&id));
+            is_delivered(slot) || latest.is_some_and(|&latest| Some(latest) != nonce)
+        };
+        while backlog < self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
+            && let Some(Forward { bytes, route, to_roots, to_children, .. }) = self.queue.pop(now, rate, is_obsolete)
+        {
+            let is_root = self.topology.get_home_route(self.member_id) == route;
+            let roots =
+                self.topology.get_roots(route % self.topology.route_count()).iter().copied().filter(|_| to_roots);
+            let branches = self.children.iter_members(Role::Branch).filter(|_| to_children && is_root);
+            let leaves = self.children.iter_members(Role::Leaf).filter(|_| to_children);
+            for peer in roots.chain(branches).chain(leaves).filter(|&peer| peer != self.member_id) {
+                // A parent never waits for a child.
+                if queues.get_queued_bytes(peer) >= max_queued_bytes {
+                    self.skipped_push_count += 1;
+                    continue;
+                }
+                backlog += bytes.len();
+                transmits.push(Transmit { peer, class: Class::Push, bytes: bytes.clone() });
+            }
+        }
+    }
+
+    /// Returns the time near `unix_micros` that selects a working route.
+    pub fn choose_timestamp(&self, now: Duration, unix_micros: u64, rng: &mut ChaCha12Rng) -> u64 {
+        self.topology.adjust_timestamp(unix_micros, self.injector.choose_route(now, &self.topology, rng))
+    }
+
+    /// Returns another route if the one that was chosen when the message was signed has failed since.
+    pub fn find_better_route(&self, now: Duration, routed: &RoutedMessage, rng: &mut ChaCha12Rng) -> Option<Route> {
+        let is_avoided = self.injector.is_avoided(now, &self.topology, self.get_route(routed));
+        is_avoided.then(|| self.injector.choose_route(now, &self.topology, rng))
+    }
+
+    /// Hands a message of this node to the roots of its route.
+    pub fn inject_message(
+        &mut self,
+        now: Duration,
+        routed: &RoutedMessage,
+        is_responsive: impl Fn(MemberId) -> bool,
+        transmits: &mut Vec<Transmit>,
+    ) {
+        let (reference, route, bytes) = (routed.message.header().reference(), self.get_route(routed), routed.encode());
+        let (roots, class) = self.injector.start_injection(
+            now,
+            &self.limits,
+            &self.topology,
+            reference,
+            bytes.len(),
+            route,
+            is_responsive,
+        );
+        transmits.extend(roots.into_iter().map(|peer| Transmit { peer, class, bytes: bytes.clone() }));
+    }
+
+    /// Returns this node's messages that must be sent again, each with a route and a nonce.
+    pub fn list_retries(
+        &mut self,
+        now: Duration,
+        round_trip_time: Duration,
+        rng: &mut ChaCha12Rng,
+        has_spread: impl Fn(MessageRef) -> bool,
+    ) -> Vec<(MessageRef, Route, u32)> {
+        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, rng, has_spread)
+    }
+
+    pub fn handle_attach(&mut self, now: Duration, peer: MemberId) {
+        let is_accepted = self.accepts_children
+            && self.children.try_attach(now, &self.topology, self.member_id, peer, &mut self.packets);
+        self.packets.push((peer, Packet::AttachReply { is_accepted }));
+    }
+
+    pub fn handle_attach_reply(&mut self, now: Duration, peer: MemberId, is_accepted: bool) {
+        self.parents.handle_reply(now, &self.topology, peer, is_accepted, &mut self.packets);
+    }
+
+    pub fn handle_detach(&mut self, peer: MemberId) {
+        self.children.detach(peer);
+    }
+
+    pub fn handle_peer_return(&mut self, now: Duration, peer: MemberId) {
+        self.parents.refresh(now, |member| member == peer);
+    }
+
+    pub fn handle_outage_end(&mut self, now: Duration) {
+        self.parents.refresh(now, |_| true);
+        self.parents.suspend_judgement(now);
+        self.injector.expire_all();
+    }
+
+    pub fn remove_parent(&mut self, peer: MemberId) {
+        self.parents.remove_parents(|member| member == peer);
+    }
+
+    /// A node that is behind has no children. Without `needs_pushes` it has no parents either.
+    pub fn maintain(
+        &mut self,
+        now: Duration,
+        is_behind: bool,
+        needs_pushes: bool,
+        get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
+    ) {
+        self.accepts_children = self.limits.is_relay && !is_behind;
+        if !self.accepts_children {
+            self.children.dismiss_all(now, &mut self.packets);
+        }
+        if is_behind {
+            self.parents.suspend_judgement(now);
+        }
+        self.children.remove_expired(now);
+        if needs_pushes {
+            self.parents.maintain(now, get_round_trip_time, &mut self.packets);
+        } else {
+            self.parents.remove_parents(|_| true);
+        }
+        if self.memory_timer.try_fire(now, FORWARD_MEMORY) {
+            self.forwarded[1] = std::mem::take(&mut self.forwarded[0]);
+            self.rerouted[1] = std::mem::take(&mut self.rerouted[0]);
+        }
+    }
+}
+
+fn get_attempt(routed: &RoutedMessage) -> Attempt {
+    (routed.message.header().id(), routed.reroute.as_ref().map(|reroute| reroute.nonce))
+}

@@ -1,0 +1,15 @@
+//! Obtains what pushes and frames have not brought, and serves the same to others.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `requester` | Pulls messages, for live repair and for catch-up |
+//! | `responder` | Serves pulls in fair order |
+//! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
+
+mod queries;
+mod requester;
+mod responder;
+
+pub use queries::{Queries, QueryInput};
+pub use requester::Requester;
+pub use responder::Responder;

@@ -1,0 +1,255 @@
+//! Asks voters for explicit ids in stalled chains. The answers also show which history is pruned.
+//!
+//! A tag binds only a voter's tip. A query binds its votes at a slot that this node holds: in the middle of a backlog,
+//! below a tip that the sender has given to that voter alone, or on another branch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::broadcast::Stall;
+use crate::config::Limits;
+use crate::flow::{Bucket, Rate};
+use crate::member_table::MemberTable;
+use crate::sample::{Samples, Voter};
+use crate::types::{MemberId, MessageId, Slot};
+use crate::votes::Claim;
+use crate::wire::{Answer, Floor};
+
+/// Queried slots per second, summed over the voters. Each takes about 12 bytes, and its answer 55.
+const MAX_QUERY_RATE: f64 = 40_000.0;
+const UPLINK_BYTES_PER_QUERY: f64 = 50.0;
+/// A voter is asked this often about an unchanged claim.
+const MAX_QUERIES_PER_CLAIM: u8 = 2;
+/// Per round, in chains that no honest member is known to have delivered. Liars have claims in every chain.
+const MAX_UNDELIVERED_SLOTS_PER_VOTER: usize = 32;
+const QUERY_INTERVAL: Duration = Duration::from_millis(400);
+/// The whole sample is asked at most this many doublings of [`QUERY_INTERVAL`] apart, without and with a commit vote.
+const MAX_BACKOFF_EXPONENTS: [u32; 2] = [6, 2];
+/// Pruned history becomes a gap after a search of this length without progress.
+const GAP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Members prune more during that search. This timeout applies to that, or a node would never catch up.
+const FURTHER_GAP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct QueryInput<'a> {
+    pub stall: Stall,
+    pub claims: &'a mut [Claim],
+    /// The next message is being pulled from peers that have not refused it.
+    pub is_fetching: bool,
+}
+
+/// The queries of one chain since its head last moved.
+#[derive(Default)]
+struct Inquiry {
+    head: Slot,
+    tip: Option<Slot>,
+    claimants_due_at: Duration,
+    sample_due_at: Duration,
+    sample_query_count: u32,
+    /// A bit for each voter number that has answered for the head, ever and since the last query.
+    answered: [Vec<u64>; 2],
+    answer_count: u16,
+    floors: Vec<(Floor, u16)>,
+    search: Option<Search>,
+}
+
+struct Search {
+    /// The first floor that an honest member reported.
+    first_end: u32,
+    progress_at: Duration,
+    last_id: Option<(u32, MessageId)>,
+}
+
+#[derive(Default)]
+pub struct Queries {
+    inquiries: BTreeMap<Slot, Inquiry>,
+    requests: BTreeMap<MemberId, BTreeSet<Slot>>,
+    /// The answers that each member may still send.
+    expected_counts: MemberTable<usize>,
+    bucket: Bucket,
+    gap_at: Option<Duration>,
+}
+
+impl Queries {
+    /// Returns true if nobody confirms the messages that the chain has fetched, so that it must fetch further.
+    pub fn plan_queries(&mut self, now: Duration, limits: &Limits, samples: &Samples, input: QueryInput<'_>) -> bool {
+        let QueryInput { stall, claims, is_fetching } = input;
+        let (head, tip) = (stall.head, stall.undecided_tip);
+        let claimant_count = claims.iter().filter(|claim| claim.get_ends().voted > head.index()).count();
+        let may_have_honest_vote = stall.ends.voted > head.index()
+            || claimant_count + usize::from(stall.voter_count) >= samples.get_min_feedback_threshold().into();
+        if !(may_have_honest_vote || stall.needs_all_votes) || is_fetching || (stall.is_head_complete && tip.is_none())
+        {
+            return false;
+        }
+        let inquiry = self.inquiries.entry(head.chain()).or_default();
+        if inquiry.head != head {
+            let delay = if stall.needs_all_votes || tip.is_none() { Duration::ZERO } else { 2 * QUERY_INTERVAL };
+            *inquiry = Inquiry { head, sample_due_at: now + delay, ..Inquiry::default() };
+        }
+        let (is_committed, is_delivered) = (stall.ends.committed > head.index(), stall.ends.delivered > head.index());
+        if std::mem::replace(&mut inquiry.tip, tip) != tip && is_delivered {
+            claims.iter_mut().for_each(|claim| claim.query_count = 0);
+        }
+        let per_second = MAX_QUERY_RATE.min(limits.uplink_rate / UPLINK_BYTES_PER_QUERY);
+        if !self.bucket.try_take(now, Rate::new(per_second, per_second / 4.0), 0.0) {
+            inquiry.sample_due_at =
+                inquiry.sample_due_at.max(now + QUERY_INTERVAL * u32::from(inquiry.claimants_due_at.is_zero()));
+            return false;
+        }
+        let mut request_slots = |member: MemberId, slots: [Option<Slot>; 2], limit: usize| {
+            let requests = self.requests.entry(member).or_default();
+            let has_room = requests.len() < limit;
+            for slot in slots.into_iter().flatten().filter(|_| has_room) {
+                self.bucket.add(f64::from(u8::from(requests.insert(slot))), f64::INFINITY);
+            }
+            has_room
+        };
+        if now >= inquiry.sample_due_at && (stall.needs_all_votes || (is_committed && !stall.is_head_complete)) {
+            samples.voters().iter().for_each(|voter| _ = request_slots(voter.member, [Some(head), tip], usize::MAX));
+            inquiry.sample_query_count += 1;
+            let exponent = inquiry.sample_query_count.min(MAX_BACKOFF_EXPONENTS[usize::from(is_committed)]);
+            inquiry.sample_due_at = now + QUERY_INTERVAL * (1 << exponent);
+            (inquiry.answered[1], inquiry.floors) = Default::default();
+            return inquiry.sample_query_count > 2 && is_delivered && stall.first_missing.is_none();
+        }
+        if now >= inquiry.claimants_due_at && tip.is_some() {
+            inquiry.claimants_due_at = now + QUERY_INTERVAL;
+            let limit = if is_delivered { usize::MAX } else { MAX_UNDELIVERED_SLOTS_PER_VOTER };
+            for claim in claims.iter_mut().filter(|claim| claim.get_ends().voted > head.index()) {
+                // On another branch, the head is the only slot at which all its voters name the same id.
+                let is_on_other_branch = claim.mismatch_end.max(claim.explicit_end) > head.index();
+                if claim.query_count < MAX_QUERIES_PER_CLAIM
+                    && request_slots(claim.voter.member, [is_on_other_branch.then_some(head), tip], limit)
+                {
+                    claim.query_count += 1;
+                }
+            }
+        }
+        false
+    }
+
+    pub fn take_requests(&mut self) -> Vec<(MemberId, Vec<Slot>)> {
+        let requests = std::mem::take(&mut self.requests).into_iter().filter(|(_, slots)| !slots.is_empty());
+        let record_request = |(member, slots): (MemberId, BTreeSet<Slot>)| {
+            self.expected_counts[member] = self.expected_counts[member].min(MAX_QUERY_RATE as usize) + slots.len();
+            (member, slots.into_iter().collect())
+        };
+        requests.map(record_request).collect()
+    }
+
+    /// Returns whether `member` was asked for that many answers.
+    pub fn accept_answers(&mut self, member: MemberId, answer_count: usize) -> bool {
+        self.expected_counts[member]
+            .checked_sub(answer_count)
+            .map(|count| self.expected_counts[member] = count)
+            .is_some()
+    }
+
+    pub fn record_answer(&mut self, voter: Voter, answer: &Answer) {
+        let Some(inquiry) = self.inquiries.get_mut(&answer.slot.chain()) else { return };
+        if inquiry.head != answer.slot || !voter.is_in_current_sample {
+            return;
+        }
+        let [is_first, is_new] = inquiry.answered.each_mut().map(|words| {
+            let (index, bit) = (usize::from(voter.number / 64), 1 << (voter.number % 64));
+            words.resize(words.len().max(index + 1), 0);
+            let word = words[index];
+            std::mem::replace(&mut words[index], word | bit) & bit == 0
+        });
+        inquiry.answer_count += u16::from(is_first);
+        if let Some(floor) = answer.floor.filter(|floor| is_new && floor.last_index >= answer.slot.index()) {
+            match inquiry.floors.iter_mut().find(|(other, _)| *other == floor) {
+                Some((_, count)) => *count += 1,
+                None => inquiry.floors.push((floor, 1)),
+            }
+        }
+    }
+
+    /// Returns whether a quorum has answered for `head` without confirming a version or reporting it as pruned.
+    pub fn is_unconfirmed(&self, head: Slot, samples: &Samples) -> bool {
+        self.inquiries.get(&head.chain()).is_some_and(|inquiry| {
+            inquiry.head == head
+                && inquiry.sample_query_count > 1
+                && inquiry.answer_count >= samples.current().thresholds.commit_threshold
+                && inquiry.search.is_none()
+        })
+    }
+
+    /// Returns, for each chain whose head an honest member has pruned, the last such slot and the last slot of the
+    /// sender's preceding chain.
+    pub fn list_floors(&mut self, now: Duration, samples: &Samples) -> Vec<(Slot, Option<Slot>)> {
+        let (threshold, mut floors) = (samples.current().thresholds.feedback_threshold, Vec::new());
+        for inquiry in self.inquiries.values_mut().filter(|inquiry| !inquiry.floors.is_empty()) {
+            let Some(last) =
+                find_honest_maximum(&inquiry.floors, threshold, |floor| inquiry.head.with_index(floor.last_index))
+            else {
+                continue;
+            };
+            let search =
+                inquiry.search.get_or_insert(Search { first_end: last.end(), progress_at: now, last_id: None });
+            let mut id_counts = BTreeMap::<_, u16>::new();
+            for (floor, count) in &inquiry.floors {
+                *id_counts.entry(floor.last_id.map(|id| (floor.last_index, id))).or_default() += count;
+            }
+            search.last_id =
+                id_counts.into_iter().rfind(|&(_, count)| count >= threshold).and_then(|(id, _)| id).or(search.last_id);
+            // Honest members differ only in how much of the preceding chain they have delivered.
+            let chains = inquiry.floors.iter().filter_map(|(floor, _)| Some(floor.preceding?.chain()));
+            let preceding = chains.collect::<BTreeSet<_>>().into_iter().rev().find_map(|chain| {
+                find_honest_maximum(&inquiry.floors, threshold, |floor| {
+                    floor.preceding.filter(|slot| slot.chain() == chain)
+                })?
+            });
+            floors.push((last, preceding));
+        }
+        floors
+    }
+
+    /// Restarts the timeout of a search, since a member has served part of the pruned history.
+    pub fn record_arrival(&mut self, now: Duration, slot: Slot) {
+        let search = self.inquiries.get_mut(&slot.chain()).and_then(|inquiry| inquiry.search.as_mut());
+        search.filter(|search| slot.index() < search.first_end).into_iter().for_each(|search| search.progress_at = now);
+    }
+
+    /// Restarts every timeout, after an outage of this node.
+    pub fn reset(&mut self) {
+        (self.inquiries, self.gap_at) = Default::default();
+    }
+
+    /// Lists the heads whose search has timed out, with the last index and id of the chain if all of it is pruned.
+    pub fn list_failed_searches(&self, now: Duration) -> Vec<(Slot, Option<(u32, MessageId)>)> {
+        let follows_gap = |search: &Search| {
+            self.gap_at.is_some_and(|gap_at| (gap_at..gap_at + GAP_TIMEOUT / 2).contains(&search.progress_at))
+        };
+        let has_failed = |search: &&Search| {
+            now >= search.progress_at + if follows_gap(search) { FURTHER_GAP_TIMEOUT } else { GAP_TIMEOUT }
+        };
+        self.inquiries
+            .values()
+            .filter_map(|inquiry| Some((inquiry.head, inquiry.search.as_ref().filter(has_failed)?.last_id)))
+            .collect()
+    }
+
+    pub fn record_gap(&mut self, now: Duration) {
+        self.gap_at = self.gap_at.filter(|&gap_at| now < gap_at + GAP_TIMEOUT).or(Some(now));
+    }
+
+    pub fn remove_finished(&mut self, is_delivered: impl Fn(Slot) -> bool) {
+        self.inquiries.retain(|_, inquiry| !is_delivered(inquiry.head));
+    }
+}
+
+/// Returns the highest value that at least `threshold` voters reach.
+fn find_honest_maximum<T: Ord + Copy>(
+    floors: &[(Floor, u16)],
+    threshold: u16,
+    get_value: impl Fn(&Floor) -> T,
+) -> Option<T> {
+    let mut values: Vec<_> = floors.iter().map(|(floor, count)| (get_value(floor), *count)).collect();
+    values.sort_unstable();
+    let mut total = 0;
+    values.into_iter().rev().find_map(|(value, count)| {
+        total += count;
+        (total >= threshold).then_some(value)
+    })
+}

@@ -1,0 +1,315 @@
+//! Pulls missing messages from the peers that have served fastest, within one window and with one timeout.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use crate::broadcast::Certainty;
+use crate::flow::Median;
+use crate::types::{MemberId, Slot};
+use crate::wire::{MAX_PULL_TARGETS, Target};
+
+/// How long a push may still take, by [`Certainty`].
+const PUSH_DELAYS: [Duration; 3] = [Duration::from_millis(300), Duration::from_millis(60), Duration::ZERO];
+/// The window is what has arrived within a round trip plus this time, so it follows the link's speed.
+const WINDOW_TIME: Duration = Duration::from_millis(200);
+const MIN_WINDOW: f64 = 48.0;
+const MAX_WINDOW: f64 = 4096.0;
+/// A peer gets at most this part of the window, but may have at least [`MIN_PEER_WINDOW`] requests.
+const PEERS_PER_WINDOW: usize = 24;
+const MIN_PEER_WINDOW: usize = 16;
+const MAX_PEER_WINDOW: usize = 768;
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
+const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// A response is accepted for this long.
+const RESPONSE_LIFETIME: Duration = Duration::from_secs(6);
+const MAX_PARALLEL_REQUESTS: u32 = 4;
+const REFUSAL_DELAY: Duration = Duration::from_millis(40);
+/// After this many refused attempts a message is searched for among all members, and a hole is given up.
+const MAX_REFUSALS: u8 = 4;
+const MAX_HOLE_ATTEMPTS: u8 = 2;
+/// A search asks every member once in this many calls of [`Requester::search`].
+const SEARCH_STEP_COUNT: usize = 250;
+
+struct Pull {
+    certainty: Certainty,
+    attempt_count: u8,
+    refusal_count: u8,
+    /// The unanswered requests of the present attempt.
+    request_count: u32,
+    is_refused: bool,
+}
+
+#[derive(Default)]
+struct Source {
+    /// The smoothed response time, in which failures count as slow responses.
+    response_time: Option<Duration>,
+    requests: VecDeque<(Slot, Duration)>,
+    /// Requests that nothing waits for.
+    expired_requests: VecDeque<(Slot, Duration)>,
+}
+
+impl Source {
+    fn record_time(&mut self, time: Duration) {
+        self.response_time = Some(self.response_time.map_or(time, |smoothed| (smoothed * 3 + time) / 4));
+    }
+
+    fn remember(&mut self, request: (Slot, Duration)) {
+        if self.expired_requests.len() >= MAX_PEER_WINDOW {
+            self.expired_requests.pop_front();
+        }
+        self.expired_requests.push_back(request);
+    }
+}
+
+#[derive(Default)]
+pub struct Requester {
+    /// Slots and their due times, by [`Certainty`].
+    queues: [VecDeque<(Duration, Slot)>; 3],
+    queued_committed: BTreeSet<Slot>,
+    retries: VecDeque<(Duration, Slot)>,
+    pulls: BTreeMap<Slot, Pull>,
+    searched: BTreeSet<Slot>,
+    search_position: (usize, Slot),
+    sources: BTreeMap<MemberId, Source>,
+    in_flight_count: usize,
+    /// Arrivals, decaying over a round trip plus [`WINDOW_TIME`].
+    window: f64,
+    polled_at: Duration,
+    response_times: Median,
+    timeout: Duration,
+    pub timeout_count: u64,
+}
+
+impl Requester {
+    pub fn add_missing(&mut self, now: Duration, slot: Slot, certainty: Certainty) {
+        if certainty != Certainty::Committed || self.queued_committed.insert(slot) {
+            self.queues[certainty as usize].push_back((now + PUSH_DELAYS[certainty as usize], slot));
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pulls.is_empty() && self.queues.iter().all(VecDeque::is_empty)
+    }
+
+    /// Returns whether the usual peers do not have the message.
+    pub fn is_searching(&self, slot: Slot) -> bool {
+        self.searched.contains(&slot)
+    }
+
+    /// Records a new verified message, however it arrived.
+    pub fn record_arrival(&mut self, slot: Slot) {
+        self.window += 1.0;
+        self.pulls.remove(&slot);
+        if self.searched.remove(&slot) {
+            // Its source probably has the neighbors too.
+            let neighbors = self.searched.extract_if(slot.chain()..=slot.with_index(u32::MAX), |_| true);
+            self.queues[Certainty::Committed as usize].extend(neighbors.map(|slot| (Duration::ZERO, slot)));
+        }
+    }
+
+    /// Starts all searches and timeouts anew, after an outage of this node.
+    pub fn reset(&mut self) {
+        let searched = std::mem::take(&mut self.searched);
+        self.queues[Certainty::Committed as usize].extend(searched.into_iter().map(|slot| (Duration::ZERO, slot)));
+        self.sources.values_mut().for_each(|source| source.response_time = None);
+        self.response_times = Median::default();
+    }
+
+    /// Returns whether `peer` was asked for the message.
+    pub fn handle_response(&mut self, now: Duration, peer: MemberId, slot: Slot) -> bool {
+        let Some(sent_at) = self.finish_request(now, peer, slot, false) else { return false };
+        self.response_times.record(now - sent_at);
+        self.sources.entry(peer).or_default().record_time(now - sent_at);
+        true
+    }
+
+    pub fn handle_refusal(&mut self, now: Duration, peer: MemberId, slot: Slot) {
+        // A hostile sender could otherwise make honest peers look bad.
+        let is_faulty = self.pulls.get(&slot).is_some_and(|pull| pull.certainty > Certainty::Hole);
+        if self.finish_request(now, peer, slot, true).is_some() && is_faulty {
+            self.window += 0.5;
+            self.sources.entry(peer).or_default().record_time(self.timeout);
+        }
+    }
+
+    fn finish_request(&mut self, now: Duration, peer: MemberId, slot: Slot, is_refused: bool) -> Option<Duration> {
+        let source = self.sources.get_mut(&peer)?;
+        let take = |requests: &mut VecDeque<(Slot, Duration)>| {
+            Some(requests.remove(requests.iter().position(|&(requested, _)| requested == slot)?)?.1)
+        };
+        let Some(sent_at) = take(&mut source.requests) else { return take(&mut source.expired_requests) };
+        // A response is verified before the retry is due, and cancels it if it is the right message.
+        self.end_request(slot, now + REFUSAL_DELAY, is_refused);
+        Some(sent_at)
+    }
+
+    fn end_request(&mut self, slot: Slot, retry_at: Duration, is_refused: bool) {
+        self.in_flight_count -= 1;
+        let Some(pull) = self.pulls.get_mut(&slot).filter(|pull| pull.request_count > 0) else { return };
+        (pull.request_count, pull.is_refused) = (pull.request_count - 1, pull.is_refused || is_refused);
+        if pull.request_count == 0 {
+            pull.refusal_count += u8::from(std::mem::take(&mut pull.is_refused));
+            self.retries.push_back((retry_at, slot));
+        }
+    }
+
+    fn expire_requests(&mut self, now: Duration) {
+        let mut expired = Vec::new();
+        for source in self.sources.values_mut() {
+            while let Some(request) = source.requests.pop_front_if(|(_, sent_at)| now >= *sent_at + self.timeout) {
+                source.record_time(2 * self.timeout);
+                source.remember(request);
+                expired.push(request.0);
+            }
+            while source.expired_requests.pop_front_if(|(_, sent_at)| now >= *sent_at + RESPONSE_LIFETIME).is_some() {}
+        }
+        self.timeout_count += expired.len() as u64;
+        expired.into_iter().for_each(|slot| self.end_request(slot, now, false));
+    }
+
+    /// Returns the next due slot: retries first, and holes last.
+    fn pop_due(&mut self, now: Duration) -> Option<(Slot, Option<Certainty>)> {
+        if let Some((_, slot)) = self.retries.pop_front_if(|(due_at, _)| *due_at <= now) {
+            return Some((slot, None));
+        }
+        let get_due_time = |certainty: Certainty| {
+            self.queues[certainty as usize].front().map(|&(due_at, _)| due_at).filter(|&due_at| due_at <= now)
+        };
+        let due = [Certainty::Committed, Certainty::Voted, Certainty::Hole]
+            .into_iter()
+            .filter_map(|certainty| Some((certainty == Certainty::Hole, get_due_time(certainty)?, certainty)));
+        let (_, _, certainty) = due.min()?;
+        let (_, slot) = self.queues[certainty as usize].pop_front()?;
+        if certainty == Certainty::Committed {
+            self.queued_committed.remove(&slot);
+        }
+        Some((slot, Some(certainty)))
+    }
+
+    /// Returns the number of peers to ask for `slot` now.
+    fn start_attempt(&mut self, slot: Slot, certainty: Option<Certainty>) -> u32 {
+        if let Some(certainty) = certainty.filter(|_| !self.searched.contains(&slot)) {
+            let new = Pull { certainty, attempt_count: 0, refusal_count: 0, request_count: 0, is_refused: false };
+            let pull = self.pulls.entry(slot).or_insert(new);
+            pull.certainty = pull.certainty.max(certainty);
+            if pull.attempt_count > 0 {
+                return 0;
+            }
+        }
+        let Some(pull) = self.pulls.get_mut(&slot).filter(|pull| pull.request_count == 0) else { return 0 };
+        let is_hole = pull.certainty == Certainty::Hole;
+        // Responses that are useless here must not be requested at full rate forever either.
+        if (is_hole && pull.attempt_count >= MAX_HOLE_ATTEMPTS)
+            || pull.refusal_count >= MAX_REFUSALS
+            || pull.attempt_count >= 4 * MAX_REFUSALS
+        {
+            self.searched.extend((!is_hole).then_some(slot));
+            self.pulls.remove(&slot);
+            return 0;
+        }
+        pull.attempt_count += 1;
+        u32::from(pull.attempt_count).min(MAX_PARALLEL_REQUESTS)
+    }
+
+    /// `list_peers` returns the peers that can be asked, with their round trip times. `find_target` returns what is
+    /// still missing in a slot.
+    pub fn poll_requests(
+        &mut self,
+        now: Duration,
+        round_trip_time: Duration,
+        list_peers: impl Fn() -> Vec<(Duration, MemberId)>,
+        find_target: impl Fn(Slot) -> Option<Target>,
+    ) -> BTreeMap<MemberId, Vec<Target>> {
+        let elapsed = now - std::mem::replace(&mut self.polled_at, now);
+        self.window /= 1.0 + elapsed.div_duration_f64(round_trip_time + WINDOW_TIME);
+        let (window, mut requests, mut peers) =
+            (self.window.clamp(MIN_WINDOW, MAX_WINDOW) as usize, BTreeMap::new(), Vec::new());
+        if self.in_flight_count > 0 || self.timeout.is_zero() {
+            let response_time = self.response_times.compute().unwrap_or(round_trip_time);
+            self.timeout = (response_time * 5 / 2 + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
+            self.expire_requests(now);
+        }
+        let mut first_peer = 0;
+        while self.in_flight_count < window
+            && let Some((slot, certainty)) = self.pop_due(now)
+        {
+            let Some(target) = find_target(slot) else {
+                self.pulls.remove(&slot);
+                continue;
+            };
+            if peers.is_empty() {
+                peers = self.rank_peers(list_peers());
+            }
+            let peer_count = self.start_attempt(slot, certainty);
+            let peer_window =
+                window.div_ceil(peers.len().clamp(1, PEERS_PER_WINDOW)).clamp(MIN_PEER_WINDOW, MAX_PEER_WINDOW);
+            let is_full =
+                |peer: &MemberId| self.sources.get(peer).is_some_and(|source| source.requests.len() >= peer_window);
+            first_peer += peers[first_peer.min(peers.len())..].iter().take_while(|peer| is_full(peer)).count();
+            let Some(pull) = self.pulls.get_mut(&slot).filter(|_| peer_count > 0) else { continue };
+            // Each attempt takes the next peers of the ranking.
+            let offset = first_peer + usize::from(pull.attempt_count) * usize::from(pull.attempt_count - 1) / 2;
+            for &peer in peers.iter().cycle().skip(offset).take(peers.len().min(peer_count as usize)) {
+                self.sources.entry(peer).or_default().requests.push_back((slot, now));
+                requests.entry(peer).or_insert_with(Vec::new).push(target);
+                (pull.request_count, self.in_flight_count) = (pull.request_count + 1, self.in_flight_count + 1);
+            }
+            if peers.is_empty() {
+                pull.attempt_count = 1;
+                self.retries.push_back((now + self.timeout, slot));
+                break;
+            }
+        }
+        requests
+    }
+
+    /// A peer that has never served is assumed to take longer than its round trip suggests.
+    fn rank_peers(&self, mut peers: Vec<(Duration, MemberId)>) -> Vec<MemberId> {
+        for (time, peer) in &mut peers {
+            *time = self.sources.get(peer).and_then(|source| source.response_time).unwrap_or(*time + TIMEOUT_MARGIN);
+        }
+        peers.sort_unstable();
+        peers.into_iter().map(|(_, peer)| peer).collect()
+    }
+
+    /// Accepts responses to a request that is outside the window and is not repeated.
+    pub fn expect_responses(&mut self, now: Duration, peer: MemberId, targets: &[Target]) {
+        let source = self.sources.entry(peer).or_default();
+        targets.iter().for_each(|target| source.remember((target.slot, now)));
+    }
+
+    /// Asks the next members for the messages that the usual peers do not have.
+    pub fn search(
+        &mut self,
+        now: Duration,
+        list_members: impl Fn() -> Vec<MemberId>,
+        find_target: impl Fn(Slot) -> Option<Target>,
+    ) -> BTreeMap<MemberId, Vec<Target>> {
+        self.searched.retain(|&slot| find_target(slot).is_some());
+        let members = if self.searched.is_empty() { Vec::new() } else { list_members() };
+        let mut requests = BTreeMap::new();
+        for _ in 0..members.len().div_ceil(SEARCH_STEP_COUNT) {
+            let (member_index, first) = self.search_position;
+            let slots = self.searched.range(first..).chain(self.searched.range(..first)).take(MAX_PULL_TARGETS);
+            let targets: Vec<_> = slots.filter_map(|&slot| find_target(slot)).collect();
+            self.search_position = (member_index + 1, targets.last().map_or(first, |target| target.slot));
+            self.expect_responses(now, members[member_index % members.len()], &targets);
+            requests.insert(members[member_index % members.len()], targets);
+        }
+        requests
+    }
+
+    /// Lists the members that have served this node, which may be outside its sample.
+    pub fn list_sources(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.sources.iter().filter(|(_, source)| source.response_time.is_some()).map(|(&member, _)| member)
+    }
+
+    pub fn remove_unused_sources(&mut self, now: Duration) {
+        self.expire_requests(now);
+        self.sources.retain(|_, source| {
+            source.requests.shrink_to_fit();
+            source.expired_requests.shrink_to_fit();
+            source.response_time.is_some() || !source.requests.is_empty() || !source.expired_requests.is_empty()
+        });
+    }
+}

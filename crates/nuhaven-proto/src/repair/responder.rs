@@ -1,0 +1,156 @@
+//! Serves pulls. The peer that has been served least goes first, within what the uplink has left.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use crate::config::Limits;
+use crate::flow::{Bucket, Rate};
+use crate::member_table::MemberTable;
+use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage};
+use crate::types::{Class, MemberId, SendQueues, Slot, Transmit};
+
+/// Divided among the members, within these bounds for each.
+const MAX_QUEUED_LOOKUPS: usize = 131_072;
+const PEER_QUEUE_SIZES: (usize, usize) = (256, 1024);
+/// By then the requester has asked another member.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(1);
+const MAX_READS_PER_PEER: usize = 64;
+const MAX_READS: usize = 1024;
+/// Charged when a read starts.
+const READ_COST: u64 = 4096;
+/// It is above the limit of pushes, so a relay with a full uplink still serves.
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(300);
+/// Pulls may use the part of the uplink that lets this many members of a sample catch up at link speed, or
+/// [`MIN_BUDGET_SHARE`] of the budget if that is more.
+const CATCH_UP_COUNT: f64 = 32.0;
+const MIN_BUDGET_SHARE: f64 = 0.2;
+const MAX_PEER_BACKLOG: usize = 2 << 20;
+
+#[derive(Default)]
+struct Peer {
+    lookups: VecDeque<(Duration, Lookup)>,
+    read_count: usize,
+    /// Its position in the order of service.
+    served_cost: u64,
+    /// Cost that is added at its next turn.
+    unbilled_cost: u64,
+}
+
+#[derive(Default)]
+pub struct Responder {
+    peers: MemberTable<Peer>,
+    /// The peers with queued lookups.
+    order: BTreeSet<(u64, MemberId)>,
+    last_served_cost: u64,
+    read_count: usize,
+    bucket: Bucket,
+    /// Slots to report as unavailable.
+    pub unavailable: BTreeMap<MemberId, Vec<Slot>>,
+    pub expired_count: u64,
+}
+
+impl Responder {
+    pub fn is_idle(&self) -> bool {
+        self.order.is_empty() && self.unavailable.is_empty()
+    }
+
+    /// `lookup` is a [`Lookup::Message`] or a [`Lookup::Delivery`].
+    pub fn queue_lookup(&mut self, now: Duration, limits: &Limits, member: MemberId, lookup: Lookup) {
+        let peer = &mut self.peers[member];
+        if peer.lookups.is_empty() {
+            peer.served_cost = peer.served_cost.max(self.last_served_cost);
+            self.order.insert((peer.served_cost, member));
+        }
+        if peer.lookups.len() < (MAX_QUEUED_LOOKUPS / limits.member_count).clamp(PEER_QUEUE_SIZES.0, PEER_QUEUE_SIZES.1)
+        {
+            peer.lookups.push_back((now + REQUEST_LIFETIME, lookup));
+        } else {
+            self.expired_count += 1;
+        }
+    }
+
+    pub fn refuse(&mut self, member: MemberId, slot: Slot) {
+        self.unavailable.entry(member).or_default().push(slot);
+    }
+
+    pub fn poll_responses(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        queues: &dyn SendQueues,
+        storage: &mut dyn Storage,
+        transmits: &mut Vec<Transmit>,
+    ) {
+        let per_second = (limits.uplink_rate * CATCH_UP_COUNT / limits.sample_size as f64)
+            .max(limits.budget_rate * MIN_BUDGET_SHARE);
+        let rate = Rate::new(per_second, per_second / 2.0);
+        let (mut backlog, mut blocked) = (queues.get_uplink_backlog(), Vec::new());
+        while backlog < limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
+            && self.bucket.try_take(now, rate, 0.0)
+            && let Some(position @ (served_cost, member)) = self.order.pop_first()
+        {
+            let peer = &mut self.peers[member];
+            while peer.lookups.pop_front_if(|(expires_at, _)| *expires_at <= now).is_some() {
+                self.expired_count += 1;
+            }
+            let Some(&(_, lookup)) = peer.lookups.front() else {
+                peer.lookups.shrink_to_fit();
+                continue;
+            };
+            let result = storage.try_look_up(lookup);
+            let may_read =
+                peer.read_count == 0 || (peer.read_count < MAX_READS_PER_PEER && self.read_count < MAX_READS);
+            if queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
+                blocked.push(position);
+                continue;
+            }
+            peer.lookups.pop_front();
+            if let Ok(found) = result {
+                backlog += self.send_result(limits, member, lookup, found, transmits);
+            } else {
+                storage.start_lookups(LookupOwner { purpose: Purpose::Pull, member, number: 0 }, &[lookup]);
+                (peer.read_count, self.read_count) = (peer.read_count + 1, self.read_count + 1);
+                peer.unbilled_cost += READ_COST;
+            }
+            let peer = &mut self.peers[member];
+            peer.served_cost += std::mem::take(&mut peer.unbilled_cost) + 1;
+            self.last_served_cost = self.last_served_cost.max(served_cost);
+            self.order.extend((!peer.lookups.is_empty()).then_some((peer.served_cost, member)));
+        }
+        self.order.extend(blocked);
+    }
+
+    pub fn handle_read(
+        &mut self,
+        limits: &Limits,
+        member: MemberId,
+        lookup: Lookup,
+        found: Found,
+        transmits: &mut Vec<Transmit>,
+    ) {
+        (self.peers[member].read_count, self.read_count) = (self.peers[member].read_count - 1, self.read_count - 1);
+        self.send_result(limits, member, lookup, found, transmits);
+    }
+
+    /// Returns the bytes sent.
+    fn send_result(
+        &mut self,
+        limits: &Limits,
+        peer: MemberId,
+        lookup: Lookup,
+        found: Found,
+        transmits: &mut Vec<Transmit>,
+    ) -> usize {
+        let Some(message) = found.into_message() else {
+            if let Lookup::Delivery(slot) | Lookup::Message(crate::types::MessageRef { slot, .. }) = lookup {
+                self.refuse(peer, slot);
+            }
+            return 0;
+        };
+        let cost = limits.get_cost(message.bytes().len());
+        self.peers[peer].unbilled_cost += cost as u64;
+        self.bucket.add(cost, f64::INFINITY);
+        transmits.push(Transmit { peer, class: Class::Pull, bytes: message.bytes().clone() });
+        message.bytes().len()
+    }
+}

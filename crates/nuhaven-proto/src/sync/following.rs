@@ -1,0 +1,169 @@
+//! Decides whether this node votes or follows. The cause of a lag does not matter: CPU, disk, link, pause or outage.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::flow::Median;
+
+/// A node follows if it lags by more than this, and by more than the network takes to decide a message. In a network
+/// that is slow as a whole, a decision takes three of the delays that make up a lag.
+const MIN_LAG: Duration = Duration::from_millis(450);
+/// A smaller backlog is no reason to follow, however old it is.
+const MIN_BACKLOG: u64 = 64;
+/// A node votes again below this lag.
+const CAUGHT_UP_LAG: Duration = Duration::from_millis(250);
+/// A node that falls behind within this time after it has resumed voting then follows for [`BACKOFF_FACTOR`] times as long.
+const PROBATION_TIME: Duration = Duration::from_secs(10);
+const MIN_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(64);
+const BACKOFF_FACTOR: u32 = 8;
+const MAX_SAMPLE_COUNT: usize = 256;
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub pushed_count: u64,
+    /// Messages that honest members have committed or delivered.
+    pub reported_count: u64,
+    /// Durable deliveries.
+    pub delivered_count: u64,
+}
+
+pub struct Following {
+    is_following: bool,
+    /// Values of [`Progress::reported_count`] above the delivered count, and when each may have been reached.
+    samples: VecDeque<(Duration, u64)>,
+    updated_at: Duration,
+    decision_times: Median,
+    backoff: Duration,
+    /// While following, the earliest return; otherwise the end of the probation.
+    deadline: Duration,
+    /// The progress at the start of the last period and of the present one, and the latter's time.
+    periods: ([Progress; 2], Duration),
+    has_frontier_stopped: bool,
+    pub start_count: u64,
+}
+
+impl Following {
+    /// A process follows until it knows its backlog.
+    pub fn new(now: Duration) -> Self {
+        Self {
+            is_following: true,
+            samples: VecDeque::new(),
+            updated_at: now,
+            decision_times: Median::default(),
+            backoff: Duration::ZERO,
+            deadline: now,
+            periods: (Default::default(), now),
+            has_frontier_stopped: false,
+            start_count: 0,
+        }
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.is_following
+    }
+
+    pub fn record_decision_time(&mut self, time: Duration) {
+        self.decision_times.record(time);
+    }
+
+    /// Returns how long ago others had reached the number of messages that this node has delivered.
+    pub fn get_lag(&self, now: Duration) -> Duration {
+        self.samples.front().map_or(Duration::ZERO, |&(time, _)| now - time)
+    }
+
+    /// Call it after every batch. `may_vote` is false until the committee has answered.
+    pub fn update(&mut self, now: Duration, progress: Progress, period: Duration, may_vote: bool) {
+        // A report may have waited in the socket since the last batch.
+        let previous_time = std::mem::replace(&mut self.updated_at, now);
+        if self.samples.back().is_none_or(|&(_, count)| count < progress.reported_count) {
+            let merged = self.samples.len().checked_sub(MAX_SAMPLE_COUNT).and_then(|_| self.samples.pop_back());
+            self.samples.push_back((
+                merged.map_or(previous_time, |(time, _)| time.max(now.saturating_sub(2 * MIN_LAG))),
+                progress.reported_count,
+            ));
+        }
+        while self.samples.pop_front_if(|(_, count)| *count <= progress.delivered_count).is_some() {}
+        let ([earlier, last], started_at) = self.periods;
+        if now >= started_at + period {
+            // Attackers can vote for their own messages alone, so the frontier must keep up with the pushes.
+            let reported_count = progress.reported_count.saturating_sub(last.reported_count);
+            let pushed_count =
+                (last.pushed_count - earlier.pushed_count).min(progress.pushed_count - last.pushed_count);
+            self.has_frontier_stopped = 2 * reported_count <= pushed_count;
+            self.periods = ([last, progress], now);
+        } else if progress.reported_count
+            > last.reported_count + MIN_BACKLOG.max((progress.pushed_count - last.pushed_count) / 2)
+        {
+            self.has_frontier_stopped = false;
+        }
+        let is_backlog_large = progress.reported_count >= progress.delivered_count + MIN_BACKLOG;
+        let lag = if is_backlog_large { self.get_lag(now) } else { Duration::ZERO };
+        if self.is_following {
+            if may_vote && (self.has_frontier_stopped || (lag < CAUGHT_UP_LAG && now >= self.deadline)) {
+                (self.is_following, self.deadline) = (false, now + PROBATION_TIME);
+            }
+        } else if lag > MIN_LAG && !self.has_frontier_stopped && Some(lag) > self.decision_times.compute() {
+            let backoff = if now < self.deadline { self.backoff * BACKOFF_FACTOR } else { Duration::ZERO };
+            self.backoff = backoff.clamp(MIN_BACKOFF, MAX_BACKOFF);
+            (self.is_following, self.deadline, self.start_count) = (true, now + self.backoff, self.start_count + 1);
+            // The reports start only after a round trip.
+            self.periods = ([progress; 2], now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A network of 1,000 messages/s that is observed every 20 ms.
+    struct Observer {
+        following: Following,
+        now: Duration,
+        progress: Progress,
+    }
+
+    impl Observer {
+        fn new() -> Self {
+            let mut observer =
+                Self { following: Following::new(Duration::ZERO), now: Duration::ZERO, progress: Progress::default() };
+            assert!(!observer.run(1000, 20, 20));
+            observer
+        }
+
+        /// Returns whether the node follows at the end.
+        fn run(&mut self, duration_ms: u64, reported_count: u64, delivered_count: u64) -> bool {
+            for _ in 0..duration_ms / 20 {
+                self.now += Duration::from_millis(20);
+                let progress = &mut self.progress;
+                (progress.pushed_count, progress.reported_count) =
+                    (progress.pushed_count + 20, progress.reported_count + reported_count);
+                progress.delivered_count = (progress.delivered_count + delivered_count).min(progress.reported_count);
+                self.following.update(self.now, *progress, Duration::from_millis(900), true);
+            }
+            self.following.is_following()
+        }
+    }
+
+    #[test]
+    fn slow_node_follows_and_returns_with_backoff() {
+        let mut observer = Observer::new();
+        assert!(observer.run(1200, 20, 10) && !observer.run(1000, 20, 60));
+        assert!(observer.run(1200, 20, 10) && observer.run(3000, 20, 60) && !observer.run(1200, 20, 60));
+    }
+
+    #[test]
+    fn follower_votes_at_once_when_the_frontier_stops() {
+        let mut observer = Observer::new();
+        assert!(observer.run(3000, 20, 0) && !observer.run(1900, 5, 0));
+    }
+
+    #[test]
+    fn node_keeps_voting_in_a_network_that_is_slower_than_its_lag() {
+        let mut observer = Observer::new();
+        observer.following.record_decision_time(Duration::from_secs(2));
+        assert!(!observer.run(1000, 20, 0) && !observer.run(5000, 20, 20));
+    }
+}

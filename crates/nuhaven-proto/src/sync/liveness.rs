@@ -1,0 +1,236 @@
+//! Probes voters, to notice silent, restarted and returning members, and lost last frames.
+//!
+//! Only a reply makes a member responsive, because its own packets do not show that it hears this node.
+
+use std::time::Duration;
+
+use crate::flow::{Median, Timer};
+use crate::member_table::MemberTable;
+use crate::sample::{Samples, Voter};
+use crate::types::MemberId;
+
+/// One voter is probed per interval, in round-robin order. This is most of the traffic of an idle node.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A reply that reveals a change causes this many more probes. A fifth of liars cannot sustain that, and a change at a
+/// quarter of the voters spreads to all of them.
+const PROBES_PER_CHANGE: usize = 4;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_UNANSWERED_PROBES: u8 = 3;
+const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
+
+/// Why voters should have sent something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Demand {
+    #[default]
+    None,
+    /// Something waits, possibly for a member that does not answer.
+    Unresponsive,
+    /// Votes have been cast lately.
+    Silent,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The last packet of any kind, and the last frame or reply.
+    packet_at: Option<Duration>,
+    heard_at: Option<Duration>,
+    probed_at: Duration,
+    unanswered_since: Duration,
+    unanswered_count: u8,
+    round_trip_time: Option<Duration>,
+    is_following: bool,
+    stream: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Liveness {
+    peers: MemberTable<Peer>,
+    replied_at: Duration,
+    cursor: usize,
+    timer: Timer,
+    extra_probe_count: usize,
+    requested: Vec<MemberId>,
+    round_trip_times: Median,
+    median_round_trip_time: Option<Duration>,
+    /// A configured vote interval that is long declares that packets to the whole sample are expensive.
+    min_timeout: Duration,
+    demand: Demand,
+    /// When to check that the voters have sent frames too, after one of this node.
+    silence_check_at: Option<Duration>,
+    responsive_count: usize,
+    voting_count: usize,
+    is_disconnected: bool,
+}
+
+impl Liveness {
+    pub const PROBE_INTERVAL: Duration = PROBE_INTERVAL;
+
+    pub fn new(now: Duration, vote_interval: Duration) -> Self {
+        Self { replied_at: now, min_timeout: 2 * vote_interval, ..Self::default() }
+    }
+
+    pub fn is_disconnected(&self) -> bool {
+        self.is_disconnected
+    }
+
+    pub fn responsive_count(&self) -> usize {
+        self.responsive_count
+    }
+
+    pub fn is_responsive(&self, now: Duration, member: MemberId) -> bool {
+        let peer = &self.peers[member];
+        peer.unanswered_count < MIN_UNANSWERED_PROBES || now < peer.unanswered_since + RESPONSE_TIMEOUT
+    }
+
+    /// Returns whether the member has answered its last probe, or may still do so.
+    pub fn has_answered(&self, now: Duration, member: MemberId) -> bool {
+        let peer = &self.peers[member];
+        peer.unanswered_count == 0 || now < peer.unanswered_since + RETRY_INTERVAL + self.median_round_trip_time()
+    }
+
+    /// The responsive members of the sample that are not known to follow or recover.
+    pub fn voting_count(&self) -> usize {
+        self.voting_count
+    }
+
+    pub fn get_heard_time(&self, member: MemberId) -> Option<Duration> {
+        self.peers[member].packet_at
+    }
+
+    pub fn set_demand(&mut self, demand: Demand) {
+        self.demand = demand;
+    }
+
+    pub fn record_own_frame(&mut self, now: Duration) {
+        self.silence_check_at.get_or_insert(now + self.min_timeout.max(RETRY_INTERVAL));
+    }
+
+    pub fn record_packet(&mut self, now: Duration, member: MemberId) {
+        self.peers[member].packet_at = Some(now);
+    }
+
+    pub fn get_round_trip_time(&self, member: MemberId) -> Option<Duration> {
+        self.peers[member].round_trip_time
+    }
+
+    /// Returns `None` for an unresponsive member.
+    pub fn estimate_round_trip_time(&self, now: Duration, member: MemberId) -> Option<Duration> {
+        self.is_responsive(now, member)
+            .then(|| self.get_round_trip_time(member).unwrap_or(2 * self.median_round_trip_time()))
+    }
+
+    pub fn median_round_trip_time(&self) -> Duration {
+        self.median_round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME)
+    }
+
+    pub fn record_frame(&mut self, now: Duration, member: MemberId) {
+        let peer = &mut self.peers[member];
+        (peer.heard_at, peer.is_following) = (Some(now), false);
+    }
+
+    /// Records a probe from `member`. Returns whether it has restarted, or was unresponsive.
+    pub fn record_probe(&mut self, now: Duration, member: MemberId, stream: u32) -> bool {
+        let previous = self.peers[member].stream.replace(stream);
+        previous.is_some_and(|previous| previous != stream) || !self.has_answered(now, member)
+    }
+
+    /// Returns `None` if no probe is unanswered, and otherwise whether the member was unresponsive.
+    pub fn record_reply(&mut self, now: Duration, member: MemberId, nonce: u32, is_voting: bool) -> Option<bool> {
+        let was_unresponsive = !self.is_responsive(now, member);
+        let peer = Some(&mut self.peers[member]).filter(|peer| peer.unanswered_count > 0)?;
+        let elapsed = Duration::from_micros((now.as_micros() as u32).wrapping_sub(nonce).into());
+        if elapsed <= now - peer.unanswered_since + Duration::from_micros(1) && elapsed < RESPONSE_TIMEOUT {
+            let elapsed = elapsed.max(now - peer.probed_at);
+            // It falls at once and rises slowly, since a sample may include a handshake or a pause.
+            let time = peer.round_trip_time.map_or(elapsed, |previous| elapsed.min((previous * 7 + elapsed) / 8));
+            self.round_trip_times.record(*peer.round_trip_time.insert(time));
+        }
+        (peer.heard_at, peer.unanswered_count, peer.is_following, self.replied_at) = (Some(now), 0, !is_voting, now);
+        Some(was_unresponsive)
+    }
+
+    /// Records that a reply has revealed a returned member or lost frames.
+    pub fn record_change(&mut self) {
+        self.extra_probe_count += if self.is_disconnected { usize::from(u16::MAX) } else { PROBES_PER_CHANGE };
+    }
+
+    pub fn request_probes(&mut self, members: impl IntoIterator<Item = MemberId>) {
+        self.requested.extend(members);
+    }
+
+    pub fn has_requests(&self) -> bool {
+        self.extra_probe_count > 0 || !self.requested.is_empty()
+    }
+
+    /// After a pause of this process, unanswered probes say nothing about the peers.
+    pub fn handle_resume(&mut self, now: Duration) {
+        self.peers
+            .values_mut()
+            .filter(|peer| peer.unanswered_count < MIN_UNANSWERED_PROBES)
+            .for_each(|peer| peer.unanswered_since = now);
+        (self.replied_at, self.extra_probe_count) = (now, usize::from(u16::MAX));
+    }
+
+    /// Returns the members to probe, and the nonce of their probes. A following node expects frames from its committee only.
+    pub fn poll_probes(
+        &mut self,
+        now: Duration,
+        own_id: MemberId,
+        samples: &Samples,
+        is_following: bool,
+    ) -> (Vec<MemberId>, u32) {
+        let (voters, mut members) = (samples.voters(), Vec::new());
+        let retry_interval = self.min_timeout.max(RETRY_INTERVAL);
+        let silence_timeout = self.min_timeout.max(SILENCE_TIMEOUT);
+        let has_no_replies = now >= self.replied_at + silence_timeout + self.median_round_trip_time();
+        let has_voted = self.silence_check_at.take_if(|due_at| *due_at <= now).is_some();
+        let demand = if has_voted { Demand::Silent } else { self.demand };
+        let demand =
+            demand.max(if has_no_replies || self.is_disconnected { Demand::Unresponsive } else { Demand::None });
+        let is_recent = |peer: &Peer, interval| !peer.probed_at.is_zero() && now < peer.probed_at + interval;
+        members.extend(self.requested.drain(..).filter(|&member| !is_recent(&self.peers[member], retry_interval / 4)));
+        let mut turn_count =
+            std::mem::take(&mut self.extra_probe_count) + usize::from(self.timer.try_fire(now, PROBE_INTERVAL));
+        for index in (self.cursor + 1..).take(voters.len()) {
+            let Voter { member, is_in_committee, .. } = voters[index % voters.len()];
+            let demand = if is_following && !is_in_committee && !self.is_disconnected { Demand::None } else { demand };
+            let peer = &self.peers[member];
+            let silence_timeout = silence_timeout * if peer.is_following && !has_no_replies { 4 } else { 1 };
+            let is_silent = peer.heard_at.is_none_or(|heard_at| now >= heard_at + silence_timeout);
+            let is_due = match peer.unanswered_count {
+                0 => peer.probed_at.is_zero() || (is_silent && (demand == Demand::Silent || has_no_replies)),
+                1..MIN_UNANSWERED_PROBES => !is_recent(peer, retry_interval),
+                _ => demand > Demand::None && !is_recent(peer, self.min_timeout.max(SILENCE_TIMEOUT)),
+            };
+            let has_turn = turn_count > 0 && member != own_id && !is_recent(peer, retry_interval / 2);
+            if has_turn {
+                (turn_count, self.cursor) = (turn_count - 1, index % voters.len());
+            }
+            members.extend(((is_due || has_turn) && member != own_id).then_some(member));
+        }
+        members.sort_unstable();
+        members.dedup();
+        for &member in &members {
+            let peer = &mut self.peers[member];
+            if peer.unanswered_count == 0 {
+                peer.unanswered_since = now;
+            }
+            (peer.probed_at, peer.unanswered_count) =
+                (now.max(Duration::from_nanos(1)), peer.unanswered_count.saturating_add(1));
+        }
+        (members, now.as_micros() as u32)
+    }
+
+    /// Returns true when this node has regained its quorum.
+    pub fn update_connectivity(&mut self, now: Duration, samples: &Samples) -> bool {
+        let sample = samples.current();
+        self.median_round_trip_time = self.round_trip_times.compute();
+        self.responsive_count = sample.members().iter().filter(|&&member| self.is_responsive(now, member)).count();
+        let is_voting = |member: MemberId| self.is_responsive(now, member) && !self.peers[member].is_following;
+        self.voting_count = sample.members().iter().filter(|&&member| is_voting(member)).count();
+        let is_disconnected = self.responsive_count < sample.thresholds.commit_threshold.into();
+        std::mem::replace(&mut self.is_disconnected, is_disconnected) && !is_disconnected
+    }
+}

@@ -1,0 +1,26 @@
+//! The node's mode, and the inputs that determine it.
+//!
+//! | Module | Question |
+//! |---|---|
+//! | `recovery` | Has this process caught up with what its predecessor may have delivered? |
+//! | `liveness` | Which voters answer? |
+//! | `following` | Is this node behind the frontier that others report? |
+
+mod following;
+mod liveness;
+mod recovery;
+
+pub use following::{Following, Progress};
+pub use liveness::{Demand, Liveness};
+pub use recovery::Recovery;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Casts no vote and signs nothing.
+    Recovering,
+    Voting,
+    /// Sends and counts no vote frames, has no children, and decides from its committee's delivery reports.
+    Following,
+    /// Too few voters answer. It still votes, and signs into its outbox.
+    Disconnected,
+}

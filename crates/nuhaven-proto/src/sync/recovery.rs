@@ -1,0 +1,110 @@
+//! The phases of a start. A process cannot tell a restart from a restored or empty disk, so before it votes or signs:
+//!
+//! 1. A quorum of its sample sends its whole state.
+//! 2. It delivers what an honest member reported as delivered.
+//! 3. It asks once more for what single members reported, and for its own messages that they hold. One of those may
+//!    have been confirmed as saved, and a fork would reorder it.
+//! 4. The result is on disk, and so readable by clients.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::types::{MemberId, Slot};
+
+/// How long the rest of the responsive members may take after the quorum.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bounds phase 3, in which liars can report anything.
+const HINT_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_HINT_ATTEMPTS: u8 = 2;
+/// The highest incarnations to restore. With a stolen key, a peer can show any number.
+const MAX_OWN_TIPS: usize = 64;
+
+#[derive(Default)]
+pub struct Recovery {
+    quorum_at: Option<Duration>,
+    targets: Option<Vec<Slot>>,
+    hint_deadline: Option<Duration>,
+    hints_due_at: Duration,
+    hint_attempts: BTreeMap<(MemberId, Slot), u8>,
+    /// For each incarnation of this node, the highest slot that a member has shown, and that member.
+    own_tips: BTreeMap<Slot, (Slot, MemberId)>,
+    pub final_batch: Option<u64>,
+}
+
+impl Recovery {
+    pub fn record_own_tip(&mut self, slot: Slot, holder: MemberId) {
+        let tip = self.own_tips.entry(slot.chain()).or_insert((slot, holder));
+        *tip = (slot, holder).max(*tip);
+        if self.own_tips.len() > MAX_OWN_TIPS {
+            self.own_tips.pop_first();
+        }
+    }
+
+    pub fn list_own_tips(&self) -> impl Iterator<Item = (Slot, MemberId)> + '_ {
+        self.own_tips.values().copied()
+    }
+
+    /// Returns whether phases 1 and 2 are complete. `is_pending` says whether a target must still be waited for.
+    pub fn poll_targets(
+        &mut self,
+        now: Duration,
+        has_quorum: bool,
+        has_stragglers: bool,
+        list_targets: impl FnOnce() -> Vec<Slot>,
+        is_pending: impl Fn(Slot) -> bool,
+    ) -> bool {
+        if self.targets.is_none()
+            && !(has_quorum && (now >= *self.quorum_at.get_or_insert(now) + STRAGGLER_TIMEOUT || !has_stragglers))
+        {
+            return false;
+        }
+        !self.targets.get_or_insert_with(list_targets).iter().any(|&target| is_pending(target))
+    }
+
+    /// Returns which of the slots to request from their members now, or `None` when phase 3 is complete.
+    pub fn poll_hints(
+        &mut self,
+        now: Duration,
+        response_time: Duration,
+        mut hints: BTreeMap<MemberId, Vec<Slot>>,
+    ) -> Option<BTreeMap<MemberId, Vec<Slot>>> {
+        if hints.is_empty()
+            || self.final_batch.is_some()
+            || now >= *self.hint_deadline.get_or_insert(now + HINT_TIMEOUT + response_time)
+        {
+            return None;
+        }
+        if now < self.hints_due_at {
+            return Some(BTreeMap::new());
+        }
+        hints.retain(|&member, slots| {
+            let attempt_count = self.hint_attempts.entry((member, slots[0])).or_default();
+            *attempt_count += 1;
+            *attempt_count <= MAX_HINT_ATTEMPTS
+        });
+        self.hints_due_at = now + response_time;
+        (!hints.is_empty()).then_some(hints)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_slot;
+
+    #[test]
+    fn only_the_highest_own_tips_are_kept() {
+        let mut recovery = Recovery::default();
+        let slots: Vec<_> = (0..3 * MAX_OWN_TIPS as u32).map(|incarnation| create_slot(0, incarnation, 0)).collect();
+        slots.iter().rev().for_each(|&slot| recovery.record_own_tip(slot, MemberId(1)));
+        assert!(recovery.list_own_tips().map(|(slot, _)| slot).eq(slots[2 * MAX_OWN_TIPS..].iter().copied()));
+    }
+
+    #[test]
+    fn liar_delays_the_recovery_by_two_attempts() {
+        let (mut recovery, response_time) = (Recovery::default(), Duration::from_millis(100));
+        let hints = BTreeMap::from([(MemberId(1), vec![create_slot(2, 1, 0)])]);
+        let results = [0, 1, 2].map(|step| recovery.poll_hints(response_time * step, response_time, hints.clone()));
+        assert_eq!(results, [Some(hints.clone()), Some(hints), None]);
+    }
+}

@@ -1,0 +1,371 @@
+//! Binds a voter's indexes to message ids. A vote is counted only in one of three cases:
+//!
+//! 1. It names the id.
+//! 2. It has a tag that matches the only known version of its slot. That version and its ancestors are then *on the
+//!    branch* of the voter's stream.
+//! 3. It is a bare index, and the version there is on that branch.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::claims::{ChainClaims, Claim};
+use crate::broadcast::Ends;
+use crate::member_table::MemberTable;
+use crate::sample::{Samples, Voter};
+use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
+use crate::wire::TagKey;
+
+/// A voter may have claims in this many more inactive chains than the roster has members.
+const EXTRA_CLAIMS_PER_VOTER: usize = 512;
+const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
+
+/// Votes that are known to be for one version. Only this module can construct them.
+pub struct BoundVotes<Handle> {
+    version: Handle,
+    voter: Voter,
+    votes: Votes,
+    has_explicit_id: bool,
+}
+
+impl<Handle: Copy> BoundVotes<Handle> {
+    pub fn version(&self) -> Handle {
+        self.version
+    }
+
+    pub fn voter(&self) -> Voter {
+        self.voter
+    }
+
+    pub fn votes(&self) -> Votes {
+        self.votes
+    }
+
+    /// If false, the version is on the branch of the voter's stream.
+    pub fn has_explicit_id(&self) -> bool {
+        self.has_explicit_id
+    }
+}
+
+pub enum Located<Handle> {
+    /// Votes in the slot no longer matter.
+    Decided,
+    Unknown,
+    Single(Handle),
+    Several,
+}
+
+/// The versions that votes bind to.
+pub trait VersionTable {
+    type Handle: Copy;
+
+    fn get_next_index(&self, slot: Slot) -> u32;
+    /// Returns whether the chain of `slot` has undelivered slots here, or is its sender's latest delivered one.
+    fn is_chain_active(&self, slot: Slot) -> bool;
+    fn locate_slot(&self, slot: Slot) -> Located<Self::Handle>;
+    fn locate_version(&self, reference: MessageRef) -> Option<Self::Handle>;
+    fn get_id(&self, handle: Self::Handle) -> &MessageId;
+    fn is_on_branch(&self, handle: Self::Handle, voter: Voter) -> bool;
+    fn clear_branches(&mut self, voter: Voter);
+    /// Counts the votes for the version and its ancestors.
+    fn count_votes(&mut self, votes: BoundVotes<Self::Handle>);
+}
+
+#[derive(Default)]
+struct VoterState {
+    key: TagKey,
+    epoch: u16,
+    /// The claims with [`Claim::is_charged`].
+    claim_count: usize,
+    unknown_id_count: usize,
+    /// A claim was dropped at the limit.
+    has_overflowed: bool,
+}
+
+#[derive(Default)]
+pub struct Binder {
+    /// Indexed by [`Voter::number`].
+    voters: Vec<VoterState>,
+    /// Each sender's chains in ascending order.
+    chains: MemberTable<Vec<ChainClaims>>,
+    changed_chains: Vec<Slot>,
+    unknown_ids: BTreeMap<MessageRef, SmallVec<[(Voter, Votes); 2]>>,
+    changed_ids: Vec<MessageRef>,
+    member_count: usize,
+}
+
+impl Binder {
+    pub fn set_member_count(&mut self, member_count: usize) {
+        self.member_count = member_count;
+    }
+
+    fn get_state(&mut self, voter: Voter) -> &mut VoterState {
+        self.voters.resize_with(self.voters.len().max(usize::from(voter.number) + 1), VoterState::default);
+        &mut self.voters[usize::from(voter.number)]
+    }
+
+    /// Forgets the branches of the voter's previous stream. It must precede all other votes of a stream.
+    pub fn start_stream(&mut self, table: &mut impl VersionTable, voter: Voter, key: TagKey) {
+        let state = self.get_state(voter);
+        if state.epoch > 0 {
+            table.clear_branches(voter);
+        }
+        (state.key, state.epoch, state.has_overflowed) = (key, state.epoch.wrapping_add(1).max(1), false);
+    }
+
+    /// Returns whether votes of `voter` were dropped, and would fit now.
+    pub fn needs_restart(&self, voter: Voter) -> bool {
+        let has_room = |state: &VoterState| state.has_overflowed && state.claim_count < EXTRA_CLAIMS_PER_VOTER;
+        self.voters.get(usize::from(voter.number)).is_some_and(has_room)
+    }
+
+    #[inline]
+    pub fn bind_tip(&mut self, table: &mut impl VersionTable, voter: Voter, tip: Slot, tag: u64, votes: Votes) {
+        let mut mismatch_end = 0;
+        match table.locate_slot(tip) {
+            Located::Decided => return,
+            Located::Single(version) if self.may_test_tag(table, voter, tip) => {
+                if self.voters[usize::from(voter.number)].key.compute_tag(table.get_id(version)) == tag {
+                    return table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: false });
+                }
+                mismatch_end = tip.end();
+            }
+            _ => {}
+        }
+        if let Some(claim) = self.find_or_insert_claim(table, voter, tip) {
+            claim.add_votes(tip.end(), votes);
+            claim.add_tip(tip.end(), tag);
+            claim.mismatch_end = claim.mismatch_end.max(mismatch_end);
+        }
+    }
+
+    #[inline]
+    fn may_test_tag(&self, table: &impl VersionTable, voter: Voter, slot: Slot) -> bool {
+        let chain = self.search_chain(slot).ok().map(|index| &self.chains[slot.sender][index]);
+        let mismatch_end = chain.and_then(|chain| Some(chain.claims()[chain.find_claim(voter)?].mismatch_end));
+        mismatch_end.is_none_or(|end| end == 0 || end <= table.get_next_index(slot))
+    }
+
+    #[inline]
+    pub fn bind_index(&mut self, table: &mut impl VersionTable, voter: Voter, slot: Slot, votes: Votes) {
+        if !try_bind_index(table, voter, slot, votes)
+            && let Some(claim) = self.find_or_insert_claim(table, voter, slot)
+        {
+            claim.add_votes(slot.end(), votes);
+        }
+    }
+
+    pub fn bind_explicit(&mut self, table: &mut impl VersionTable, voter: Voter, reference: MessageRef, votes: Votes) {
+        if let Some(version) = table.locate_version(reference) {
+            return table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: true });
+        }
+        if matches!(table.locate_slot(reference.slot), Located::Decided) {
+            return;
+        }
+        let has_room = self.get_state(voter).unknown_id_count < MAX_UNKNOWN_IDS_PER_VOTER;
+        let voters = self.unknown_ids.get_mut(&reference);
+        if let Some((_, stored)) =
+            voters.and_then(|voters| voters.iter_mut().find(|(other, _)| other.number == voter.number))
+        {
+            *stored |= votes;
+        } else if has_room && reference.id != MessageId::default() {
+            self.unknown_ids.entry(reference).or_default().push((voter, votes));
+            self.get_state(voter).unknown_id_count += 1;
+            self.changed_ids.push(reference);
+        }
+        if let Some(claim) = self
+            .find_or_insert_claim(table, voter, reference.slot)
+            .filter(|claim| claim.explicit_end < reference.slot.end())
+        {
+            (claim.explicit_end, claim.query_count) = (reference.slot.end(), 0);
+        }
+    }
+
+    #[inline]
+    fn search_chain(&self, slot: Slot) -> Result<usize, usize> {
+        self.chains[slot.sender].binary_search_by_key(&slot.chain().seq, |claims| claims.chain.seq)
+    }
+
+    fn find_or_insert_claim(&mut self, table: &impl VersionTable, voter: Voter, slot: Slot) -> Option<&mut Claim> {
+        let search = self.search_chain(slot);
+        let (state, chains) = (&mut self.voters[usize::from(voter.number)], &mut self.chains[slot.sender]);
+        let position = search.ok().and_then(|index| chains[index].find_claim(voter));
+        // Hostile senders can give each honest voter thousands of chains of its own, which must not displace the others.
+        let is_charged = position.is_none() && !table.is_chain_active(slot);
+        if is_charged {
+            if state.claim_count >= self.member_count + EXTRA_CLAIMS_PER_VOTER {
+                state.has_overflowed = true;
+                return None;
+            }
+            state.claim_count += 1;
+        }
+        let index = search.unwrap_or_else(|index| {
+            chains.reserve_exact(chains.len() / 4 + 1);
+            chains.insert(index, ChainClaims::new(slot.chain()));
+            index
+        });
+        let (chain, empty) = (&mut chains[index], Claim { voter, epoch: state.epoch, is_charged, ..Claim::default() });
+        if !std::mem::replace(&mut chain.is_changed, true) {
+            self.changed_chains.push(chain.chain);
+        }
+        let position = position.unwrap_or_else(|| chain.push_claim(empty));
+        let claim = &mut chain.claims_mut()[position];
+        if claim.epoch != state.epoch {
+            *claim = Claim { mismatch_end: claim.mismatch_end, is_charged: claim.is_charged, ..empty };
+        }
+        Some(claim)
+    }
+
+    /// Binds the waiting votes that the new `versions` allow.
+    pub fn retry_claims(&mut self, table: &mut impl VersionTable, versions: &mut Vec<MessageRef>) {
+        for &reference in versions.iter() {
+            for (voter, votes) in self.unknown_ids.remove(&reference).into_iter().flatten() {
+                self.get_state(voter).unknown_id_count -= 1;
+                if let Some(version) = table.locate_version(reference) {
+                    table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: true });
+                }
+            }
+        }
+        versions.retain(|reference| self.search_chain(reference.slot).is_ok());
+        versions.sort_unstable_by_key(|reference| reference.slot);
+        versions.dedup_by_key(|reference| reference.slot.chain());
+        for MessageRef { slot, .. } in versions.drain(..) {
+            let Ok(index) = self.search_chain(slot) else { continue };
+            let next_index = table.get_next_index(slot);
+            let chain = &mut self.chains[slot.sender][index];
+            retain_open_claims(chain, &mut self.voters, next_index, |claim, key| {
+                retry_claim(table, claim, key, slot, next_index)
+            });
+            if chain.claims().is_empty() {
+                self.chains[slot.sender].remove(index);
+            }
+        }
+    }
+
+    /// Removes the claims for delivered slots, and updates each claim's voter. Call it every few seconds.
+    pub fn remove_obsolete(&mut self, table: &impl VersionTable, samples: &Samples) {
+        let update_voter = |voter: &mut Voter| {
+            let former = Voter { is_in_current_sample: false, is_in_committee: false, ..*voter };
+            *voter = samples.get_voter(voter.member).unwrap_or(former);
+        };
+        for chains in self.chains.values_mut() {
+            chains.retain_mut(|chain| {
+                let next_index = table.get_next_index(chain.chain);
+                retain_open_claims(chain, &mut self.voters, next_index, |claim, _| update_voter(&mut claim.voter));
+                !chain.claims().is_empty()
+            });
+        }
+        self.unknown_ids.retain(|reference, voters| {
+            let is_open = reference.slot.index() >= table.get_next_index(reference.slot);
+            for (voter, _) in voters {
+                update_voter(voter);
+                self.voters[usize::from(voter.number)].unknown_id_count -= usize::from(!is_open);
+            }
+            is_open
+        });
+    }
+
+    /// Counts all claims again, after a change of the sample.
+    pub fn mark_all_changed(&mut self) {
+        self.changed_chains = self.chains.values().flatten().map(|claims| claims.chain).collect();
+        self.changed_ids = self.unknown_ids.keys().copied().collect();
+    }
+
+    /// Returns, for each chain whose claims have changed, the ends that an honest member has reached.
+    pub fn take_honest_ends(&mut self, samples: &Samples) -> Vec<(Slot, Ends)> {
+        let (mut buffer, mut honest_ends) = (Vec::new(), Vec::new());
+        while let Some(slot) = self.changed_chains.pop() {
+            let Ok(index) = self.search_chain(slot) else { continue };
+            let chain = &mut self.chains[slot.sender][index];
+            chain.is_changed = false;
+            honest_ends
+                .extend(Some((slot, chain.find_honest_ends(samples, &mut buffer))).filter(|(_, ends)| ends.voted > 0));
+        }
+        honest_ends
+    }
+
+    /// Returns the unknown ids that an honest member has voted for.
+    pub fn take_honest_ids(&mut self, samples: &Samples) -> Vec<MessageRef> {
+        let mut ids = std::mem::take(&mut self.changed_ids);
+        ids.sort_unstable();
+        ids.dedup();
+        ids.retain(|reference| {
+            let voters = self.unknown_ids.get(reference).map_or(&[][..], SmallVec::as_slice);
+            let committee_count = voters.iter().filter(|(voter, _)| voter.is_in_committee).count();
+            voters.len() >= samples.get_min_feedback_threshold().into()
+                || committee_count >= samples.committee().report_threshold.into()
+        });
+        ids
+    }
+
+    /// Returns the claims in the chain of `slot`.
+    pub fn get_claims(&mut self, slot: Slot) -> &mut [Claim] {
+        match self.search_chain(slot) {
+            Ok(index) => self.chains[slot.sender][index].claims_mut(),
+            Err(_) => &mut [],
+        }
+    }
+
+    /// Lists each claim's voter, chain and ends.
+    pub fn list_claims(&self) -> impl Iterator<Item = (MemberId, Slot, Ends)> + '_ {
+        let chains = self.chains.values().flatten();
+        chains.flat_map(|chain| chain.claims().iter().map(|claim| (claim.voter.member, chain.chain, claim.get_ends())))
+    }
+}
+
+fn retain_open_claims(
+    chain: &mut ChainClaims,
+    voters: &mut [VoterState],
+    next_index: u32,
+    mut update_claim: impl FnMut(&mut Claim, &TagKey),
+) {
+    chain.retain_claims(|claim| {
+        let state = &mut voters[usize::from(claim.voter.number)];
+        if claim.epoch == state.epoch {
+            update_claim(claim, &state.key);
+        }
+        let end = claim.get_ends().voted.max(claim.tip_ends[1]);
+        let is_open = (claim.epoch == state.epoch && end > next_index) || claim.mismatch_end > next_index;
+        state.claim_count -= usize::from(!is_open && claim.is_charged);
+        is_open
+    });
+}
+
+/// Returns false if the votes must wait.
+#[inline]
+fn try_bind_index(table: &mut impl VersionTable, voter: Voter, slot: Slot, votes: Votes) -> bool {
+    match table.locate_slot(slot) {
+        Located::Decided => true,
+        Located::Single(version) if table.is_on_branch(version, voter) => {
+            table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: false });
+            true
+        }
+        _ => false,
+    }
+}
+
+fn retry_claim(table: &mut impl VersionTable, claim: &mut Claim, key: &TagKey, chain: Slot, next_index: u32) {
+    let (voter, mut bound_end) = (claim.voter, 0);
+    for (end, tag) in claim.tip_ends.iter_mut().zip(claim.tags).filter(|(end, _)| **end > 0) {
+        match table.locate_slot(chain.with_index(*end - 1)) {
+            Located::Decided => {}
+            Located::Single(version) if claim.mismatch_end <= next_index => {
+                if key.compute_tag(table.get_id(version)) == tag {
+                    let kinds = claim.ends.iter().zip(Votes::KINDS).filter(|&(kind_end, _)| *kind_end >= *end);
+                    let votes = kinds.fold(Votes::NONE, |votes, (_, kind)| votes | kind);
+                    table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: false });
+                    bound_end = *end;
+                } else {
+                    claim.mismatch_end = *end;
+                }
+            }
+            _ => continue,
+        }
+        *end = 0;
+    }
+    for (end, kind) in claim.ends.iter_mut().zip(Votes::KINDS).filter(|(end, _)| **end > 0) {
+        if *end == bound_end || try_bind_index(table, voter, chain.with_index(*end - 1), kind) {
+            *end = 0;
+        }
+    }
+}

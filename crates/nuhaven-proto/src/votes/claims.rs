@@ -1,0 +1,138 @@
+//! The votes in one chain that are not bound to an id yet. They are never counted; they show what to fetch.
+
+use smallvec::SmallVec;
+
+use crate::broadcast::Ends;
+use crate::sample::{Samples, Voter};
+use crate::types::{Slot, Votes};
+
+/// A chain with more claims gets an index by voter.
+const MAX_UNINDEXED_CLAIMS: usize = 12;
+
+/// One voter's unbound votes in one chain.
+#[derive(Clone, Copy, Default)]
+pub struct Claim {
+    pub voter: Voter,
+    /// The claim is void if the voter has started another stream since.
+    pub epoch: u16,
+    /// Indexes on the branch of the voter's stream, in the order of [`Votes::KINDS`].
+    pub ends: [u32; 4],
+    /// The ends and tags of its oldest and newest tip. With only the newest, a node that stays behind would bind none.
+    pub tip_ends: [u32; 2],
+    pub tags: [u64; 2],
+    /// The end of its highest vote with an explicit, unknown id.
+    pub explicit_end: u32,
+    /// Its tag did not match the version before this. Until that slot is delivered, no other tag of it is tested, so a
+    /// vote has one chance to match the wrong version.
+    pub mismatch_end: u32,
+    /// Queries since the claim last changed.
+    pub query_count: u8,
+    /// It counts toward its voter's limit.
+    pub is_charged: bool,
+}
+
+impl Claim {
+    pub fn add_votes(&mut self, end: u32, votes: Votes) {
+        for (stored, kind) in self.ends.iter_mut().zip(Votes::KINDS) {
+            if votes.contains(kind) {
+                *stored = end.max(*stored);
+            }
+        }
+        self.query_count = 0;
+    }
+
+    pub fn add_tip(&mut self, end: u32, tag: u64) {
+        if self.tip_ends[0] == 0 {
+            (self.tip_ends[0], self.tags[0]) = (self.tip_ends[1], self.tags[1]);
+        }
+        (self.tip_ends[1], self.tags[1]) = (end, tag);
+    }
+
+    pub fn get_ends(&self) -> Ends {
+        let [echoed, ready, committed, delivered] = self.ends;
+        let committed = committed.max(delivered);
+        Ends { voted: committed.max(echoed).max(ready).max(self.explicit_end), committed, delivered }
+    }
+}
+
+#[derive(Default)]
+pub struct ChainClaims {
+    pub chain: Slot,
+    pub is_changed: bool,
+    claims: SmallVec<[Claim; 1]>,
+    /// One more than the position of each voter number's claim. Empty for a short list.
+    positions: Vec<u16>,
+}
+
+impl ChainClaims {
+    pub fn new(chain: Slot) -> Self {
+        Self { chain, ..Self::default() }
+    }
+
+    pub fn claims(&self) -> &[Claim] {
+        &self.claims
+    }
+
+    pub fn claims_mut(&mut self) -> &mut [Claim] {
+        &mut self.claims
+    }
+
+    #[inline]
+    pub fn find_claim(&self, voter: Voter) -> Option<usize> {
+        if self.positions.is_empty() {
+            return self.claims.iter().position(|claim| claim.voter.number == voter.number);
+        }
+        usize::from(*self.positions.get(usize::from(voter.number))?).checked_sub(1)
+    }
+
+    pub fn push_claim(&mut self, claim: Claim) -> usize {
+        self.claims.push(claim);
+        self.index_claims(if self.positions.is_empty() { 0 } else { self.claims.len() - 1 });
+        self.claims.len() - 1
+    }
+
+    pub fn retain_claims(&mut self, is_kept: impl FnMut(&mut Claim) -> bool) {
+        let claim_count = self.claims.len();
+        self.claims.retain(is_kept);
+        if self.claims.len() < claim_count {
+            self.positions.clear();
+            if self.claims.capacity() > 4 * self.claims.len().max(MAX_UNINDEXED_CLAIMS) {
+                self.claims.shrink_to_fit();
+                self.positions = Vec::new();
+            }
+            self.index_claims(0);
+        }
+    }
+
+    fn index_claims(&mut self, first_position: usize) {
+        for position in (first_position..self.claims.len()).take_while(|_| self.claims.len() > MAX_UNINDEXED_CLAIMS) {
+            let number = usize::from(self.claims[position].voter.number);
+            self.positions.resize(self.positions.len().max((number + 1).next_multiple_of(256)), 0);
+            self.positions[number] = position as u16 + 1;
+        }
+    }
+
+    /// Returns the highest ends that so many voters claim that one of them is honest.
+    pub fn find_honest_ends(&self, samples: &Samples, buffer: &mut Vec<u32>) -> Ends {
+        let feedback_threshold = samples.current().thresholds.feedback_threshold;
+        let mut select = |threshold: u16, is_counted: fn(Voter) -> bool, get_end: fn(Ends) -> u32| {
+            if self.claims.len() < threshold.into() {
+                return 0;
+            }
+            buffer.clear();
+            buffer.extend(
+                self.claims.iter().filter(|claim| is_counted(claim.voter)).map(|claim| get_end(claim.get_ends())),
+            );
+            buffer.len().checked_sub(threshold.into()).map_or(0, |rank| *buffer.select_nth_unstable(rank).1)
+        };
+        let is_in_sample = |voter: Voter| voter.is_in_current_sample;
+        let by_committee =
+            select(samples.committee().report_threshold, |voter| voter.is_in_committee, |ends| ends.delivered);
+        let by_sample = Ends {
+            voted: select(feedback_threshold, is_in_sample, |ends| ends.voted),
+            committed: select(feedback_threshold, is_in_sample, |ends| ends.committed),
+            delivered: select(feedback_threshold, is_in_sample, |ends| ends.delivered),
+        };
+        by_sample.max(Ends::from_delivered(by_committee))
+    }
+}

@@ -1,0 +1,323 @@
+//! Subscribes to voters, applies each one's frames in sequence, and requests a merged frame after a loss.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::tips::{ChainNames, Tips};
+use super::{Binder, VersionTable};
+use crate::config::Limits;
+use crate::flow::{Bucket, Rate};
+use crate::sample::Voter;
+use crate::types::{MemberId, Votes};
+use crate::wire::{Frame, FrameRequest, MergedFrame, StreamKind, StreamPosition, TagKey, TagSeed, TagSize};
+
+/// Frames that overtake a merged frame wait for it, up to this size per voter.
+const MAX_WAITING_BYTES: usize = 16 << 10;
+const MAX_WAITING_FRAMES: usize = 32;
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const UNSUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The expected size of a merged frame, per member for a complete one and per frame for others.
+const BYTES_PER_CHAIN: f64 = 10.0;
+const BYTES_PER_LOST_FRAME: f64 = 2048.0;
+/// Merged frames are requested at half of the link's rate, and at least at this rate.
+const MIN_MERGED_RATE: f64 = 1e6;
+const MERGED_BURST_SECONDS: f64 = 0.3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameResult {
+    Applied,
+    /// It is the first merged frame of this voter's votes that this process has completed.
+    FirstMerged,
+    /// It waits or is obsolete.
+    Deferred,
+    /// The voter must be told to stop this stream.
+    Unsubscribe(StreamKind),
+    Malformed,
+}
+
+#[derive(Default)]
+struct Subscription {
+    /// The last frame that is applied completely. Its number is 0 if there is none.
+    position: StreamPosition,
+    /// The number of a merged frame that is applied in part, and a bit for each applied part.
+    partial: Option<(u64, u64)>,
+    tips: Tips,
+    waiting_frames: Vec<(u64, Bytes)>,
+    /// Frames after `position` are known to be lost.
+    is_behind: bool,
+    has_merged_votes: bool,
+    /// Unanswered requests, and when to send the next.
+    request_count: u32,
+    request_at: Duration,
+    unsubscribe_at: Duration,
+}
+
+pub struct Subscriptions {
+    secret: [u8; 32],
+    tag_size: TagSize,
+    /// [`StreamKind::Reports`] applies to the committee alone.
+    kind: StreamKind,
+    /// Indexed by [`Voter::number`].
+    subscriptions: Vec<Subscription>,
+    names: ChainNames,
+    frame: Frame,
+    bucket: Bucket,
+}
+
+impl Subscriptions {
+    pub fn new(sample_secret: [u8; 32], tag_size: TagSize) -> Self {
+        let (subscriptions, names, frame, bucket) = Default::default();
+        let secret = blake3::derive_key("nuhaven 2 tag seeds", &sample_secret);
+        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, names, frame, bucket }
+    }
+
+    pub fn set_kind(&mut self, kind: StreamKind) {
+        if std::mem::replace(&mut self.kind, kind) != kind {
+            self.subscriptions.iter_mut().for_each(|subscription| subscription.is_behind = true);
+            self.reset_timeouts();
+        }
+    }
+
+    /// Sends the outstanding requests again at once.
+    pub fn reset_timeouts(&mut self) {
+        self.subscriptions.iter_mut().for_each(|subscription| subscription.request_at = Duration::ZERO);
+    }
+
+    fn get_subscription(&mut self, voter: Voter) -> &mut Subscription {
+        let number = usize::from(voter.number);
+        self.subscriptions.resize_with(self.subscriptions.len().max(number + 1), Subscription::default);
+        &mut self.subscriptions[number]
+    }
+
+    fn is_expected(&self, voter: Voter) -> bool {
+        self.kind == StreamKind::Votes || voter.is_in_committee
+    }
+
+    /// The seed survives a restart, so a delayed request of an earlier process changes no tag.
+    fn get_tag_seed(&self, member: MemberId) -> TagSeed {
+        *blake3::keyed_hash(&self.secret, &member.0.to_le_bytes())
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash has 32 bytes")
+    }
+
+    /// Returns whether this process has had the voter's whole state, and whether that was in a stream of votes.
+    pub fn get_progress(&self, voter: Voter) -> (bool, bool) {
+        let subscription = self.subscriptions.get(usize::from(voter.number));
+        subscription
+            .map_or((false, false), |subscription| (subscription.position.number > 0, subscription.has_merged_votes))
+    }
+
+    /// Requests the voter's whole state again.
+    pub fn restart_stream(&mut self, voter: Voter) {
+        self.get_subscription(voter).position.number = 0;
+    }
+
+    /// Compares the position from a probe reply with the applied one. Returns whether this reveals lost frames.
+    pub fn handle_position(&mut self, voter: Voter, position: Option<StreamPosition>, is_voting: bool) -> bool {
+        let is_expected = self.is_expected(voter);
+        let subscription = self.get_subscription(voter);
+        let applied = subscription.position;
+        let is_current = position.is_some_and(|position| {
+            let is_suspended = position.kind == StreamKind::Votes && !is_voting;
+            (position.kind, position.stream) == (applied.kind, applied.stream)
+                && (position.number <= applied.number || is_suspended)
+        });
+        is_expected && !is_current && !std::mem::replace(&mut subscription.is_behind, true) && applied.number > 0
+    }
+
+    /// `get_round_trip_time` returns `None` for a voter that cannot be asked. Committee members come last when this
+    /// node starts to vote, so that their reports continue until the other votes arrive.
+    pub fn poll_requests(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        voters: &[Voter],
+        get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
+    ) -> Vec<(MemberId, FrameRequest)> {
+        let per_second = (limits.uplink_rate / 2.0).max(MIN_MERGED_RATE);
+        let (rate, kind, mut requests) =
+            (Rate::new(per_second, per_second * MERGED_BURST_SECONDS), self.kind, Vec::new());
+        for &voter in voters.iter().rev().filter(|voter| kind == StreamKind::Votes || voter.is_in_committee) {
+            let subscription = self.get_subscription(voter);
+            let has_base = subscription.position.kind == kind && subscription.position.number > 0;
+            if (has_base && !subscription.is_behind) || now < subscription.request_at {
+                continue;
+            }
+            let Some(round_trip_time) = get_round_trip_time(voter.member) else { continue };
+            let since = if has_base { subscription.position } else { StreamPosition { kind, ..Default::default() } };
+            let lost_count =
+                subscription.waiting_frames.last().map_or(1, |(number, _)| number.saturating_sub(since.number));
+            let complete_size = BYTES_PER_CHAIN * limits.member_count as f64;
+            let size =
+                if has_base { complete_size.min(BYTES_PER_LOST_FRAME * lost_count as f64) } else { complete_size };
+            if !self.bucket.try_take(now, rate, size) {
+                break;
+            }
+            let subscription = self.get_subscription(voter);
+            let backoff = (MIN_REQUEST_TIMEOUT * (1 << subscription.request_count.min(4))).min(MAX_REQUEST_TIMEOUT);
+            let transfer_time = Duration::from_secs_f64(if has_base { 0.0 } else { MERGED_BURST_SECONDS });
+            subscription.request_at = now + 2 * round_trip_time + backoff + transfer_time;
+            subscription.request_count += 1;
+            requests.push((
+                voter.member,
+                FrameRequest { since, tag_seed: self.get_tag_seed(voter.member), tag_size: self.tag_size },
+            ));
+        }
+        requests
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        now: Duration,
+        voter: Voter,
+        bytes: Bytes,
+        binder: &mut Binder,
+        table: &mut impl VersionTable,
+    ) -> FrameResult {
+        let Some(position) = Frame::peek_position(&bytes) else { return FrameResult::Malformed };
+        let is_expected = self.is_expected(voter) && (self.kind == StreamKind::Votes || position.kind == self.kind);
+        let subscription = self.get_subscription(voter);
+        let applied = subscription.position;
+        let is_same_stream = (position.kind, position.stream) == (applied.kind, applied.stream);
+        if !is_expected {
+            subscription.is_behind |= is_same_stream;
+            if now >= subscription.unsubscribe_at {
+                subscription.unsubscribe_at = now + UNSUBSCRIBE_INTERVAL;
+                return FrameResult::Unsubscribe(position.kind);
+            }
+        } else if is_same_stream
+            && applied.number > 0
+            && position.number == applied.number + 1
+            && subscription.partial.is_none()
+        {
+            let result = self.apply_frame(voter, &bytes, binder, table);
+            self.apply_waiting_frames(voter, position.number, binder, table);
+            return result;
+        } else if !(is_same_stream && position.number <= applied.number) && position.kind == self.kind {
+            let subscription = self.get_subscription(voter);
+            subscription.is_behind = true;
+            let waiting = &mut subscription.waiting_frames;
+            waiting.push((position.number, Bytes::copy_from_slice(&bytes)));
+            while waiting.len() > MAX_WAITING_FRAMES
+                || waiting.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > MAX_WAITING_BYTES
+            {
+                waiting.remove(0);
+            }
+        }
+        FrameResult::Deferred
+    }
+
+    pub fn handle_merged_frame(
+        &mut self,
+        voter: Voter,
+        merged: &MergedFrame,
+        binder: &mut Binder,
+        table: &mut impl VersionTable,
+    ) -> FrameResult {
+        let Some(position) = Frame::peek_position(&merged.frame) else { return FrameResult::Malformed };
+        let (is_expected, tag_seed) =
+            (self.is_expected(voter) && position.kind == self.kind, self.get_tag_seed(voter.member));
+        self.get_subscription(voter);
+        let subscription = &mut self.subscriptions[usize::from(voter.number)];
+        let applied = subscription.position;
+        let is_same_stream = (position.kind, position.stream) == (applied.kind, applied.stream);
+        let partial = subscription.partial.filter(|_| is_same_stream);
+        let is_obsolete = is_same_stream && position.number < partial.map_or(applied.number, |(number, _)| number);
+        // The parts of one merged frame are interchangeable only if they start from the same frame.
+        let expected_since = if is_same_stream { applied.number } else { 0 };
+        if !is_expected || subscription.request_count == 0 || is_obsolete || merged.since_number != expected_since {
+            return FrameResult::Deferred;
+        }
+        let parts = partial.filter(|&(number, _)| number == position.number).map_or(0, |(_, parts)| parts);
+        if parts >> merged.part_index & 1 == 1 {
+            return FrameResult::Deferred;
+        }
+        if merged.since_number == 0 && partial.is_none() {
+            subscription.tips.clear(&mut self.names);
+            subscription.position = StreamPosition { number: 0, ..position };
+            binder.start_stream(table, voter, TagKey::new(tag_seed, self.tag_size));
+        } else if parts == 0 && partial.is_some() {
+            // Each request permits one merged frame.
+            subscription.request_count -= 1;
+        }
+        let parts = parts | 1 << merged.part_index;
+        (subscription.partial, subscription.is_behind) = (Some((position.number, parts)), true);
+        let result = self.apply_frame(voter, &merged.frame, binder, table);
+        if parts.count_ones() < merged.part_count.into() {
+            return result;
+        }
+        let subscription = self.get_subscription(voter);
+        (subscription.partial, subscription.request_count) = (None, 0);
+        let is_first =
+            position.kind == StreamKind::Votes && !std::mem::replace(&mut subscription.has_merged_votes, true);
+        subscription.is_behind = false;
+        self.apply_waiting_frames(voter, position.number, binder, table);
+        if is_first { FrameResult::FirstMerged } else { result }
+    }
+
+    /// Records that frame `number` is applied, and applies the waiting ones that follow it.
+    fn apply_waiting_frames(&mut self, voter: Voter, number: u64, binder: &mut Binder, table: &mut impl VersionTable) {
+        let subscription = self.get_subscription(voter);
+        subscription.position.number = number;
+        let mut waiting_frames = std::mem::take(&mut subscription.waiting_frames);
+        waiting_frames.sort_by_key(|&(number, _)| number);
+        for (number, bytes) in waiting_frames {
+            let subscription = self.get_subscription(voter);
+            let position = StreamPosition { number, ..subscription.position };
+            if Frame::peek_position(&bytes) != Some(position) || number <= subscription.position.number {
+                continue;
+            }
+            subscription.is_behind = number > subscription.position.number + 1;
+            if subscription.is_behind {
+                subscription.waiting_frames.push((number, bytes));
+            } else {
+                subscription.position = position;
+                self.apply_frame(voter, &bytes, binder, table);
+            }
+        }
+    }
+
+    fn apply_frame(
+        &mut self,
+        voter: Voter,
+        bytes: &[u8],
+        binder: &mut Binder,
+        table: &mut impl VersionTable,
+    ) -> FrameResult {
+        if self.frame.decode_from(bytes, self.tag_size).is_none() {
+            return FrameResult::Malformed;
+        }
+        let (frame, names, tips) =
+            (&self.frame, &mut self.names, &mut self.subscriptions[usize::from(voter.number)].tips);
+        let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
+        for (chain, &tag) in frame.chains.iter().zip(chain_tags) {
+            if chain.is_current {
+                tips.set_tip(names, chain.tip);
+            }
+            if chain.tip.index() < table.get_next_index(chain.tip) {
+                continue;
+            }
+            binder.bind_tip(table, voter, chain.tip, tag, Votes::NONE);
+            for (end, kind) in chain.ends.into_iter().zip(Votes::KINDS).filter(|&(end, _)| end > 0) {
+                binder.bind_index(table, voter, chain.tip.with_index(end - 1), kind);
+            }
+        }
+        for (step, &tag) in frame.steps[0].iter().zip(step_tags) {
+            if let Some(tip) = tips.advance_tip(names, step.sender, step.value + 1) {
+                binder.bind_tip(table, voter, tip, tag, frame.position.kind.tip_votes());
+            }
+        }
+        for (steps, kind) in frame.steps.iter().zip(Votes::KINDS).skip(1) {
+            for step in steps {
+                if let Some(tip) = tips.get_tip(names, step.sender).filter(|tip| tip.index() >= step.value) {
+                    binder.bind_index(table, voter, tip.with_index(tip.index() - step.value), kind);
+                }
+            }
+        }
+        frame.explicit.iter().for_each(|&(reference, votes)| binder.bind_explicit(table, voter, reference, votes));
+        FrameResult::Applied
+    }
+}
