@@ -145,7 +145,7 @@ pub fn run_until(
 
     let outbox = Outbox::new(stored_outbox, handle.clone(), reader.clone());
     runtime.spawn(outbox.clone().run_signer());
-    let router = api::create_router(member_id, handle.clone(), reader, outbox, tokens, &server);
+    let router = api::create_router(member_id, handle.clone(), reader, outbox.clone(), tokens, &server);
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
     let result = runtime.block_on(server.serve(router, end_waits, async {
         tokio::select! {
@@ -155,6 +155,7 @@ pub fn run_until(
         let _ = handle.call(|event_loop| event_loop.limit_publish_timeouts(server::CLOSE_TIMEOUT / 2)).await;
         Ok(())
     }));
+    runtime.block_on(outbox.save_replacements());
     drop(runtime);
     threads.stop()?;
     tracing::info!("node stopped");

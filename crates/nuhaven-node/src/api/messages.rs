@@ -6,22 +6,24 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use nuhaven_client::get_content_type;
-use nuhaven_client::types::{self, MessageState, NodeState, Receipt};
+use nuhaven_client::types::{self, MessageState, NodeState, Problem, Receipt};
 use nuhaven_proto::engine::PublishState;
-use nuhaven_proto::types::{MessageId, MessageRef};
-use nuhaven_store::{Cursor, Delivery};
+use nuhaven_proto::message::Message;
+use nuhaven_proto::types::MessageId;
+use nuhaven_store::{Cursor, Delivery, ReadError};
 
-use super::outbox::{create_receipt, describe_queued};
+use super::outbox::{describe_queued, describe_send_error, describe_signed};
 use super::publish::respond_with_receipt;
 use super::request::{NoQuery, PathId, Query};
 use super::{Api, ApiError, ApiResult, check_storage, run_blocking};
-use crate::outbox::{Accepted, QueuedUpdate, parse_outbox_id};
+use crate::outbox::{QueuedUpdate, parse_outbox_id};
 use crate::stream::encode::DeliveryWriter;
 
 pub enum Found {
     Delivered(Cursor, Delivery),
-    Pending(MessageRef),
-    Queued(Arc<QueuedUpdate>),
+    /// The problem, here and below, is the reason why the node can send nothing.
+    Pending(Message, Option<Problem>),
+    Queued(Arc<QueuedUpdate>, Option<Problem>),
 }
 
 /// Get one delivery record
@@ -81,12 +83,10 @@ async fn respond_with_delivery(
 ) -> ApiResult<Response> {
     Ok(match find_message(api, id, with_payload).await? {
         Found::Delivered(cursor, delivery) => create_response(cursor, delivery),
-        Found::Pending(reference) => {
-            let accepted =
-                Accepted { key_hash: Default::default(), reference: Some(reference), state: MessageState::Pending };
-            respond_with_receipt(Receipt { outbox_id: String::new(), ..create_receipt(api, accepted, None) })
+        Found::Pending(message, error) => {
+            respond_with_receipt(describe_signed(api, message.header(), MessageState::Pending, error).receipt)
         }
-        Found::Queued(update) => respond_with_receipt(describe_queued(api, &update).receipt),
+        Found::Queued(update, error) => respond_with_receipt(describe_queued(api, &update, error).receipt),
     })
 }
 
@@ -104,25 +104,32 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
     let key_hash = parse_outbox_id(id);
     let queued = key_hash.and_then(|key_hash| api.outbox.find_queued(key_hash));
     let is_queued = queued.is_some();
+    let outbox = api.outbox.clone();
     let lookup = api.handle.call(move |event_loop| {
         let engine = event_loop.engine();
         // An update counts as queued until its message is durable, because a crash would discard that id.
-        let published = key_hash.and_then(|key_hash| engine.find_published(key_hash));
-        let published = published.filter(|published| {
+        let published = key_hash.and_then(|key_hash| engine.find_published(key_hash)).filter(|published| {
             !is_queued || published.state != PublishState::Pending || published.batch <= engine.durable_batch()
         });
-        let id = published.map_or(id, |published| published.reference.id);
-        (id, engine.find_pending(id), event_loop.get_state())
+        let id = published.map_or_else(|| outbox.get_current_id(id), |published| Ok(published.reference.id))?;
+        let state = engine.find_pending(id).map(|(_, state)| state);
+        let pending = (state == Some(PublishState::Pending)).then(|| engine.read_pending(id));
+        let is_expected = state.is_some() || engine.is_reported_as_delivered(id);
+        let send_error = describe_send_error(engine);
+        Ok::<_, ReadError>((id, pending, send_error, is_expected || event_loop.get_state() == NodeState::Recovering))
     });
-    let (id, pending, state) = lookup.await?;
+    let (id, pending, send_error, may_be_delivered) = lookup.await??;
     match (read_delivery(id).await?, pending, queued) {
         (Some((cursor, delivery)), ..) => return Ok(Found::Delivered(cursor, delivery)),
-        (_, Some((reference, PublishState::Pending)), _) => return Ok(Found::Pending(reference)),
-        (.., Some(update)) => return Ok(Found::Queued(update)),
+        (_, Some(Some(message)), _) => return Ok(Found::Pending(message, send_error)),
+        (_, Some(None), _) => {
+            return Err(ApiError::new(503, "damaged", format!("pending message {id} is damaged on disk")));
+        }
+        (.., Some(update)) => return Ok(Found::Queued(update, send_error)),
         _ => check_storage(&api.handle)?,
     }
-    if pending.is_some() || state == NodeState::Recovering {
-        Err(ApiError::new(503, "recovering", format!("the node is recovering and does not yet hold message {id}")))
+    if may_be_delivered {
+        Err(ApiError::new(503, "recovering", format!("the node is catching up and does not yet hold message {id}")))
     } else {
         Err(ApiError::new(404, "unknown_message", format!("message {id} is not delivered at this node, or is pruned")))
     }

@@ -1,12 +1,13 @@
 //! Lists, reads and discards this node's updates that are not saved.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use nuhaven_client::types::{MessageState, Outbox, OutboxEntry, Problem, Receipt, Scope};
 use nuhaven_client::{convert_timestamp, get_content_type};
+use nuhaven_proto::engine::Engine;
 use nuhaven_proto::message::Header;
 
 use super::messages::{Found, find_message};
@@ -23,9 +24,16 @@ use crate::stream::encode::get_member_name;
 pub async fn list_outbox(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Json<Outbox>> {
     let limit = query.take_one("limit")?.unwrap_or(usize::MAX);
     query.reject_unknown()?;
-    let queued = api.outbox.list_queued();
-    let entries = queued.iter().map(|update| describe_queued(&api, update));
-    Ok(Json(Outbox { count: queued.len(), outbox: entries.take(limit).collect() }))
+    // An update moves from the queue to the engine, so this order may list it twice but cannot miss it.
+    let mut queued = api.outbox.list_queued();
+    let listing =
+        api.handle.call(|event_loop| (event_loop.engine().list_pending(), describe_send_error(event_loop.engine())));
+    let (pending, error) = listing.await?;
+    let pending_keys: HashSet<_> = pending.iter().map(Header::key_hash).collect();
+    queued.retain(|update| !pending_keys.contains(&update.key_hash));
+    let entries = pending.iter().map(|header| describe_signed(&api, header, MessageState::Pending, error.clone()));
+    let entries = entries.chain(queued.iter().map(|update| describe_queued(&api, update, error.clone())));
+    Ok(Json(Outbox { count: pending.len() + queued.len(), outbox: entries.take(limit).collect() }))
 }
 
 /// Get the state and the payload of an update of this node
@@ -52,13 +60,12 @@ pub async fn get_outbox_entry(
             Found::Delivered(_, delivery) => {
                 (describe_signed(&api, &delivery.header, MessageState::Saved, None), delivery.payload)
             }
-            Found::Pending(reference) => {
-                let accepted =
-                    Accepted { key_hash: Default::default(), reference: Some(reference), state: MessageState::Pending };
-                let receipt = Receipt { outbox_id: String::new(), ..create_receipt(&api, accepted, None) };
-                return Ok(Json(create_entry(receipt, &Metadata::default())));
+            Found::Pending(message, error) => {
+                (describe_signed(&api, message.header(), MessageState::Pending, error), Some(message.payload()))
             }
-            Found::Queued(update) => (describe_queued(&api, &update), api.outbox.read_queued_payload(update).await?),
+            Found::Queued(update, error) => {
+                (describe_queued(&api, &update, error), api.outbox.read_queued_payload(update).await?)
+            }
         };
         if let Some(payload) = payload {
             let payload = caller.token.has_scope(Scope::Read).then(|| base64_simd::STANDARD.encode_to_string(payload));
@@ -78,7 +85,7 @@ pub async fn get_outbox_entry(
     ),
 )]
 pub async fn delete_outbox_entry(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQuery) -> ApiResult<StatusCode> {
-    if let Found::Queued(update) = find_message(&api, id, false).await?
+    if let Found::Queued(update, _) = find_message(&api, id, false).await?
         && api.outbox.discard_queued(update.key_hash).await?
     {
         return Ok(StatusCode::NO_CONTENT);
@@ -103,9 +110,15 @@ pub fn create_receipt(api: &Api, Accepted { key_hash, reference, state }: Accept
     }
 }
 
-pub fn describe_queued(api: &Api, update: &QueuedUpdate) -> OutboxEntry {
+pub fn describe_send_error(engine: &Engine) -> Option<Problem> {
+    let ApiError(mut problem) = engine.get_send_error()?.into();
+    problem.detail += "; the update is sent only if the node restarts with a new key that the roster lists";
+    Some(*problem)
+}
+
+pub fn describe_queued(api: &Api, update: &QueuedUpdate, send_error: Option<Problem>) -> OutboxEntry {
     let accepted = Accepted { key_hash: update.key_hash, reference: None, state: MessageState::Queued };
-    create_entry(create_receipt(api, accepted, update.metadata.error.clone()), &update.metadata)
+    create_entry(create_receipt(api, accepted, update.metadata.error.clone().or(send_error)), &update.metadata)
 }
 
 pub fn describe_signed(api: &Api, header: &Header, state: MessageState, error: Option<Problem>) -> OutboxEntry {

@@ -35,10 +35,6 @@ impl ApiError {
         Self::new(503, "storage_failed", format!("{error}; fix the storage and restart the node"))
     }
 
-    pub fn is_transient(&self) -> bool {
-        self.0.retry_after_ms.is_some()
-    }
-
     fn with_retry_after(mut self, delay: Duration) -> Self {
         self.0.retry_after_ms = Some((delay.as_millis() as u64).saturating_add(1));
         self

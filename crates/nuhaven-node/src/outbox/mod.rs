@@ -6,6 +6,7 @@
 mod directory;
 mod id;
 mod queue;
+mod replacements;
 mod signer;
 
 use std::{io, path::Path, sync::Arc, time::Duration};
@@ -20,21 +21,23 @@ use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_store::{ReadError, Reader};
 pub use queue::{Metadata, QueuedUpdate};
 use queue::{Queue, create_damage_error};
-use tokio::sync::{Mutex, Notify};
+use replacements::Replacements;
+use tokio::sync::Mutex;
 
 use crate::api::{ApiError, ApiResult, run_blocking};
 use crate::driver::{Handle, PublishOutcome, Stopped};
 
 /// The slot of a link that is not resolved. The engine refuses it, unless the request repeats an earlier one.
 const UNKNOWN_SLOT: Slot = Slot { sender: MemberId(u16::MAX), seq: Seq(0) };
+const MAX_REPLACEMENT_DEPTH: usize = 64;
 
 pub struct Outbox {
     handle: Handle,
     reader: Reader,
     queue: Arc<Queue>,
-    /// Held by the task that changes the queue.
+    replacements: Arc<Replacements>,
+    /// Held by the task that changes the queue or its directory.
     queue_lock: Mutex<()>,
-    queue_changed: Notify,
 }
 
 pub struct PublishRequest {
@@ -58,22 +61,23 @@ pub fn create_unresolved_link(id: MessageId) -> MessageRef {
 }
 
 /// The content of an outbox directory.
-pub struct StoredOutbox(Queue);
+pub struct StoredOutbox(Queue, Replacements);
 
 impl StoredOutbox {
     pub fn open(data_directory: &Path) -> io::Result<Self> {
-        Queue::open(Directory::new(data_directory.join("outbox"))).map(Self)
+        let directory = Directory::new(data_directory.join("outbox"));
+        Ok(Self(Queue::open(directory.clone())?, Replacements::open(directory)))
     }
 }
 
 impl Outbox {
-    pub fn new(StoredOutbox(queue): StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
+    pub fn new(StoredOutbox(queue, replacements): StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
         Arc::new(Self {
             handle,
             reader,
             queue: Arc::new(queue),
             queue_lock: Mutex::new(()),
-            queue_changed: Notify::new(),
+            replacements: Arc::new(replacements),
         })
     }
 
@@ -91,8 +95,8 @@ impl Outbox {
             let engine = event_loop.engine();
             let key_hash =
                 bare_key_hash.filter(|hash| engine.find_published(*hash).is_some()).unwrap_or(content.key_hash);
-            // Only a retry may overtake a queued update.
-            if !is_behind_queue || engine.find_published(key_hash).is_some() {
+            // Only a retry or a refusal may overtake a queued update.
+            if !is_behind_queue || engine.find_published(key_hash).is_some() || engine.get_send_error().is_some() {
                 resolve_own_links(engine, &mut content);
                 event_loop.publish(Content { key_hash, ..content }, timeout, reply);
             }
@@ -119,6 +123,19 @@ impl Outbox {
             Some(content) if error.0.code == "recovering" => self.change_queue(|outbox| outbox.enqueue(content)).await,
             _ => Err(error),
         }
+    }
+
+    /// Follows `id` through the messages that have replaced it, up to a delivered one.
+    pub fn get_current_id(&self, mut id: MessageId) -> Result<MessageId, ReadError> {
+        self.replacements.add_pairs(self.handle.take_replacements());
+        // Two copies replace each other if the original is delivered after all.
+        for _ in 0..MAX_REPLACEMENT_DEPTH {
+            match self.replacements.find_new_id(id) {
+                Some(new_id) if self.reader.find_by_id(id)?.is_none() => id = new_id,
+                _ => break,
+            }
+        }
+        Ok(id)
     }
 
     pub fn find_queued(&self, key_hash: KeyHash) -> Option<Arc<QueuedUpdate>> {
@@ -196,7 +213,6 @@ impl Outbox {
         let (queue, update) = (self.queue.clone(), QueuedUpdate { number, key_hash, metadata });
         let result = run_blocking(move || queue.write_update(update, &payload)).await;
         result.map_err(|error| create_unknown_outcome_error(&format!("storage failed ({error})")))?;
-        self.queue_changed.notify_one();
         Ok(accepted)
     }
 
@@ -223,6 +239,7 @@ impl Outbox {
 
     fn resolve_delivered_links(&self, content: &mut Content) -> Result<(), ReadError> {
         for link in &mut content.links {
+            link.id = self.get_current_id(link.id)?;
             *link = self.reader.find_by_id(link.id)?.unwrap_or(*link);
         }
         Ok(())

@@ -10,7 +10,7 @@ use super::{Outbox, create_unresolved_link, resolve_own_links};
 use crate::api::{ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
 use crate::driver::EventLoop;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the time of one job on the engine thread.
 const MAX_UPDATES_PER_JOB: usize = 64;
 
@@ -18,13 +18,21 @@ impl Outbox {
     /// Runs until the runtime stops.
     pub async fn run_signer(self: Arc<Self>) {
         loop {
-            while self.queue.has_waiting_update() {
-                if let Err(ApiError(problem)) = self.sign_queue().await {
-                    tracing::debug!(cause = problem.detail, "the queued updates must wait");
-                }
-                tokio::time::sleep(RETRY_INTERVAL).await;
+            if let Err(ApiError(problem)) = self.sign_queue().await {
+                tracing::trace!(cause = problem.detail, "the queued updates must wait");
             }
-            self.queue_changed.notified().await;
+            self.save_replacements().await;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn save_replacements(&self) {
+        self.replacements.add_pairs(self.handle.take_replacements());
+        if self.replacements.is_unsaved() {
+            let (_guard, replacements) = (self.queue_lock.lock().await, self.replacements.clone());
+            if let Err(error) = run_blocking(move || replacements.save_file()).await {
+                tracing::warn!(%error, "cannot save the earlier ids of messages that were signed again");
+            }
         }
     }
 
@@ -34,7 +42,6 @@ impl Outbox {
             return Ok(());
         }
         check_storage(&self.handle)?;
-        // Recovery may bring the roster that lists this node's key, so no refusal is final before it ends.
         if self.is_recovering() {
             return Err(PublishError::Recovering.into());
         }
@@ -76,7 +83,7 @@ impl Outbox {
                     last_batch = last_batch.max(batch);
                     signed.push(update);
                 }
-                Err(error) if error.is_transient() => outcome = Err(error),
+                Err(error) if is_temporary(&error) => outcome = Err(error),
                 Err(error) => self.record_failure(&update, error).await?,
             }
         }
@@ -106,15 +113,21 @@ fn submit_updates(
     let (engine, mut results) = (event_loop.engine(), Vec::new());
     for (update, mut content) in requests {
         resolve_own_links(engine, &mut content);
-        let result = engine.publish(now, content).map_err(|error| match error {
-            PublishError::UnknownLink(id) if engine.find_pending(id).is_some() => PublishError::Recovering.into(),
-            error => ApiError::from(error),
-        });
-        let must_wait = result.as_ref().is_err_and(ApiError::is_transient);
+        let result =
+            engine.publish_written_at(now, content, update.metadata.timestamp_micros).map_err(|error| match error {
+                PublishError::UnknownLink(id) if engine.find_pending(id).is_some() => PublishError::Recovering.into(),
+                error => ApiError::from(error),
+            });
+        let must_wait = result.as_ref().is_err_and(is_temporary);
         results.push((update, result));
         if must_wait {
             break;
         }
     }
     results
+}
+
+/// Status 403 ends when the node restarts with a key that the roster lists.
+fn is_temporary(ApiError(problem): &ApiError) -> bool {
+    matches!(problem.status, 403 | 429 | 503)
 }

@@ -57,6 +57,9 @@ fn node_that_returns_after_retention_reports_a_gap() {
     network.nodes[5].stop();
     network.nodes[5].config.retention.max_size_mib = 100;
     let ids: Vec<_> = (0..40).map(|index| network.nodes[0].publish([index; 65_536])).collect();
+    network.nodes[5].start();
+    // A node records a gap only after this time without progress.
+    std::thread::sleep(std::time::Duration::from_secs(60));
     network.start_stopped_nodes();
     let node = &network.nodes[5];
     node.wait_for_delivery(&ids[39]);

@@ -1,10 +1,14 @@
 //! Updates that are published while the node cannot sign or send them.
 
+use jiff::Timestamp;
 use nuhaven_client::Publication;
 use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Receipt};
+use nuhaven_node::files::read_roster;
+use nuhaven_proto::storage::Record;
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 
+use crate::history::{Incarnation, append_records, get_id};
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, run_async, wait_until};
 
 fn start_recovering_node() -> Network {
@@ -54,6 +58,7 @@ fn queued_updates_survive_a_restart_and_are_signed_in_order() {
     assert_eq!(list_receipts(node), [first.clone(), second.clone()]);
     assert_eq!(node.get(&format!("/v1/messages/{}", first.id)).expect_json::<Receipt>(202), first);
     assert_eq!(get_entry(node, &first.id).payload.unwrap(), "Y2xvc2Vk");
+    let restart_time = Timestamp::now();
 
     // More than one batch, so that a publish could overtake the later ones.
     let mut expected = vec!["closed".to_owned(), "open again".to_owned()];
@@ -65,6 +70,7 @@ fn queued_updates_survive_a_restart_and_are_signed_in_order() {
     expected.push("direct".to_owned());
     assert_eq!(read_texts(node), expected);
     assert_eq!(list_receipts(node), []);
+    assert!(get_entry(node, &first.id).timestamp.parse::<Timestamp>().unwrap() < restart_time);
     let saved = get_entry(node, &first.id).receipt;
     assert_eq!((saved.state, &saved.outbox_id), (MessageState::Saved, &first.id));
     assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(201), saved);
@@ -141,4 +147,63 @@ fn queued_update_survives_one_damaged_sector_and_reports_more() {
     network.nodes[0].wait_for_delivery(&kept);
     assert_eq!(list_receipts(&network.nodes[0])[0].error.as_ref().unwrap().code, "damaged");
     assert_eq!(get_entry(&network.nodes[0], &lost).receipt.state, MessageState::Failed);
+}
+
+#[test]
+fn pending_update_is_listed_read_and_cited() {
+    let mut network = Network::start(2, |_| {});
+    network.nodes[1].stop();
+    let node = &mut network.nodes[0];
+    let first: Receipt = create_request(node, "closed", "timeout_ms=0").expect_json(202);
+    let second: Receipt = create_request(node, "detour", &format!("timeout_ms=0&link={}", first.id)).expect_json(202);
+    node.stop();
+    node.start();
+    let third: Receipt = create_request(node, "open", &format!("link={}", second.outbox_id)).expect_json(202);
+    assert_eq!([first.state, third.state], [MessageState::Pending, MessageState::Queued]);
+    assert_eq!(list_receipts(node), [first.clone(), second.clone(), third.clone()]);
+    for id in [&first.id, &first.outbox_id] {
+        assert_eq!(get_entry(node, id).payload.unwrap(), "Y2xvc2Vk");
+        node.request(Method::DELETE, &format!("/v1/outbox/{id}")).expect_problem(409, "already_signed");
+    }
+    network.start_stopped_nodes();
+    let records = network.nodes[1].get("/v1/deliveries?follow=true&limit=3").read_deliveries();
+    assert_eq!(records.map(|record| record.links).collect::<Vec<_>>(), [vec![], vec![first.id], vec![second.id]]);
+}
+
+#[test]
+fn update_that_is_signed_again_is_followed_by_its_earlier_id() {
+    let mut network = Network::create(2, |_| {});
+    // A stolen key has taken the slot of this message.
+    let message = Incarnation::new(&network, 0, 1).sign_text("closed");
+    append_records(&network.nodes[0], [Record::Displaced(&message)]);
+    let old_id = get_id(&message);
+    network.nodes.iter_mut().for_each(Node::start);
+    wait_until("state saved", || get_entry(&network.nodes[0], &old_id).receipt.state == MessageState::Saved);
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+
+    let node = &network.nodes[0];
+    let new_id = node.get(&format!("/v1/messages/{old_id}")).expect_json::<Delivery>(200).id;
+    assert_ne!(new_id, old_id);
+    let reply: Receipt = create_request(node, "reply", &format!("link={old_id}")).expect_json(201);
+    assert_eq!(get_entry(node, &reply.id).links, [new_id]);
+}
+
+#[test]
+fn updates_of_a_revoked_member_are_failed() {
+    let mut network = Network::start(6, |_| {});
+    network.nodes[1..].iter_mut().for_each(Node::stop);
+    let node = &mut network.nodes[0];
+    create_request(node, "pending", "timeout_ms=0").expect_status(202);
+    node.stop();
+    node.start();
+    create_request(node, "queued", "").expect_status(202);
+    let roster = read_roster(&node.config.roster_file).unwrap();
+    let roster =
+        roster.create_successor(network.spec.derive_authority_seed(), |draft| draft.members[0].is_revoked = true);
+    node.request(Method::PUT, "/v1/roster").body(roster.unwrap().encode()).expect_status(200);
+    create_request(node, "refused", "").expect_problem(403, "revoked");
+    let states: Vec<_> =
+        list_receipts(node).into_iter().map(|receipt| (receipt.state, receipt.error.unwrap().code)).collect();
+    assert_eq!(states, vec![(MessageState::Failed, "revoked".to_owned()); 2]);
 }

@@ -119,10 +119,7 @@ fn pending_message_survives_a_restart_and_is_delivered_once() {
     sender.post("/v1/messages").expect_problem(503, "recovering");
     sender.get(&format!("/v1/messages/{UNKNOWN_ID}")).expect_problem(503, "recovering");
     assert_eq!(sender.get(&format!("/v1/messages/{saved}")).expect_json::<Delivery>(200).id, saved);
-    assert_eq!(
-        sender.get(&format!("/v1/messages/{}", pending.id)).expect_json::<Receipt>(202),
-        Receipt { outbox_id: String::new(), ..pending.clone() }
-    );
+    assert_eq!(sender.get(&format!("/v1/messages/{}", pending.id)).expect_json::<Receipt>(202), pending);
 
     network.start_stopped_nodes();
     for node in &network.nodes {
@@ -145,12 +142,13 @@ fn shutdown_answers_a_waiting_publish() {
 
 #[test]
 fn exhausted_quota_gets_429() {
-    let quota = Quota { messages_per_second: 1, burst_messages: 2, ..Quota::DEFAULT };
+    // A day of this quota is less than two messages.
+    let quota = Quota { bytes_per_second: 1, ..Quota::DEFAULT };
     let network = Network::start(2, |node| node.quota = quota);
     let node = &network.nodes[0];
     let mut saved_count = 0;
     wait_until("status 429", || {
-        let response = node.post("/v1/messages").send().unwrap();
+        let response = node.post("/v1/messages").body(vec![0; 65_536]).send().unwrap();
         saved_count += usize::from(response.status() == 201);
         response.status() == 429 && response.headers().contains_key("retry-after")
     });
