@@ -24,7 +24,6 @@ pub enum Work {
     Handshakes,
     ReceivedFrames,
     ReceivedFrameBytes,
-    BlockedGroups,
     PullRequests,
     /// In either direction.
     ControlPackets,
@@ -54,7 +53,6 @@ impl Work {
             Self::Handshakes => 180_000.0,
             Self::ReceivedFrames => 2300.0,
             Self::ReceivedFrameBytes => 14.0,
-            Self::BlockedGroups => 850.0,
             Self::PullRequests => 2900.0,
             Self::ControlPackets => 2000.0,
             Self::ControlBytes => 10.0,
@@ -116,7 +114,6 @@ impl WorkMeter {
             (Work::Datagrams, transport.sent.datagrams + transport.received.datagrams),
             (Work::WireBytes, transport.sent.wire_bytes + transport.received.wire_bytes),
             (Work::Handshakes, transport.handshakes),
-            (Work::BlockedGroups, engine.blocked_groups),
             (Work::PullRequests, engine.pull_requests),
             (Work::Publications, engine.published_messages),
             (Work::Deliveries, engine.delivered_messages),

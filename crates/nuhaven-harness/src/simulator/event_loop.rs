@@ -6,7 +6,7 @@
 use std::hash::Hash;
 use std::time::Duration;
 
-use nuhaven_proto::engine::{CpuUsage, Event, NodeState, Output};
+use nuhaven_proto::engine::{Event, NodeState, Output};
 use nuhaven_proto::types::{Class, Transmit};
 use nuhaven_store::StoreError;
 use rand::RngExt;
@@ -38,8 +38,6 @@ pub struct LoopState {
     /// Like the daemon, a busy node sleeps until its next batch, and only a completed write interrupts that.
     sleep_end: Nanos,
     counter_readings: CounterReadings,
-    started_at: Option<Nanos>,
-    running_time: Nanos,
 }
 
 impl LoopState {
@@ -117,11 +115,9 @@ impl Node {
 
     fn charge_cpu(&mut self, time: Nanos) {
         let Some(process) = &mut self.process else { return };
-        let counters = process.protocol.engine().get_status().counters;
+        let counters = process.protocol.engine().get_counters();
         self.meter.record_counters(&mut process.state.counter_readings, &counters, &process.endpoint.counters());
-        let cpu_time = self.meter.take_uncharged_time();
-        process.state.running_time += cpu_time;
-        self.cpu.start_work(time, cpu_time);
+        self.cpu.start_work(time, self.meter.take_uncharged_time());
     }
 
     /// The first phase.
@@ -129,12 +125,6 @@ impl Node {
         let Some(process) = &mut self.process else { return };
         let (at, now) = (environment.to_schedule_time(time), process.read_clocks(time, self.clock_offset_micros));
         let (protocol, state) = (&mut process.protocol, &mut process.state);
-        let has_cpu_limit = environment.options.cpu_share < 1.0 || environment.options.slow_nodes > 0.0;
-        if let Some(started_at) = state.started_at.replace(time).filter(|_| has_cpu_limit && self.client.is_some()) {
-            let times = [time - started_at, std::mem::take(&mut state.running_time), time - self.cpu.busy_until()];
-            let [elapsed_time, running_time, idle_time] = times.map(Duration::from_nanos);
-            protocol.engine().record_cpu_usage(CpuUsage { elapsed_time, running_time, idle_time });
-        }
         let read_clock_start = self.file_system.read_clock();
         if let Some(batch) = state.durable_batch.take() {
             self.monitor.iter().for_each(|monitor| monitor.lock().handle_durable(batch));
@@ -160,7 +150,7 @@ impl Node {
             });
         }
 
-        protocol.poll_output(now, &mut state.output);
+        protocol.poll_output(now, &process.endpoint, &mut state.output);
 
         for event in state.output.events.drain(..) {
             self.client.iter_mut().for_each(|client| client.handle_event(at, &event));
