@@ -1,17 +1,17 @@
 //! What every attack knows and can do: the clock, the members, signing and sending.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Header, Message};
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::topology::Topology;
-use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit, Votes};
-use nuhaven_proto::wire::{Name, Packet, Target, VoteQuery};
+use nuhaven_proto::topology::{Role, Route, Topology};
+use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Now, Seq, Slot, Transmit};
+use nuhaven_proto::wire::{Packet, ProbeReply, Reroute, RosterSummary, RoutedMessage};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,8 +29,6 @@ const DATAGRAM_SIZE: usize = 1400;
 const MAX_RECENT_MESSAGES: usize = 256;
 const MAX_SERVED_MESSAGES: usize = 512;
 const MAX_DELAYED_PACKETS: usize = 65_536;
-/// Time between a claim and its payload, so that jitter does not reorder them.
-const CLAIM_LEAD_TIME: Duration = Duration::from_millis(20);
 const INJECTION_COUNT: usize = 3;
 
 pub struct Context {
@@ -38,6 +36,7 @@ pub struct Context {
     pub own_id: MemberId,
     pub key: NodeKey,
     pub roster: Arc<Roster>,
+    pub roster_summary: RosterSummary,
     pub coalition: Coalition,
     pub counters: AttackCounters,
     pub link: Option<EmulationControl>,
@@ -52,7 +51,9 @@ pub struct Context {
     /// The last message of this node's own chain.
     pub tip: Option<MessageRef>,
     pub topology: Topology,
-    served_messages: BTreeMap<Name, Message>,
+    /// The honest members that have asked this node to be their parent.
+    pub children: BTreeSet<MemberId>,
+    served_messages: BTreeMap<Slot, Message>,
     delayed_packets: BTreeMap<(Duration, u64), Transmit>,
     delayed_total: u64,
     datagram_budget: i64,
@@ -71,6 +72,7 @@ impl Context {
             now: Now::default(),
             own_id,
             key,
+            roster_summary: get_roster_summary(engine),
             coalition: coalition.clone(),
             counters,
             link,
@@ -81,6 +83,7 @@ impl Context {
             transmits: Vec::new(),
             tip: None,
             topology: Topology::new(&roster),
+            children: BTreeSet::new(),
             served_messages: BTreeMap::new(),
             delayed_packets: BTreeMap::new(),
             delayed_total: 0,
@@ -89,7 +92,9 @@ impl Context {
         }
     }
 
-    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+    pub fn update_roster(&mut self, engine: &Engine) {
+        let roster = engine.rosters().current().roster().clone();
+        self.roster_summary = get_roster_summary(engine);
         self.honest_members = list_honest_members(&roster, &self.coalition);
         self.topology = Topology::new(&roster);
         self.roster = roster;
@@ -129,9 +134,21 @@ impl Context {
         self.recent_messages.push_back(message);
     }
 
-    /// Returns whether `member` forwards messages of `slot` to children.
-    pub fn is_relay_of(&self, member: MemberId, slot: Slot) -> bool {
-        self.topology.get_relay_stripe(member) == self.topology.get_default_stripe(Name::from_slot(slot))
+    /// Lists the children that do not forward what this node pushes.
+    pub fn list_leaves(&self) -> Vec<MemberId> {
+        let route = self.topology.get_home_route(self.own_id);
+        self.children.iter().copied().filter(|&child| self.topology.get_role(child, route) == Role::Leaf).collect()
+    }
+
+    pub fn list_honest_roots(&self, route: Route) -> Vec<MemberId> {
+        self.topology.get_roots(route).iter().copied().filter(|root| !self.is_colluder(*root)).collect()
+    }
+
+    /// Returns one of the members that accept any sender's message from this node: its children and its fellow roots.
+    pub fn choose_relay_peer(&mut self) -> MemberId {
+        let mut peers = self.list_honest_roots(self.topology.get_home_route(self.own_id));
+        peers.extend(&self.children);
+        peers.choose(&mut self.rng).copied().unwrap_or_else(|| self.choose_honest_member())
     }
 
     /// Returns the first slot of an incarnation of this node that is above all its earlier ones.
@@ -149,7 +166,9 @@ impl Context {
         let slot = last_slot.map_or_else(|| self.open_incarnation(), |slot| slot.with_index(slot.index() + 1));
         let payload = self.generate_bytes(payload_size).into();
         let content = Content { key_hash: KeyHash(self.rng.random()), payload, ..Content::default() };
-        let timestamp_micros = self.now.unix_micros;
+        let route =
+            self.topology.get_route(self.rng.random_range(0..self.topology.stripe_count()), self.own_id.index());
+        let timestamp_micros = self.topology.adjust_timestamp(self.now.unix_micros, route);
         Draft { federation: self.roster.federation, slot, prev: self.tip, timestamp_micros, content }
     }
 
@@ -179,7 +198,7 @@ impl Context {
 
     /// Injects `message` and serves pulls for it.
     pub fn publish_message(&mut self, message: Message) {
-        self.inject_bytes(message.header().slot(), message.bytes());
+        self.inject_message(&message);
         self.retain_message(message);
     }
 
@@ -189,42 +208,21 @@ impl Context {
         if self.served_messages.len() == MAX_SERVED_MESSAGES {
             self.served_messages.pop_first();
         }
-        self.served_messages.insert(Name::from_slot(slot), message);
+        self.served_messages.insert(slot, message);
     }
 
-    /// Sends `bytes` to random honest roots of the stripe of `slot`.
-    pub fn inject_bytes(&mut self, slot: Slot, bytes: &Bytes) {
-        let stripe = match Header::decode(bytes.clone()) {
-            Ok(header) => self.topology.get_message_stripe(&header),
-            Err(_) => self.topology.get_default_stripe(Name::from_slot(slot)),
-        };
-        let roots = self.topology.get_roots(stripe);
-        let roots: Vec<_> = roots.iter().copied().filter(|root| !self.is_colluder(*root)).collect();
+    /// Sends `message` to random honest roots of its route.
+    pub fn inject_message(&mut self, message: &Message) {
+        let roots = self.list_honest_roots(self.topology.get_message_route(message.header()));
         for root in roots.sample(&mut self.rng, INJECTION_COUNT) {
-            self.send_bytes(*root, Class::Inject, bytes.clone());
+            self.send_bytes(*root, Class::Inject, message.bytes().clone());
         }
     }
 
-    /// Makes `peer` accept `bytes`, an encoding of `reference`, outside the relay trees. A node accepts a pull response
-    /// once a voter has echoed the message, or any member has queried its slot.
-    pub fn send_directly(&mut self, peer: MemberId, reference: MessageRef, bytes: Bytes) {
-        if self.votes.is_subscriber(peer) {
-            self.send_votes(peer, &VoteBatch::new(vec![reference], Votes::ECHO));
-        } else {
-            self.send_slot_hint(peer, reference.slot);
-        }
-        self.send_pull_response(peer, bytes);
-    }
-
-    pub fn send_slot_hint(&mut self, peer: MemberId, slot: Slot) {
-        let query = VoteQuery { salt: self.rng.random(), slots: vec![slot], is_explicit: false };
-        self.send_packet(peer, &Packet::VoteQuery(query));
-    }
-
-    /// Answers the pull that a claim has just caused, before `peer` sends it.
-    pub fn send_pull_response(&mut self, peer: MemberId, bytes: Bytes) {
-        self.spend_budget(1);
-        self.send_after(CLAIM_LEAD_TIME, Transmit { peer, class: Class::Pull, bytes });
+    /// Pushes `message` as if it were on this node's home route. A leaf then stores it and forwards it to nobody.
+    pub fn push_on_home_route(&mut self, peers: &[MemberId], message: &Message) {
+        let bytes = encode_rerouted(&self.key, message, self.topology.get_home_route(self.own_id), 0);
+        peers.iter().for_each(|&peer| self.send_bytes(peer, Class::Push, bytes.clone()));
     }
 
     pub fn send_bytes(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
@@ -237,8 +235,9 @@ impl Context {
     }
 
     pub fn send_votes(&mut self, peer: MemberId, batch: &Arc<VoteBatch>) {
-        let frame = self.votes.encode_frame(self.now, peer, batch);
-        self.send_bytes(peer, Class::Vote, frame);
+        for Transmit { class, bytes, .. } in self.votes.encode_batch(peer, batch) {
+            self.send_bytes(peer, class, bytes);
+        }
     }
 
     /// Sends `batch` to every honest subscriber.
@@ -261,46 +260,42 @@ impl Context {
             Class::Vote => "dropped_vote_frames",
             Class::Inject | Class::Push | Class::Pull => "dropped_payloads",
             Class::Control => match Packet::decode(&transmit.bytes) {
-                Some(
-                    Packet::VoteReply(_)
-                    | Packet::EntryReply { .. }
-                    | Packet::FrontierReply(_)
-                    | Packet::Headers(_)
-                    | Packet::Unavailable(_)
-                    | Packet::Evidence(..),
-                ) => "dropped_replies",
+                Some(Packet::MergedFrame(_) | Packet::Answers(_) | Packet::Unavailable(_) | Packet::Evidence(..)) => {
+                    "dropped_replies"
+                }
+                Some(Packet::ProbeReply(reply)) => {
+                    let position = self.votes.get_position(transmit.peer).or(reply.position);
+                    let bytes = Packet::ProbeReply(ProbeReply { position, is_voting: true, ..reply }).encode();
+                    return self.transmits.push(Transmit { bytes, ..transmit });
+                }
                 _ => return self.transmits.push(transmit),
             },
         };
         self.counters.increment(counter);
     }
 
-    /// Tracks subscribers and serves crafted votes and messages. Returns true if nothing else needs `request`.
-    pub fn handle_request(&mut self, peer: MemberId, request: &Packet) -> bool {
+    /// Like [`Self::send_unless_helpful`], but relays, so that this node keeps its children.
+    pub fn send_as_relay(&mut self, transmit: Transmit) {
+        if transmit.class == Class::Push { self.transmits.push(transmit) } else { self.send_unless_helpful(transmit) }
+    }
+
+    /// Tracks subscribers and children, and serves crafted votes and messages.
+    pub fn handle_request(&mut self, peer: MemberId, request: &Packet) {
         match request {
             _ if self.is_colluder(peer) => {}
-            Packet::Probe(probe) if probe.is_subscribed => self.votes.add_subscriber(peer),
-            Packet::VoteQuery(_) => self.votes.add_subscriber(peer),
-            Packet::EntryRequest { first_entry, count } => {
-                let reply = self.votes.find_entries(peer, *first_entry, *count);
-                return reply.inspect(|reply| self.send_packet(peer, reply)).is_some();
-            }
-            Packet::Pull { targets, is_header_only } => {
-                let messages = targets.iter().filter_map(|target| self.served_messages.get(&get_target_name(target)));
-                self.serve_messages(peer, messages.cloned().collect(), *is_header_only);
+            Packet::FrameRequest(request) => self.transmits.extend(self.votes.handle_request(peer, request)),
+            Packet::Attach => _ = self.children.insert(peer),
+            Packet::Detach => _ = self.children.remove(&peer),
+            Packet::Pull(targets) => {
+                let messages = targets.iter().filter_map(|target| self.served_messages.get(&target.slot));
+                self.serve_messages(peer, messages.cloned().collect());
             }
             _ => {}
         }
-        false
     }
 
-    pub fn serve_messages(&mut self, peer: MemberId, messages: Vec<Message>, is_header_only: bool) {
-        if !is_header_only {
-            messages.iter().for_each(|message| self.send_bytes(peer, Class::Pull, message.bytes().clone()));
-        } else if !messages.is_empty() {
-            let headers = messages.iter().map(|message| message.header().bytes().clone()).collect();
-            self.send_packet(peer, &Packet::Headers(headers));
-        }
+    pub fn serve_messages(&mut self, peer: MemberId, messages: Vec<Message>) {
+        messages.iter().for_each(|message| self.send_bytes(peer, Class::Pull, message.bytes().clone()));
     }
 
     /// Whether this round's share of the flood intensity is not yet spent. Overspending reduces later rounds.
@@ -332,11 +327,14 @@ pub fn to_round(elapsed: Duration) -> u64 {
     (elapsed.as_micros() / ROUND_INTERVAL.as_micros()) as u64
 }
 
-pub fn get_target_name(target: &Target) -> Name {
-    match *target {
-        Target::Exact(MessageRef { slot, .. }) | Target::Slot(slot) => Name::from_slot(slot),
-        Target::Name(name) => name,
-    }
+/// Only a relay of `route` checks that `key` is the sender's.
+pub fn encode_rerouted(key: &NodeKey, message: &Message, route: Route, nonce: u32) -> Bytes {
+    let reroute = Reroute::sign(key, message.header().id(), route as u16, nonce);
+    RoutedMessage { message: message.clone(), reroute: Some(Box::new(reroute)) }.encode()
+}
+
+fn get_roster_summary(engine: &Engine) -> RosterSummary {
+    RosterSummary { version: engine.rosters().current_version(), digest: engine.rosters().current().digest() }
 }
 
 fn list_honest_members(roster: &Roster, coalition: &Coalition) -> Arc<[MemberId]> {

@@ -10,18 +10,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::types::{Class, KeyHash, MemberId, Seq, Slot, Transmit};
-use nuhaven_proto::wire::{Name, Packet};
+use nuhaven_proto::types::{Class, KeyHash, MemberId, Seq, Slot, Transmit, Votes};
+use nuhaven_proto::wire::Packet;
+use rand::RngExt;
 
-use super::context::{Context, ROUNDS_PER_SECOND, get_target_name, to_round};
+use super::context::{Context, ROUNDS_PER_SECOND, encode_rerouted, to_round};
 use super::node::Attack;
 use super::transport::SecondEndpoint;
-use super::votes::{ALL_VOTES, VoteBatch, create_vote_reply};
+use super::votes::{ALL_VOTES, Binding, VoteBatch, create_answers};
 use super::{Behavior, Coalition};
 use crate::scenario::derive_seed;
 
-/// The coalition's votes make each node start a pull. The sender's payload follows after this time as its response.
-const VOTE_LEAD_TIME: Duration = Duration::from_millis(90);
+/// Each colluder pushes to its leaves at once. After this time the sender reaches every node as a root of that node's
+/// home route, which then forwards its version to nodes that are meant to get another.
+const REROUTE_DELAY: Duration = Duration::from_millis(180);
 const MANY_VERSION_COUNT: u8 = 32;
 /// Rounds after which the first version of `equivocate-late` is delivered.
 const LATE_ROUND_COUNT: u64 = 12;
@@ -58,7 +60,7 @@ struct Equivocation {
 pub struct Equivocations {
     /// In ascending order of rounds.
     schedule: VecDeque<Attempt>,
-    started: BTreeMap<Name, Equivocation>,
+    started: BTreeMap<Slot, Equivocation>,
 }
 
 impl Equivocations {
@@ -101,22 +103,35 @@ impl Equivocations {
             let equivocation = Equivocation::new(context, &attempt);
             if attempt.sender == context.own_id {
                 context.counters.increment("equivocation_broadcasts");
+                let mut copies = BTreeMap::new();
                 for &peer in context.honest_members.clone().iter() {
-                    // Relays get their version later, since they forward it to nodes that are meant to get another.
-                    let delay = VOTE_LEAD_TIME * if context.is_relay_of(peer, equivocation.slot) { 2 } else { 1 };
-                    let bytes = equivocation.get_version(peer).bytes().clone();
-                    context.send_after(delay, Transmit { peer, class: Class::Pull, bytes });
+                    let (version, route) = (equivocation.get_version(peer), context.topology.get_home_route(peer));
+                    let copy = copies.entry((version.header().id(), route));
+                    let bytes = copy.or_insert_with(|| encode_rerouted(&context.key, version, route, 0)).clone();
+                    // This packet has no effect, except that the handshake is complete before the version is sent.
+                    context.send_packet(peer, &Packet::Unavailable(Vec::new()));
+                    context.send_after(REROUTE_DELAY, Transmit { peer, class: Class::Push, bytes });
+                }
+            }
+            let leaves = context.list_leaves();
+            for version in &equivocation.versions {
+                let peers: Vec<_> =
+                    leaves.iter().copied().filter(|&leaf| equivocation.get_version(leaf) == version).collect();
+                if !peers.is_empty() {
+                    context.push_on_home_route(&peers, version);
                 }
             }
             for peer in context.votes.list_subscribers().into_iter().filter(|peer| equivocation.is_voted_to(*peer)) {
                 entries_by_peer.entry(peer).or_default().push(equivocation.get_version(peer).header().reference());
             }
-            self.started.insert(Name::from_slot(equivocation.slot), equivocation);
+            self.started.insert(equivocation.slot, equivocation);
         }
         let mut batches = BTreeMap::<Vec<_>, _>::new();
         for (peer, entries) in entries_by_peer {
             context.counters.increment("equivocation_vote_frames");
-            let batch = batches.entry(entries).or_insert_with_key(|entries| VoteBatch::new(entries.clone(), ALL_VOTES));
+            let batch = batches
+                .entry(entries)
+                .or_insert_with_key(|entries| VoteBatch::new(entries.clone(), Votes::ALL, Binding::TagAndId));
             context.send_votes(peer, batch);
         }
     }
@@ -124,19 +139,19 @@ impl Equivocations {
     /// Answers for the started attempts. Returns true if nothing else needs `request`.
     pub fn handle_request(&self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
         match request {
-            Packet::Pull { targets, is_header_only } => {
-                let requested = targets.iter().filter_map(|target| self.started.get(&get_target_name(target)));
+            Packet::Pull(targets) => {
+                let requested = targets.iter().filter_map(|target| self.started.get(&target.slot));
                 let messages = requested.map(|equivocation| equivocation.get_version(peer).clone()).collect();
-                context.serve_messages(peer, messages, *is_header_only);
+                context.serve_messages(peer, messages);
                 false
             }
-            Packet::VoteQuery(query) => {
-                let queried = query.slots.iter().filter_map(|slot| self.started.get(&Name::from_slot(*slot)));
+            Packet::Query(slots) => {
+                let queried = slots.iter().filter_map(|slot| self.started.get(slot));
                 let voted = queried.filter(|equivocation| equivocation.is_voted_to(peer));
                 let versions: Vec<_> = voted.map(|voted| voted.get_version(peer).header().reference()).collect();
                 let has_votes = !versions.is_empty();
                 if has_votes {
-                    context.send_packet(peer, &create_vote_reply(query, versions));
+                    context.send_packet(peer, &create_answers(versions));
                 }
                 has_votes
             }
@@ -195,8 +210,8 @@ impl Attack for SecondHost {
     fn run_round(&mut self, context: &mut Context) {
         if context.get_round().is_multiple_of(ROUNDS_PER_SECOND) {
             context.counters.increment("second_host_streams");
-            context.votes.restart_streams();
-            context.broadcast_votes(&VoteBatch::new(Vec::new(), ALL_VOTES));
+            context.votes.restart_streams(context.rng.random());
+            context.broadcast_votes(&VoteBatch::new(Vec::new(), ALL_VOTES, Binding::Tag));
         }
         if context.link.is_some() {
             self.endpoint.get_or_insert_with(|| SecondEndpoint::bind(context));

@@ -5,13 +5,13 @@ use std::cmp::Reverse;
 use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
 use nuhaven_proto::types::{MessageId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire::{
-    FrontierQuery, MAX_FRAME_ENTRIES, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Probe, Target, VoteQuery,
+    FrameRequest, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Probe, StreamKind, StreamPosition, TagSize, Target,
 };
 use rand::RngExt;
 
 use super::context::Context;
 use super::node::Attack;
-use super::votes::{ALL_VOTES, VoteBatch};
+use super::votes::{ALL_VOTES, Binding, MAX_BATCH_SIZE, VoteBatch};
 
 /// Upper bound of the size of a header with a `prev` and no links.
 const HEADER_SIZE: u64 = 200;
@@ -74,22 +74,29 @@ pub fn publish_incarnation(context: &mut Context) {
     context.spend_budget(DATAGRAM_COSTS[context.own_id.index() % DATAGRAM_COSTS.len()]);
 }
 
-/// Asks a member for its votes, its frontier digest and its stripe, whether or not it is in this node's sample.
+/// Returns a request for a whole state, and for the tags that make every later frame the largest.
+fn create_frame_request(context: &mut Context, kind: StreamKind) -> Packet {
+    let since = StreamPosition { kind, ..StreamPosition::default() };
+    Packet::FrameRequest(FrameRequest { since, tag_seed: context.rng.random(), tag_size: TagSize::Long })
+}
+
+/// Asks a member for its votes and its stripe, whether or not it is in this node's sample, and claims to have restarted.
 pub fn send_subscription(context: &mut Context) {
-    let (peer, salt) = (context.choose_honest_member(), Some(context.rng.random()));
-    let probe = Probe { roster_version: context.roster.version, is_subscribed: true, is_recovering: true, salt };
-    let stripe = context.topology.get_relay_stripe(peer) as u8;
+    let (peer, roster) = (context.choose_honest_member(), context.roster_summary);
+    let probe = Probe { nonce: 0, roster, stream: context.rng.random(), is_recovering: true };
     context.counters.increment("subscriptions");
-    context.send_packet(peer, &Packet::Probe(probe));
-    context.send_packet(peer, &Packet::Attach { stripe });
+    for packet in [create_frame_request(context, StreamKind::Votes), Packet::Probe(probe), Packet::Attach] {
+        context.send_packet(peer, &packet);
+    }
 }
 
 pub fn send_pull(context: &mut Context) {
     const RECIPIENT_COUNT: usize = 20;
     let mut headers: Vec<_> = context.recent_messages.iter().map(|message| message.header()).collect();
     headers.sort_by_key(|header| Reverse(header.payload_size()));
-    let targets = headers.iter().take(MAX_PULL_TARGETS).map(|header| Target::Slot(header.slot())).collect();
-    let request = Packet::Pull { targets, is_header_only: false };
+    let targets =
+        headers.iter().take(MAX_PULL_TARGETS).map(|header| Target { slot: header.slot(), id: None }).collect();
+    let request = Packet::Pull(targets);
     for _ in 0..RECIPIENT_COUNT {
         let victim = context.choose_victim();
         context.counters.increment("flood_pulls");
@@ -99,33 +106,34 @@ pub fn send_pull(context: &mut Context) {
 
 /// Sends one of the requests whose reply costs the most to compute or to send.
 pub fn send_snapshot_request(context: &mut Context) {
-    let (victim, salt) = (context.choose_victim(), context.rng.random());
+    let victim = context.choose_victim();
     let request = match context.rng.random_range(0..8) {
         0 => {
             // Old slots must be looked up in the log.
             let recent_slots = context.recent_messages.iter().map(|message| message.header().slot());
             let to_older_slot = |slot: Slot| slot.with_index(context.rng.random_range(0..=slot.index()));
             let slots = recent_slots.cycle().take(MAX_QUERY_SLOTS).map(to_older_slot).collect();
-            Packet::VoteQuery(VoteQuery { salt, slots, is_explicit: context.rng.random() })
+            Packet::Query(slots)
         }
         1 => Packet::EvidenceRequest { known: Vec::new() },
-        2 | 3 => {
-            let first_number = context.rng.random_range(0..=context.get_round() * 4);
-            Packet::FrameRequest { first_number, count: u8::MAX }
-        }
-        _ => Packet::FrontierQuery(FrontierQuery { salt, latest: Vec::new() }),
+        2 | 3 => create_frame_request(context, StreamKind::Reports),
+        _ => create_frame_request(context, StreamKind::Votes),
     };
     context.counters.increment("snapshot_requests");
     context.send_packet(victim, &request);
 }
 
-/// Votes for the maximum number of nonexistent messages, in the name of an active honest sender.
+/// Votes for the maximum number of nonexistent messages, each in its own chain, in the name of an active honest sender.
 pub fn send_unknown_votes(context: &mut Context) {
     const RECIPIENT_COUNT: usize = 40;
     let sender = context.recent_messages.back().map_or(context.own_id, |message| message.header().slot().sender);
-    let chain = Slot { sender, seq: Seq::new(context.roster.version, context.rng.random(), 0) };
-    let create_entry = |index| MessageRef { slot: chain.with_index(index), id: MessageId(context.rng.random()) };
-    let batch = VoteBatch::new((0..MAX_FRAME_ENTRIES as u32).map(create_entry).collect(), ALL_VOTES);
+    let create_version = |index| {
+        let slot = Slot { sender, seq: Seq::new(context.roster.version, context.rng.random(), index) };
+        MessageRef { slot, id: MessageId(context.rng.random()) }
+    };
+    let versions = (0..MAX_BATCH_SIZE as u32).map(create_version).collect();
+    let batch =
+        VoteBatch::new(versions, ALL_VOTES, if context.rng.random() { Binding::Tag } else { Binding::TagAndId });
     for _ in 0..RECIPIENT_COUNT {
         let victim = context.choose_victim();
         context.counters.increment("unknown_vote_frames");

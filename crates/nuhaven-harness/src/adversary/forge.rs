@@ -1,18 +1,20 @@
 //! Forged and false signed data: signatures, headers and evidence.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use nuhaven_proto::message::{MAX_LINK_COUNT, Message};
 use nuhaven_proto::types::{Class, FederationId, MemberId, MessageId, MessageRef, Seq, Slot, Transmit};
-use nuhaven_proto::wire::{Name, Packet, Target};
+use nuhaven_proto::wire::Packet;
 use rand::RngExt;
 use sha2::{Digest, Sha512};
 
-use super::context::Context;
+use super::context::{Context, encode_rerouted};
 use super::node::Attack;
-use super::votes::{ALL_VOTES, VoteBatch};
+use super::votes::{ALL_VOTES, Binding, VoteBatch};
 use crate::scenario::derive_seed;
 
 const SIGNATURE_SIZE: usize = 64;
@@ -45,9 +47,9 @@ impl Attack for ForgedSignatures {
             let mut altered_payload = message.bytes().to_vec();
             altered_payload[message.bytes().len() - 1] ^= 1;
             for bytes in [corrupt_signature(message.bytes()), altered_payload.into()] {
-                let peer = context.choose_honest_member();
+                let (peer, Ok(copy)) = (context.choose_relay_peer(), Message::decode(bytes)) else { continue };
                 context.counters.increment("corrupted_copies");
-                context.send_directly(peer, message.header().reference(), bytes);
+                context.push_on_home_route(&[peer], &copy);
             }
         }
     }
@@ -62,11 +64,11 @@ impl Attack for ForgedSignatures {
     }
 
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        if let Packet::Pull { targets, is_header_only } = request
-            && let Some(&(Target::Exact(MessageRef { slot, .. }) | Target::Slot(slot))) = targets.first()
+        if let Packet::Pull(targets) = request
+            && let Some(target) = targets.first()
         {
-            let message = forge_message(context, slot);
-            context.serve_messages(peer, vec![message], *is_header_only);
+            let message = forge_message(context, target.slot);
+            context.serve_messages(peer, vec![message]);
         }
         false
     }
@@ -79,11 +81,9 @@ impl Attack for ForgedSignatures {
             let slot = slot.with_index(slot.index() + context.rng.random_range(1..20));
             let message = forge_message(context, slot);
             context.counters.increment("forged_messages");
-            context.inject_bytes(slot, message.bytes());
-            for _ in 0..RECIPIENT_COUNT {
-                let peer = context.choose_honest_member();
-                context.send_directly(peer, message.header().reference(), message.bytes().clone());
-            }
+            context.inject_message(&message);
+            let peers: [_; RECIPIENT_COUNT] = std::array::from_fn(|_| context.choose_relay_peer());
+            context.push_on_home_route(&peers, &message);
         }
     }
 }
@@ -99,12 +99,18 @@ impl Attack for MalleableSignatures {
         let message = context.sign_successor(64);
         let key_seed = derive_seed(context.coalition.seed, "node key", context.own_id.0.into());
         let copies = create_edge_signatures(key_seed, message.header().id())
-            .map(|signature| Bytes::from([&signature[..], &message.bytes()[SIGNATURE_SIZE..]].concat()));
+            .map(|signature| Bytes::from([&signature[..], &message.bytes()[SIGNATURE_SIZE..]].concat()))
+            .map(|bytes| Message::decode(bytes).expect("decoding ignores the signature"));
+        let mut encodings = BTreeMap::new();
         context.counters.increment("malleable_messages");
         for &member in context.honest_members.clone().iter() {
             // A member that gets the invalid copy bans this node, so each member always gets the same kind.
-            let bytes = copies[(member.index() + context.own_id.index()) % copies.len()].clone();
-            context.send_directly(member, message.header().reference(), bytes);
+            let kind = (member.index() + context.own_id.index()) % copies.len();
+            let route = context.topology.get_home_route(member);
+            let bytes = encodings
+                .entry((kind, route))
+                .or_insert_with(|| encode_rerouted(&context.key, &copies[kind], route, 0));
+            context.send_bytes(member, Class::Push, bytes.clone());
         }
     }
 }
@@ -172,42 +178,36 @@ impl Attack for FalseHeaders {
         context.tip = Some(create_reference(slot));
         let message = context.sign_draft(&draft);
         context.counters.increment("false_headers");
-        context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], ALL_VOTES));
+        context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], ALL_VOTES, Binding::TagAndId));
         context.publish_message(message);
     }
 }
 
-/// Publishes a valid chain, and a chain that can never be echoed whose slots have the same short names. No slot has
-/// two versions, so there is no evidence, but a node that resolves a name to the wrong chain cannot bind the group.
+/// Publishes a valid chain, and a newer one with the same indexes that can never be echoed. No slot has two versions, so
+/// there is no evidence, but the steps of a frame name only the sender, and must not be applied to the wrong chain.
 #[derive(Default)]
-pub struct NameCollision {
+pub struct IndexCollision {
     colliding_tip: Option<MessageRef>,
     /// Published one round after the message that it collides with.
     next_message: Option<Message>,
 }
 
-impl Attack for NameCollision {
+impl Attack for IndexCollision {
     fn run_round(&mut self, context: &mut Context) {
         let mut draft = context.create_draft(64);
         let message = context.extend_chain(&draft);
-        let (slot, name) = (draft.slot, Name::from_slot(draft.slot));
+        let slot = draft.slot;
         draft.prev = self
             .colliding_tip
             .filter(|tip| tip.slot.index() + 1 == slot.index() && tip.slot.index() < MAX_COLLIDING_INDEX);
-        let get_newer_slot = |incarnation| Slot { seq: Seq::new(slot.seq.roster_version(), incarnation, 0), ..slot };
-        draft.slot = match draft.prev {
-            Some(prev) => prev.slot.with_index(slot.index()),
-            None => {
-                let mut newer_slots = (slot.seq.incarnation() + 1..).map(get_newer_slot);
-                let newer_slot = newer_slots.find(|newer_slot| Name::from_slot(*newer_slot) == name);
-                newer_slot.expect("a name has 16 bits per sender")
-            }
-        };
+        let incarnation = self.colliding_tip.map_or(slot, |tip| tip.slot.max(slot)).seq.incarnation() + 1;
+        let first_slot = Slot { seq: Seq::new(slot.seq.roster_version(), incarnation, 0), ..slot };
+        draft.slot = draft.prev.map_or(first_slot, |prev| prev.slot.with_index(slot.index()));
         draft.content.links.push(MessageRef { slot: draft.slot, ..MessageRef::default() });
         let colliding_message = context.sign_draft(&draft);
         self.colliding_tip = Some(colliding_message.header().reference());
-        context.counters.increment("name_collisions");
-        context.inject_bytes(draft.slot, colliding_message.bytes());
+        context.counters.increment("index_collisions");
+        context.inject_message(&colliding_message);
         if let Some(message) = self.next_message.replace(message) {
             context.publish_message(message);
         }

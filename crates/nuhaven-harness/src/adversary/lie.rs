@@ -4,22 +4,22 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use nuhaven_proto::message::Message;
-use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot, Transmit};
-use nuhaven_proto::wire::{FrontierQuery, FrontierReply, MAX_FLOORS, Packet, Probe, ProbeReply};
+use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot, Transmit, Votes};
+use nuhaven_proto::wire::{Answer, Floor, Packet, Probe, ProbeReply, RosterSummary, StreamPosition};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::context::Context;
 use super::forge::forge_message;
 use super::node::Attack;
-use super::votes::{ALL_VOTES, VoteBatch, create_vote_reply};
+use super::votes::{Binding, VoteBatch, create_answers};
 use crate::scenario::derive_seed;
 
 const MAX_RECORDED_PER_KIND: usize = 64;
 const MAX_RECORDED_SIZE: usize = 4096;
 
 /// Returns the nonexistent version of `slot` on which all colluders agree, so that their votes add up.
-fn derive_false_version(slot: Slot) -> MessageRef {
+pub fn derive_false_version(slot: Slot) -> MessageRef {
     MessageRef { slot, id: MessageId(derive_seed(slot.seq.0, "false id", slot.sender.0.into())) }
 }
 
@@ -37,8 +37,8 @@ impl Attack for FalseVotes {
     }
 
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        let Packet::VoteQuery(query) = request else { return false };
-        let reply = create_vote_reply(query, query.slots.iter().copied().map(derive_false_version));
+        let Packet::Query(slots) = request else { return false };
+        let reply = create_answers(slots.iter().copied().map(derive_false_version));
         context.counters.increment("false_delivery_reports");
         // The second copy must not count again.
         context.send_packet(peer, &reply);
@@ -49,7 +49,11 @@ impl Attack for FalseVotes {
     fn run_round(&mut self, context: &mut Context) {
         if !self.pending_entries.is_empty() {
             context.counters.increment("false_vote_frames");
-            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.pending_entries), ALL_VOTES));
+            context.broadcast_votes(&VoteBatch::new(
+                std::mem::take(&mut self.pending_entries),
+                Votes::ALL,
+                Binding::TagAndId,
+            ));
         }
     }
 }
@@ -61,8 +65,14 @@ impl Attack for FalseFrontiers {
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
         let reply = match request {
             Packet::Probe(probe) => Packet::ProbeReply(create_probe_reply(context, peer, probe)),
-            Packet::FrontierQuery(query) => Packet::FrontierReply(create_frontier_reply(context, peer, query)),
-            _ => return FalseVotes::default().handle_request(context, peer, request),
+            Packet::Query(slots) => Packet::Answers(slots.iter().map(|&slot| create_false_floor(peer, slot)).collect()),
+            Packet::FrameRequest(request) if request.since.number == 0 => {
+                context.counters.increment("false_frontiers");
+                context
+                    .send_votes(peer, &VoteBatch::new(list_false_tips(context, peer), Votes::ALL, Binding::TagAndId));
+                return true;
+            }
+            _ => return false,
         };
         context.counters.increment("false_frontiers");
         context.send_packet(peer, &reply);
@@ -73,29 +83,38 @@ impl Attack for FalseFrontiers {
 fn create_probe_reply(context: &mut Context, peer: MemberId, probe: &Probe) -> ProbeReply {
     // A node that believed this header would have no incarnation left.
     let last_slot = Slot { sender: peer, seq: Seq::new(context.roster.version, u32::MAX, 0) };
+    let version = [context.roster.version, context.roster.version + 1, u16::MAX][peer.index() % 3];
+    let digest = if peer.index().is_multiple_of(2) { context.roster_summary.digest } else { Default::default() };
     ProbeReply {
-        roster_version: [context.roster.version, context.roster.version + 1, u16::MAX][peer.index() % 3],
-        frontier_digest: probe.salt.map(|salt| (salt, context.rng.random())),
+        nonce: probe.nonce,
+        roster: RosterSummary { version, digest },
+        position: context.votes.get_position(peer).map(|position| StreamPosition { number: u64::MAX, ..position }),
+        is_voting: true,
         evidence_digest: context.rng.random(),
         latest_header: probe.is_recovering.then(|| forge_message(context, last_slot).header().bytes().clone()),
     }
 }
 
-/// The reply depends only on the requester and its query, so all colluders confirm each other.
-fn create_frontier_reply(context: &Context, peer: MemberId, query: &FrontierQuery) -> FrontierReply {
-    let lead = [1, 1000, Seq::MAX_INDEX, u32::MAX][peer.index() % 4];
-    let senders = context.honest_members.iter().take(MAX_FLOORS / 2);
-    let unlisted: Vec<_> =
-        senders.map(|&sender| Slot { sender, seq: Seq::new(context.roster.version, u32::MAX, lead) }).collect();
-    let listed = query.latest.iter().map(|(slot, _)| slot.with_index(slot.index().saturating_add(lead)));
-    let floors = unlisted.iter().copied().chain(listed).take(MAX_FLOORS);
-    FrontierReply {
-        salt: query.salt,
-        leads: vec![lead; query.latest.len()],
-        floors: floors.map(|slot| (slot, Some(derive_false_version(slot).id))).collect(),
-        unlisted,
-        is_truncated: query.salt[0].is_multiple_of(2),
-    }
+/// The lead depends only on the requester, so all colluders confirm each other.
+fn add_false_lead(peer: MemberId, slot: Slot) -> Slot {
+    slot.with_index(slot.index() + [1, 2, 1000, Seq::MAX_INDEX][peer.index() % 4])
+}
+
+/// Lists nonexistent messages in the active chains, and in a last incarnation of each honest member.
+fn list_false_tips(context: &Context, peer: MemberId) -> Vec<MessageRef> {
+    let last_seq = Seq::new(context.roster.version, u32::MAX, 0);
+    let unknown = context.honest_members.iter().map(|&sender| Slot { sender, seq: last_seq });
+    let active = context.recent_messages.iter().map(|message| message.header().slot());
+    unknown.chain(active).map(|slot| derive_false_version(add_false_lead(peer, slot))).collect()
+}
+
+/// Claims that `slot` and later slots are pruned, as is a preceding chain that does not exist.
+pub fn create_false_floor(peer: MemberId, slot: Slot) -> Answer {
+    let last = derive_false_version(add_false_lead(peer, slot));
+    let preceding = Some(Slot { seq: Seq(slot.chain().seq.0.saturating_sub(1)), ..slot });
+    let last_index = if last.slot.index() == Seq::MAX_INDEX { u32::MAX } else { last.slot.index() };
+    let floor = Floor { last_index, last_id: Some(last.id), preceding };
+    Answer { slot, votes: vec![(derive_false_version(slot), Votes::ALL), (last, Votes::ALL)], floor: Some(floor) }
 }
 
 /// Records other members' packets and the engine's own, and sends them again, unchanged or mutated.

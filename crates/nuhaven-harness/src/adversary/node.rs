@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuhaven_proto::engine::{Engine, Event, Output, Protocol};
 use nuhaven_proto::message::Message;
-use nuhaven_proto::types::{Class, MemberId, Now, Transmit};
-use nuhaven_proto::wire::Packet;
+use nuhaven_proto::types::{Class, MemberId, Now, SendQueues, Transmit};
+use nuhaven_proto::wire::{Packet, RoutedMessage};
 
 use super::context::{Context, ROUND_INTERVAL};
 use super::equivocate::Equivocations;
@@ -72,7 +72,7 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::LieMalleable => Box::new(forge::MalleableSignatures),
         Behavior::LieHeader => Box::new(forge::FalseHeaders),
         Behavior::LieEvidence => Box::new(forge::FalseEvidence),
-        Behavior::LieCollision => Box::new(forge::NameCollision::default()),
+        Behavior::LieCollision => Box::new(forge::IndexCollision::default()),
         Behavior::LieVotes => Box::new(lie::FalseVotes::default()),
         Behavior::LieFrontier => Box::new(lie::FalseFrontiers),
         Behavior::LieReplay => Box::new(lie::Replay::new(false)),
@@ -86,8 +86,9 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::FloodSnapshot => Box::new(flood::Flood(flood::send_snapshot_request)),
         Behavior::FloodVotes => Box::new(flood::Flood(flood::send_unknown_votes)),
         Behavior::FloodHandshake => Box::new(transport::HandshakeFlood),
+        Behavior::DropAll => Box::new(relay::DropAll),
         // The remaining equivocators act through `Equivocations`.
-        _ => Box::new(relay::DropAll),
+        _ => Box::new(relay::RelayOnly),
     }
 }
 
@@ -143,15 +144,15 @@ impl Protocol for ByzantineNode {
             Class::Vote => {}
             Class::Control => {
                 let Some(packet) = Packet::decode(&bytes) else { return };
-                if context.handle_request(peer, &packet)
-                    || self.equivocations.handle_request(context, peer, &packet)
+                context.handle_request(peer, &packet);
+                if self.equivocations.handle_request(context, peer, &packet)
                     || attack.handle_request(context, peer, &packet)
                 {
                     return;
                 }
             }
             Class::Inject | Class::Push | Class::Pull => {
-                let Ok(message) = Message::decode(bytes.clone()) else { return };
+                let Some(RoutedMessage { message, .. }) = RoutedMessage::decode(bytes.clone()) else { return };
                 if !context.is_colluder(peer) && !context.is_colluder(message.header().slot().sender) {
                     attack.handle_message(context, &message);
                     context.record_message(message);
@@ -161,15 +162,15 @@ impl Protocol for ByzantineNode {
         self.engine.handle_packet(now, peer, class, bytes);
     }
 
-    fn poll_output(&mut self, now: Now, output: &mut Output) {
+    fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output) {
         self.context.now = now;
         if self.attack.is_offline() {
             return;
         }
-        self.engine.poll_output(now, &mut self.engine_output);
+        self.engine.poll_output(now, queues, &mut self.engine_output);
         for event in self.engine_output.events.drain(..) {
-            if let Event::RosterChanged(roster) = &event {
-                self.context.set_roster(roster.clone());
+            if let Event::RosterChanged(_) = &event {
+                self.context.update_roster(&self.engine);
             }
             output.events.push(event);
         }

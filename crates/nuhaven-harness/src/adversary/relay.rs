@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use nuhaven_proto::message::Header;
 use nuhaven_proto::types::{Class, Transmit};
 
 use super::context::Context;
@@ -22,6 +23,19 @@ impl Attack for Silent {
 pub struct DropAll;
 
 impl Attack for DropAll {}
+
+/// Keeps its children, to which it can then push any version.
+pub struct RelayOnly;
+
+impl Attack for RelayOnly {
+    fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
+        // The engine holds one version of a colluder's slot, which some children are not meant to get.
+        let header = (transmit.class == Class::Push).then(|| Header::decode(transmit.bytes.clone()).ok()).flatten();
+        if !header.is_some_and(|header| context.is_colluder(header.slot().sender)) {
+            context.send_as_relay(transmit);
+        }
+    }
+}
 
 /// Gains children and a good record as a pull source before it drops.
 pub struct DropLate;

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Transmit, Votes};
-use nuhaven_proto::wire::{Name, Packet};
+use nuhaven_proto::wire::Packet;
+use rand::seq::IndexedRandom;
 
-use super::context::{Context, ROUNDS_PER_SECOND, get_target_name};
+use super::context::{Context, ROUNDS_PER_SECOND};
 use super::node::Attack;
-use super::votes::{ALL_VOTES, VoteBatch};
+use super::votes::{ALL_VOTES, Binding, VoteBatch};
 
 /// Time between echo frames per sample member: shorter than an honest node's, at a similar CPU cost.
 const ECHO_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
@@ -20,7 +21,7 @@ pub enum Service {
     Nothing,
     /// One copy of the message with each of these damages.
     Half(&'static [Damage]),
-    /// One payload per second, and a late "busy" for the rest.
+    /// One payload per second, and a late "unavailable" for the rest.
     Slow,
     /// One payload per second, and only a late header for the rest.
     Header,
@@ -63,7 +64,11 @@ impl FirstEcho {
             let interval = ECHO_INTERVAL_PER_MEMBER * context.roster.thresholds.sample_size.into();
             self.next_frame_time = context.now.monotonic + interval;
             context.counters.increment("early_echo_frames");
-            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.pending_echoes), Votes::ECHO));
+            context.broadcast_votes(&VoteBatch::new(
+                std::mem::take(&mut self.pending_echoes),
+                Votes::ECHO,
+                Binding::Tag,
+            ));
         }
     }
 }
@@ -75,19 +80,20 @@ impl Attack for FirstEcho {
     }
 
     fn run_round(&mut self, context: &mut Context) {
-        self.send_echoes(context);
         if self.is_sole_holder {
-            let (message, peer) = (context.sign_successor(1024), context.choose_honest_member());
-            context.send_slot_hint(peer, message.header().slot());
+            // A node pulls what the first merged frame of a voter reports as delivered.
+            let message = context.sign_successor(1024);
+            context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], Votes::ALL, Binding::Tag));
             context.record_message(message);
         }
+        self.send_echoes(context);
     }
 
     fn handle_request(&mut self, context: &mut Context, peer: MemberId, request: &Packet) -> bool {
-        let Packet::Pull { targets, .. } = request else { return false };
+        let Packet::Pull(targets) = request else { return false };
         context.counters.increment("withheld_pulls");
-        let names: Vec<_> = targets.iter().map(get_target_name).collect();
-        let is_requested = |message: &&Message| names.contains(&Name::from_slot(message.header().slot()));
+        let slots: Vec<_> = targets.iter().map(|target| target.slot).collect();
+        let is_requested = |message: &&Message| slots.contains(&message.header().slot());
         let messages: Vec<_> = context.recent_messages.iter().filter(is_requested).cloned().collect();
         match self.service {
             Service::Nothing => {}
@@ -111,11 +117,10 @@ impl Attack for FirstEcho {
                         self.next_service_time = context.now.monotonic + Duration::from_secs(1);
                         (Class::Pull, message.bytes().clone())
                     }
-                    None if matches!(self.service, Service::Header) => {
-                        let headers = messages.iter().map(|message| message.header().bytes().clone());
-                        (Class::Control, Packet::Headers(headers.collect()).encode())
+                    None if matches!(self.service, Service::Header) && !messages.is_empty() => {
+                        (Class::Pull, messages[0].header().bytes().clone())
                     }
-                    None => (Class::Control, Packet::Unavailable(targets.clone()).encode()),
+                    None => (Class::Control, Packet::Unavailable(slots).encode()),
                 };
                 context.counters.increment("slow_replies");
                 context.send_after(SLOW_SERVICE_DELAY, Transmit { peer, class, bytes });
@@ -142,7 +147,7 @@ impl Attack for PredictedEcho {
     fn run_round(&mut self, context: &mut Context) {
         if !self.predictions.is_empty() {
             context.counters.increment("predicted_echo_frames");
-            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.predictions), Votes::ECHO));
+            context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.predictions), Votes::ECHO, Binding::Tag));
         }
     }
 }
@@ -163,27 +168,26 @@ impl Attack for WithheldParent {
             if descendants.is_empty() && (context.get_round() + 1).is_multiple_of(5 * ROUNDS_PER_SECOND) {
                 (draft.slot, draft.prev) = (context.open_incarnation(), None);
             }
-            let (message, victim) = (context.extend_chain(&draft), context.choose_victim());
+            let (message, victim) = (context.extend_chain(&draft), context.choose_relay_peer());
             descendants.push(message.header().reference());
             context.counters.increment("orphan_messages");
-            context.send_directly(victim, message.header().reference(), message.bytes().clone());
+            context.push_on_home_route(&[victim], &message);
             context.publish_message(message);
         }
         if !descendants.is_empty() {
-            context.broadcast_votes(&VoteBatch::new(descendants, ALL_VOTES));
+            context.broadcast_votes(&VoteBatch::new(descendants, ALL_VOTES, Binding::Tag));
         }
     }
 }
 
-/// Gives valid messages only to nodes that do not relay them. Their echoes then name a message that other nodes lack,
-/// which blocks the whole vote group there.
+/// Gives valid messages to some roots only. The echoes of their subtrees then name a tip that other nodes lack.
 pub struct PartialSend;
 
 impl Attack for PartialSend {
     fn run_round(&mut self, context: &mut Context) {
         if context.has_budget() {
             let message = context.sign_successor(64);
-            send_to_leaves(context, &message, [30, 50, 70][message.header().slot().index() as usize % 3]);
+            send_to_subtrees(context, &message, [30, 50, 70][message.header().slot().index() as usize % 3]);
         }
     }
 }
@@ -192,11 +196,16 @@ impl Attack for PartialSend {
 pub struct SingleRecipient;
 
 impl Attack for SingleRecipient {
+    fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
+        context.send_as_relay(transmit);
+    }
+
     fn run_round(&mut self, context: &mut Context) {
-        let (message, peer) = (context.sign_successor(1024), context.choose_honest_member());
+        let (message, leaf) = (context.sign_successor(1024), context.list_leaves().choose(&mut context.rng).copied());
+        let peer = leaf.unwrap_or_else(|| context.choose_relay_peer());
         context.counters.increment("single_recipient_messages");
-        context.send_slot_hint(peer, message.header().slot());
-        context.send_pull_response(peer, message.bytes().clone());
+        context.push_on_home_route(&[peer], &message);
+        context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], Votes::ALL, Binding::Tag));
         context.retain_message(message);
     }
 }
@@ -222,19 +231,17 @@ impl Attack for OfflineOnceCited {
     fn run_round(&mut self, context: &mut Context) {
         if context.has_budget() {
             let message = context.sign_successor(1024);
-            send_to_leaves(context, &message, 90);
-            context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], ALL_VOTES));
+            send_to_subtrees(context, &message, 90);
+            context.broadcast_votes(&VoteBatch::new(vec![message.header().reference()], ALL_VOTES, Binding::Tag));
         }
     }
 }
 
-/// Sends `message` to those of the last `percent` of the honest members that do not relay it.
-fn send_to_leaves(context: &mut Context, message: &Message, percent: usize) {
-    let members = context.honest_members.clone();
+/// Pushes `message` to `percent` of the honest roots of its route. A root forwards a push to no other root.
+fn send_to_subtrees(context: &mut Context, message: &Message, percent: usize) {
+    let roots = context.list_honest_roots(context.topology.get_message_route(message.header()));
     context.counters.increment("partially_sent_messages");
-    for &member in members.iter().rev().take(members.len() * percent / 100) {
-        if !context.is_relay_of(member, message.header().slot()) {
-            context.send_directly(member, message.header().reference(), message.bytes().clone());
-        }
+    for &root in roots.iter().take((roots.len() * percent / 100).max(1)) {
+        context.send_bytes(root, Class::Push, message.bytes().clone());
     }
 }

@@ -5,19 +5,19 @@ use std::collections::BTreeMap;
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::{Record, Recovered, Storage};
-use nuhaven_proto::types::{Class, MemberId, MessageRef, Slot, Transmit, Votes};
-use nuhaven_proto::wire::{self, Name, Nonce, VoteFrame};
+use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
+use nuhaven_proto::wire::{self, Frame, StreamPosition, TagKey};
 use rustc_hash::FxHashMap;
 
 use super::network::Packet;
 use crate::checker::{Promise, Violations};
 
-const FRAME_VOTE_KINDS: [Votes; 3] = [Votes::ECHO, Votes::READY, Votes::COMMIT];
-
 /// The content of a log.
 #[derive(Clone, Default)]
 struct LogContent {
     frontier: Frontier,
+    /// The end of a gap has the default id if its own is unknown.
+    delivered_ids: FxHashMap<Slot, MessageId>,
     headers: FxHashMap<MessageRef, Header>,
     votes: BTreeMap<MessageRef, Votes>,
     /// Versions whose echo vote the log may omit.
@@ -27,7 +27,7 @@ struct LogContent {
 enum Change {
     Message(Header),
     Votes(MessageRef, Votes),
-    Frontier(Slot),
+    Frontier(Slot, Option<MessageId>),
     Discard(MessageRef),
 }
 
@@ -37,7 +37,10 @@ impl LogContent {
             Change::Message(header) => drop(self.headers.insert(header.reference(), header.clone())),
             Change::Votes(reference, votes) => *self.votes.entry(*reference).or_default() |= *votes,
             Change::Discard(reference) => self.discarded.push(*reference),
-            Change::Frontier(slot) => self.frontier.advance(*slot, None, None),
+            Change::Frontier(slot, id) => {
+                self.frontier.advance(*slot, None, None);
+                self.delivered_ids.insert(*slot, id.unwrap_or_default());
+            }
         }
     }
 
@@ -57,6 +60,15 @@ impl LogContent {
     }
 }
 
+/// What a subscriber that has lost no packet knows about one stream.
+#[derive(Default)]
+struct StreamState {
+    position: StreamPosition,
+    tips: FxHashMap<MemberId, MessageRef>,
+    /// The last frame without its tags, and the ids that they bind.
+    last_frame: (StreamPosition, Vec<u8>, Vec<MessageId>),
+}
+
 #[derive(Default)]
 pub struct Monitor {
     pub violations: Violations,
@@ -70,11 +82,12 @@ pub struct Monitor {
     unsynced: Vec<(u64, Change)>,
     /// The incarnations that this process has opened.
     own_chains: Vec<Slot>,
-    slots_by_name: FxHashMap<Name, Vec<Slot>>,
-    /// The entries of this process's vote stream.
-    entry_names: FxHashMap<u64, Name>,
-    last_frame: bytes::Bytes,
-    queries: FxHashMap<(MemberId, Nonce), Vec<Slot>>,
+    /// The durable votes of earlier processes. A log need not keep them once their slot is delivered.
+    former_votes: FxHashMap<MessageRef, Votes>,
+    /// The keys of the honest subscribers.
+    tag_keys: FxHashMap<MemberId, TagKey>,
+    /// Indexed by [`wire::StreamKind`].
+    streams: [StreamState; 2],
 }
 
 impl Monitor {
@@ -84,15 +97,24 @@ impl Monitor {
 
     /// Records that the disk was wiped or rolled back.
     pub fn handle_disk_loss(&mut self) {
+        self.record_former_votes();
         self.durable = LogContent::default();
+    }
+
+    fn record_former_votes(&mut self) {
+        self.durable
+            .votes
+            .iter()
+            .for_each(|(reference, votes)| *self.former_votes.entry(*reference).or_default() |= *votes);
     }
 
     /// Checks that `recovered` holds every vote and delivery that the previous process was allowed to send.
     pub fn handle_start(&mut self, recovered: &Recovered) {
+        self.record_former_votes();
         let previous = std::mem::take(self);
-        let Self { violations, checked_vote_count, member, .. } = previous;
-        *self = Self { violations, checked_vote_count, member, ..Self::default() };
-        recovered.frontier.chains().for_each(|chain| self.add_change(Change::Frontier(chain.last)));
+        let Self { violations, checked_vote_count, member, former_votes, .. } = previous;
+        *self = Self { violations, checked_vote_count, member, former_votes, ..Self::default() };
+        recovered.frontier.chains().for_each(|chain| self.add_change(Change::Frontier(chain.last, chain.last_id)));
         recovered.messages.iter().for_each(|header| self.add_change(Change::Message(header.clone())));
         recovered.votes.iter().for_each(|(reference, votes)| self.add_change(Change::Votes(*reference, *votes)));
         // The monitor remembers a discarded echo, so that an echo of another version is still a violation.
@@ -123,9 +145,9 @@ impl Monitor {
                 }
                 Change::Votes(reference, votes)
             }
-            Record::Delivery(header, _) => Change::Frontier(header.slot()),
+            Record::Delivery(header, _) => Change::Frontier(header.slot(), Some(header.id())),
             Record::Discard(reference) => Change::Discard(reference),
-            Record::Gap(gap) => Change::Frontier(gap.last),
+            Record::Gap(gap) => Change::Frontier(gap.last, gap.last_id),
             Record::Incarnation(seq) => return self.own_chains.push(Slot { sender: self.member, seq }),
             _ => return,
         };
@@ -141,29 +163,27 @@ impl Monitor {
         self.unsynced.drain(..count).for_each(|(_, change)| self.durable.apply_change(&change));
     }
 
-    /// Call it for packets of honest peers, which never reuse a salt.
+    /// Call it for packets of honest peers, whose tag keys never change.
     pub fn handle_packet(&mut self, packet: &Packet) {
         if packet.class == Class::Control
-            && let Some(wire::Packet::VoteQuery(query)) = wire::Packet::decode(&packet.bytes)
+            && let Some(wire::Packet::FrameRequest(request)) = wire::Packet::decode(&packet.bytes)
         {
-            self.queries.insert((packet.sender, query.salt), query.slots);
+            self.tag_keys.insert(packet.sender, TagKey::new(request.tag_seed, request.tag_size));
         }
     }
 
     /// Checks that every vote, delivery report and own message in `transmit` would survive a power loss.
     pub fn check_transmit(&mut self, transmit: &Transmit) {
         match transmit.class {
-            Class::Vote if transmit.bytes != self.last_frame => self.check_frame(transmit.bytes.clone()),
-            Class::Control => {
-                let Some(wire::Packet::VoteReply(reply)) = wire::Packet::decode(&transmit.bytes) else { return };
-                let slots = self.queries.remove(&(transmit.peer, reply.salt)).unwrap_or_default();
-                for (slot, votes) in slots.into_iter().zip(reply.votes) {
-                    self.check_vote(self.durable.has_slot_votes(slot, votes), votes, slot);
+            Class::Vote => self.check_frame(transmit.peer, &transmit.bytes, false),
+            Class::Control => match wire::Packet::decode(&transmit.bytes) {
+                Some(wire::Packet::MergedFrame(merged)) => self.check_frame(transmit.peer, &merged.frame, true),
+                Some(wire::Packet::Answers(answers)) => {
+                    answers.iter().for_each(|answer| self.check_explicit_votes(&answer.votes));
                 }
-                for (reference, votes) in reply.explicit {
-                    self.check_vote(self.durable.has_votes(reference, votes), votes, reference);
-                }
-            }
+                Some(_) => {}
+                None => self.add_violation(Promise::Liveness, format_args!("sent a malformed control packet")),
+            },
             Class::Inject | Class::Push | Class::Pull => {
                 let Ok(header) = Header::decode(transmit.bytes.clone()) else { return };
                 let reference = header.reference();
@@ -174,34 +194,128 @@ impl Monitor {
                     );
                 }
             }
-            Class::Vote => {}
         }
     }
 
-    fn check_frame(&mut self, bytes: bytes::Bytes) {
-        self.last_frame = bytes.clone();
-        let mut names = Vec::new();
-        let Some(frame) = VoteFrame::decode(&bytes, &mut names) else {
-            return self.add_violation(Promise::Liveness, format_args!("sent a malformed vote frame"));
-        };
-        self.entry_names.extend((frame.first_entry..).zip(names));
-        for (kind, vote) in FRAME_VOTE_KINDS.into_iter().enumerate() {
-            let list_entries = |(first_entry, word): (u64, u64)| {
-                (0..64).filter(move |offset| word >> offset & 1 == 1).map(move |offset| first_entry + offset)
-            };
-            for entry in frame.iter_vote_words(kind).flat_map(list_entries) {
-                // A frame without subscribers is not sent, so no peer can bind a vote for one of its entries.
-                let Some(&name) = self.entry_names.get(&entry) else { continue };
-                let mut slots = self.slots_by_name.get(&name).into_iter().flatten();
-                self.check_vote(slots.any(|slot| self.durable.has_slot_votes(*slot, vote)), vote, name);
+    fn check_frame(&mut self, peer: MemberId, bytes: &[u8], is_merged: bool) {
+        let Some(key) = self.tag_keys.get(&peer).cloned() else { return };
+        let position = Frame::peek_position(bytes).unwrap_or_default();
+        let mut stream = std::mem::take(&mut self.streams[position.kind as usize]);
+        let (last_position, last_body, last_ids) = &stream.last_frame;
+        if !is_merged && position == *last_position {
+            let mut expected = last_body.clone();
+            key.append_tags(last_ids, &mut expected);
+            if bytes != expected {
+                self.add_violation(Promise::Consistency, format_args!("sent two different frames at {position:?}"));
+            }
+        } else if let Some(mut frame) = Frame::decode(bytes, key.size()) {
+            // After a frame that was not sent, no subscriber can resolve steps until it has a merged frame.
+            let is_next = position == StreamPosition { number: stream.position.number + 1, ..stream.position };
+            if is_merged || is_next {
+                let ids = self.check_frame_votes(&mut stream.tips, &frame, &key);
+                stream.position = position;
+                if !is_merged {
+                    stream.last_frame = (position, frame.encode_body(), ids);
+                }
+            } else {
+                frame.steps = Default::default();
+                self.check_frame_votes(&mut FxHashMap::default(), &frame, &key);
+            }
+        } else {
+            self.add_violation(Promise::Liveness, format_args!("sent a malformed vote frame"));
+        }
+        self.streams[position.kind as usize] = stream;
+    }
+
+    /// Binds the votes as a subscriber does. Returns the ids of the tags.
+    fn check_frame_votes(
+        &mut self,
+        tips: &mut FxHashMap<MemberId, MessageRef>,
+        frame: &Frame,
+        key: &TagKey,
+    ) -> Vec<MessageId> {
+        let mut ids = Vec::new();
+        for chain in &frame.chains {
+            let tip = self.resolve_tag(chain.tip, frame.tags[ids.len()], key);
+            ids.push(tip.id);
+            tips.extend(chain.is_current.then_some((tip.slot.sender, tip)));
+            self.check_branch(tip, chain.ends);
+        }
+        for (list_index, steps) in frame.steps.iter().enumerate() {
+            for step in steps {
+                let Some(tip) = tips.get_mut(&step.sender) else {
+                    self.add_violation(Promise::Liveness, format_args!("sent {step:?} without a current chain"));
+                    return ids;
+                };
+                let ends = if list_index == 0 {
+                    *tip =
+                        self.resolve_tag(tip.slot.with_index(tip.slot.end() + step.value), frame.tags[ids.len()], key);
+                    ids.push(tip.id);
+                    to_ends(frame.position.kind.tip_votes(), tip.slot.end())
+                } else {
+                    to_ends(Votes::KINDS[list_index], tip.slot.end().saturating_sub(step.value))
+                };
+                self.check_branch(*tip, ends);
             }
         }
+        self.check_explicit_votes(&frame.explicit);
+        ids
     }
 
-    fn check_vote(&mut self, is_durable: bool, votes: Votes, subject: impl std::fmt::Debug) {
-        self.checked_vote_count += 1;
-        if !is_durable {
-            self.add_violation(Promise::Durability, format_args!("sent {votes:?} for {subject:?} before its fsync"));
+    /// Returns the version of `slot` that has `tag`, among those with a durable vote or delivery.
+    fn resolve_tag(&mut self, slot: Slot, tag: u64, key: &TagKey) -> MessageRef {
+        let voted_ids = self.durable.iter_versions(slot).map(|(reference, _)| &reference.id);
+        let id = self
+            .durable
+            .delivered_ids
+            .get(&slot)
+            .into_iter()
+            .chain(voted_ids)
+            .find(|id| key.compute_tag(id) == tag)
+            .copied();
+        if id.is_none() {
+            self.add_violation(
+                Promise::Durability,
+                format_args!("sent a tag in {slot:?} that matches no durable vote"),
+            );
+        }
+        MessageRef { slot, id: id.unwrap_or_default() }
+    }
+
+    fn check_explicit_votes(&mut self, votes: &[(MessageRef, Votes)]) {
+        votes.iter().for_each(|&(reference, votes)| self.check_branch(reference, to_ends(votes, reference.slot.end())));
+    }
+
+    /// Checks the votes that `ends` states for `tip` and its ancestors, down to the first delivered slot.
+    fn check_branch(&mut self, tip: MessageRef, ends: [u32; 4]) {
+        let mut id = Some(tip.id);
+        for slot in (0..tip.slot.end()).rev().map(|index| tip.slot.with_index(index)) {
+            let kinds = Votes::KINDS.into_iter().zip(ends).filter(|&(_, end)| end > slot.index());
+            let votes = kinds.fold(Votes::NONE, |votes, (kind, _)| votes | kind);
+            let (reference, log) = (id.map(|id| MessageRef { slot, id }), &self.durable);
+            let delivered_id = log.delivered_ids.get(&slot).filter(|&&id| id != MessageId::default());
+            let is_other_delivered = delivered_id.zip(id).is_some_and(|(delivered_id, id)| *delivered_id != id);
+            self.checked_vote_count += u64::from(votes.0.count_ones());
+            if log.frontier.contains(slot) && !is_other_delivered {
+                return;
+            }
+            let is_durable = reference.map_or_else(
+                || log.has_slot_votes(slot, votes),
+                |reference| {
+                    let former = self.former_votes.get(&reference).filter(|_| is_other_delivered);
+                    (*log.votes.get(&reference).unwrap_or(&Votes::NONE) | *former.unwrap_or(&Votes::NONE))
+                        .contains(votes)
+                },
+            );
+            if !is_durable {
+                let (promise, problem) = match log.has_slot_votes(slot, votes) {
+                    true => (Promise::Consistency, "which it cast for another version"),
+                    false => (Promise::Durability, "before its fsync"),
+                };
+                return self
+                    .add_violation(promise, format_args!("sent {votes:?} for {slot:?} with id {id:?} {problem}"));
+            }
+            id = reference.and_then(|reference| Some(self.appended.headers.get(&reference)?.prev()?.id));
         }
     }
 
@@ -227,12 +341,6 @@ impl Monitor {
     }
 
     fn add_change(&mut self, change: Change) {
-        if let Change::Votes(MessageRef { slot, .. }, _) | Change::Frontier(slot) = change {
-            let slots = self.slots_by_name.entry(Name::from_slot(slot)).or_default();
-            if !slots.contains(&slot) {
-                slots.push(slot);
-            }
-        }
         self.appended.apply_change(&change);
         self.unsynced.push((self.committed_batch + 1, change));
     }
@@ -240,4 +348,8 @@ impl Monitor {
     fn add_violation(&mut self, promise: Promise, problem: std::fmt::Arguments) {
         self.violations.add(promise, format_args!("node {} {problem}", self.member));
     }
+}
+
+fn to_ends(votes: Votes, end: u32) -> [u32; 4] {
+    Votes::KINDS.map(|kind| if votes.contains(kind) { end } else { 0 })
 }

@@ -3,8 +3,8 @@
 //! This process plays all other members over the real transport. They follow a fixed timing model, so the load does not
 //! depend on the node's speed.
 
-mod puppet;
 mod report;
+mod simulated_peer;
 mod traffic;
 mod voter;
 
@@ -26,7 +26,7 @@ use super::subscriber::SILENCE_TIMEOUT;
 use crate::scenario::{Scenario, ScenarioArguments, parse_content_type};
 
 const BASE_PORT: u16 = 10_000;
-const PUPPET_THREAD_COUNT: usize = 4;
+const PEER_THREAD_COUNT: usize = 4;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Time between readiness and the first message, in which subscribers and children connect.
@@ -92,18 +92,18 @@ pub fn run_node_benchmark(arguments: &BenchNodeArguments, is_json: bool) -> Resu
         ..ScenarioArguments::default()
     })?;
     let roster = scenario.create_roster(|index| get_address(index).to_string())?;
-    let traffic = Traffic::new(scenario, roster.roster().clone())?;
+    let traffic = Traffic::new(scenario, &roster)?;
     let parent = arguments.directory.clone().unwrap_or_else(std::env::temp_dir);
     let directory = tempfile::TempDir::with_prefix_in("nuhaven-bench-", &parent)
         .with_context(|| format!("cannot create a directory in {parent:?}"))?;
     let process = create_process(arguments, &traffic, directory.path())?;
-    let mut puppets = puppet::create_puppets(&traffic, arguments.mtu)?;
+    let mut peers = simulated_peer::create_peers(&traffic, arguments.mtu)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     process.spawn_child()?;
     let report = std::thread::scope(|scope| {
-        let chunk_size = puppets.len().div_ceil(PUPPET_THREAD_COUNT);
-        for puppets in puppets.chunks_mut(chunk_size) {
-            scope.spawn(|| puppet::run_puppets(&traffic, puppets));
+        let chunk_size = peers.len().div_ceil(PEER_THREAD_COUNT);
+        for peers in peers.chunks_mut(chunk_size) {
+            scope.spawn(|| simulated_peer::run_peers(&traffic, peers));
         }
         let report = runtime.block_on(async {
             tokio::select! {

@@ -1,18 +1,14 @@
 //! The signed workload, and the model of when each member receives a message and votes for it.
 
-use std::collections::BTreeMap;
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU64},
-};
+use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::roster::Roster;
-use nuhaven_proto::topology::{Role, Topology};
+use nuhaven_proto::roster::{Roster, SignedRoster};
+use nuhaven_proto::topology::{Route, Topology};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
-use nuhaven_proto::wire::{Name, Target};
+use nuhaven_proto::wire::RosterSummary;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -29,8 +25,7 @@ const QUORUM_JITTER: Duration = Duration::from_millis(40);
 
 pub struct ScheduledMessage {
     pub message: Message,
-    pub name: Name,
-    pub stripe: usize,
+    pub route: Route,
     pub published_at: Duration,
 }
 
@@ -49,6 +44,7 @@ pub enum Delay {
 pub struct Traffic {
     pub scenario: Scenario,
     pub roster: Arc<Roster>,
+    pub roster_summary: RosterSummary,
     pub topology: Topology,
     /// The real node.
     pub node: MemberId,
@@ -57,38 +53,30 @@ pub struct Traffic {
     /// Sorted by `published_at`. A message's content type holds its index.
     pub messages: Vec<ScheduledMessage>,
     pub by_slot: FxHashMap<Slot, usize>,
-    /// The message indexes of each incarnation.
-    pub by_chain: BTreeMap<Slot, Vec<usize>>,
-    by_name: FxHashMap<Name, usize>,
+    /// Each sender's only chain.
+    pub by_sender: Vec<Vec<MessageRef>>,
     /// The origin of schedule times, set once the node is ready.
     pub start: OnceLock<Instant>,
-    /// When a member last started a frontier comparison with the node.
-    pub comparison_second: AtomicU64,
     pub is_stopping: AtomicBool,
 }
 
 impl Traffic {
-    pub fn new(scenario: Scenario, roster: Arc<Roster>) -> Result<Self> {
-        let topology = Topology::new(&roster);
-        // Nine in ten members of a large network are branches.
-        let is_branch =
-            |&member: &MemberId| topology.get_role(member, topology.get_relay_stripe(member)) == Role::Branch;
-        let node = roster.active_ids().find(is_branch).unwrap_or_default();
+    pub fn new(scenario: Scenario, signed_roster: &SignedRoster) -> Result<Self> {
+        let (roster, node) = (signed_roster.roster().clone(), MemberId(0));
         let settings = scenario.get_settings(node.index());
-        let (messages, by_slot, by_chain, by_name, start, comparison_second, is_stopping) = Default::default();
+        let (messages, by_slot, start, is_stopping) = Default::default();
         let mut traffic = Self {
             vote_interval: settings.get_base_vote_interval(roster.thresholds.sample_size),
             batch_interval: settings.batch_interval,
+            roster_summary: RosterSummary { version: roster.version, digest: signed_roster.digest() },
+            topology: Topology::new(&roster),
+            by_sender: vec![Vec::new(); scenario.node_count()],
             scenario,
             roster,
-            topology,
             node,
             messages,
             by_slot,
-            by_chain,
-            by_name,
             start,
-            comparison_second,
             is_stopping,
         };
         traffic.sign_messages()?;
@@ -98,11 +86,10 @@ impl Traffic {
     fn sign_messages(&mut self) -> Result<()> {
         let (unix_now, node_count) = (UNIX_EPOCH.elapsed()?, self.scenario.node_count());
         let keys: Vec<_> = (0..node_count).map(|index| self.scenario.derive_key(index)).collect();
-        let mut tails: Vec<Option<MessageRef>> = vec![None; node_count];
         for (index, publication) in self.scenario.publications.iter().enumerate() {
             // The next member publishes the real node's share.
             let sender = (publication.node + usize::from(publication.node == self.node.index())) % node_count;
-            let (member, prev) = (MemberId(sender as u16), tails[sender]);
+            let (member, prev) = (MemberId(sender as u16), self.by_sender[sender].last().copied());
             let first_slot = Slot { sender: member, seq: Seq::new(self.roster.version, 1, 0) };
             let slot = prev.map_or(first_slot, |prev| Slot { sender: member, seq: Seq(prev.slot.seq.0 + 1) });
             let links = publication.links.iter().map(|&link| link as usize);
@@ -116,13 +103,11 @@ impl Traffic {
             };
             let timestamp_micros = (unix_now + publication.at).as_micros() as u64;
             let draft = Draft { federation: self.roster.federation, slot, prev, timestamp_micros, content };
-            let (message, name) = (draft.sign(&keys[sender])?, Name::from_slot(slot));
-            tails[sender] = Some(message.header().reference());
+            let message = draft.sign(&keys[sender])?;
             self.by_slot.insert(slot, index);
-            self.by_chain.entry(slot.chain()).or_default().push(index);
-            self.by_name.insert(name, index);
-            let stripe = self.topology.get_message_stripe(message.header());
-            self.messages.push(ScheduledMessage { message, name, stripe, published_at: publication.at });
+            self.by_sender[sender].push(message.header().reference());
+            let route = self.topology.get_message_route(message.header());
+            self.messages.push(ScheduledMessage { message, route, published_at: publication.at });
         }
         Ok(())
     }
@@ -136,12 +121,8 @@ impl Traffic {
         self.messages.partition_point(|scheduled| scheduled.published_at <= time)
     }
 
-    pub fn find_message(&self, target: Target) -> Option<&Message> {
-        let index = match target {
-            Target::Exact(MessageRef { slot, .. }) | Target::Slot(slot) => self.by_slot.get(&slot),
-            Target::Name(name) => self.by_name.get(&name),
-        };
-        Some(&self.messages[*index?].message)
+    pub fn find_message(&self, slot: Slot) -> Option<&Message> {
+        Some(&self.messages[*self.by_slot.get(&slot)?].message)
     }
 
     /// Returns a delay below `range` that is fixed for each `kind` and `key`.
@@ -157,7 +138,7 @@ impl Traffic {
 
     /// Returns when message `index` reaches `member` through a root and a branch.
     pub fn get_arrival_time(&self, member: MemberId, index: usize) -> Duration {
-        let stripe = self.messages[index].stripe;
+        let stripe = self.topology.get_stripe(self.messages[index].route);
         self.get_root_time(index)
             + self.draw_link_delay(Delay::RootLink, member, stripe)
             + self.draw_link_delay(Delay::BranchLink, member, stripe)
@@ -165,8 +146,10 @@ impl Traffic {
     }
 
     fn get_root_time(&self, index: usize) -> Duration {
-        let ScheduledMessage { name, stripe, published_at, .. } = self.messages[index];
-        published_at + self.batch_interval + self.draw_link_delay(Delay::SenderLink, name.sender(), stripe)
+        let ScheduledMessage { ref message, route, published_at } = self.messages[index];
+        published_at
+            + self.batch_interval
+            + self.draw_link_delay(Delay::SenderLink, message.header().slot().sender, route)
     }
 
     /// Returns when the echo, ready, commit and delivery report of `voter` for message `index` can reach the node.
