@@ -1,1 +1,105 @@
+//! Fixtures for testing one component alone.
 
+use std::sync::Arc;
+use std::task::Poll;
+
+use crate::broadcast::{Broadcast, Permission};
+use crate::config::{Limits, Settings};
+use crate::history::History;
+use crate::keys::NodeKey;
+use crate::message::{Content, Draft, Header};
+use crate::roster::{Budget, Member, Quota, Roster, SignedRoster};
+use crate::sample::{Samples, Voter};
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot};
+
+pub fn create_key(member: u16) -> NodeKey {
+    NodeKey::from_seed(blake3::hash(&member.to_le_bytes()).into())
+}
+
+pub fn create_slot(sender: u16, incarnation: u32, index: u32) -> Slot {
+    Slot { sender: MemberId(sender), seq: Seq::new(1, incarnation, index) }
+}
+
+pub fn create_roster(member_count: u16) -> Arc<Roster> {
+    let members = (0..member_count).map(|index| {
+        let addresses = vec![format!("member-{index}.invalid:1")];
+        Member::new(format!("member-{index}"), create_key(index).public_keys(), addresses, Quota::DEFAULT)
+    });
+    SignedRoster::create_single_authority([0; 32], members.collect(), Budget::DEFAULT).unwrap().roster().clone()
+}
+
+pub fn create_limits(member_count: u16) -> Limits {
+    Limits::new(&Settings::default(), &create_roster(member_count))
+}
+
+/// Signs `length` messages from `first` on. Chains with another `variant` have other ids.
+pub fn create_chain(first: Slot, mut prev: Option<MessageRef>, length: u32, variant: u64) -> Vec<Header> {
+    let key = create_key(first.sender.0);
+    let sign = |offset| {
+        let slot = first.with_index(first.index() + offset);
+        let draft = Draft { slot, prev, timestamp_micros: variant, content: Content::default(), ..Draft::default() };
+        let header = draft.sign(&key).unwrap().header().clone();
+        prev = Some(header.reference());
+        header
+    };
+    (0..length).map(sign).collect()
+}
+
+/// A log that holds headers and has pruned every delivery.
+#[derive(Default)]
+pub struct HeaderLog(pub Vec<Header>);
+
+impl History for HeaderLog {
+    fn poll_delivered_id(&mut self, _: MemberId, _: Slot) -> Poll<Option<MessageId>> {
+        Poll::Ready(None)
+    }
+
+    fn is_pruned(&mut self, _: Slot) -> bool {
+        true
+    }
+
+    fn poll_header(&mut self, reference: MessageRef) -> Poll<Option<Header>> {
+        Poll::Ready(self.0.iter().find(|header| header.reference() == reference).cloned())
+    }
+
+    fn poll_original(&mut self, _: &Header) -> Poll<Option<MessageRef>> {
+        Poll::Ready(None)
+    }
+}
+
+/// The broadcast component of member 0.
+pub struct TestNode {
+    pub broadcast: Broadcast,
+    pub log: HeaderLog,
+}
+
+impl TestNode {
+    pub fn new(member_count: u16) -> Self {
+        let roster = create_roster(member_count);
+        let samples = Samples::new(&create_key(0), &roster);
+        Self { broadcast: Broadcast::new(MemberId(0), roster, samples, Default::default()), log: HeaderLog::default() }
+    }
+
+    /// The other members of the sample, the committee first.
+    pub fn list_voters(&self) -> Vec<Voter> {
+        self.broadcast.samples().voters().iter().copied().filter(|voter| voter.member != MemberId(0)).collect()
+    }
+
+    pub fn store_headers(&mut self, headers: &[Header]) {
+        let roster = self.broadcast.roster().clone();
+        headers.iter().for_each(|header| self.broadcast.insert_header(header.clone(), &roster, true));
+        self.log.0.extend_from_slice(headers);
+    }
+
+    /// Returns the deliveries.
+    pub fn apply_rules(&mut self) -> Vec<MessageRef> {
+        let mut deliveries = Vec::new();
+        while self.broadcast.has_changes() {
+            self.broadcast.evaluate_changes(&mut self.log, Permission::All);
+            while let Some(delivery) = self.broadcast.poll_delivery(&mut self.log) {
+                deliveries.push(delivery.header.reference());
+            }
+        }
+        deliveries
+    }
+}

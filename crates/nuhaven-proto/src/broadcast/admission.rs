@@ -161,10 +161,11 @@ impl Broadcast {
             let mut may_release = true;
             for chain in &mut chains {
                 let idle_time = self.now - chain.advanced_at;
-                if self.version_count > MAX_ACTIVE_VERSIONS && idle_time >= DORMANCY_TIMEOUT {
-                    if !chain.is_dormant || self.now < chain.changed_at + DORMANCY_TIMEOUT {
-                        chain.make_dormant();
-                    }
+                if self.version_count > MAX_ACTIVE_VERSIONS
+                    && idle_time >= DORMANCY_TIMEOUT
+                    && (!chain.is_dormant || self.now < chain.changed_at + DORMANCY_TIMEOUT)
+                {
+                    chain.make_dormant();
                 }
                 let discarded_count = self.changes.discarded.len();
                 let is_superseded = self.is_superseded(chain.first);

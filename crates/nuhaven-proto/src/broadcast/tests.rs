@@ -1,1 +1,102 @@
+use std::time::Duration;
 
+use super::{Admission, Certainty};
+use crate::message::Header;
+use crate::sample::Voter;
+use crate::test_support::{TestNode, create_chain, create_key, create_slot};
+use crate::types::{MemberId, MessageRef, Votes};
+use crate::votes::Binder;
+
+fn count_votes(node: &mut TestNode, voters: &[Voter], header: &Header, votes: Votes) -> Vec<MessageRef> {
+    let mut binder = Binder::default();
+    voters.iter().for_each(|&voter| binder.bind_explicit(&mut node.broadcast, voter, header.reference(), votes));
+    node.apply_rules()
+}
+
+fn list_references(headers: &[Header]) -> Vec<MessageRef> {
+    headers.iter().map(Header::reference).collect()
+}
+
+#[test]
+fn vote_covers_the_ancestors_once_a_hole_is_filled() {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 5, 0));
+    let voters = node.list_voters();
+    node.store_headers(&chain[..2]);
+    node.store_headers(&chain[3..]);
+    count_votes(&mut node, &voters[..3], &chain[4], Votes::READY);
+    assert!(node.broadcast.changes.votes.iter().all(|&(_, votes)| votes == Votes::ECHO));
+    assert_eq!(node.broadcast.changes.missing, [(chain[2].slot(), Certainty::Voted)]);
+
+    node.store_headers(&chain[2..3]);
+    node.apply_rules();
+    let ready = node.broadcast.changes.votes.iter().filter(|(_, votes)| votes.contains(Votes::READY));
+    assert!(ready.map(|&(reference, _)| reference).eq(list_references(&chain)));
+    assert_eq!(count_votes(&mut node, &voters[..7], &chain[3], Votes::COMMIT), list_references(&chain[..4]));
+}
+
+#[test]
+fn full_window_stops_storage_and_no_later_vote() {
+    let (mut node, signing_key) = (TestNode::new(10), create_key(1).public_keys().signing);
+    let mut headers = (1..).map(|incarnation| create_chain(create_slot(1, incarnation, 0), None, 1, 0).remove(0));
+    for header in headers.by_ref().take(16) {
+        assert_eq!(node.broadcast.check_admission(header.reference(), signing_key), Admission::Store);
+        node.store_headers(&[header]);
+    }
+    let (header, voters) = (headers.next().unwrap(), node.list_voters());
+    assert_eq!(node.broadcast.check_admission(header.reference(), signing_key), Admission::Refused);
+
+    node.broadcast.insert_reference(header.reference());
+    assert_eq!(node.broadcast.check_admission(header.reference(), signing_key), Admission::HeaderOnly);
+    node.broadcast.insert_header(header.clone(), &node.broadcast.roster().clone(), false);
+    count_votes(&mut node, &voters[..6], &header, Votes::READY);
+    let votes = node.broadcast.changes.votes.iter().filter(|&&(reference, _)| reference == header.reference());
+    assert_eq!(votes.fold(Votes::NONE, |all, &(_, votes)| all | votes), Votes::READY | Votes::COMMIT);
+
+    assert_eq!(count_votes(&mut node, &voters[..6], &header, Votes::COMMIT), []);
+    assert_eq!(node.broadcast.check_admission(header.reference(), signing_key), Admission::Store);
+    node.store_headers(std::slice::from_ref(&header));
+    assert_eq!(node.apply_rules(), [header.reference()]);
+}
+
+#[test]
+fn dormant_chain_frees_its_headers_and_still_decides_its_head() {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 16_400, 0));
+    let voters = node.list_voters();
+    node.store_headers(&chain);
+    node.apply_rules();
+    node.broadcast.set_time(Duration::from_secs(6));
+    node.broadcast.release_memory();
+    assert_eq!(chain.iter().filter(|header| node.broadcast.get_header(header.reference()).is_some()).count(), 1);
+
+    assert_eq!(count_votes(&mut node, &voters[..7], &chain[99], Votes::COMMIT), [chain[0].reference()]);
+    let stalls: Vec<_> = node.broadcast.list_stalls(Duration::from_secs(1)).collect();
+    assert!(stalls.len() == 1 && stalls[0].needs_all_votes);
+    assert_eq!(count_votes(&mut node, &voters[..7], &chain[99], Votes::COMMIT), list_references(&chain[1..100]));
+}
+
+#[test]
+fn superseded_echoes_leave_the_window_over_thirty_days() {
+    let (mut node, old) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 3, 0));
+    let (new, voters) = (create_chain(create_slot(1, 2, 0), None, 1, 0), node.list_voters());
+    node.store_headers(&[&old[..], &new].concat());
+    assert_eq!(count_votes(&mut node, &voters[..7], &new[0], Votes::COMMIT).len(), 1);
+    let interval = Duration::from_secs(30 * 86_400) / node.broadcast.get_window(MemberId(1)).message_count as u32;
+    for (time, expected) in [(interval - Duration::from_secs(1), &old[..0]), (interval, &old[2..])] {
+        node.broadcast.set_time(time);
+        node.broadcast.release_memory();
+        assert_eq!(node.broadcast.changes.discarded, list_references(expected));
+    }
+}
+
+#[test]
+fn committee_decides_with_fewer_reports_than_the_sample() {
+    let (mut node, chain) = (TestNode::new(400), create_chain(create_slot(1, 1, 0), None, 1, 0));
+    let (voters, threshold) = (
+        node.list_voters(),
+        usize::from(node.broadcast.samples().committee().report_threshold + node.broadcast.samples().tag_margin()),
+    );
+    node.store_headers(&chain);
+    assert_eq!(count_votes(&mut node, &voters[..threshold - 1], &chain[0], Votes::DELIVERED), []);
+    assert_eq!(count_votes(&mut node, &voters[200..210], &chain[0], Votes::DELIVERED), []);
+    assert_eq!(count_votes(&mut node, &voters[..threshold], &chain[0], Votes::DELIVERED).len(), 1);
+}

@@ -1,1 +1,171 @@
+use std::time::Duration;
 
+use bytes::Bytes;
+
+use super::{Announcer, Binder, Subscriptions};
+use crate::broadcast::{Announcement, Branch};
+use crate::config::Limits;
+use crate::durability::Durable;
+use crate::message::Header;
+use crate::sample::Voter;
+use crate::test_support::{TestNode, create_chain, create_limits, create_slot};
+use crate::types::{MemberId, MessageRef, Votes};
+use crate::wire::{Frame, Packet, StreamKind};
+
+/// Member 0 and the voters that it subscribes to, which all cast the same votes.
+struct Link {
+    node: TestNode,
+    limits: Limits,
+    subscriptions: Subscriptions,
+    binder: Binder,
+    voters: Vec<(Voter, Announcer)>,
+    now: Duration,
+}
+
+impl Link {
+    fn new(member_count: u16, voter_count: impl Fn(&TestNode) -> u16) -> Self {
+        let node = TestNode::new(member_count);
+        let voters = node.list_voters().into_iter().take(voter_count(&node).into());
+        let voters = voters.map(|voter| (voter, Announcer::new(1))).collect();
+        let mut subscriptions = Subscriptions::new([0; 32], node.broadcast.samples().tag_size());
+        subscriptions.set_kind(StreamKind::Votes);
+        let mut link = Self {
+            node,
+            limits: create_limits(member_count),
+            subscriptions,
+            binder: Binder::default(),
+            voters,
+            now: Duration::ZERO,
+        };
+        link.repair_streams();
+        link
+    }
+
+    /// Returns the number of requests.
+    fn repair_streams(&mut self) -> usize {
+        self.now += Duration::from_secs(5);
+        let mut request_count = 0;
+        for (voter, announcer) in &mut self.voters {
+            for (_, request) in
+                self.subscriptions.poll_requests(self.now, &self.limits, &[*voter], |_| Some(Duration::ZERO))
+            {
+                request_count += 1;
+                for packet in announcer.handle_request(self.now, MemberId(0), &request) {
+                    let Packet::MergedFrame(merged) = packet else {
+                        panic!("expected a merged frame, found {packet:?}")
+                    };
+                    self.subscriptions.handle_merged_frame(*voter, &merged, &mut self.binder, &mut self.node.broadcast);
+                }
+            }
+        }
+        request_count
+    }
+
+    /// Returns the last frame.
+    fn announce(&mut self, announcements: &[Announcement], is_lost: bool) -> Bytes {
+        let mut transmits = Vec::new();
+        for (voter, announcer) in &mut self.voters {
+            announcer.announce(Durable::assume(announcements.to_vec()), true, &mut transmits);
+            if !is_lost {
+                let bytes = transmits.last().unwrap().bytes.clone();
+                self.subscriptions.handle_frame(self.now, *voter, bytes, &mut self.binder, &mut self.node.broadcast);
+            }
+        }
+        transmits.pop().unwrap().bytes
+    }
+
+    fn apply_rules(&mut self) -> Vec<MessageRef> {
+        let mut inserted = std::mem::take(&mut self.node.broadcast.changes.inserted);
+        self.binder.retry_claims(&mut self.node.broadcast, &mut inserted);
+        self.node.apply_rules()
+    }
+}
+
+fn create_announcement(tip: &Header, ends: [u32; 4]) -> Announcement {
+    Announcement {
+        chain: tip.slot().chain(),
+        branch: Some(Branch { tip: tip.reference(), ends }),
+        ..Announcement::default()
+    }
+}
+
+#[test]
+fn steps_count_once_their_tip_is_bound_and_a_merged_frame_replaces_lost_ones() {
+    let (mut link, chain) = (Link::new(10, |_| 7), create_chain(create_slot(1, 1, 0), None, 9, 0));
+    link.announce(&[create_announcement(&chain[2], [3, 0, 0, 0])], false);
+    let bytes = link.announce(&[create_announcement(&chain[5], [6, 3, 2, 0])], false);
+    let frame = Frame::decode(&bytes, link.node.broadcast.samples().tag_size()).unwrap();
+    assert!(frame.chains.is_empty() && frame.steps.iter().all(|steps| steps.len() == 1));
+    assert_eq!(link.apply_rules(), []);
+    link.node.store_headers(&chain[..3]);
+    assert_eq!(link.apply_rules().len(), 2, "the oldest tip binds although the newest is unknown");
+
+    link.node.store_headers(&chain[3..]);
+    link.announce(&[create_announcement(&chain[7], [8, 8, 7, 0])], true);
+    link.announce(&[create_announcement(&chain[8], [9, 9, 9, 0])], false);
+    assert_eq!(link.apply_rules(), []);
+    assert_eq!((link.repair_streams(), link.apply_rules().len(), link.repair_streams()), (7, 7, 0));
+}
+
+#[test]
+fn votes_for_another_version_never_count() {
+    let mut link = Link::new(10, |_| 9);
+    let [held, other] = [0, 1].map(|variant| create_chain(create_slot(1, 1, 0), None, 2, variant));
+    link.node.store_headers(&held);
+    link.announce(&[create_announcement(&other[0], [1, 0, 0, 0])], false);
+    link.announce(&[create_announcement(&other[1], [2, 2, 1, 0])], false);
+    link.announce(&[create_announcement(&other[1], [2; 4])], false);
+    assert_eq!(link.apply_rules(), []);
+    assert!(link.node.broadcast.changes.votes.iter().all(|&(_, votes)| votes == Votes::ECHO));
+}
+
+#[test]
+fn voter_that_echoed_one_version_and_delivered_another_after_a_restart_does_not_count() {
+    let mut link = Link::new(10, |_| 5);
+    let [echoed, delivered] = [0, 1].map(|variant| create_chain(create_slot(1, 1, 0), None, 2, variant));
+    link.node.store_headers(&echoed[..1]);
+    link.announce(&[create_announcement(&echoed[0], [1, 0, 0, 0])], false);
+    for (voter, announcer) in &mut link.voters {
+        *announcer = Announcer::new(2);
+        announcer.announce(
+            Durable::assume(vec![create_announcement(&delivered[1], [2, 1, 1, 1])]),
+            true,
+            &mut Vec::new(),
+        );
+        link.subscriptions.handle_position(*voter, None, true);
+    }
+    assert_eq!((link.repair_streams(), link.apply_rules()), (5, Vec::new()));
+}
+
+#[test]
+fn short_tags_need_the_margin_and_explicit_ids_do_not() {
+    let chain = create_chain(create_slot(1, 1, 0), None, 1, 0);
+    for missing_count in [0, 1] {
+        let mut link = Link::new(400, |node| {
+            let samples = node.broadcast.samples();
+            assert!(samples.tag_margin() > 1);
+            samples.current().thresholds.commit_threshold + samples.tag_margin() - missing_count
+        });
+        link.node.store_headers(&chain);
+        link.announce(&[create_announcement(&chain[0], [1, 0, 1, 0])], false);
+        assert_eq!(link.apply_rules().len(), usize::from(1 - missing_count));
+        assert_eq!(
+            link.node.broadcast.list_stalls(Duration::ZERO).filter(|stall| stall.needs_all_votes).count(),
+            missing_count.into()
+        );
+        for (voter, _) in &link.voters {
+            link.binder.bind_explicit(&mut link.node.broadcast, *voter, chain[0].reference(), Votes::COMMIT);
+        }
+        assert_eq!(link.apply_rules().len(), missing_count.into());
+    }
+}
+
+#[test]
+fn merged_frame_of_several_parts_carries_every_chain() {
+    let mut link = Link::new(10, |_| 7);
+    let headers: Vec<_> =
+        (1..5000).flat_map(|incarnation| create_chain(create_slot(1, incarnation, 0), None, 1, 0)).collect();
+    link.node.store_headers(&headers);
+    link.announce(&headers.iter().map(|header| create_announcement(header, [1; 4])).collect::<Vec<_>>(), false);
+    assert_eq!((link.repair_streams(), link.apply_rules().len()), (7, headers.len()));
+}
