@@ -4,8 +4,7 @@ use std::cmp::Reverse;
 
 use anyhow::Result;
 use nuhaven_proto::roster::Quota;
-use nuhaven_proto::topology::{Role as RelayRole, Topology};
-use nuhaven_proto::types::MemberId;
+use nuhaven_proto::topology::Topology;
 
 use super::{Placement, Scenario, ScenarioArguments, assign_roles, shuffle_nodes};
 
@@ -21,11 +20,16 @@ pub(super) fn rank_candidates(arguments: &ScenarioArguments) -> Result<Vec<usize
         // The topology depends on the federation and the member ids, not on quotas or addresses.
         let scenario = Scenario::from_parts(arguments, assign_roles(arguments, Vec::new()), Vec::new(), Vec::new());
         let topology = Topology::new(scenario.create_roster(|node| format!("127.0.0.1:{}", node + 1))?.roster());
-        nodes.sort_by_cached_key(|node| {
-            let member = MemberId(*node as u16);
-            let stripe = topology.get_relay_stripe(member);
-            (topology.get_role(member, stripe) != RelayRole::Root, stripe)
-        });
+        // Half of the coalition takes whole stripes. The rest takes 60% of further stripes, route by route, which
+        // leaves those stripes working for some leaves only.
+        let mut ranks = vec![usize::MAX; nodes.len()];
+        let mut taken_count = 0;
+        for relays in (0..topology.stripe_count()).map(|stripe| topology.get_relays(stripe)) {
+            let count = if 2 * taken_count < count_byzantine(arguments) { relays.len() } else { relays.len() * 3 / 5 };
+            relays[..count].iter().zip(taken_count..).for_each(|(member, rank)| ranks[member.index()] = rank);
+            taken_count += count;
+        }
+        nodes.sort_by_key(|&node| ranks[node]);
     }
     Ok(nodes)
 }
