@@ -1,0 +1,105 @@
+//! Of two messages with the same sender, idempotency key and content, the second in a log is an alias.
+
+use nuhaven_client::types::LogEnd;
+use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
+use nuhaven_proto::message::{Content, Message};
+use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::types::{KeyHash, MessageId};
+use reqwest::blocking::RequestBuilder;
+
+use crate::network::{Network, RequestExt};
+use crate::prepared_log::{read_records, sign_message, start_with_deliveries};
+use crate::script::{Script, TOTALITY_MS};
+
+const BYZANTINE: usize = 9;
+const UPDATE: &str = "Route 9 is closed";
+
+fn create_content(payload: &'static str) -> Content {
+    Content { key_hash: KeyHash::from_key(b"key"), payload: payload.into(), ..Content::default() }
+}
+
+#[test]
+fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
+    let mut script = Script::new(10).with_byzantine(BYZANTINE..10, "silent");
+    let update = script.add_publication(100, 0, &[]);
+    let mut run = script.start_run();
+    run.apply_operations(&[Partition], &[0, 1]);
+    run.run_until(1000);
+    run.apply_operations(&[Wipe, Heal, Restart], &[0]);
+    // Node 1 holds the first copy, and is unreachable until the sender has recovered and signed the retry.
+    run.set_reachability(|sender, receiver| sender != 1 && receiver != 1);
+    while !run.is_ready(0) {
+        assert!(run.get_time_ms() < 1000 + TOTALITY_MS, "precondition: node 0 recovers");
+        run.run_for(1);
+    }
+    // Only the first copy can spread, and the sender learns nothing of it before its client's next retry.
+    run.set_reachability(|sender, receiver| sender != 0 && receiver != 0);
+    run.run_for(TOTALITY_MS);
+    run.set_reachability(|_, _| true);
+    run.run_for(2 * TOTALITY_MS);
+
+    let links: Vec<_> = run.iter_deliveries(0).map(|delivery| delivery.header.reference()).collect();
+    assert_eq!(links.len(), 2, "precondition: both copies are decided");
+    let reply = run.inject_message(BYZANTINE, 1, Content { links, ..Content::default() });
+    run.run_for(TOTALITY_MS);
+    for node in run.list_honest_nodes() {
+        assert_eq!(run.list_publications(node), [update], "node {node}");
+        let originals = Vec::from_iter(run.iter_deliveries(node).map(|delivery| delivery.notes.duplicate_of));
+        assert_eq!(originals, [None, Some(run.get_publication(node, update).header.id()), None], "node {node}");
+        assert_eq!(run.find_delivery(node, reply.id).unwrap().notes.unverified_links, 0, "node {node}");
+    }
+}
+
+#[test]
+fn reused_key_with_other_content_is_not_an_alias() {
+    let mut run = Script::new(10).with_byzantine(BYZANTINE..10, "silent").start_run();
+    for (incarnation, payload) in [(1, UPDATE), (2, "Route 9 is open again")] {
+        run.inject_message(BYZANTINE, incarnation, create_content(payload));
+        run.run_for(TOTALITY_MS);
+    }
+    for node in run.list_honest_nodes() {
+        let originals = Vec::from_iter(run.iter_deliveries(node).map(|delivery| delivery.notes.duplicate_of));
+        assert_eq!(originals, [None::<MessageId>; 2], "duplicate_of at node {node}");
+    }
+}
+
+fn sign_copies(network: &Network) -> [Message; 2] {
+    [1, 2].map(|incarnation| sign_message(network, 3, incarnation, create_content(UPDATE)))
+}
+
+fn list_with_alias<'a>(first: &'a Message, second: &'a Message) -> [(&'a Message, DeliveryNotes); 2] {
+    let alias_notes = DeliveryNotes { duplicate_of: Some(first.header().id()), ..DeliveryNotes::default() };
+    [(first, DeliveryNotes::default()), (second, alias_notes)]
+}
+
+fn count_payloads(request: RequestBuilder) -> usize {
+    read_records(request).iter().filter(|record| record["payload"].is_string()).count()
+}
+
+#[test]
+fn api_streams_one_payload_for_two_copies_and_resolves_both_ids() {
+    let mut network = Network::create(4, |_| {});
+    let [first, second] = sign_copies(&network);
+    let node = &mut network.nodes[0];
+    start_with_deliveries(node, &list_with_alias(&first, &second));
+    for copy in [&first, &second] {
+        let path = format!("/v1/messages/{}", copy.header().id());
+        node.get(&path).expect_status(200);
+        assert_eq!(node.get(&format!("{path}/payload")).expect_status(200).text().unwrap(), UPDATE);
+    }
+    assert_eq!(count_payloads(node.get("/v1/deliveries")), 1, "records with a payload");
+}
+
+#[test]
+fn api_failover_between_opposite_copy_orders_yields_one_payload() {
+    let mut network = Network::create(4, |_| {});
+    let [first, second] = sign_copies(&network);
+    start_with_deliveries(&mut network.nodes[0], &list_with_alias(&first, &second));
+    start_with_deliveries(&mut network.nodes[1], &list_with_alias(&second, &first));
+    // The client has read none, one or both of the records of node 0.
+    let payload_counts = [2, 1, 0].map(|unread_count| {
+        let position: LogEnd = network.nodes[0].get(&format!("/v1/checkpoint?last={unread_count}")).expect_json(200);
+        count_payloads(network.nodes[1].resume(&position.checkpoint, ""))
+    });
+    assert_eq!(payload_counts, [1, 0, 0]);
+}

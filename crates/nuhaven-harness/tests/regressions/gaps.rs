@@ -1,0 +1,96 @@
+//! A node records a gap only if no member has served the message for [`GAP_TIMEOUT_MS`].
+
+use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume};
+use nuhaven_proto::types::MemberId;
+
+use crate::script::{Run, Script, TOTALITY_MS};
+
+const GAP_TIMEOUT_MS: u64 = 60_000;
+const RESTART_MS: u64 = 250_000;
+const RETURNING: usize = 0;
+
+/// Publication indexes.
+const QUESTION: u32 = 0;
+const SUCCESSOR: u32 = 1;
+const REPLY: u32 = 2;
+const UNRELATED: [u32; 2] = [3, 4];
+
+/// Runs until [`RESTART_MS`] with [`RETURNING`] offline. Then only `holders` retain [`QUESTION`] and [`SUCCESSOR`].
+fn run_until_pruned(node_count: usize, holders: &[usize]) -> Run {
+    let mut script = Script::new(node_count).with_retention(200_000, holders);
+    script.add_publication(1000, 1, &[]);
+    script.add_publication(1100, 1, &[]);
+    script.add_publication(190_000, 2, &[QUESTION]);
+    script.add_publication(191_000, 3, &[]);
+    script.add_publication(RESTART_MS + 10_000, 3, &[]);
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.run_until(RESTART_MS);
+    let id = run.get_publication(1, QUESTION).header.id();
+    let retaining = (1..node_count).filter(|&node| run.simulation.get_reader(node).find_by_id(id).unwrap().is_some());
+    assert_eq!(Vec::from_iter(retaining), holders, "precondition: nodes that retain the question");
+    run
+}
+
+#[track_caller]
+fn assert_complete_history(mut run: Run) {
+    run.run_until(RESTART_MS + GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
+    assert_eq!(run.list_gaps(RETURNING), []);
+    for expected_order in [[QUESTION, SUCCESSOR], [QUESTION, REPLY], UNRELATED] {
+        let mut publications = run.list_publications(RETURNING);
+        publications.retain(|index| expected_order.contains(index));
+        assert_eq!(publications, expected_order);
+    }
+    assert_eq!(run.get_publication(RETURNING, REPLY).notes.unverified_links, 0);
+    assert!(run.is_ready(RETURNING));
+}
+
+#[test]
+fn history_that_two_peers_retain_is_not_a_gap() {
+    for holders in [[4, 5], [10, 11], [18, 19]] {
+        let mut run = run_until_pruned(20, &holders);
+        run.apply_operations(&[Restart], &[RETURNING]);
+        assert_complete_history(run);
+    }
+}
+
+#[test]
+fn history_that_one_member_outside_the_sample_retains_is_not_a_gap() {
+    let sample = Script::new(30).start_run().simulation.get_engine(RETURNING).sample().to_vec();
+    let holder = (1..30).find(|&node| !sample.contains(&MemberId(node))).expect("precondition: a partial sample");
+    let mut run = run_until_pruned(30, &[holder.into()]);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    assert_complete_history(run);
+}
+
+#[test]
+fn history_whose_holders_are_paused_is_not_a_gap() {
+    let holders = [7, 8, 9];
+    for pause_ms in [0, 3000, 50_000] {
+        let mut run = run_until_pruned(10, &holders);
+        run.apply_operations(&[Pause], &holders);
+        run.apply_operations(&[Restart], &[RETURNING]);
+        run.run_for(pause_ms);
+        assert_eq!(run.list_gaps(RETURNING), [], "pause_ms {pause_ms}");
+        run.apply_operations(&[Resume], &holders);
+        assert_complete_history(run);
+    }
+}
+
+#[test]
+fn gap_is_recorded_after_the_timeout_and_delays_no_other_sender() {
+    let mut run = run_until_pruned(10, &[]);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    for elapsed_ms in [10_000 + TOTALITY_MS, GAP_TIMEOUT_MS - 100] {
+        run.run_until(RESTART_MS + elapsed_ms);
+        assert_eq!(run.list_gaps(RETURNING), [], "elapsed_ms {elapsed_ms}");
+        assert_eq!(run.list_publications(RETURNING), UNRELATED, "elapsed_ms {elapsed_ms}");
+    }
+    run.run_for(3 * TOTALITY_MS);
+    let gaps = run.list_gaps(RETURNING);
+    let skipped =
+        gaps.iter().flat_map(|gap| (gap.first_index..=gap.last.index()).map(|index| gap.last.with_index(index)));
+    assert_eq!(Vec::from_iter(skipped), [QUESTION, SUCCESSOR].map(|index| run.get_publication(1, index).header.slot()));
+    assert_eq!(run.get_publication(RETURNING, REPLY).notes.unverified_links, 1);
+    assert!(run.is_ready(RETURNING));
+}

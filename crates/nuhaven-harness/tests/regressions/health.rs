@@ -1,0 +1,56 @@
+//! The state that a node reports names its real condition.
+
+use nuhaven_proto::roster::SignedRoster;
+use reqwest::Method;
+use serde_json::Value;
+
+use crate::network::{Network, RequestExt, wait_until};
+use crate::script::{Script, TOTALITY_MS};
+
+#[test]
+fn members_that_send_but_receive_nothing_are_not_responsive() {
+    const REACHABLE_COUNT: usize = 3;
+    for publication_count in [60, 0] {
+        let mut script = Script::new(7);
+        for index in 0..publication_count {
+            script.add_publication(500 * index as u64, index % 7, &[]);
+        }
+        let mut run = script.start_run();
+        run.set_reachability(|_, receiver| receiver < REACHABLE_COUNT);
+        for at_ms in (15_000..30_000).step_by(100) {
+            run.run_until(at_ms);
+            for node in 0..REACHABLE_COUNT {
+                assert_eq!(run.iter_deliveries(node).count(), 0, "precondition: deliveries at node {node}");
+                let responsive_count = run.simulation.get_engine(node).get_status().responsive_sample_size;
+                let is_ready = run.is_ready(node);
+                assert!(
+                    !is_ready && responsive_count <= REACHABLE_COUNT,
+                    "node {node} at {at_ms} ms: is_ready {is_ready}, responsive_count {responsive_count}, \
+                     publication_count {publication_count}"
+                );
+            }
+        }
+        run.set_reachability(|_, _| true);
+        run.run_for(TOTALITY_MS);
+        assert!((0..7).all(|node| run.is_ready(node)));
+        run.run_for(TOTALITY_MS);
+        assert!((0..7).all(|node| run.list_publications(node).len() == publication_count));
+    }
+}
+
+#[test]
+fn api_of_a_revoked_member_reports_the_revocation() {
+    let network = Network::start(6, |_| {});
+    let (operator, revoked) = (&network.nodes[0], &network.nodes[5]);
+    let first = SignedRoster::decode(operator.get("/v1/roster/file").expect_status(200).bytes().unwrap()).unwrap();
+    let authority_seed = network.spec.derive_authority_seed();
+    let second = first.create_successor(authority_seed, |draft| draft.members[5].is_revoked = true).unwrap();
+    operator.request(Method::PUT, "/v1/roster").body(second.encode()).expect_status(200);
+    wait_until("roster version 2", || revoked.get("/v1/roster").expect_json::<Value>(200)["version"] == 2);
+    revoked.wait_for_status("/readyz", 503);
+    let status: Value = revoked.get("/v1/status").expect_json(200);
+    let mut problems = status["problems"].as_array().into_iter().flatten();
+    assert!(status["state"] == "revoked" || problems.any(|problem| problem["kind"] == "revoked"), "{status}");
+    let readiness = revoked.get("/readyz").expect_status(503).text().unwrap();
+    assert!(readiness.contains("revoked"), "{readiness}");
+}

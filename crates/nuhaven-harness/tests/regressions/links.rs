@@ -1,0 +1,109 @@
+//! A link counts as verified only if this node has delivered its id earlier.
+
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
+use nuhaven_proto::message::Content;
+use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_proto::types::MessageRef;
+use serde_json::{Value, json};
+
+use crate::network::{Network, RequestExt};
+use crate::prepared_log::{read_records, sign_message, start_with_deliveries};
+use crate::script::{Run, Script, TOTALITY_MS};
+
+fn assert_verified_links_are_delivered_earlier(run: &Run) {
+    for node in run.list_honest_nodes() {
+        let mut delivered = Vec::new();
+        for delivery in run.iter_deliveries(node) {
+            for (index, link) in delivery.header.links().enumerate() {
+                let is_verified = delivery.notes.unverified_links >> index & 1 == 0;
+                assert!(!is_verified || delivered.contains(&link), "node {node} verified the undelivered {link:?}");
+            }
+            delivered.push(delivery.header.reference());
+        }
+    }
+}
+
+#[test]
+fn link_with_a_pruned_slot_and_a_pending_id_is_never_verified() {
+    const HOLDER: usize = 7;
+    let mut script = Script::new(10).with_byzantine(9..10, "silent").with_retention(10_000, &[HOLDER]);
+    let [pruned, _] = [0, 100].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+    let pending = script.add_publication(30_100, 1, &[]);
+    let start_partitioned_run = || {
+        let mut run = script.start_run();
+        run.run_until(30_000);
+        run.apply_operations(&[Partition], &[1]);
+        run.run_until(30_500);
+        run
+    };
+    // The simulator is deterministic, so the pending message has the same id in both runs.
+    let mut reference_run = start_partitioned_run();
+    reference_run.apply_operations(&[Heal], &[]);
+    reference_run.run_for(2 * TOTALITY_MS);
+    let pending_id = reference_run.get_publication(0, pending).header.id();
+
+    let mut run = start_partitioned_run();
+    let pruned = run.get_publication(0, pruned).header.reference();
+    let holders = (0..9).filter(|&node| run.simulation.get_reader(node).find_by_id(pruned.id).unwrap().is_some());
+    assert_eq!(Vec::from_iter(holders), [HOLDER], "precondition: nodes that retain the slot");
+    let links = vec![MessageRef { slot: pruned.slot, id: pending_id }];
+    let reply = run.inject_message(9, 1, Content { links, ..Content::default() });
+    run.run_for(TOTALITY_MS);
+    assert!(run.find_delivery(HOLDER, reply.id).is_some(), "precondition: the injected reply is delivered");
+    run.apply_operations(&[Heal], &[]);
+    run.run_for(2 * TOTALITY_MS);
+    for node in run.list_honest_nodes() {
+        assert_eq!(run.get_publication(node, pending).header.id(), pending_id);
+        assert_eq!(run.find_delivery(node, reply.id).map(|reply| reply.notes.unverified_links), Some(1), "node {node}");
+    }
+}
+
+#[test]
+fn link_into_a_gap_is_not_verified() {
+    let mut script = Script::new(10).with_retention(200_000, &[]);
+    let question = script.add_publication(1000, 1, &[]);
+    let reply = script.add_publication(190_000, 2, &[question]);
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[0]);
+    run.run_until(250_000);
+    run.apply_operations(&[Restart], &[0]);
+    run.run_for(90_000);
+    assert_eq!((run.list_gaps(0).len(), run.list_publications(0)), (1, vec![reply]));
+    assert_verified_links_are_delivered_earlier(&run);
+}
+
+#[test]
+fn honest_reply_to_history_that_other_nodes_pruned_is_delivered() {
+    const HOLDER: usize = 7;
+    let mut script = Script::new(10).with_retention(10_000, &[HOLDER]);
+    let [question, successor] = [0, 100].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+    let reply = script.add_publication(30_000, HOLDER, &[question]);
+    let mut run = script.start_run();
+    run.run_until(30_000);
+    let question_id = run.get_publication(0, question).header.id();
+    assert_eq!(run.simulation.get_reader(0).find_by_id(question_id).unwrap(), None, "precondition: pruned at node 0");
+    run.run_for(TOTALITY_MS);
+    for node in run.list_honest_nodes() {
+        assert_eq!(run.list_publications(node), [question, successor, reply], "node {node}");
+    }
+    assert_eq!(run.get_publication(HOLDER, reply).notes.unverified_links, 0);
+}
+
+#[test]
+fn api_lists_an_unverified_link_only_under_unverified_links() {
+    let mut network = Network::create(4, |_| {});
+    let [delivered, pending] = [1, 2].map(|sender| sign_message(&network, sender, 1, Content::default()));
+    let true_link = delivered.header().reference();
+    let false_link = MessageRef { id: pending.header().id(), ..true_link };
+    let reply = sign_message(&network, 3, 1, Content { links: vec![false_link, true_link], ..Content::default() });
+    let reply_notes = DeliveryNotes { unverified_links: 0b01, ..DeliveryNotes::default() };
+    let deliveries = [(&delivered, Default::default()), (&reply, reply_notes), (&pending, Default::default())];
+    let node = &mut network.nodes[0];
+    start_with_deliveries(node, &deliveries);
+
+    let single_record: Value = node.get(&format!("/v1/messages/{}", reply.header().id())).expect_json(200);
+    for record in [&read_records(node.get("/v1/deliveries"))[1], &single_record] {
+        assert_eq!(record["unverified_links"], json!([false_link.id.to_string()]));
+        assert_eq!(record["links"], json!([true_link.id.to_string()]));
+    }
+}

@@ -1,0 +1,15 @@
+//! Regression tests that depend on neither the engine's internals nor the peer wire format.
+//!
+//! A failure message that starts with `precondition` means that the script did not reach the state that it tests.
+
+mod disk_loss;
+mod duplicates;
+mod gaps;
+mod health;
+mod links;
+#[expect(dead_code, reason = "the node's API tests use the other functions")]
+#[path = "../../../nuhaven-node/tests/api/network.rs"]
+mod network;
+mod prepared_log;
+mod script;
+mod sender_order;
