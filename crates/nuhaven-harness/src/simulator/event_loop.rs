@@ -132,7 +132,7 @@ impl Node {
         }
         state.has_more_input = process.endpoint.receive(Duration::from_nanos(time), |sender, class, bytes| {
             self.meter.record_received_packet(class, bytes.len());
-            let bytes = environment.packet_pool.intern_packet(bytes);
+            let bytes = if class > Class::Control { environment.packet_pool.intern_packet(bytes) } else { bytes };
             if let Some(monitor) = self.monitor.as_ref().filter(|_| environment.scenario.is_honest(sender.index())) {
                 monitor.lock().handle_packet(&Packet { sender, receiver: self.member, class, bytes: bytes.clone() });
             }

@@ -1,13 +1,11 @@
-//! Deduplicates received packets, so that the bytes of a message or vote frame exist once for all nodes.
+//! Deduplicates received packets, so that the bytes of a message exist once for all nodes.
 
 use bytes::Bytes;
 use dashmap::DashMap;
 use rustc_hash::FxBuildHasher;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A smaller packet takes less memory than its entry.
-const MIN_POOLED_SIZE: usize = 128;
-/// Enough for a signature, or for the salt of a frame.
+/// Enough for a signature.
 const HASHED_PREFIX_SIZE: usize = 128;
 
 /// Keyed by a packet's size and the hash of its prefix.
@@ -17,7 +15,7 @@ pub struct PacketPool(DashMap<(usize, u64), Bytes, FxBuildHasher>);
 impl PacketPool {
     /// Returns bytes that equal `packet`.
     pub fn intern_packet(&self, packet: Bytes) -> Bytes {
-        if packet.len() < MIN_POOLED_SIZE {
+        if packet.len() < HASHED_PREFIX_SIZE {
             return packet;
         }
         let key = (packet.len(), xxh3_64(&packet[..HASHED_PREFIX_SIZE]));

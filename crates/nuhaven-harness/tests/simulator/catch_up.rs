@@ -2,19 +2,16 @@
 
 use std::time::Duration;
 
-use clap::Parser;
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
-use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
+use nuhaven_harness::scenario::Scenario;
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::engine::NodeState;
-use nuhaven_proto::wire::MAX_FLOORS;
 
-use crate::support::{HONEST, Script, SimulationExt};
+use crate::support::{HONEST, Script, SimulationExt, parse_scenario};
 
 /// One of 20 nodes crashes at 2 s.
 fn create_scenario(options: &str) -> Scenario {
-    let command = format!("simulate --nodes 20 --byzantine 0.2 --network wan --faults crash --fault-at 2 {options}");
-    Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap()
+    parse_scenario(&format!("--nodes 20 --byzantine 0.2 --faults crash --fault-at 2 {options}"))
 }
 
 #[test]
@@ -28,6 +25,19 @@ fn connected_client_reads_every_delivery_of_a_backlog_as_large_as_the_log() {
 }
 
 #[test]
+fn backlog_is_fetched_under_load_with_a_small_log() {
+    for workload in ["--nodes 64", "--nodes 30 --payload-size 65536 --rate 120"] {
+        let faults = "--faults crash --fault-fraction 0.001 --fault-at 1";
+        let scenario = parse_scenario(&format!("{workload} {faults} --duration 10 --retention-bytes 64000000"));
+        let node = scenario.faults[0].nodes[0];
+        let mut simulation = Simulation::new(scenario, Options { full_quorums: true, ..Options::default() }).unwrap();
+        simulation.run_until_ms(12_000);
+        assert_eq!(simulation.get_engine(node).get_status().backlog_messages, 0, "{workload}");
+        simulation.assert_all_delivered();
+    }
+}
+
+#[test]
 fn satellite_node_catches_up_at_link_speed() {
     let mut scenario = create_scenario("--duration 65 --fault-duration 60");
     scenario.roles[scenario.faults[0].nodes[0]].is_satellite = true;
@@ -35,7 +45,7 @@ fn satellite_node_catches_up_at_link_speed() {
 }
 
 #[test]
-fn node_skips_more_pruned_incarnations_than_one_reply_lists() {
+fn node_skips_900_pruned_incarnations_after_one_gap_timeout() {
     const RESTART_COUNT: u64 = 60;
     let (senders, restart_times_ms) = (1..HONEST.end, (0..RESTART_COUNT).map(|index| index * 3000));
     let add_load = |script: Script, at_ms| script.with_load(at_ms..at_ms + 750, senders.clone());
@@ -46,13 +56,13 @@ fn node_skips_more_pruned_incarnations_than_one_reply_lists() {
         simulation.apply_operation_at(at_ms, Restart, senders.clone());
     }
     simulation.apply_operation_at(RESTART_COUNT * 3000 + 10_000, Restart, [0]);
-    simulation.run_for(Duration::from_secs(15));
+    simulation.run_for(Duration::from_secs(60 + 15));
     let status = simulation.get_engine(0).get_status();
     assert_eq!(
         (status.state, status.counters.skipped_messages),
         (NodeState::Ready, RESTART_COUNT * senders.len() as u64)
     );
-    assert!(simulation.assert_promises().history_counters.get("gaps") > MAX_FLOORS as u64);
+    assert_eq!(simulation.assert_promises().history_counters.get("gaps"), RESTART_COUNT * senders.len() as u64);
 }
 
 #[test]

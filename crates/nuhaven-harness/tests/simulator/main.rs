@@ -1,15 +1,15 @@
 //! Tests of the engine and the log on the simulated network.
 
 mod bounds;
-mod bulk_mode;
 mod byzantine;
 mod catch_up;
-mod cpu_overload;
 mod faults;
+mod following;
 mod model;
-mod pulls;
+mod repair;
 mod rosters;
 mod rules;
+mod send_window;
 mod slow_disks;
 mod stalls;
 mod stolen_key;

@@ -60,12 +60,12 @@ fn revoked_node_obtains_the_revoking_roster_and_nothing_else() {
     let mut simulation = Script::new().with_load(0..6000, 0..4).start();
     simulation.apply_at(0, Action::Revoke { node: BYZANTINE.start });
     simulation.apply_at(1000, Action::Revoke { node: REVOKED });
-    // Packets that were queued before the revocation leave the uplinks.
+    // The engines send the packets that they created before the revocation.
     simulation.run_for(std::time::Duration::from_millis(10));
     simulation.set_packet_filter(Some(Box::new(|packet| {
         let is_roster_packet = matches!(
             Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control),
-            Some(Packet::Roster(_) | Packet::ProbeReply(ProbeReply { frontier_digest: None, latest_header: None, .. }))
+            Some(Packet::Roster(_) | Packet::ProbeReply(ProbeReply { position: None, latest_header: None, .. }))
         );
         assert!(is_roster_packet || packet.receiver.index() != REVOKED, "{packet:?}");
         true

@@ -3,16 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use clap::Parser;
 use nuhaven_harness::report::Report;
-use nuhaven_harness::scenario::{Operation, Scenario, ScenarioArguments};
+use nuhaven_harness::scenario::Operation;
 use nuhaven_harness::simulator::{Options, Packet, Simulation};
 use nuhaven_proto::message::{MAX_LINK_COUNT, Message};
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Slot};
-use nuhaven_proto::wire::{self, MAX_PULL_TARGETS, Target, VoteQuery};
+use nuhaven_proto::wire::{self, MAX_PULL_TARGETS, Target};
 
 use crate::byzantine::Attack;
-use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
+use crate::support::{BYZANTINE, HONEST, Script, SimulationExt, parse_scenario};
 
 /// The history is published in the first 4 s, and has left every cache when this period starts.
 const ATTACK_MS: Range<u64> = 10_000..13_000;
@@ -64,15 +63,13 @@ fn check_request_flood(segment_size: u64, create_request: fn(Vec<Slot>) -> wire:
     }
     let report = simulation.assert_all_delivered();
     assert_latency_during_attack(&report, segment_size);
-    assert!(segment_size > SMALL_SEGMENT_SIZE || report.engine_counters.get("refused_reads") > 0);
 }
 
 #[test]
 fn pulls_of_old_messages_do_not_stall_votes() {
     for segment_size in SEGMENT_SIZES {
-        check_request_flood(segment_size, |slots| wire::Packet::Pull {
-            targets: slots.into_iter().map(Target::Slot).collect(),
-            is_header_only: true,
+        check_request_flood(segment_size, |slots| {
+            wire::Packet::Pull(slots.into_iter().map(|slot| Target { slot, id: None }).collect())
         });
     }
 }
@@ -80,9 +77,7 @@ fn pulls_of_old_messages_do_not_stall_votes() {
 #[test]
 fn queries_of_old_slots_do_not_stall_votes() {
     for segment_size in SEGMENT_SIZES {
-        check_request_flood(segment_size, |slots| {
-            wire::Packet::VoteQuery(VoteQuery { salt: [0; 8], slots, is_explicit: false })
-        });
+        check_request_flood(segment_size, wire::Packet::Query);
     }
 }
 
@@ -111,17 +106,17 @@ fn wiped_node_catches_up_from_slow_disks_without_stalling_votes() {
 /// Links and new idempotency keys refer to closed segments faster than the disk could look them up.
 #[test]
 fn busy_network_with_slow_disks_keeps_its_latency_and_restores_a_wiped_node() {
-    let arguments = "simulate --nodes 10 --network wan --rate 300 --payload-size 1024 --duration 10 \
+    let arguments = "--nodes 10 --rate 300 --payload-size 1024 --duration 10 \
         --faults wipe --fault-at 7 --fault-duration 1";
-    let scenario = Scenario::new(&ScenarioArguments::parse_from(arguments.split(' '))).unwrap();
+    let scenario = parse_scenario(arguments);
     let options = Options { read_micros: 4000, segment_size: Some(3 << 20), ..Options::default() };
     let report = Simulation::new(scenario, options).unwrap().assert_all_delivered();
     assert!(report.latencies.latency_ms.p99 < 1200.0, "{:?}", report.latencies.latency_ms);
 }
 
 #[test]
-fn decided_message_waits_at_most_a_second_for_its_link_check() {
-    for (link_count, is_timeout_expected) in [(8, false), (MAX_LINK_COUNT, true)] {
+fn decided_message_has_every_link_checked_after_a_restart() {
+    for link_count in [8, MAX_LINK_COUNT] {
         let (mut attack, history) = start_attack(SMALL_SEGMENT_SIZE);
         attack.simulation.apply_operation_at(ATTACK_MS.end + 1000, Operation::Kill, [15]);
         // In random order, nearly every link needs another segment's index.
@@ -134,7 +129,7 @@ fn decided_message_waits_at_most_a_second_for_its_link_check() {
         simulation.apply_operation_at(40_000, Operation::Restart, [15]);
         simulation.run_until_ms(41_500);
         let (_, delivery) = simulation.get_reader(15).read_by_id(message.header().id(), false).unwrap().unwrap();
-        assert_eq!(delivery.notes.unverified_links != 0, is_timeout_expected);
+        assert_eq!(delivery.notes.unverified_links, 0);
         simulation.assert_all_delivered();
     }
 }
@@ -180,8 +175,8 @@ fn old_history_is_checked_for_links_forks_duplicates_and_equivocation() {
 
 #[test]
 fn slow_fsyncs_do_not_close_the_send_window() {
-    let arguments = "simulate --nodes 5 --network wan --rate 100 --payload-size 60000 --duration 8";
-    let scenario = Scenario::new(&ScenarioArguments::parse_from(arguments.split(' '))).unwrap();
+    let arguments = "--nodes 5 --rate 100 --payload-size 60000 --duration 8";
+    let scenario = parse_scenario(arguments);
     let report =
         Simulation::new(scenario, Options { fsync_ms: 400, ..Options::default() }).unwrap().assert_all_delivered();
     // A message needs five commits. Each waits for the previous fsync and its own, which take 200 to 600 ms.

@@ -2,18 +2,16 @@
 
 use std::time::Duration;
 
-use clap::Parser;
 use nuhaven_harness::scenario::Operation::{Heal, Partition};
-use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
+use nuhaven_harness::scenario::Scenario;
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::roster::Quota;
 
-use crate::support::SimulationExt;
+use crate::support::{SimulationExt, parse_scenario};
 
 /// Splits an honest network in halves, from its start until the end of its workload. No message waits for a link.
 fn run_partition(options: &str) -> Simulation {
-    let command = format!("simulate --network wan {options}");
-    let mut scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
+    let mut scenario = parse_scenario(options);
     scenario.publications.iter_mut().for_each(|publication| publication.links.clear());
     let (node_count, duration) = (scenario.node_count(), scenario.duration);
     let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
@@ -53,8 +51,7 @@ fn many_small_messages_drain_near_the_budget() {
 
 /// Each of the first `sender_count` members of an idle network publishes 2 MiB at time 0.
 fn start_burst(sender_count: usize) -> Simulation {
-    let command = "simulate --network wan --nodes 32 --rate 160 --payload-size 65536 --duration 8";
-    let mut scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
+    let mut scenario = parse_scenario("--nodes 32 --rate 160 --payload-size 65536 --duration 8");
     scenario.publications.truncate(32 * sender_count);
     for (index, publication) in scenario.publications.iter_mut().enumerate() {
         (publication.at, publication.node, publication.links) = (Duration::ZERO, index % sender_count, Vec::new());

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use clap::Parser;
 use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::{Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles};
 use nuhaven_harness::simulator::{Action, Options, Simulation};
@@ -11,6 +12,12 @@ pub const NODE_COUNT: usize = 20;
 pub const HONEST: Range<usize> = 0..16;
 /// These members send only the packets that a test injects.
 pub const BYZANTINE: Range<usize> = 16..20;
+
+/// Returns the scenario that the command-line `options` generate on the `wan` network.
+pub fn parse_scenario(options: &str) -> Scenario {
+    let command = ["simulate", "--network", "wan"].into_iter().chain(options.split_whitespace());
+    Scenario::new(&ScenarioArguments::parse_from(command)).unwrap()
+}
 
 /// A `wan` network of [`HONEST`] and [`BYZANTINE`] members, with the vote monitor on.
 pub struct Script {

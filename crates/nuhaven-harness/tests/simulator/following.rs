@@ -1,0 +1,102 @@
+//! A node that falls behind follows without voting, and votes again when it has caught up or is needed.
+
+use nuhaven_harness::simulator::{Action, DiskSpeed, Options, Simulation, Throttle};
+use nuhaven_proto::engine::Mode;
+use nuhaven_proto::types::Class;
+use nuhaven_proto::wire::{Frame, StreamKind};
+
+use crate::support::{SimulationExt, parse_scenario};
+
+const SLOW_DISK: Throttle =
+    Throttle::Disk(DiskSpeed { fsync_time: std::time::Duration::from_millis(1500), bytes_per_second: None });
+
+/// Returns the simulation at time 0, and the honest nodes, of which the first `idle_count` publish nothing.
+fn start_under_load(idle_count: usize) -> (Simulation, Vec<usize>) {
+    let mut scenario = parse_scenario("--nodes 20 --byzantine 0.2 --rate 300 --payload-size 1024 --duration 14");
+    let honest: Vec<_> = scenario.honest_nodes().collect();
+    for publication in scenario.publications.iter_mut().filter(|item| honest[..idle_count].contains(&item.node)) {
+        publication.node = honest[idle_count];
+    }
+    (Simulation::new(scenario, Options { monitor: true, ..Options::default() }).unwrap(), honest)
+}
+
+#[track_caller]
+fn wait_for_mode(simulation: &mut Simulation, node: usize, expected: Mode, timeout_ms: u64) {
+    let start_ms = simulation.now().as_millis() as u64;
+    let is_reached = (start_ms..start_ms + timeout_ms).step_by(10).any(|at_ms| {
+        simulation.run_until_ms(at_ms);
+        simulation.get_engine(node).mode() == expected
+    });
+    assert!(is_reached, "node {node} is not {expected:?} {timeout_ms} ms after {start_ms} ms");
+}
+
+fn check_throttled_node(throttle: Throttle) {
+    let (mut simulation, honest) = start_under_load(1);
+    simulation.apply_at(1000, Action::SetThrottle(vec![honest[0]], Some(throttle)));
+    wait_for_mode(&mut simulation, honest[0], Mode::Following, 5000);
+    simulation.apply_at(6000, Action::SetThrottle(vec![honest[0]], None));
+    wait_for_mode(&mut simulation, honest[0], Mode::Voting, 5000);
+    for &node in &honest[1..] {
+        assert_eq!(simulation.get_engine(node).get_counters().following_starts, 0, "node {node}");
+    }
+    let latency_ms = simulation.assert_all_delivered().latencies.latency_ms;
+    assert!(latency_ms.p99 < 2000.0, "{latency_ms:?}");
+}
+
+#[test]
+fn node_without_cpu_follows_and_delays_no_other() {
+    check_throttled_node(Throttle::Cpu(0.008));
+}
+
+#[test]
+fn node_on_a_slow_link_follows_and_delays_no_other() {
+    check_throttled_node(Throttle::Link { downlink: 250_000, uplink: 250_000 });
+}
+
+#[test]
+fn node_with_a_slow_disk_follows_and_delays_no_other() {
+    check_throttled_node(SLOW_DISK);
+}
+
+#[test]
+fn follower_publishes_and_delivers_without_vote_frames_or_children() {
+    let (mut simulation, honest) = start_under_load(0);
+    let node = honest[0];
+    simulation.apply_at(1000, Action::SetThrottle(vec![node], Some(SLOW_DISK)));
+    simulation.run_until_ms(5000);
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        if packet.class == Class::Vote && [packet.sender.index(), packet.receiver.index()].contains(&node) {
+            assert_eq!(Frame::peek_position(&packet.bytes).unwrap().kind, StreamKind::Reports, "{packet:?}");
+        }
+        true
+    })));
+    simulation.run_until_ms(14_000);
+    assert_eq!(simulation.get_engine(node).mode(), Mode::Following);
+    assert!(simulation.get_engine(node).list_peers().iter().all(|peer| !peer.is_child));
+    let deliveries = simulation.list_deliveries(node);
+    let last_own = deliveries.iter().rfind(|version| version.slot.sender.index() == node).unwrap();
+    assert!(simulation.scenario().publications[last_own.publication.unwrap() as usize].at.as_millis() > 5000);
+    simulation.set_packet_filter(None);
+    simulation.apply_action(&Action::SetThrottle(vec![node], None));
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn network_progresses_while_more_nodes_are_slow_than_may_follow() {
+    const SLOW_COUNT: usize = 6;
+    let (mut simulation, honest) = start_under_load(SLOW_COUNT);
+    simulation.apply_at(1000, Action::SetThrottle(honest[..2].to_vec(), Some(SLOW_DISK)));
+    honest[..2].iter().for_each(|&node| wait_for_mode(&mut simulation, node, Mode::Following, 3000));
+    simulation.apply_at(5000, Action::SetThrottle(honest[2..SLOW_COUNT].to_vec(), Some(SLOW_DISK)));
+    simulation.assert_all_delivered();
+}
+
+#[test]
+fn follower_votes_when_a_crash_leaves_too_few_voters() {
+    let (mut simulation, honest) = start_under_load(3);
+    simulation.apply_at(1000, Action::SetThrottle(vec![honest[0]], Some(SLOW_DISK)));
+    wait_for_mode(&mut simulation, honest[0], Mode::Following, 3000);
+    simulation.apply_operation_at(5000, nuhaven_harness::scenario::Operation::Kill, honest[1..3].to_vec());
+    wait_for_mode(&mut simulation, honest[0], Mode::Voting, 2000);
+    simulation.assert_all_delivered();
+}

@@ -1,0 +1,52 @@
+//! A network that is offered more than it carries keeps its goodput, and the excess waits at the senders.
+
+use nuhaven_harness::simulator::{Options, Simulation};
+use nuhaven_proto::roster::Quota;
+
+use crate::support::{SimulationExt, parse_scenario};
+
+/// Compares four times `sustainable_rate` with that rate, which loads the limiting resource to about 80%.
+fn check_overload(link_option: &str, options: Options, sustainable_rate: u32) {
+    let [sustainable, overloaded] = [1, 4].map(|factor| {
+        let rate = factor * sustainable_rate;
+        let workload = format!("--nodes 10 --duration 15 --payload-size 4096 --quiet-senders 1 --rate {rate}");
+        let mut simulation =
+            Simulation::new(parse_scenario(&format!("{workload} {link_option}")), options.clone()).unwrap();
+        simulation.run_until_ms(15_000);
+        let is_throttled = (0..10).any(|node| simulation.get_engine(node).get_status().is_throttled);
+        assert_eq!(is_throttled, factor > 1, "rate {rate}");
+        simulation.assert_all_delivered()
+    });
+    let goodputs = [&sustainable, &overloaded].map(|report| report.goodput_per_second.unwrap());
+    assert!(goodputs[1] >= goodputs[0], "goodput_per_second {goodputs:?}");
+}
+
+#[test]
+fn goodput_holds_when_links_are_the_limit() {
+    check_overload("--link-mbit 10", Options::default(), 110);
+}
+
+#[test]
+fn goodput_holds_when_cpus_are_the_limit() {
+    check_overload("", Options { cpu_share: 0.02, ..Options::default() }, 200);
+}
+
+#[test]
+fn goodput_holds_when_disks_are_the_limit() {
+    check_overload("", Options { disk_mib_per_second: Some(1.0), ..Options::default() }, 160);
+}
+
+#[test]
+fn backlog_of_a_returning_sender_is_delivered() {
+    let mut scenario = parse_scenario(
+        "--nodes 20 --rate 120 --payload-size 65536 --duration 5 --faults crash --fault-at 1 \
+         --retention-bytes 64000000 --link-mbit 1000 --reply-fraction 0",
+    );
+    let node = scenario.faults[0].nodes[0];
+    // The node's clients publish about 10 MiB while it is offline.
+    scenario.publications.iter_mut().step_by(3).for_each(|publication| publication.node = node);
+    // The quota, the budget and the uplink all allow the whole backlog at once.
+    scenario.roles[node].quota = Quota::HUB;
+    scenario.budget.bytes_per_second *= 8;
+    Simulation::new(scenario, Options::default()).unwrap().assert_all_delivered();
+}
