@@ -55,12 +55,13 @@ impl Version {
     pub fn from_header(header: &Header) -> Self {
         let mut links: Vec<_> = header.links().map(|link| link.id).collect();
         links.sort_unstable();
+        links.dedup();
         Self {
             id: header.id(),
             slot: header.slot(),
             prev: header.prev().map(|prev| prev.id),
             links,
-            timestamp_micros: header.timestamp_micros(),
+            timestamp_micros: nuhaven_client::convert_timestamp(header.timestamp_micros()).as_microsecond() as u64,
             size: header.payload_size() as u32,
             publication: parse_content_type(header.content_type()),
             signature: header.signature(),
@@ -110,6 +111,7 @@ impl Catalog {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Marks {
     pub is_late: bool,
+    /// Set if the record is an alias.
     pub duplicate_of: Option<MessageId>,
     pub unverified_links: Vec<MessageId>,
 }
@@ -163,6 +165,8 @@ pub struct NodeHistory {
     pub confirmations: Vec<Confirmation>,
     /// Confirmed messages that the stream has not shown, and that a search of the stored log has found or reported as lost.
     pub searched_ids: HashSet<MessageId>,
+    /// By publication, the number of its links that the client left out because this node had pruned them.
+    pub omitted_link_counts: HashMap<u32, usize>,
     /// Members against which this node reported equivocation evidence.
     pub accused: Vec<MemberId>,
     /// When this node signed pending messages again. Only the simulator observes that.
@@ -210,6 +214,10 @@ impl NodeHistory {
     /// The client continues from the start of the new log.
     pub fn record_wipe(&mut self, at: Duration) {
         self.open_log(Log { opened_at: at, ..Log::default() });
+    }
+
+    pub fn has_lost_data(&self) -> bool {
+        self.has_damaged_disk || !self.closed_logs.is_empty()
     }
 
     pub fn logs(&self) -> impl Iterator<Item = &Log> {

@@ -2,6 +2,7 @@
 //!
 //! `Report::new(scenario, vec![check_history(scenario, history)])` is the whole check of a single-host run.
 
+mod gaps;
 mod order;
 mod receipts;
 #[cfg(test)]
@@ -79,6 +80,7 @@ pub fn check_history(scenario: &Scenario, history: &History) -> Summary {
     summary.nodes = history.nodes.iter().map(|node| node.node).collect();
     versions::check_versions(scenario, history, &mut summary.violations);
     order::check_order(scenario, history, &mut summary.violations);
+    gaps::check_gaps(scenario, history, &mut summary.violations);
     let is_due = timing::check_timing(scenario, history, &mut summary);
     summary.digests = versions::compute_digests(scenario, &history.catalog, &is_due);
     summary

@@ -1,31 +1,13 @@
 //! Causal order, duplicates and reordering: properties of one delivery log.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use nuhaven_proto::types::{MessageId, Slot};
+use nuhaven_proto::types::MessageId;
 
+use super::gaps::GapIndex;
 use super::{Promise, Violations, map_publications};
 use crate::history::{History, Log, Marks, Version};
 use crate::scenario::Scenario;
-
-/// The gaps of one log, by incarnation.
-pub(super) struct GapIndex(HashMap<Slot, Vec<(usize, std::ops::RangeInclusive<u32>)>>);
-
-impl GapIndex {
-    pub(super) fn new(log: &Log) -> Self {
-        let mut ranges = HashMap::<_, Vec<_>>::new();
-        for (position, gap) in &log.gaps {
-            ranges.entry(gap.last.chain()).or_default().push((*position, gap.first_index..=gap.last.index()));
-        }
-        Self(ranges)
-    }
-
-    /// Returns the log position of the gap that contains `slot`.
-    pub(super) fn find_position(&self, slot: Slot) -> Option<usize> {
-        let mut ranges = self.0.get(&slot.chain())?.iter();
-        ranges.find(|(_, range)| range.contains(&slot.index())).map(|(position, _)| *position)
-    }
-}
 
 struct OrderChecker<'a> {
     scenario: &'a Scenario,
@@ -78,9 +60,6 @@ fn list_dependencies(version: &Version) -> impl Iterator<Item = &MessageId> {
 
 impl OrderChecker<'_> {
     fn check_log(&self, node: usize, log: &Log, violations: &mut Violations) {
-        if let Some((_, gap)) = log.gaps.first().filter(|_| !self.is_pruning) {
-            violations.add(Promise::Totality, format_args!("node {node} reports {gap:?} although no node prunes"));
-        }
         let gaps = GapIndex::new(log);
         let first_gap_position = log.gaps.first().map_or(usize::MAX, |(position, _)| *position);
         let mut is_delivered = vec![false; self.versions.len()];
@@ -128,7 +107,7 @@ impl OrderChecker<'_> {
                     if marks.is_late && position < first_gap_position {
                         report(Promise::NoReordering, format_args!("in order, but marked it late"));
                     }
-                } else if !marks.is_late {
+                } else if !marks.is_late && marks.duplicate_of.is_none() {
                     report(Promise::NoReordering, format_args!("after a newer message of its sender, not marked late"));
                 } else if self.confirmed_ids.contains(id) && position < first_gap_position {
                     report(Promise::NoReordering, format_args!("late, although it was confirmed as saved"));

@@ -279,7 +279,8 @@ fn rejects_delivery_before_link_or_prev() {
 
 #[test]
 fn requires_late_and_duplicate_of_marks_on_lost_copy() {
-    let cases: [(_, _, &[_]); 3] = [(true, true, &[]), (false, true, &[NoReordering]), (true, false, &[NoDuplicates])];
+    let cases: [(_, _, &[_]); 3] =
+        [(true, true, &[]), (false, false, &[NoDuplicates, NoReordering]), (true, false, &[NoDuplicates])];
     for (is_late, is_duplicate, expected) in cases {
         let mut fixture = Fixture::new(&[]);
         let lost_copy = sign_version(&fixture.scenario, 7, 0, Seq::new(1, 4, 0), Some(0));
@@ -303,12 +304,44 @@ fn rejects_late_confirmed_message_unless_its_sender_signed_again_during_the_requ
     }
 }
 
-#[test]
-fn accepts_gap_only_with_retention() {
+/// Node 5 returns to a gap in place of the first message, which the reply cites.
+fn create_fixture_with_gap() -> Fixture {
     let mut fixture = Fixture::new(&[KILL, RESTART]);
+    fixture.scenario.arguments.retention_bytes = Some(1 << 20);
     fixture.nodes[5].record_gap(Gap { first_index: 0, last: fixture.workload[0].slot, last_id: None });
     fixture.logs[5].remove(0);
-    fixture.assert_violations(&[Totality]);
-    fixture.scenario.arguments.retention_bytes = Some(1 << 20);
+    fixture.logs[5][0].2.unverified_links.push(fixture.workload[0].id);
+    fixture.logs[5].iter_mut().for_each(|delivery| delivery.0 = 21_000);
+    fixture
+}
+
+#[test]
+fn accepts_gap_only_with_retention() {
+    let mut fixture = create_fixture_with_gap();
     fixture.assert_violations(&[]);
+    fixture.scenario.arguments.retention_bytes = None;
+    fixture.assert_violations(&[Totality]);
+}
+
+#[test]
+fn rejects_gap_that_a_reachable_node_could_fill() {
+    let cases: [(_, _, &[_]); 3] = [(22, 0, &[Totality]), (22, 1, &[]), (19, 0, &[])];
+    for (observed_seconds, oldest_index, expected) in cases {
+        let mut fixture = create_fixture_with_gap();
+        let oldest_id = fixture.workload[oldest_index].id;
+        fixture.nodes[2].oldest_retained.push((Duration::from_secs(observed_seconds), oldest_id));
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn rejects_lost_link_under_retention_unless_the_client_omitted_it() {
+    for nodes_per_host in [9, 3] {
+        let mut fixture = Fixture { nodes_per_host, ..Fixture::new(&[]) };
+        fixture.scenario.arguments.retention_bytes = Some(1 << 20);
+        fixture.logs.iter_mut().for_each(|log| log[1].1.links.clear());
+        fixture.assert_violations(&[Authenticity]);
+        fixture.nodes[1].omitted_link_counts.insert(1, 1);
+        fixture.assert_violations(&[]);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::order::GapIndex;
+use super::gaps::GapIndex;
 use super::receipts::{Delays, count_receipts, record_node_latencies, sample_stages};
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};

@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
 use super::{Promise, Violations, map_publications};
-use crate::history::{Catalog, History, Version};
+use crate::history::{Catalog, History, NodeHistory, Version};
 use crate::report::{DIGEST_BUCKET_COUNT, Digest};
 use crate::scenario::{Scenario, create_rng};
 
@@ -15,6 +15,7 @@ const SIGNATURE_BATCH_SIZE: usize = 1024;
 pub(super) fn check_versions(scenario: &Scenario, history: &History, violations: &mut Violations) {
     let (catalog, versions) = (&history.catalog, history.catalog.versions());
     let publications = map_publications(scenario, history);
+    let nodes: HashMap<_, _> = history.nodes.iter().map(|node| (node.node, node)).collect();
     let mut ids_by_slot = HashMap::with_capacity(versions.len());
     for (index, version) in versions.iter().enumerate() {
         let Version { id, slot, .. } = version;
@@ -25,7 +26,10 @@ pub(super) fn check_versions(scenario: &Scenario, history: &History, violations:
         if first_id != id {
             violations.add(Promise::Consistency, format_args!("slot {slot:?} was delivered as {first_id} and as {id}"));
         }
-        if scenario.is_honest(slot.sender.index()) && !matches_publication(scenario, catalog, &publications, index) {
+        let sender = nodes.get(&slot.sender.index()).copied();
+        if scenario.is_honest(slot.sender.index())
+            && !matches_publication(scenario, catalog, &publications, index, sender)
+        {
             let message = format_args!("message {id} in slot {slot:?} differs from all that its sender published");
             violations.add(Promise::Authenticity, message);
         }
@@ -58,9 +62,22 @@ pub(super) fn compute_digests(scenario: &Scenario, catalog: &Catalog, is_due: &[
     digests
 }
 
-/// Whether the version at `index` has the sender, size and links of the publication that it names.
-fn matches_publication(scenario: &Scenario, catalog: &Catalog, publications: &[Option<u32>], index: usize) -> bool {
+/// Whether the version at `index` has the sender, size and links of the publication that it names. `sender` is
+/// `None` if another host observed it.
+fn matches_publication(
+    scenario: &Scenario,
+    catalog: &Catalog,
+    publications: &[Option<u32>],
+    index: usize,
+    sender: Option<&NodeHistory>,
+) -> bool {
     let Some(publication) = publications[index] else { return false };
+    let omitted_count = match sender {
+        Some(sender) => sender.omitted_link_counts.get(&publication).copied().unwrap_or(0),
+        // The sender's host checks the count, and the digests cover the links.
+        None if scenario.arguments.retention_bytes.is_some() => usize::MAX,
+        None => 0,
+    };
     let (publication, version) = (&scenario.publications[publication as usize], &catalog.versions()[index]);
     let (mut cited, mut byzantine_count) = (Vec::new(), 0);
     // A link that is absent from the catalog is left to the causal order check.
@@ -71,9 +88,7 @@ fn matches_publication(scenario: &Scenario, catalog: &Catalog, publications: &[O
             None => byzantine_count += 1,
         }
     }
-    // A client omits the links that its node has pruned.
-    let required_count = if scenario.arguments.retention_bytes.is_some() { 0 } else { publication.links.len() };
-    let min_link_count = required_count + byzantine_count;
+    let min_link_count = publication.links.len().saturating_sub(omitted_count) + byzantine_count;
     let max_link_count = publication.links.len() + usize::from(publication.cites_byzantine);
     version.size == publication.size
         && byzantine_count <= usize::from(publication.cites_byzantine)

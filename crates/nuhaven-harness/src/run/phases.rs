@@ -97,6 +97,7 @@ impl<'a> Phases<'a> {
 
         host.nodes.iter().for_each(|node| node.process.end_cpu_limit());
         self.progress.set_message("verifying");
+        super::sampler::observe_retention(host).await;
         let deadline = Instant::now() + arguments.verify_timeout;
         let request_deadline = deadline.max(Instant::now() + self.get_request_timeout());
         self.collect_node_states(request_deadline).await;

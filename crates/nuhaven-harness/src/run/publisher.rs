@@ -64,6 +64,7 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     for link in &publication.links {
         versions.extend(wait_for_link(host, node, *link).await);
     }
+    let workload_links: Vec<_> = versions.iter().map(|version| host.get_id(*version).to_string()).collect();
     versions.extend(node.observation.lock().position.last_byzantine_version.filter(|_| publication.cites_byzantine));
     let mut request = Request {
         links: versions.into_iter().map(|version| host.get_id(version).to_string()).collect(),
@@ -74,6 +75,11 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     let mut throttle_permit = None;
     let count_disk_losses = || node.observation.lock().history.closed_logs.len();
     loop {
+        let omitted_count =
+            publication.links.len() - workload_links.iter().filter(|link| request.links.contains(link)).count();
+        if omitted_count > 0 {
+            node.observation.lock().history.omitted_link_counts.insert(index, omitted_count);
+        }
         let disk_loss_count = count_disk_losses();
         match send_request(node, &request).await {
             Ok(Receipt { state: MessageState::Saved, id, .. }) => {

@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use memchr::{memchr, memmem::Finder};
-use nuhaven_client::types::Delivery;
+use nuhaven_client::types::{Alias, Delivery};
+use nuhaven_proto::message::Header;
 use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -78,19 +79,41 @@ impl RecordCache {
             return Ok((*record, Marks::default()));
         }
         let (version, marks) = convert_delivery(&line.parse()?)?;
-        let (size, publication) = (version.size, version.find_publication(scenario));
-        let record = Record { version: self.catalog.lock().intern(version), size, publication };
+        let record = self.intern_version(scenario, version);
         if marks == Marks::default() {
             self.by_fingerprint.write().insert(line.fingerprint, record);
         }
         Ok((record, marks))
     }
+
+    /// `alias` must have its header.
+    pub fn decode_alias(&self, scenario: &Scenario, alias: &Alias) -> Result<(Record, Marks)> {
+        let encoded: String = alias.signature.iter().chain(&alias.header).map(String::as_str).collect();
+        let version = Version::from_header(&Header::decode(hex::decode(encoded)?.into())?);
+        let slot = Slot { sender: MemberId(alias.sender_id), seq: Seq(alias.seq) };
+        let prev = alias.prev.as_ref().map(parse_id).transpose()?;
+        ensure!(
+            (parse_id(&alias.id)?, slot, prev) == (version.id, version.slot, version.prev),
+            "alias {} differs from its header",
+            alias.id
+        );
+        let marks = Marks { duplicate_of: Some(parse_id(&alias.duplicate_of)?), ..Marks::default() };
+        Ok((self.intern_version(scenario, version), marks))
+    }
+
+    fn intern_version(&self, scenario: &Scenario, version: Version) -> Record {
+        let (size, publication) = (version.size, version.find_publication(scenario));
+        Record { version: self.catalog.lock().intern(version), size, publication }
+    }
+}
+
+fn parse_id(text: impl AsRef<str>) -> Result<MessageId> {
+    text.as_ref().parse().with_context(|| format!("invalid message id {:?}", text.as_ref()))
 }
 
 fn convert_delivery(delivery: &Delivery) -> Result<(Version, Marks)> {
     let Delivery { sender, sender_id, .. } = delivery;
     ensure!(*sender == format_node_name((*sender_id).into()), "sender {sender:?} is not member {sender_id}");
-    let parse_id = |text: &String| text.parse::<MessageId>().with_context(|| format!("invalid message id {text:?}"));
     let links = delivery.links.iter().chain(&delivery.unverified_links);
     let mut links = links.map(parse_id).collect::<Result<Vec<_>>>()?;
     links.sort_unstable();
@@ -105,11 +128,10 @@ fn convert_delivery(delivery: &Delivery) -> Result<(Version, Marks)> {
         publication: parse_content_type(&delivery.content_type),
         signature: hex::FromHex::from_hex(&delivery.signature)?,
     };
-    let marks = Marks {
-        is_late: delivery.late,
-        duplicate_of: delivery.duplicate_of.as_ref().map(parse_id).transpose()?,
-        unverified_links: delivery.unverified_links.iter().map(parse_id).collect::<Result<_>>()?,
-    };
+    // A client that ignores `duplicate_of` and `unverified_links` takes this record for a new message with checked links.
+    let unverified_links = delivery.unverified_links.iter().filter(|id| !delivery.links.contains(id));
+    let unverified_links = unverified_links.map(parse_id).collect::<Result<_>>()?;
+    let marks = Marks { is_late: delivery.late, duplicate_of: None, unverified_links };
     Ok((version, marks))
 }
 

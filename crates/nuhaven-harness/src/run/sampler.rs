@@ -3,6 +3,8 @@
 use std::{collections::HashSet, time::Duration};
 
 use futures_util::{StreamExt, stream};
+use nuhaven_client::{Start, StreamOptions, types::StreamLine};
+use nuhaven_proto::types::MessageId;
 use procfs::{CurrentSI, KernelStats, process::Process};
 
 use super::state::{Host, Node};
@@ -64,6 +66,7 @@ impl Sampler {
         report_exits(host);
         let readings = stream::iter(host.running_nodes()).map(sample_node).buffer_unordered(MAX_CONCURRENT_REQUESTS);
         let gauges: Vec<_> = readings.filter_map(std::future::ready).collect().await;
+        observe_retention(host).await;
         let find_max_mb = |name| gauges.iter().map(|gauges| gauges.get(name).div_ceil(1_000_000)).max().unwrap_or(0);
         let (max_rss_mb, max_disk_mb) = (find_max_mb("rss_bytes"), find_max_mb("directory_bytes"));
         self.timeline.push(ResourceSample { at_seconds: at.as_secs(), max_rss_mb, max_disk_mb });
@@ -86,6 +89,26 @@ pub(super) fn report_exits(host: &Host) {
             let log = node.process.read_log_tail(EXIT_LOG_BYTES);
             host.add_violation(Promise::Liveness, format_args!("node {} ended with {status}: {log}", node.index));
         }
+    }
+}
+
+/// Records the oldest message that each running node retains, if nodes prune.
+pub(super) async fn observe_retention(host: &Host) {
+    let nodes = host.running_nodes().filter(|_| host.scenario.arguments.retention_bytes.is_some());
+    let observations = stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_REQUESTS, |node| async move {
+        let at = host.get_elapsed();
+        if let Ok(Ok(Some(id))) = tokio::time::timeout(METRICS_TIMEOUT, read_oldest_id(node)).await {
+            node.observation.lock().history.oldest_retained.push((at, id));
+        }
+    });
+    observations.await;
+}
+
+async fn read_oldest_id(node: &Node) -> anyhow::Result<Option<MessageId>> {
+    let options = StreamOptions { follow: false, payload: false, limit: Some(1), ..StreamOptions::default() };
+    match node.client.stream_deliveries(&Start::Oldest, options).await?.next_event().await? {
+        Some(StreamLine::Delivery(delivery)) => Ok(Some(delivery.id.parse()?)),
+        _ => Ok(None),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Reads each log again, with payloads, after the timed phase.
+//! Reads each log again, with headers and payloads, after the timed phase.
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use nuhaven_client::{Error, Start, StreamOptions, types::StreamLine};
+use nuhaven_client::types::{Alias, Delivery, StreamLine};
+use nuhaven_client::{Error, Start, StreamOptions};
 use nuhaven_proto::types::MessageId;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -83,12 +84,13 @@ async fn search_confirmed_messages(host: &Host, node: &Node) {
 
 /// Returns the ids of the messages of `node` in its stored log, after the last streamed record.
 async fn list_unstreamed_own_ids(node: &Node) -> Result<HashSet<MessageId>> {
-    let (mut stream, mut ids) = (resume_stream(node, false).await?, HashSet::new());
+    let (mut stream, mut ids) = (resume_stream(node, false, false).await?, HashSet::new());
     while let Some(event) = stream.next_event().await? {
-        if let StreamLine::Delivery(delivery) = event
-            && usize::from(delivery.sender_id) == node.index
+        if let StreamLine::Delivery(Delivery { id, sender_id, .. }) | StreamLine::Alias(Alias { id, sender_id, .. }) =
+            event
+            && usize::from(sender_id) == node.index
         {
-            ids.insert(delivery.id.parse()?);
+            ids.insert(id.parse()?);
         }
     }
     Ok(ids)
@@ -111,7 +113,8 @@ impl Verifier {
 
     async fn verify_log(&self, node: &Node) -> Result<()> {
         let streamed = node.observation.lock().history.log.clone();
-        let options = StreamOptions { follow: false, silence_timeout: SILENCE_TIMEOUT, ..StreamOptions::default() };
+        let options =
+            StreamOptions { follow: false, header: true, silence_timeout: SILENCE_TIMEOUT, ..StreamOptions::default() };
         let mut stream = node.client.stream_deliveries(&Start::Oldest, options).await?;
         // A pruned log may start at any position.
         let mut next_position = self.host.scenario.arguments.retention_bytes.is_none().then_some(0);
@@ -120,13 +123,15 @@ impl Verifier {
                 anyhow::ensure!(streamed.deliveries.is_empty(), "it ends before the last streamed record");
                 break;
             };
-            let Some(line) = RecordLine::split(text) else {
-                if let StreamLine::Error(problem) = StreamLine::parse(text)? {
-                    return Err(Error::Refused(Box::new(problem)).into());
-                }
-                continue;
+            let (line, Host { records, scenario, .. }) = (RecordLine::split(text), &*self.host);
+            let (record, marks) = match &line {
+                Some(line) => records.decode_record(scenario, line)?,
+                None => match StreamLine::parse(text)? {
+                    StreamLine::Alias(alias) => records.decode_alias(scenario, &alias)?,
+                    StreamLine::Error(problem) => return Err(Error::Refused(Box::new(problem)).into()),
+                    _ => continue,
+                },
             };
-            let (record, marks) = self.host.records.decode_record(&self.host.scenario, &line)?;
             let find_position = || streamed.deliveries.iter().position(|delivery| delivery.version == record.version);
             // Everything that was streamed may be pruned by now.
             let Some(position) = next_position.or_else(find_position) else { break };
@@ -135,13 +140,13 @@ impl Verifier {
                     && streamed.marks.get(&position).cloned().unwrap_or_default() == marks,
                 "its record {position} differs from the streamed one"
             );
-            self.verify_payload(node, record, &line)?;
+            line.iter().try_for_each(|line| self.verify_payload(node, record, line))?;
             next_position = Some(position + 1);
         }
         Ok(())
     }
 
-    /// Decodes the first copy of each payload, and compares the other copies by hash.
+    /// Recomputes the id of the first copy of each message, and compares the other copies by hash.
     fn verify_payload(&self, node: &Node, record: Record, line: &RecordLine) -> Result<()> {
         let hash = xxh3_128(line.payload.context("a record has no payload")?);
         let first_hash = &self.payload_hashes[record.version as usize];
@@ -150,6 +155,10 @@ impl Verifier {
             return Ok(());
         }
         let delivery = line.parse()?;
+        if let Err(error) = delivery.check_header() {
+            let message = format_args!("node {} has a false record of {}: {error}", node.index, delivery.id);
+            self.host.add_violation(Promise::Authenticity, message);
+        }
         let payload = delivery.decode_payload()?;
         let is_published = payload.len() == record.size as usize
             && record.publication.is_none_or(|index| self.host.scenario.generate_payload(index) == payload);
@@ -171,7 +180,8 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
 
-    use nuhaven_client::{Client, types::Delivery};
+    use nuhaven_client::Client;
+    use nuhaven_proto::message::{Content, Draft};
 
     use super::*;
     use crate::run::{setup::tests::create_test_host, subscriber::record_line};
@@ -185,13 +195,18 @@ mod tests {
         let mut records = Vec::new();
         for index in 0..3 {
             let payload = host.scenario.generate_payload(index);
+            let content =
+                Content { content_type: format_content_type(index), payload: payload.clone(), ..Content::default() };
+            let message = Draft { content, ..Draft::default() }.sign(&host.scenario.derive_key(0)).unwrap();
+            let (signature, header) = message.header().bytes().split_at(64);
             let record = Delivery {
                 cursor: index.to_string(),
-                id: format!("{index:064x}"),
+                id: message.header().id().to_string(),
                 sender: format_node_name(0),
-                timestamp: "2027-01-01T00:00:00Z".into(),
+                timestamp: "1970-01-01T00:00:00.000000Z".into(),
                 delivered_at: "2027-01-01T00:00:01Z".into(),
-                signature: "00".repeat(64),
+                signature: hex::encode(signature),
+                header: Some(hex::encode(header)),
                 content_type: format_content_type(index),
                 size: payload.len(),
                 ..Delivery::default()
@@ -234,6 +249,7 @@ mod tests {
     async fn rejects_stored_log_that_differs_from_published_or_streamed_one() {
         assert_eq!(verify_changed_log(3, |_| {}).await, []);
         assert_eq!(verify_changed_log(3, |log| log[1].payload = log[0].payload.clone()).await, [Promise::Authenticity]);
+        assert_eq!(verify_changed_log(3, |log| log[1].header = log[0].header.clone()).await, [Promise::Authenticity]);
         assert_eq!(verify_changed_log(3, |log| log.swap(1, 2)).await, [Promise::Durability]);
         assert_eq!(verify_changed_log(3, |log| log.truncate(2)).await, [Promise::Durability]);
     }
