@@ -18,6 +18,8 @@ OVERLOAD_FACTOR = 4
 SEARCH_RESOLUTION = 1.15
 SEARCH_SECONDS = 8
 MIN_RATE = 10
+# A rate is sustained if the goodput is at least this share of it.
+MIN_SUSTAINED_SHARE = 0.95
 # Goodput is compared from this second on, when the first deliveries have arrived.
 FIRST_STEADY_SECOND = 3
 
@@ -43,7 +45,7 @@ class Options:
 def print_figures(report: Report, **figures: object) -> None:
     names = (
         "command published delivered delivered_everywhere violation_counts goodput_per_second worst_second_p99_ms "
-        "quiet_sender_p99_ms cpu_cores cpu_us_per_delivery max_rss_mb udp_drops host_cpu_percent"
+        "steady_goodput quiet_sender_p99_ms cpu_cores cpu_us_per_delivery max_rss_mb udp_drops host_cpu_percent"
     )
     common = {name: report[name] for name in names.split() if name in report}
     print(json.dumps(common | {"p99_ms": report["latency_ms"]["p99"]} | figures), flush=True)
@@ -70,7 +72,7 @@ def find_capacity(rate: int, is_sustained: Callable[[int], bool]) -> int:
     sustained_rate, failed_rate = 0, None
     while failed_rate is None or failed_rate > sustained_rate * SEARCH_RESOLUTION:
         if rate < MIN_RATE:
-            sys.exit(f"no rate of at least {MIN_RATE} messages/s has a p99 within {MAX_P99_MS} ms")
+            sys.exit(f"no rate of at least {MIN_RATE} messages/s is sustained")
         if is_sustained(rate):
             sustained_rate = rate
         else:
@@ -82,27 +84,25 @@ def find_capacity(rate: int, is_sustained: Callable[[int], bool]) -> int:
 def measure_overload(limit: str, start_rate: int, options: Options) -> None:
     def run_rate(rate: int, duration: int, drain_seconds: int) -> Report:
         # A reply waits for its links, which would lower the offered load.
-        return options.run_harness(
+        report = options.run_harness(
             f"run --nodes 20 --quiet-senders 5 --reply-fraction 0 {limit} --rate {rate} --duration {duration} "
             f"--drain-timeout {drain_seconds} --verify-timeout 2"
         )
+        steady_count = sum(report["goodput_by_second"][FIRST_STEADY_SECOND:duration])
+        return report | {"steady_goodput": round(steady_count / (duration - FIRST_STEADY_SECOND), 1)}
 
     def is_sustained(rate: int) -> bool:
-        report = run_rate(rate, SEARCH_SECONDS, 2)
-        print_figures(report, phase="search")
-        return bool(report["latency_ms"]["p99"] <= MAX_P99_MS)
-
-    def compute_steady_goodput(report: Report) -> float:
-        total: float = sum(report["goodput_by_second"][FIRST_STEADY_SECOND : options.duration])
-        return round(total / (options.duration - FIRST_STEADY_SECOND), 1)
+        report = run_rate(rate, SEARCH_SECONDS, 0)
+        print(f"offered {rate} messages/s, goodput {report['steady_goodput']}", file=sys.stderr)
+        return bool(report["steady_goodput"] >= MIN_SUSTAINED_SHARE * rate)
 
     capacity = options.capacity or find_capacity(start_rate, is_sustained)
     reference = run_rate(capacity, options.duration, 10)
-    print_figures(reference, phase="capacity", steady_goodput=compute_steady_goodput(reference))
+    print_figures(reference)
     overload = run_rate(OVERLOAD_FACTOR * capacity, options.duration, 10)
-    goodput = compute_steady_goodput(overload)
-    ratio = round(goodput / compute_steady_goodput(reference), 3)
-    print_figures(overload, phase="overload", steady_goodput=goodput, goodput_ratio=ratio)
+    # A reference run that collapses must not raise the ratio.
+    reference_goodput = max(reference["steady_goodput"], MIN_SUSTAINED_SHARE * capacity)
+    print_figures(overload, goodput_ratio=round(overload["steady_goodput"] / reference_goodput, 3))
 
 
 def measure_step(options: Options) -> None:
