@@ -7,8 +7,11 @@ use std::time::Duration;
 use nuhaven_proto::types::Slot;
 
 use super::{Promise, Violations};
-use crate::history::{History, Log};
+use crate::history::{Catalog, History, Log};
 use crate::scenario::{Scenario, compute_outages};
+
+/// Time for which a node searches for a pruned message before it records a gap.
+pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The gaps of one log, by incarnation.
 pub(super) struct GapIndex(HashMap<Slot, Vec<(usize, RangeInclusive<u32>)>>);
@@ -27,6 +30,22 @@ impl GapIndex {
         let mut ranges = self.0.get(&slot.chain())?.iter();
         ranges.find(|(_, range)| range.contains(&slot.index())).map(|(position, _)| *position)
     }
+}
+
+/// Returns, for each version, whether it or one of its causal ancestors is inside one of `gaps`.
+pub(super) fn find_gap_descendants(catalog: &Catalog, gaps: &GapIndex) -> Vec<bool> {
+    let mut is_descendant: Vec<_> =
+        catalog.versions().iter().map(|version| gaps.find_position(version.slot).is_some()).collect();
+    let mut has_changed = is_descendant.contains(&true);
+    while std::mem::take(&mut has_changed) {
+        for (index, version) in catalog.versions().iter().enumerate() {
+            let mut parents = version.prev.iter().chain(&version.links).filter_map(|id| catalog.find_index(id));
+            if !is_descendant[index] && parents.any(|parent| is_descendant[parent as usize]) {
+                (is_descendant[index], has_changed) = (true, true);
+            }
+        }
+    }
+    is_descendant
 }
 
 pub(super) fn check_gaps(scenario: &Scenario, history: &History, violations: &mut Violations) {

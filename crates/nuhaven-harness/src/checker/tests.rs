@@ -65,7 +65,7 @@ impl Fixture {
         let summaries = self.nodes.chunks(self.nodes_per_host).map(|nodes| {
             let mut history = History {
                 nodes: nodes.to_vec(),
-                end: Duration::from_secs(60),
+                end: Duration::from_secs(120),
                 start_unix_micros: Some(0),
                 ..History::default()
             };
@@ -321,6 +321,20 @@ fn accepts_gap_only_with_retention() {
     fixture.assert_violations(&[]);
     fixture.scenario.arguments.retention_bytes = None;
     fixture.assert_violations(&[Totality]);
+}
+
+#[test]
+fn extends_totality_only_for_descendants_of_a_gap() {
+    let cases: [(_, _, &[_]); 3] =
+        [(21_000, 50_000, &[]), (50_000, 50_000, &[Totality]), (21_000, 86_000, &[Totality])];
+    for (unrelated_ms, descendant_ms, expected) in cases {
+        let mut fixture = create_fixture_with_gap();
+        fixture.logs[5].iter_mut().for_each(|delivery| delivery.0 = descendant_ms);
+        fixture.deliver_at(0..9, &fixture.sign_byzantine(7), Marks::default());
+        fixture.logs[5].rotate_right(1);
+        fixture.logs[5][0].0 = unrelated_ms;
+        fixture.assert_violations(expected);
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::gaps::GapIndex;
+use super::gaps::{GAP_TIMEOUT, GapIndex, find_gap_descendants};
 use super::receipts::{Delays, count_receipts, record_node_latencies, sample_stages};
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};
@@ -161,9 +161,11 @@ impl<'a> TimingChecker<'a> {
             return;
         }
 
+        let is_gap_descendant = find_gap_descendants(&self.history.catalog, &gaps);
         for (index, version) in versions.iter().enumerate() {
             let (first_time, time) = (self.first_times[index], times[index]);
-            let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits);
+            let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits)
+                .saturating_add(GAP_TIMEOUT * u32::from(is_gap_descendant[index]));
             let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
             if used_ms > summary.max_totality_ms {
                 summary.max_totality_ms = used_ms;
