@@ -1,4 +1,4 @@
-//! Figures from the times at which clients received the publications: goodput, latency by node, and stages.
+//! Figures from the times at which clients received the publications: latency by node, and stages.
 
 use std::time::Duration;
 
@@ -10,13 +10,6 @@ use crate::scenario::{Outage, Scenario};
 /// One node's time in milliseconds from each publication's scheduled time to its receipt. NaN marks a publication that
 /// is not in [`Group::Reachable`] at that node.
 pub(super) type Delays = Vec<f32>;
-
-/// Counts `receipts` by the second in which they arrived.
-pub(super) fn count_receipts(receipts: &[Duration], summary: &mut Summary) {
-    for second in receipts.iter().filter(|receipt| **receipt != NEVER).map(Duration::as_secs) {
-        *summary.receipts_by_second.entry(second).or_default() += 1;
-    }
-}
 
 /// Records each node's p99. It omits publications in an outage of their sender, and replies whose clock starts on
 /// another host. `delays` has one element per node of `history`.

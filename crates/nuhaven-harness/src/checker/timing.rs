@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::gaps::{GAP_TIMEOUT, GapIndex, find_gap_descendants};
-use super::receipts::{Delays, count_receipts, record_node_latencies, sample_stages};
+use super::receipts::{Delays, record_node_latencies, sample_stages};
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};
 use crate::report::{Group, Recovery, Summary, to_milliseconds};
@@ -46,7 +46,6 @@ pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut
                 }
             }
         }
-        count_receipts(&receipts, summary);
         delays.push(checker.record_latencies(node, &receipts, summary));
         let marks = || node.log.marks.values();
         let counts = [

@@ -29,10 +29,10 @@ pub struct Report {
     pub latencies: Latencies,
     #[serde(flatten)]
     pub violations: Violations,
-    /// Publications received per honest node and second, during the schedule.
+    /// Publications per second that reached the last reachable node, during the schedule.
     pub goodput_per_second: Option<f64>,
     /// The same for each second until the last receipt.
-    pub goodput_by_second: Vec<f64>,
+    pub goodput_by_second: Vec<u64>,
     /// The nodes with the highest p99, and that p99 in milliseconds.
     pub slowest_nodes: Vec<(usize, f64)>,
     pub max_totality_ms: f64,
@@ -83,9 +83,9 @@ impl Report {
         lost_nodes.iter().for_each(|node| outages[*node].push(Outage { start: Duration::MAX, end: Duration::MAX }));
         let mut summary = merge::merge_summaries(scenario, &outages, summaries);
         let latencies = latency::compute_latencies(scenario, &outages, &mut summary);
-        let goodput_by_second = compute_goodput(&summary);
+        let goodput_by_second = compute_goodput(scenario, &summary);
         let schedule_seconds = scenario.duration.as_secs_f64().ceil();
-        let scheduled_goodput = goodput_by_second.iter().take(schedule_seconds as usize).sum();
+        let scheduled_goodput = goodput_by_second.iter().take(schedule_seconds as usize).sum::<u64>() as f64;
         let mut slowest_nodes = Vec::from_iter(summary.p99_ms_by_node);
         slowest_nodes.sort_by(|left, right| right.1.total_cmp(&left.1));
         slowest_nodes.truncate(MAX_LISTED_NODES);
@@ -161,10 +161,16 @@ pub fn to_milliseconds(duration: Duration) -> f64 {
     if duration == Duration::MAX { INFINITE } else { round_figure(duration.as_secs_f64() * 1e3) }
 }
 
-fn compute_goodput(summary: &Summary) -> Vec<f64> {
-    let second_count = summary.receipts_by_second.last_key_value().map_or(0, |(second, _)| second + 1);
-    let counts = (0..second_count).map(|second| summary.receipts_by_second.get(&second).copied().unwrap_or(0));
-    counts.map(|count| round_figure(count as f64 / summary.nodes.len() as f64)).collect()
+fn compute_goodput(scenario: &Scenario, summary: &Summary) -> Vec<u64> {
+    let mut counts = Vec::new();
+    for (publication, delay_ms) in scenario.publications.iter().zip(&summary.delays[Group::Reachable as usize]) {
+        if *delay_ms > 0.0 && delay_ms.is_finite() {
+            let second = (publication.at.as_secs_f32() + delay_ms / 1e3) as usize;
+            counts.resize(counts.len().max(second + 1), 0);
+            counts[second] += 1;
+        }
+    }
+    counts
 }
 
 fn round_figure(value: f64) -> f64 {

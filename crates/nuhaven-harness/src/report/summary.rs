@@ -23,8 +23,6 @@ pub struct Summary {
     pub delays: [Vec<f32>; 4],
     pub stage_samples: Vec<StageSample>,
     pub p99_ms_by_node: BTreeMap<usize, f64>,
-    /// The publications that clients received in each second, summed over nodes.
-    pub receipts_by_second: BTreeMap<u64, u64>,
     pub digests: Vec<Digest>,
     pub recoveries: Vec<Recovery>,
     /// The totality limit minus the smallest margin of any delivery to its deadline.
@@ -169,9 +167,6 @@ impl Summary {
         }
         self.stage_samples.extend(other.stage_samples);
         self.p99_ms_by_node.extend(other.p99_ms_by_node);
-        for (second, count) in other.receipts_by_second {
-            *self.receipts_by_second.entry(second).or_default() += count;
-        }
         self.recoveries.extend(other.recoveries);
         self.max_totality_ms = self.max_totality_ms.max(other.max_totality_ms);
         self.history_counters.merge(&other.history_counters);
