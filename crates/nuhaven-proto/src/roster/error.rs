@@ -16,6 +16,8 @@ pub enum RosterError {
     Member { name: String, reason: Box<RosterError> },
     #[error("members {first:?} and {second:?} have the same {field}")]
     Duplicate { field: &'static str, first: String, second: String },
+    #[error("a signing key has small order, so anybody can forge its signatures; replace the key")]
+    SmallOrderKey,
     #[error("an authority key is listed twice")]
     DuplicateAuthorityKey,
     #[error("member id {id} belongs to {name:?} in the previous version; a member keeps its id and name")]

@@ -1,7 +1,8 @@
 //! Rules for the content of one roster version and for the members of consecutive versions.
 
-use std::{hash::Hash, net::SocketAddr};
+use std::{hash::Hash, net::SocketAddr, sync::LazyLock};
 
+use curve25519_dalek::constants::EIGHT_TORSION;
 use foldhash::{HashMap, HashMapExt};
 
 use super::{Authority, Budget, Member, Quota, Roster, RosterError};
@@ -84,6 +85,9 @@ impl Member {
         if self.name.trim() != self.name || self.name.chars().any(is_forbidden_in_name) {
             return Err(RosterError::Name);
         }
+        if !self.is_revoked {
+            check_key_order(self.keys.signing)?;
+        }
         check_range("address_count", self.addresses.len() as u64, 0, MAX_ADDRESS_COUNT as u64)?;
         for address in &self.addresses {
             check_range("address size in bytes", address.len() as u64, 1, MAX_ADDRESS_SIZE as u64)?;
@@ -118,12 +122,21 @@ impl Authority {
         if self.keys.iter().enumerate().any(|(index, key)| self.keys[..index].contains(key)) {
             return Err(RosterError::DuplicateAuthorityKey);
         }
-        Ok(())
+        self.keys.iter().try_for_each(|key| check_key_order(key.0))
     }
 }
 
 pub(super) fn check_range(name: &'static str, value: u64, min: u64, max: u64) -> Result<(), RosterError> {
     if (min..=max).contains(&value) { Ok(()) } else { Err(RosterError::Range { name, value, min, max }) }
+}
+
+/// Compares y-coordinates, because decompressing every key of a large roster would take tens of milliseconds.
+fn check_key_order(mut key: [u8; 32]) -> Result<(), RosterError> {
+    static TORSION_ENCODINGS: LazyLock<[[u8; 32]; 8]> = LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+    key[31] &= 0x7f;
+    // ZIP 215 also accepts p and p + 1 as encodings of the coordinates 0 and 1.
+    let is_non_canonical = matches!(key, [0xed | 0xee, middle @ .., 0x7f] if middle == [0xff; 30]);
+    if is_non_canonical || TORSION_ENCODINGS.contains(&key) { Err(RosterError::SmallOrderKey) } else { Ok(()) }
 }
 
 /// Control, zero-width and bidirectional formatting characters. The joiners U+200C and U+200D are part of the

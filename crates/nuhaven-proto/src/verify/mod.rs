@@ -5,7 +5,7 @@ mod batch;
 mod ifma;
 mod portable;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use crate::message::{Header, Message};
 use batch::{Batcher, SignedId, VerifyBatch};

@@ -61,11 +61,28 @@ fn combine_encodings(encodings: &[[u8; 32]]) -> Vec<SignedId> {
     encodings.iter().flat_map(|key| encodings.iter().map(move |point| create_item(*key, *point))).collect()
 }
 
-#[test]
-fn all_196_small_order_cases_are_valid() {
+pub fn list_small_order_encodings() -> Vec<[u8; 32]> {
     let mut encodings = list_boundary_encodings();
     encodings.retain(|encoding| CompressedEdwardsY(*encoding).decompress().is_some_and(|point| point.is_small_order()));
-    let items = combine_encodings(&encodings);
+    encodings
+}
+
+/// Reports the calling test as skipped if the processor lacks the instructions.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn detect_ifma() -> Option<ifma::Ifma> {
+    use std::io::Write;
+    let backend = ifma::Ifma::detect();
+    if backend.is_none() {
+        // The test runner captures `eprintln!`, but not a direct write.
+        let name = std::thread::current().name().unwrap_or_default().to_owned();
+        writeln!(std::io::stderr(), "SKIPPED {name}: the processor lacks AVX-512 IFMA").unwrap();
+    }
+    backend
+}
+
+#[test]
+fn all_196_small_order_cases_are_valid() {
+    let items = combine_encodings(&list_small_order_encodings());
     assert_eq!((items.len(), assert_matches_reference(&items)), (196, 196));
 }
 
@@ -116,10 +133,26 @@ fn every_flipped_bit_is_located_among_valid_signatures() {
 }
 
 #[test]
+fn portable_back_end_matches_the_reference_on_random_batches() {
+    compare_random_batches(BatchVerifier::new_portable([6; 32]), 3_000);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn vectorized_back_end_matches_the_reference_on_random_batches() {
+    let Some(backend) = detect_ifma() else { return };
+    compare_random_batches(BatchVerifier { batcher: Box::new(Batcher::new(backend, [6; 32])) }, 10_000);
+}
+
+#[test]
 #[ignore = "takes several minutes; run it after a change to the group arithmetic"]
 fn million_random_signatures_match_the_reference() {
-    let mut rng = ChaCha8Rng::seed_from_u64(6);
-    let (mut verifier, encodings) = (BatchVerifier::new([6; 32]), list_boundary_encodings());
+    compare_random_batches(BatchVerifier::new([6; 32]), 1_000_000);
+}
+
+/// Mixes repeated keys, torsion components, boundary encodings and flipped bits, in batches of 1 to 300.
+fn compare_random_batches(mut verifier: BatchVerifier, signature_count: usize) {
+    let (mut rng, encodings) = (ChaCha8Rng::seed_from_u64(6), list_boundary_encodings());
     // Returns an encoding and the discrete logarithm of its prime-order part, or zero for a boundary encoding.
     let generate_point = |rng: &mut ChaCha8Rng, boundary_probability| {
         if rng.random_bool(boundary_probability) {
@@ -129,7 +162,7 @@ fn million_random_signatures_match_the_reference() {
         ((EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[rng.random_range(0..8)]).compress().0, scalar)
     };
     let mut counts = [0; 2];
-    while counts[0] + counts[1] < 1_000_000 {
+    while counts[0] + counts[1] < signature_count {
         let fault_probability = [0.0, 0.01, 0.3][rng.random_range(0..3)];
         let (mut key, mut secret) = generate_point(&mut rng, fault_probability);
         let mut batch = Vec::new();
@@ -151,14 +184,14 @@ fn million_random_signatures_match_the_reference() {
         }
     }
     println!("invalid and valid signatures: {counts:?}");
-    assert!(counts.iter().all(|count| *count > 100_000));
+    assert!(counts.iter().all(|count| *count > signature_count / 10));
 }
 
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn vector_arithmetic_matches_dalek_on_boundary_points_and_scalars() {
     use batch::Backend;
-    let Some(backend) = ifma::Ifma::detect() else { return };
+    let Some(backend) = detect_ifma() else { return };
     let mut rng = ChaCha8Rng::seed_from_u64(5);
     let mut encodings = list_boundary_encodings();
     encodings.extend((0..200).map(|_| rng.random::<[u8; 32]>()));

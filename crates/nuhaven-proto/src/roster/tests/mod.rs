@@ -181,3 +181,19 @@ fn revoked_member_returns_only_with_a_new_key() {
     assert_eq!(reinstate_with(create_member(0).keys).err(), Some(RosterError::ReusedKey { name: "agency-0".into() }));
     assert_eq!(reinstate_with(create_member(9).keys).unwrap().verify(), Ok(()));
 }
+
+#[test]
+fn every_encoding_of_a_small_order_key_is_refused() {
+    let chain = create_chain(4, 2);
+    let history = create_history(&chain[..1]);
+    let encodings = crate::verify::tests::list_small_order_encodings();
+    assert_eq!(encodings.len(), 14);
+    for key in encodings {
+        let with_member =
+            sign_modified(&chain[1], &[0], |roster| Arc::make_mut(&mut roster.members[4]).keys.signing = key);
+        assert_refused(&history, with_member, "member \"agency-4\": a signing key has small order");
+        let with_authority =
+            sign_modified(&chain[0], &[0], |roster| roster.authority.keys.push(AuthorityPublicKey(key)));
+        assert_eq!(with_authority.verify(), Err(RosterError::SmallOrderKey));
+    }
+}

@@ -247,7 +247,7 @@ mod tests {
 
     #[test]
     fn operations_match_big_integers_and_keep_the_invariant() {
-        if super::super::Ifma::detect().is_some() {
+        if crate::verify::tests::detect_ifma().is_some() {
             // SAFETY: the processor supports the required instructions.
             unsafe { compare_with_big_integers() }
         }
