@@ -4,7 +4,7 @@ use std::process::{Command, Output};
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::roster::{RosterHistory, SignedRoster};
+use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
 use serde_json::{Value, json};
 
 struct Workspace(tempfile::TempDir);
@@ -29,7 +29,8 @@ impl Workspace {
 
     fn run_command(&self, command: &str) -> Output {
         let arguments = shell_words::split(command).unwrap();
-        Command::new(env!("CARGO_BIN_EXE_nuhaven")).args(arguments).current_dir(&self.0).output().unwrap()
+        let binary = std::env::var_os("NUHAVEN_BINARY").unwrap_or(env!("CARGO_BIN_EXE_nuhaven").into());
+        Command::new(binary).args(arguments).current_dir(&self.0).output().unwrap()
     }
 
     fn run_json(&self, command: &str) -> Value {
@@ -50,7 +51,9 @@ impl Workspace {
 
     fn add_member(&self, index: u16) {
         let key = create_public_key(index);
-        self.run_json(&format!("roster add list --name agency-{index} --public-key {key} --address host.example:7000"));
+        self.run_json(&format!(
+            "roster add list --name agency-{index} --public-key {key} --address h{index}.example:7000"
+        ));
     }
 
     fn sign_roster(&self) -> Value {
@@ -86,7 +89,7 @@ fn edits_form_a_chain_that_a_node_accepts() {
 
     workspace.run_json("roster update list --name agency-0 --address [::1]:9 --quota hub");
     let expected = json!([
-        { "member": "agency-0", "field": "addresses", "old": "host.example:7000", "new": "[::1]:9" },
+        { "member": "agency-0", "field": "addresses", "old": "h0.example:7000", "new": "[::1]:9" },
         { "member": "agency-0", "field": "quota", "old": "default", "new": "hub" },
     ]);
     assert_eq!(workspace.sign_roster()["changes"], expected);
@@ -148,6 +151,11 @@ fn invalid_commands_are_refused_with_the_reason() {
         ("add list --name x\u{1b}[2J --public-key new --address h:1", "control character"),
         ("add list --name x --public-key new --address h", "HOST:PORT"),
         ("add list --name x --public-key a --address h:1", "starts with `nuhaven-node-1-`"),
+        ("add list --name x --public-key new --address 0.0.0.0:1", "unspecified"),
+        ("add list --name x --public-key new --address H1.example.:7000", "already listed for \"agency-1\""),
+        ("update list --name agency-1 --address [::]:1", "unspecified"),
+        ("update list --name agency-1 --address h2.example:7000", "duplicate address"),
+        ("update list --name agency-1 --address 192.0.2.1:1 --address [::ffff:192.0.2.1]:1", "duplicate address"),
         ("rotate list --name agency-0 --public-key used", "already has this key"),
         ("revoke list --name x", "no member is named"),
         ("update list --name agency-1 --burst-bytes 1000", "burst_bytes 1000 is outside"),
@@ -190,6 +198,7 @@ fn import_names_invalid_lines_and_adds_nothing() {
     for (row, expected) in [
         (format!("b,{first},h:1"), "line 5: the public key of \"b\" already belongs to \"a\""),
         (format!("a,{second},h:1"), "line 5: member \"a\" already exists"),
+        (format!("b,{second},h:1"), "duplicate address: h:1 of \"b\""),
         (format!("b,{second}0,h:1"), "line 5: public_key of \"b\": expected 136 hex digits"),
         (format!("b,{second},h:1,1.000"), "line 5: \"1.000\" is not an integer"),
         (format!("b,{second},h:1,1,000"), "line 5: the row has 5 cells"),
@@ -205,12 +214,27 @@ fn import_names_invalid_lines_and_adds_nothing() {
 }
 
 #[test]
-fn import_of_3000_rows_gets_the_thresholds_of_params() {
+fn import_of_3000_rows_gets_a_summary_and_the_thresholds_of_params() {
     let workspace = Workspace::new();
     let rows =
         (0..3_000).map(|index| format!("Agency {index},{},node{index}.example:7000\n", create_public_key(index)));
     workspace.write_file("members.csv", format!("name,public_key,address\n{}", rows.collect::<String>()));
     let summary = workspace.run_json("roster import list members.csv");
+    let count_lines = |command| String::from_utf8(workspace.run_command(command).stdout).unwrap().lines().count();
+    assert!((5..25).contains(&count_lines("roster sign list --key a")));
+    assert!(count_lines("roster sign list --key b --all-changes") > 15_000);
+    workspace.write_file(
+        "moved.csv",
+        String::from_utf8(workspace.read_file("members.csv")).unwrap().replace(":7000", ":7002"),
+    );
+    workspace.run_json("roster import list moved.csv");
+    workspace.run_json(&format!("roster rotate list --name 'Agency 2500' --public-key {}", create_public_key(3_000)));
+    let review = String::from_utf8(workspace.run_command("roster sign list --key a").stdout).unwrap();
+    assert!(
+        review.contains("Changed addresses: 3000\n") && review.contains("Replaced keys: 1\n  Agency 2500: "),
+        "{review}"
+    );
+
     let mut expected = summary["thresholds"].clone();
     assert_eq!((&summary["active_member_count"], &expected["sample_size"]), (&json!(3_000), &json!(512)));
     expected["log10_safety_failure"] = json!(-12.4);
@@ -221,4 +245,64 @@ fn import_of_3000_rows_gets_the_thresholds_of_params() {
     assert_eq!(workspace.run_json("params --nodes 3000 --check 512 357 177 344 309"), expected);
     workspace.assert_refused("params --nodes 3000 --check 512 300 177 344 309", "limit 1e-12");
     workspace.assert_refused("params --nodes 0", "node_count 0");
+}
+
+#[test]
+fn repeated_import_updates_addresses_and_quotas_and_keeps_rotations_and_revocations() {
+    let workspace = Workspace::with_signed_roster();
+    workspace.run_json("roster revoke list --name agency-1");
+    workspace.run_json(&format!("roster rotate list --name agency-2 --public-key {}", create_public_key(9)));
+    workspace.run_json("roster update list --name agency-3 --quota hub");
+    workspace.sign_roster();
+    let mut expected = workspace.run_json("roster show list")["members"].take();
+    let rows = [(0, "new:1,hub"), (1, "new:2,hub"), (2, "new:3,"), (3, "h3.example:7000,")];
+    let rows = rows.map(|(index, cells)| format!("AGENCY-{index},{},{cells}\n", create_public_key(index)));
+    workspace.write_file("members.csv", format!("name,public_key,address,quota\n{}", rows.concat()));
+    let warnings = String::from_utf8(workspace.run_command("roster import list members.csv").stderr).unwrap();
+    assert!(
+        warnings.contains("\"AGENCY-1\" is revoked") && warnings.contains("\"AGENCY-2\" keeps its key"),
+        "{warnings}"
+    );
+    expected[0]["addresses"] = json!(["new:1"]);
+    expected[0]["quota"] = json!(Quota::HUB);
+    expected[2]["addresses"] = json!(["new:3"]);
+    assert_eq!(workspace.run_json("roster show list")["members"], expected);
+}
+
+#[test]
+fn one_version_is_never_signed_twice_silently() {
+    let workspace = Workspace::with_signed_roster();
+    workspace.write_file("copy", workspace.read_file("list"));
+    workspace.run_json("roster budget copy --messages-per-second 50");
+    workspace.add_member(5);
+    workspace.run_json("roster sign copy --key a");
+    let output = workspace.run_command("roster sign list --key a");
+    assert!(output.status.success() && output.stderr.starts_with(b"warning: version 2 was already signed"));
+    workspace.run_json("roster sign copy --key b");
+    assert_eq!(workspace.run_command("roster sign copy --key b").stderr, b"");
+    workspace.assert_refused("roster sign list --key b", "version 2 is already signed with other content");
+    assert_eq!(workspace.run_json("roster sign list --key b --allow-conflict")["state"], "signed");
+
+    workspace.write_file("list", workspace.read_file("list.v1"));
+    workspace.add_member(6);
+    workspace.assert_refused("roster sign list --key c", "version 2 is already signed with other content");
+}
+
+#[test]
+fn signed_roster_with_unusable_addresses_stays_valid_and_editable() {
+    let workspace = Workspace::new();
+    let members = [0, 1].map(|index| {
+        Member::new(
+            format!("agency-{index}"),
+            create_public_key(index).parse().unwrap(),
+            vec!["0.0.0.0:1".into()],
+            Quota::DEFAULT,
+        )
+    });
+    workspace.write_file(
+        "list",
+        SignedRoster::create_single_authority([0; 32], members.into(), Budget::DEFAULT).unwrap().encode(),
+    );
+    assert_eq!(workspace.run_json("roster show list")["state"], "signed");
+    assert_eq!(workspace.run_json("roster update list --name agency-0 --quota hub")["version"], 2);
 }

@@ -1,10 +1,17 @@
 //! The differences between consecutive roster versions, for review before signing.
 
+use std::collections::BTreeMap;
+
 use nuhaven_proto::roster::{Member, Roster};
 use serde::Serialize;
 
 use super::show::{describe_member, describe_settings};
 use crate::output::escape_line;
+
+/// Changes of more members than this are summarized.
+const MAX_DETAILED_MEMBER_COUNT: usize = 10;
+/// The changes of each kind that a summary lists.
+const MAX_LISTED_CHANGE_COUNT: usize = 8;
 
 #[derive(Serialize)]
 pub struct Change {
@@ -24,6 +31,40 @@ pub fn list_changes(previous: Option<&Roster>, roster: &Roster) -> Vec<Change> {
         changes.extend(compare_fields(Some(member), old.map(|old| describe_member(old)), describe_member(member)));
     }
     changes
+}
+
+/// Like [`format_changes`], but counts the changes of many members by kind, so that a few of one kind stay visible.
+pub fn summarize_changes(changes: &[Change]) -> String {
+    let (settings, changes_of_members) = changes.split_at(changes.partition_point(|change| change.member.is_none()));
+    if changes_of_members.chunk_by(|first, second| first.member == second.member).count() <= MAX_DETAILED_MEMBER_COUNT {
+        return format_changes(changes);
+    }
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for change in changes_of_members {
+        let title = match (change.field, &change.old, change.new.as_str()) {
+            ("addresses", None, _) => "New members",
+            ("quota", None, quota) if quota != "default" => "New members without the default quota",
+            (_, None, _) => continue,
+            ("state", _, "revoked") => "Revoked members",
+            ("state", ..) => "Reinstated members",
+            ("addresses", ..) => "Changed addresses",
+            ("quota", ..) => "Changed quotas",
+            _ => "Replaced keys",
+        };
+        groups.entry(title).or_default().push(change);
+    }
+    let mut text = format_changes(settings);
+    for (title, group) in groups {
+        text += &format!("{title}: {}\n", group.len());
+        for Change { member, old, new, .. } in group.iter().take(MAX_LISTED_CHANGE_COUNT) {
+            let old = old.as_ref().map(|old| format!("{old} -> ")).unwrap_or_default();
+            text += &(escape_line(&format!("  {}: {old}{new}", member.as_deref().unwrap_or_default())) + "\n");
+        }
+        if group.len() > MAX_LISTED_CHANGE_COUNT {
+            text += &format!("  and {} more; --all-changes lists them\n", group.len() - MAX_LISTED_CHANGE_COUNT);
+        }
+    }
+    text
 }
 
 pub fn format_changes(changes: &[Change]) -> String {

@@ -9,6 +9,7 @@ use nuhaven_proto::roster::{Authority, Budget, Member, Quota, RosterDraft};
 use nuhaven_proto::types::FederationId;
 use unicode_normalization::UnicodeNormalization;
 
+use super::addresses::check_new_addresses;
 use super::{file, import, show};
 use crate::files::IfExists;
 
@@ -33,7 +34,7 @@ pub enum Command {
         #[command(flatten)]
         quota: QuotaArguments,
     },
-    /// Add the members of a CSV file with the columns name, public_key and address.
+    /// Add members, and update addresses and quotas, from a CSV file with the columns name, public_key and address.
     Import {
         /// The roster file.
         file: PathBuf,
@@ -238,7 +239,8 @@ fn edit_roster(path: &Path, json: bool, edit: impl FnOnce(&mut RosterDraft) -> R
         eprintln!("warning: the command changes nothing, so the file is not modified");
         return show::print_summary(&original, json);
     }
-    let edited = draft.build()?;
+    let edited = draft.clone().build()?;
+    check_new_addresses(&unchanged.members, &draft.members)?;
     let version = edited.roster().version;
     let (own_archive, previous_archive) =
         (file::get_archive_path(path, version), file::get_archive_path(path, version - 1));

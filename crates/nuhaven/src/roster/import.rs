@@ -25,7 +25,8 @@ enum Column {
     BurstBytes,
 }
 
-/// Appends the rows of the CSV file to `members`, except those that repeat an existing member.
+/// Adds the new members of the CSV file, and updates the addresses and quotas of the others. It never changes an
+/// existing member's key or state, so a spreadsheet that predates a rotation or revocation cannot undo it.
 pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     let bytes = std::fs::read(path)?;
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
@@ -36,28 +37,33 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
 
     let mut names: HashMap<_, _> = members.iter().map(|member| member.name.to_lowercase()).zip(0..).collect();
     let mut keys: HashMap<_, _> = members.iter().map(|member| member.keys.signing).zip(0..).collect();
+    let (mut earlier_rows, mut warnings) = (HashMap::new(), Vec::new());
     let mut add_row = |row: &StringRecord| {
         let (member, quota) = header.parse_member(row)?;
-        if let Some(&id) = names.get(&member.name.to_lowercase()) {
-            let existing: &Member = &members[id];
-            ensure!(
-                !existing.is_revoked,
-                "member {:?} is revoked; delete the row, or use `roster rotate`",
-                existing.name
-            );
-            let is_equal = *existing == Member { quota: quota.override_quota(existing.quota), ..member };
-            ensure!(
-                is_equal,
-                "member {:?} already exists with other values; use `roster update` or `roster rotate`",
-                existing.name
-            );
-        } else if let Some(&id) = keys.get(&member.keys.signing) {
-            let owner: &Member = &members[id];
-            bail!("the public key of {:?} already belongs to {:?}", member.name, owner.name);
-        } else {
-            names.insert(member.name.to_lowercase(), members.len());
-            keys.insert(member.keys.signing, members.len());
-            members.push(member);
+        let (name, lowercase_name) = (&member.name, member.name.to_lowercase());
+        let earlier = earlier_rows.entry(lowercase_name.clone()).or_insert_with(|| member.clone());
+        ensure!(*earlier == member, "member {name:?} already exists in an earlier row, with other values");
+        let id = names.get(&lowercase_name).copied().unwrap_or(members.len());
+        if let Some(owner_id) = keys.get(&member.keys.signing).copied().filter(|owner_id: &usize| *owner_id != id) {
+            bail!("the public key of {name:?} already belongs to {:?}", members[owner_id].name);
+        }
+        match members.get_mut(id) {
+            None => {
+                names.insert(lowercase_name, id);
+                keys.insert(member.keys.signing, id);
+                members.push(member);
+            }
+            Some(existing) if existing.is_revoked => {
+                warnings.push(format!("{name:?} is revoked, so its row is skipped; `roster rotate` reinstates it"));
+            }
+            Some(existing) => {
+                if existing.keys != member.keys {
+                    warnings.push(format!(
+                        "{name:?} keeps its key, which differs from its row; `roster rotate` changes it"
+                    ));
+                }
+                (existing.addresses, existing.quota) = (member.addresses, quota.override_quota(existing.quota));
+            }
         }
         Ok(())
     };
@@ -74,6 +80,13 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     ensure!(row_count > 0, "the file has no rows after its header");
     let reported = errors[..errors.len().min(MAX_REPORTED_ERROR_COUNT)].join("\n");
     ensure!(errors.is_empty(), "{} of {row_count} rows are invalid, so none is imported\n{reported}", errors.len());
+    warnings.iter().take(MAX_REPORTED_ERROR_COUNT).for_each(|warning| eprintln!("warning: {warning}"));
+    if warnings.len() > MAX_REPORTED_ERROR_COUNT {
+        eprintln!(
+            "warning: {} more rows have a revoked member or another key",
+            warnings.len() - MAX_REPORTED_ERROR_COUNT
+        );
+    }
     Ok(())
 }
 

@@ -1,11 +1,13 @@
 //! The `roster` commands: authority work on roster files.
 
+mod addresses;
 mod changes;
 mod edit;
 mod file;
 mod import;
 mod show;
 mod sign;
+mod signing_log;
 
 use std::path::{Path, PathBuf};
 
@@ -15,6 +17,7 @@ use nuhaven_proto::keys::AuthorityKey;
 use crate::connection::{NodeArguments, block_on};
 use crate::files::{IfExists, PRIVATE_MODE, PUBLIC_MODE, write_file};
 use crate::output::{print_json, print_text, quote_path};
+pub use file::{get_archive_path, read_roster};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

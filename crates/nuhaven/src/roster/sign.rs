@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use nuhaven_proto::keys::AuthorityKey;
 
-use super::changes::{format_changes, list_changes};
+use super::changes::{format_changes, list_changes, summarize_changes};
+use super::signing_log::SigningLog;
 use super::{file, show};
 use crate::files::IfExists;
 use crate::output::{print_json, print_text};
@@ -24,10 +25,16 @@ pub struct Arguments {
     /// Do not ask for confirmation. The command asks only if standard input is a terminal.
     #[arg(long, short)]
     yes: bool,
+    /// List every changed field, instead of a summary when many members change.
+    #[arg(long)]
+    all_changes: bool,
+    /// Sign although another roster with this version is fully signed. Safe only if no node ever gets that one.
+    #[arg(long)]
+    allow_conflict: bool,
 }
 
 pub fn run(arguments: Arguments, json: bool) -> Result<()> {
-    let Arguments { file: path, key: key_file, previous, yes } = arguments;
+    let Arguments { file: path, key: key_file, previous, yes, all_changes, allow_conflict } = arguments;
     let key = AuthorityKey::from_file_text(&nuhaven_node::files::read_text(&key_file)?)
         .with_context(|| format!("{key_file:?} is not a private key file from `nuhaven roster keygen`"))?;
     let _lock = file::lock_directory(&path)?;
@@ -35,6 +42,8 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
     file::is_fully_signed(&signed)?;
     let roster = signed.roster();
     roster.validate()?;
+    let signing_log = SigningLog::new(&key_file, &path);
+    signing_log.check_conflict(&signed, allow_conflict)?;
 
     let previous = previous.or_else(|| (roster.version > 1).then(|| file::get_archive_path(&path, roster.version - 1)));
     let previous = previous.map(|previous| file::read_previous(&signed, &previous)).transpose();
@@ -42,7 +51,7 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
     let changes = list_changes(previous.as_ref().map(|previous| &**previous.roster()), roster);
     let review = format!(
         "{}Federation {}, version {}, hash {}",
-        format_changes(&changes),
+        if all_changes { format_changes(&changes) } else { summarize_changes(&changes) },
         hex::encode(roster.federation.0),
         roster.version,
         hex::encode(signed.hash())
@@ -56,6 +65,7 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
         ensure!(print_text(&review).is_ok(), "cannot print the changes; {path:?} is not modified");
     }
 
+    signing_log.append_entry(&signed)?;
     file::write_roster(&path, &signed, IfExists::Replace)?;
     if !json {
         return show::print_summary(&signed, false);
