@@ -10,6 +10,7 @@ import json
 import sys
 import time
 from collections.abc import Iterator
+from email.message import Message
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -21,11 +22,11 @@ MAX_LAG_MS = 5000
 
 
 def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
-    """Yield delivery and gap records from `nodes`, a list of API URLs with their tokens."""
+    """Yield delivery, gap and alias records from `nodes`, a list of API URLs with their tokens."""
     last_seen: dict[tuple[int, int], dict[str, Any]] = {}
     for api_url, token in itertools.cycle(nodes):
         checkpoint = json.dumps({"last_seen": list(last_seen.values())}).encode()
-        url = f"{api_url}/v1/deliveries?follow=true&accept_gap=true"
+        url = f"{api_url}/v1/deliveries?follow=true&accept_gap=true&aliases=true"
         request = Request(url, checkpoint, {"Authorization": f"Bearer {token}"})
         try:
             with urlopen(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
@@ -36,13 +37,24 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                         if heartbeat["state"] != "ready" or heartbeat["lag_ms"] > MAX_LAG_MS:
                             raise ConnectionError(f"the node is behind: {heartbeat}")
                         continue
-                    record = line.get("gap", line)
+                    record = line.get("gap") or line.get("alias") or line
                     sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
                     last_seen[sender_id, int(seq) >> SEQ_INDEX_BITS] = {"sender_id": sender_id, "seq": seq}
                     yield record
         except (OSError, HTTPException, ValueError) as error:
             print(f"{api_url}: {error!r}", file=sys.stderr)
         time.sleep(0.5)
+
+
+def decode_payload(record: dict[str, Any]) -> str | bytes:
+    """Return the payload as text in its charset (by default UTF-8), or as bytes if it is not such text."""
+    payload = base64.b64decode(record["payload"])
+    headers = Message()
+    headers["Content-Type"] = record["content_type"]
+    try:
+        return payload.decode(headers.get_content_charset("utf-8"))
+    except (LookupError, ValueError):
+        return payload
 
 
 if __name__ == "__main__":
@@ -52,7 +64,8 @@ if __name__ == "__main__":
     for record in follow_records(list(zip(sys.argv[1::2], tokens))):
         # repr() escapes terminal control characters in text from other members.
         if "payload" in record:
-            text = base64.b64decode(record["payload"]).decode(errors="replace")
-            print(f"{record['sender']!r}: {text!r}", flush=True)
+            print(f"{record['sender']!r}: {decode_payload(record)!r}", flush=True)
+        elif "duplicate_of" in record:
+            print(f"{record['id']} is another id of {record['duplicate_of']}", file=sys.stderr)
         else:
             print(f"{record['sender']!r}: seq {record['first_seq']} to {record['last_seq']} is pruned", flush=True)

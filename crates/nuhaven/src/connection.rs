@@ -52,6 +52,12 @@ impl NodeArguments {
         Ok(clients)
     }
 
+    /// Returns the configuration of the first selected node, unless only `--api` selects nodes.
+    pub fn load_config(&self) -> Result<Option<Config>> {
+        let default = std::env::var_os("NUHAVEN_CONFIG").filter(|_| self.api.is_empty()).map(PathBuf::from);
+        self.config.first().or(default.as_ref()).map(|path| Config::load(path)).transpose()
+    }
+
     fn connect_config(&self, path: &Path) -> Result<Client> {
         let config = Config::load(path)?;
         let ca_file = self.ca_file.as_ref().or(config.api.tls.as_ref().and_then(|tls| tls.ca_file.as_ref()));

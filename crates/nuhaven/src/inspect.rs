@@ -3,11 +3,12 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
-use nuhaven_client::types::{Peer, Status};
+use nuhaven_client::types::{Peer, Status, StreamLine};
 
 use crate::connection::NodeArguments;
+use crate::media_type::decode_text;
 use crate::output::{escape_lines, format_table, print_json, print_text, write_bytes};
-use crate::record::print_delivery;
+use crate::record::print_record;
 
 #[derive(clap::Args)]
 pub struct GetArguments {
@@ -23,13 +24,15 @@ pub struct GetArguments {
 pub async fn print_message(arguments: GetArguments, json: bool) -> Result<()> {
     let client = arguments.node.connect()?;
     if !arguments.payload {
-        return print_delivery(&client.get_message(&arguments.id).await?, json);
+        return print_record(&StreamLine::Delivery(client.get_message(&arguments.id).await?), json);
     }
-    let payload = client.get_payload(&arguments.id).await?;
-    if io::stdout().is_terminal() {
-        return print_text(&escape_lines(&String::from_utf8_lossy(&payload), ""));
+    if !io::stdout().is_terminal() {
+        return write_bytes(&client.get_payload(&arguments.id).await?);
     }
-    write_bytes(&payload)
+    let delivery = client.get_message(&arguments.id).await?;
+    let payload = delivery.decode_payload()?;
+    let text = decode_text(&payload, &delivery.content_type).unwrap_or_else(|| String::from_utf8_lossy(&payload));
+    print_text(&escape_lines(&text, ""))
 }
 
 pub async fn print_status(node: NodeArguments, json: bool) -> Result<()> {
@@ -51,6 +54,11 @@ fn format_status(status: &Status) -> String {
     let mut rows = vec![
         ("node", format!("{} (member {})", status.name, status.member_id)),
         ("state", status.state.as_str().to_owned()),
+        ("mode", status.mode.as_str().to_owned()),
+        (
+            "throttled",
+            if status.is_throttled { "yes: flow control delays this node's messages" } else { "no" }.to_owned(),
+        ),
         ("lag", format!("{} ms, {} messages", status.lag_ms, status.backlog_messages)),
         ("sample", format!("{} of {} responsive, {} required", sample.responsive, sample.size, sample.required)),
         ("roster", format!("version {}, {} members", status.roster_version, status.member_count)),
@@ -61,6 +69,7 @@ fn format_status(status: &Status) -> String {
         ("federation", status.federation.clone()),
         ("process", format!("version {}, uptime {} s", status.version, status.uptime_seconds)),
     ];
+    rows.extend(status.problems.iter().map(|problem| ("problem", format!("{}: {}", problem.kind, problem.detail))));
     rows.extend(storage.error.clone().map(|error| ("storage error", error)));
     format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value]))
 }

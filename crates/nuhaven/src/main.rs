@@ -1,18 +1,23 @@
 //! The `nuhaven` binary: the node, its client commands and the authority commands.
 
-mod checkpoint;
 mod connection;
 mod files;
+mod history;
 mod inspect;
+mod listen_check;
+mod media_type;
 mod operate;
+mod outbox;
 mod output;
 mod params;
 mod publish;
 mod record;
 mod roster;
+mod selection;
 mod signals;
 mod subscribe;
 mod testnet;
+mod verify;
 
 use std::{io, process::ExitCode};
 
@@ -47,6 +52,14 @@ enum Command {
     Subscribe(subscribe::Arguments),
     /// Print one delivered message.
     Get(inspect::GetArguments),
+    /// Print the newest deliveries, or an older page of them.
+    History(history::HistoryArguments),
+    /// Print the delivered messages that cite a message.
+    Replies(history::RepliesArguments),
+    /// List this node's updates that are not saved yet, or follow one of them.
+    Outbox(outbox::Arguments),
+    /// Check the content and signature of messages against the signed roster.
+    Verify(verify::Arguments),
     /// Show a node's state, lag, sample health and buffers.
     Status(connection::NodeArguments),
     /// List the members that a node exchanges packets with.
@@ -81,6 +94,10 @@ fn main() -> ExitCode {
         Command::Publish(arguments) => block_on(publish::run(arguments, json)),
         Command::Subscribe(arguments) => block_on(subscribe::run(arguments, json)),
         Command::Get(arguments) => block_on(inspect::print_message(arguments, json)),
+        Command::History(arguments) => block_on(history::print_history(arguments, json)),
+        Command::Replies(arguments) => block_on(history::print_replies(arguments, json)),
+        Command::Outbox(arguments) => block_on(outbox::run(arguments, json)),
+        Command::Verify(arguments) => block_on(verify::run(arguments, json)),
         Command::Status(node) => block_on(inspect::print_status(node, json)),
         Command::Peers(node) => block_on(inspect::print_peers(node, json)),
         Command::Roster(command) => roster::run(command, json),

@@ -7,7 +7,9 @@ use nuhaven_node::config::{Config, LogFormat};
 use nuhaven_node::files::{init_node, read_key};
 use nuhaven_store::DiskFileSystem;
 
+use crate::listen_check::list_warnings;
 use crate::output::{escape_line, print_json, print_text, quote_path};
+use crate::roster::read_roster;
 
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -99,21 +101,26 @@ pub fn check_config(arguments: ConfigArguments, json: bool) -> Result<()> {
         print_text(&format!("Public key: {public_key}"))?;
     }
     let report = nuhaven_node::check_config(&config)?;
-    if report.name.is_none() {
-        eprintln!(
-            "warning: roster_file does not list this key; the node starts only if its log holds a roster that does"
-        );
-    }
+    let signed = read_roster(&config.roster_file)?;
+    let warnings = match signed.roster().members.iter().find(|member| Some(&member.name) == report.name.as_ref()) {
+        Some(member) => list_warnings(config.network.listen, member, signed.roster()),
+        None => vec![
+            "roster_file does not list this key; the node starts only if its log holds a roster that does".to_owned(),
+        ],
+    };
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     if json {
         let mut report = serde_json::to_value(report)?;
         report["public_key"] = public_key.into();
+        report["warnings"] = warnings.into();
         return print_json(&report);
     }
     print_text(&format!(
-        "Member: {}\nRoster file: version {}, {} members\nThe configuration is valid.",
+        "Member: {}\nRoster file: version {}, {} members\nThe configuration is valid{}.",
         escape_line(report.name.as_deref().unwrap_or("(not listed)")),
         report.roster_version,
-        report.member_count
+        report.member_count,
+        if warnings.is_empty() { "" } else { ", with warnings" }
     ))
 }
 

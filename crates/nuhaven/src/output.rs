@@ -1,7 +1,7 @@
 //! Standard output, and escaping of text that other members control.
 
 use std::io::{self, Write};
-use std::path::Path;
+use std::{fs::File, os::fd::AsFd, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -29,6 +29,10 @@ pub fn write_bytes(bytes: &[u8]) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
         result => result.context("cannot write to standard output"),
     }
+}
+
+pub fn duplicate_stdout() -> io::Result<File> {
+    io::stdout().as_fd().try_clone_to_owned().map(File::from)
 }
 
 /// Serializes `value` as one line. JSON permits raw C1 and bidirectional controls, so these get `\u` escapes too.

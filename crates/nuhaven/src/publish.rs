@@ -1,20 +1,23 @@
 //! `nuhaven publish`.
 
 use std::io::{self, IsTerminal, Read};
-use std::{fs::File, path::PathBuf, time::Duration};
+use std::time::{Duration, Instant};
+use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nuhaven_client::{Publication, generate_idempotency_key, types::MessageState};
 use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
 
 use crate::connection::NodeArguments;
+use crate::media_type::guess_content_type;
+use crate::outbox::{describe_state, wait_for_outcome};
 use crate::output::{escape_line, print_json, print_text};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// File with the payload, at most 65,536 bytes. Without it, or with -, standard input is read.
     file: Option<PathBuf>,
-    /// Id of a delivered message that this one cites. Repeatable.
+    /// Id of a delivered message, or of an update in this node's outbox, that this one cites. Repeatable.
     #[arg(long = "link", value_name = "ID")]
     links: Vec<String>,
     /// Media type [default: from the file extension, else text/plain for UTF-8, else application/octet-stream]
@@ -26,6 +29,9 @@ pub struct Arguments {
     /// Time for retries and for waiting until the message is saved.
     #[arg(long, value_name = "MS", default_value_t = 10_000)]
     timeout_ms: u64,
+    /// Fail if the node is still recovering at the timeout, instead of leaving the update in its outbox.
+    #[arg(long)]
+    no_queue: bool,
     #[command(flatten)]
     node: NodeArguments,
 }
@@ -34,10 +40,8 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let client = arguments.node.connect()?;
     let file = arguments.file.filter(|path| path.as_os_str() != "-");
     let payload = read_payload(file.as_ref())?;
-    let content_type = arguments.content_type.unwrap_or_else(|| {
-        let by_content = if str::from_utf8(&payload).is_ok() { "text/plain" } else { "application/octet-stream" };
-        file.and_then(|path| mime_guess::from_path(path).first_raw()).unwrap_or(by_content).to_owned()
-    });
+    let content_type =
+        arguments.content_type.unwrap_or_else(|| guess_content_type(file.as_deref(), &payload).to_owned());
     let key = arguments.idempotency_key.unwrap_or_else(generate_idempotency_key);
     let publication = Publication {
         payload: payload.into(),
@@ -45,16 +49,28 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         content_type: Some(content_type),
         idempotency_key: Some(key.clone()),
         timeout: Duration::from_millis(arguments.timeout_ms),
-        queue: false,
+        queue: !arguments.no_queue,
     };
-    let receipt = match client.publish_with_retry(&publication).await {
+    let start = Instant::now();
+    let mut receipt = match client.publish_with_retry(&publication).await {
         Err(error) if error.is_transient() => {
             anyhow::bail!("{error}; to retry without a duplicate, pass --idempotency-key {key}")
         }
         result => result?,
     };
-    if receipt.state == MessageState::Pending {
-        eprintln!("warning: the message is pending: it is on the node's disk and is sent when the network allows");
+    if receipt.state == MessageState::Queued {
+        // The update is on the node's disk, so a failed poll must not fail the command.
+        let outcome = wait_for_outcome(&client, &receipt.id, publication.timeout.saturating_sub(start.elapsed())).await;
+        receipt = outcome.map_or(receipt, |entry| entry.receipt);
+    }
+    match receipt.state {
+        MessageState::Saved => {}
+        MessageState::Failed => anyhow::bail!("update {} has {}", receipt.id, describe_state(&receipt)),
+        MessageState::Pending | MessageState::Queued => eprintln!(
+            "warning: the message is {}: it is on the node's disk and is sent when the network allows; follow it with \
+             `nuhaven outbox ID --wait`",
+            escape_line(&describe_state(&receipt))
+        ),
     }
     if json { print_json(&receipt) } else { print_text(&escape_line(&receipt.id)) }
 }

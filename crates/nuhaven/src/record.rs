@@ -1,47 +1,84 @@
-//! Output of delivery and gap records.
+//! Output of delivery, gap and alias records.
 
-use anyhow::Result;
-use nuhaven_client::types::{Delivery, Gap, StreamLine};
+use std::ops::RangeInclusive;
 
-use crate::output::{escape_line, escape_lines, print_json, print_text};
+use anyhow::{Context, Result};
+use jiff::{SignedDuration, Timestamp};
+use nuhaven_client::types::{Alias, Delivery, Gap, StreamLine};
+
+use crate::media_type::decode_text;
+use crate::output::{escape_line, escape_lines, format_json, print_text};
 
 /// Every payload line starts with this, so that a payload cannot imitate a record's heading or fields.
 const PAYLOAD_PREFIX: &str = "  | ";
+/// A message that was delivered later than this after it was written shows both times.
+const MAX_UNMARKED_DELAY: SignedDuration = SignedDuration::from_secs(10);
 
-pub fn print_delivery(delivery: &Delivery, json: bool) -> Result<()> {
-    if json { print_json(delivery) } else { print_text(&format_delivery(delivery)?) }
+pub fn print_record(record: &StreamLine, json: bool) -> Result<()> {
+    print_text(&format_record(record, json)?)
 }
 
-pub fn print_gap(gap: Gap, json: bool) -> Result<()> {
-    if json {
-        return print_json(&StreamLine::Gap(gap));
+pub fn format_record(record: &StreamLine, json: bool) -> Result<String> {
+    match record {
+        StreamLine::Delivery(delivery) if !json => format_delivery(delivery),
+        StreamLine::Gap(Gap { sender, first_seq, last_seq, .. }) if !json => {
+            Ok(escape_line(&format!("GAP  {sender}  seq {first_seq} to {last_seq} is no longer retained")))
+        }
+        StreamLine::Alias(Alias { id, sender, duplicate_of, .. }) if !json => {
+            Ok(escape_line(&format!("ALIAS  {sender}  {id} is another id of {duplicate_of}")))
+        }
+        _ => format_json(record),
     }
-    let Gap { sender, first_seq, last_seq, .. } = gap;
-    print_text(&escape_line(&format!("GAP  {sender}  seq {first_seq} to {last_seq} is no longer retained")))
+}
+
+/// Returns the sender id and the sequence numbers that `line` covers, or `None` if it is not a record.
+pub fn get_seq_range(line: &StreamLine) -> Option<(u16, RangeInclusive<u64>)> {
+    match *line {
+        StreamLine::Delivery(Delivery { sender_id, seq, .. }) | StreamLine::Alias(Alias { sender_id, seq, .. }) => {
+            Some((sender_id, seq..=seq))
+        }
+        StreamLine::Gap(Gap { sender_id, first_seq, last_seq, .. }) => Some((sender_id, first_seq..=last_seq)),
+        _ => None,
+    }
+}
+
+/// Returns the lines that show a base64 `payload`, each preceded by a line break.
+pub fn format_payload(payload: Option<&str>, content_type: &str) -> Result<String> {
+    let payload = base64_simd::STANDARD.decode_to_vec(payload.unwrap_or_default()).context("payload is not base64")?;
+    Ok(match decode_text(&payload, content_type) {
+        Some(text) if text.is_empty() => String::new(),
+        Some(text) => format!("\n{PAYLOAD_PREFIX}{}", escape_lines(&text, PAYLOAD_PREFIX)),
+        None => "\n  binary payload: save it with `nuhaven get ID --payload > FILE`".to_owned(),
+    })
+}
+
+fn is_delayed(delivery: &Delivery) -> bool {
+    let times = [&delivery.timestamp, &delivery.delivered_at].map(|time| time.parse::<Timestamp>());
+    matches!(times, [Ok(written), Ok(delivered)] if delivered.duration_since(written) > MAX_UNMARKED_DELAY)
 }
 
 fn format_delivery(delivery: &Delivery) -> Result<String> {
     let Delivery { delivered_at, sender, id, content_type, size, .. } = delivery;
     let mut lines = vec![format!("{delivered_at}  {id}  {sender}  {size} bytes  {content_type}")];
+    lines.extend(is_delayed(delivery).then(|| format!("  delayed: written at {}", delivery.timestamp)));
     lines.extend(delivery.links.iter().map(|link| format!("  link: {link}")));
     lines.extend(delivery.unverified_links.iter().map(|link| format!("  unverified link: {link}")));
     lines.extend(delivery.duplicate_of.iter().map(|original| format!("  duplicate of: {original}")));
     lines.extend(delivery.late.then(|| "  late: delivered after newer messages of this sender".to_owned()));
-    let mut text = lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n");
-    if delivery.payload.is_some() && *size > 0 {
-        text += &match String::from_utf8(delivery.decode_payload()?) {
-            Ok(payload) if !payload.contains('\0') => {
-                format!("\n{PAYLOAD_PREFIX}{}", escape_lines(&payload, PAYLOAD_PREFIX))
-            }
-            _ => "\n  binary payload: save it with `nuhaven get ID --payload > FILE`".to_owned(),
-        };
-    }
-    Ok(text)
+    let text = lines.iter().map(|line| escape_line(line)).collect::<Vec<_>>().join("\n");
+    Ok(text + &format_payload(delivery.payload.as_deref(), content_type)?)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn delayed_message_shows_when_it_was_written() {
+        let [timestamp, delivered_at] = ["2027-01-31T14:00:00Z", "2027-01-31T15:00:00Z"].map(String::from);
+        let text = format_delivery(&Delivery { timestamp, delivered_at, ..Delivery::default() }).unwrap();
+        assert!(text.ends_with("\n  delayed: written at 2027-01-31T14:00:00Z"), "{text}");
+    }
 
     #[test]
     fn hostile_fields_add_no_unprefixed_line_and_no_control_character() {

@@ -125,3 +125,30 @@ fn client_commands_verify_tls_certificate() {
     assert_eq!(subscriber.expect_success().read_fields("id"), [id]);
     testnet.spawn_command(&format!("{arguments} --ca-file other.pem")).expect_failure("invalid peer certificate");
 }
+
+#[test]
+fn publish_signs_the_types_of_field_formats_and_get_decodes_the_charset() {
+    let testnet = Testnet::start(4);
+    let publish_file = |name: &str, payload: &[u8], options: &str| {
+        fs::write(testnet.resolve_path(name), payload).unwrap();
+        let id = testnet
+            .spawn_client(0, &format!("publish {name} --timeout-ms 60000 {options}"))
+            .expect_success()
+            .read_stdout();
+        testnet.spawn_client(0, &format!("get {id}")).expect_success().read_stdout()
+    };
+    for (name, expected) in [
+        ("alert.cap", "application/cap+xml"),
+        ("ALERT.CAP", "application/cap+xml"),
+        ("area.geojson", "application/geo+json"),
+        ("area.kml", "application/vnd.google-earth.kml+xml"),
+        ("area.gpkg", "application/geopackage+sqlite3"),
+        ("wind.grib2", "application/grib"),
+        ("depth.asc", "text/plain"),
+    ] {
+        let text = publish_file(name, b"x", "");
+        assert!(text.ends_with(&format!("  {expected}\n  | x\n")), "{text}");
+    }
+    let text = publish_file("note", b"Z\xfcrich", "--content-type text/plain;Charset=\"ISO-8859-1\"");
+    assert!(text.ends_with("  | Zürich\n"), "{text}");
+}

@@ -3,8 +3,13 @@
 //! `NUHAVEN_BINARY` selects an installed binary instead of the one that cargo built.
 
 mod commands;
+mod consumers;
+mod diagnostics;
 mod examples;
 mod failover;
 mod lifecycle;
+mod outbox;
+mod search;
 mod support;
 mod testnet;
+mod verify;

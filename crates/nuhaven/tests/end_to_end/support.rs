@@ -129,11 +129,20 @@ impl Drop for Process {
     }
 }
 
-/// Starts `nuhaven` in `directory` with the whitespace-separated `arguments`.
-pub fn spawn_nuhaven(directory: &Path, arguments: &str, input: &[u8]) -> Process {
-    let mut command = Command::new(env::var_os("NUHAVEN_BINARY").unwrap_or(env!("CARGO_BIN_EXE_nuhaven").into()));
+fn get_binary() -> PathBuf {
+    env::var_os("NUHAVEN_BINARY").unwrap_or(env!("CARGO_BIN_EXE_nuhaven").into()).into()
+}
+
+/// Returns a command that runs `nuhaven` in `directory` with the whitespace-separated `arguments`.
+pub fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(get_binary());
     command.env_remove("NUHAVEN_CONFIG").env_remove("NUHAVEN_TOKEN");
-    Process::spawn(command.current_dir(directory).args(arguments.split_whitespace()), input)
+    command.current_dir(directory).args(arguments.split_whitespace());
+    command
+}
+
+pub fn spawn_nuhaven(directory: &Path, arguments: &str, input: &[u8]) -> Process {
+    Process::spawn(&mut create_command(directory, arguments), input)
 }
 
 /// Returns the option that selects a testnet node.
@@ -174,6 +183,12 @@ impl Testnet {
 
     pub fn spawn_command(&self, arguments: &str) -> Process {
         spawn_nuhaven(self.directory.path(), arguments, b"")
+    }
+
+    /// Runs a shell script that has `nuhaven` in its `PATH`.
+    pub fn spawn_script(&self, script: &str) -> Process {
+        let path = format!("{}:{}", get_binary().parent().unwrap().display(), env::var("PATH").unwrap());
+        Process::spawn(Command::new("sh").args(["-c", script]).env("PATH", path).current_dir(&self.directory), b"")
     }
 
     pub fn spawn_client(&self, index: usize, arguments: &str) -> Process {

@@ -1,0 +1,53 @@
+//! The options that select records and their fields.
+
+use jiff::{Span, Timestamp, tz::TimeZone};
+use nuhaven_client::Filter;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Filters")]
+pub struct FilterArguments {
+    /// Only messages of this member. Repeatable.
+    #[arg(long = "sender", value_name = "NAME")]
+    senders: Vec<String>,
+    /// Only messages of this media type, such as application/cap+xml or image/*. Repeatable.
+    #[arg(long = "content-type", value_name = "TYPE")]
+    content_types: Vec<String>,
+    /// Only messages written at or after this time: RFC 3339, or an age such as 90m, 2h or 3d.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<String>,
+    /// Only messages written before this time.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<String>,
+}
+
+impl FilterArguments {
+    pub fn into_filter(self) -> Filter {
+        let Self { senders, content_types, since, until } = self;
+        Filter { senders, content_types, since, until }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Output")]
+pub struct FieldArguments {
+    /// Omit payloads.
+    #[arg(long)]
+    pub no_payload: bool,
+    /// Include the signed header in JSON records. `nuhaven verify` needs it.
+    #[arg(long)]
+    pub header: bool,
+    /// Include alias records: the further ids of an update that its sender signed twice.
+    #[arg(long)]
+    pub aliases: bool,
+}
+
+fn parse_time(text: &str) -> Result<String, &'static str> {
+    let time = match text.parse::<Span>() {
+        Ok(age) => {
+            Timestamp::now().to_zoned_datetime(TimeZone::UTC).checked_sub(age.abs()).map(|time| time.timestamp())
+        }
+        Err(_) => text.parse(),
+    };
+    time.map(|time| time.to_string())
+        .map_err(|_| "expected a time with a UTC offset, such as 2027-01-31T14:00:00Z, or an age such as 2h")
+}

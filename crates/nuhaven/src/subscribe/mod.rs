@@ -1,0 +1,164 @@
+//! `nuhaven subscribe`.
+
+mod checkpoint;
+mod consumer;
+mod start;
+
+use std::{path::PathBuf, pin::pin, time::Duration};
+
+use anyhow::{Result, anyhow};
+use futures_util::future::OptionFuture;
+use nuhaven_client::types::{Checkpoint, Heartbeat, StreamLine};
+use nuhaven_client::{Event, Subscription, SubscriptionOptions};
+use tokio::time::timeout;
+
+use crate::connection::NodeArguments;
+use crate::output::escape_line;
+use crate::record::get_seq_range;
+use crate::selection::{FieldArguments, FilterArguments};
+use crate::signals::listen_for_shutdown;
+use checkpoint::{CheckpointFile, Position};
+use consumer::Consumer;
+use start::get_checkpoint;
+pub use start::warn_if_incomplete;
+
+/// Time that the consumer has to take its current record after SIGINT or SIGTERM.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+#[command(after_help = "Repeat --config, or --api with a token, to fail over among several nodes.")]
+pub struct Arguments {
+    /// Resume from this file if it exists, and keep it up to date. It is valid at every node of the federation.
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+    /// Run this shell command for each record, with its JSON on standard input. The checkpoint advances on exit
+    /// status 0; any other status ends the subscription.
+    #[arg(long = "exec", value_name = "COMMAND", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    command: Option<String>,
+    /// Start N matching records before the end of the log, unless the checkpoint file exists. 0 prints only new messages.
+    #[arg(long, value_name = "N")]
+    last: Option<u64>,
+    /// Exit after the messages that are already delivered.
+    #[arg(long)]
+    no_follow: bool,
+    /// Exit after this many deliveries.
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+    /// If messages after the checkpoint are pruned, print gap records and continue instead of failing.
+    #[arg(long)]
+    accept_gap: bool,
+    #[command(flatten)]
+    filter: FilterArguments,
+    #[command(flatten)]
+    fields: FieldArguments,
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
+    let Arguments { checkpoint, command, last, no_follow, limit, accept_gap, filter, fields, node } = arguments;
+    let (clients, filter) = (node.connect_all()?, filter.into_filter());
+    let file = checkpoint.map(CheckpointFile::open).transpose()?;
+    let checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
+        (Some(checkpoint), _) => checkpoint,
+        (None, Some(record_count)) => get_checkpoint(&clients, record_count, &filter).await?,
+        (None, None) => Checkpoint::default(),
+    };
+    let end_checkpoint = if no_follow { Some(get_checkpoint(&clients, 0, &filter).await?) } else { None };
+    let mut unseen_entries = end_checkpoint.as_ref().map(|end| end.entries().peekable());
+    let options = SubscriptionOptions {
+        payload: !fields.no_payload,
+        header: fields.header,
+        filter,
+        accept_gap,
+        ..SubscriptionOptions::default()
+    };
+    let mut subscription = Subscription::new(clients, checkpoint.clone(), options.clone());
+    let mut reporter = HealthReporter { options, warnings: Vec::new() };
+    let consumer = Consumer::new(command, file.is_some()).await?;
+    // Without a checkpoint, the default signal action ends the process even while a write to stdout blocks.
+    let mut shutdown = pin!(OptionFuture::from(file.as_ref().map(|_| listen_for_shutdown()).transpose()?));
+    let mut position = Position::new(checkpoint, file);
+
+    let forward_records = async {
+        let (mut delivery_count, mut is_stopping) = (0, false);
+        while limit != Some(delivery_count) && !is_stopping {
+            if let Some(entries) = &mut unseen_entries {
+                while entries.next_if(|entry| position.checkpoint().contains(entry.sender_id, entry.seq)).is_some() {}
+                if entries.peek().is_none() {
+                    break;
+                }
+            }
+            let event = tokio::select! {
+                biased;
+                Some(()) = &mut shutdown => break,
+                event = position.save_during(subscription.next_event()) => event?.map_err(describe_error)?,
+            };
+            let Some(record) = reporter.handle_event(event) else {
+                if position.checkpoint() != subscription.checkpoint() {
+                    position.update_checkpoint(|checkpoint| checkpoint.clone_from(subscription.checkpoint()));
+                }
+                continue;
+            };
+            if fields.aliases || !matches!(record, StreamLine::Alias(_)) {
+                let mut sending = pin!(consumer.send_record(&record, json));
+                tokio::select! {
+                    biased;
+                    result = position.save_during(&mut sending) => result??,
+                    Some(()) = &mut shutdown => {
+                        let Ok(result) = timeout(SHUTDOWN_TIMEOUT, sending).await else { break };
+                        result?;
+                        is_stopping = true;
+                    }
+                }
+            }
+            let (sender_id, seqs) = get_seq_range(&record).expect("handle_event returns only records");
+            position.update_checkpoint(|checkpoint| checkpoint.advance(sender_id, *seqs.end()));
+            delivery_count += u64::from(matches!(record, StreamLine::Delivery(_)));
+        }
+        Ok(())
+    };
+    let result = forward_records.await;
+    position.save_checkpoint().and(result)
+}
+
+fn describe_error(error: nuhaven_client::Error) -> anyhow::Error {
+    let is_pruned = error.problem().is_some_and(|problem| problem.status == 410);
+    anyhow!("{error}{}", if is_pruned { "; pass --accept-gap to continue after the gap" } else { "" })
+}
+
+/// Prints changes of the connection's health on stderr.
+struct HealthReporter {
+    options: SubscriptionOptions,
+    /// The warnings printed since the last healthy heartbeat.
+    warnings: Vec<String>,
+}
+
+impl HealthReporter {
+    /// Returns the record in `event`, if it has one.
+    fn handle_event(&mut self, event: Event) -> Option<StreamLine> {
+        match event {
+            Event::Delivery(delivery) => return Some(StreamLine::Delivery(delivery)),
+            Event::Gap(gap) => return Some(StreamLine::Gap(gap)),
+            Event::Alias(alias) => return Some(StreamLine::Alias(alias)),
+            Event::Connected { url } => eprintln!("connected to {url}"),
+            Event::Disconnected { url, error } => self.print_warning(format!("{url}: {error}; reconnecting")),
+            Event::Heartbeat(Heartbeat { state, lag_ms }) if !self.options.is_healthy(state, lag_ms) => {
+                self.print_warning(format!("the node is behind (state {}); deliveries are delayed", state.as_str()));
+            }
+            Event::Heartbeat(_) => {
+                if !std::mem::take(&mut self.warnings).is_empty() {
+                    eprintln!("the node is ready and up to date");
+                }
+            }
+        }
+        None
+    }
+
+    fn print_warning(&mut self, warning: String) {
+        if !self.warnings.contains(&warning) {
+            eprintln!("warning: {}", escape_line(&warning));
+            self.warnings.push(warning);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The checkpoints of `--last` and `--no-follow`.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use nuhaven_client::types::{Checkpoint, LastSeen, NodeState, SEQ_INDEX_BITS};
+use nuhaven_client::{Client, Filter, Start, StreamOptions};
+
+use crate::record::get_seq_range;
+
+/// Returns the checkpoint `record_count` matching records before the end of the log of the first node that answers.
+pub async fn get_checkpoint(clients: &[Client], record_count: u64, filter: &Filter) -> Result<Checkpoint> {
+    let mut errors = Vec::new();
+    for client in clients {
+        match tokio::try_join!(warn_if_incomplete(client), read_checkpoint(client, record_count, filter)) {
+            Ok(((), checkpoint)) => return Ok(checkpoint),
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    bail!(errors.join("\n"))
+}
+
+pub async fn warn_if_incomplete(client: &Client) -> Result<()> {
+    let state = client.get_status().await?.state;
+    if state != NodeState::Ready {
+        eprintln!("warning: the node's log may be incomplete (state {})", state.as_str());
+    }
+    Ok(())
+}
+
+async fn read_checkpoint(client: &Client, record_count: u64, filter: &Filter) -> Result<Checkpoint> {
+    if record_count == 0 || *filter == Filter::default() {
+        return Ok(client.get_checkpoint(record_count).await?.checkpoint);
+    }
+    // Each incarnation is rewound to its first record in the result. Its later matches are in the result too.
+    let end = client.get_checkpoint(0).await?.checkpoint;
+    let options = StreamOptions { follow: false, payload: false, filter: filter.clone(), ..StreamOptions::default() };
+    let mut stream = client.stream_deliveries(&Start::Last(record_count), options).await?;
+    let mut first_seqs = BTreeMap::new();
+    while let Some(line) = stream.next_event().await? {
+        if let Some((sender_id, seqs)) = get_seq_range(&line) {
+            first_seqs.entry((sender_id, seqs.start() >> SEQ_INDEX_BITS)).or_insert(*seqs.start());
+        }
+    }
+    let mut checkpoint = Checkpoint::default();
+    checkpoint.federation.clone_from(&end.federation);
+    for LastSeen { sender_id, seq } in end.entries() {
+        match first_seqs.get(&(sender_id, seq >> SEQ_INDEX_BITS)) {
+            None => checkpoint.advance(sender_id, seq),
+            Some(first_seq) if first_seq.is_multiple_of(1 << SEQ_INDEX_BITS) => {}
+            Some(first_seq) => checkpoint.advance(sender_id, seq.min(first_seq - 1)),
+        }
+    }
+    Ok(checkpoint)
+}

@@ -1,0 +1,48 @@
+//! `publish` at a node that is cut off, and `outbox`.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::support::{Testnet, wait_until};
+
+#[test]
+fn updates_queued_while_cut_off_survive_a_restart_and_are_followed_to_saved() {
+    let testnet = Testnet::start(4);
+    testnet.kill_node(0);
+    (1..4).for_each(|index| testnet.signal_node(index, Signal::STOP));
+    let spawn_client = |arguments: &str| testnet.spawn_client(0, arguments);
+    let start_node = || {
+        let node = spawn_client("run");
+        wait_until("the API answers", || spawn_client("status").wait_for_exit().success());
+        node
+    };
+    let queue_update = |options: &str| {
+        let receipt = spawn_client(&format!("publish update.txt --json --timeout-ms 0 {options}")).expect_json();
+        assert_eq!(receipt["state"], "queued");
+        receipt["id"].as_str().unwrap().to_owned()
+    };
+    fs::write(testnet.resolve_path("update.txt"), "Route 9 is closed").unwrap();
+
+    let node = start_node();
+    let status = spawn_client("status").expect_success().read_stdout();
+    assert!(status.lines().any(|line| line.split_whitespace().eq(["mode", "recovering"])), "{status}");
+    spawn_client("publish update.txt --no-queue --timeout-ms 0").expect_failure("HTTP 503");
+    let (first, deleted) = (queue_update(""), queue_update(""));
+    let reply = queue_update(&format!("--link {first}"));
+    spawn_client(&format!("outbox {deleted} --delete")).expect_success();
+    drop(node);
+
+    let _node = start_node();
+    let list = spawn_client("outbox").expect_success().read_stdout();
+    assert_eq!(list.lines().skip(1).map(|line| &line[..64]).collect::<Vec<_>>(), [&first, &reply]);
+    let text = spawn_client(&format!("outbox {reply}")).expect_success().read_stdout();
+    assert!(text.ends_with(&format!("  state: queued\n  link: {first}\n  | Route 9 is closed\n")), "{text}");
+    spawn_client(&format!("outbox {reply} --wait --timeout-ms 100")).expect_failure("its state is queued");
+
+    let waiter = spawn_client(&format!("outbox {reply} --wait --json"));
+    (1..4).for_each(|index| testnet.signal_node(index, Signal::CONT));
+    let (entry, records) = (waiter.expect_json(), testnet.wait_for_deliveries(1, 2).read_json_lines());
+    assert_eq!((&records[1]["id"], &records[1]["links"][0]), (&entry["id"], &records[0]["id"]));
+    assert_eq!(spawn_client("outbox --json").expect_json()["count"], 0);
+}
