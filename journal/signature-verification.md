@@ -55,3 +55,23 @@ so larger batches now gain more than faster arithmetic.
 **Review (model-labelled).** A second reading of the limb bounds, the scalar recoding and the point decoding found no error. The
 ignored test `million_random_signatures_match_the_reference` agreed with `ed25519-zebra` on 802,233 valid and 197,897 invalid
 signatures, with random torsion components, boundary encodings, flipped bits and batches of 1 to 300.
+
+## A second profile, at batches of 40 to 100
+
+The same benchmark on a shared Intel Xeon with IFMA, at a load of about 45 on 32 cores. Range of four medians, in µs per signature:
+
+| Batch | `ed25519-zebra` | Portable back end (AVX2) | Eight-lane IFMA |
+|---|---|---|---|
+| 40 | 23.1-23.3 | 18.1-18.2 | 5.9-6.0 |
+| 60 | 22.0-22.3 | 17.3-17.4 | 5.6 |
+| 100 | 21.3-22.8 | 16.7-18.3 | 5.2 |
+
+Of the IFMA profile, point additions are 45%, decompression of `R` 13%, table selection 11%, doublings 7%, scalar arithmetic 6% and
+SHA-512 5%. Nothing was changed. These options were rejected by operation counts, without building them:
+
+- Windows of 5 bits take 26 + 15 additions per term, against 32 + 7.
+- Cached tables for repeating keys save 7 of 39 additions per key term, but must be transposed into lanes for each batch.
+- Summing scalars as wide integers saves at most 4% of verification, for more arithmetic of our own.
+- The portable back end spends its time inside the library. Only a second vector back end, for AVX2, would change that.
+
+Repeating senders already share one term per batch.

@@ -69,7 +69,7 @@ fn main() {
     println!("| 40, uncached distinct keys, one round | 0 | {:.2} | {:.2} | {:.2} |", cold[0], cold[1], cold[2]);
 
     for (batch_size, invalid_count) in
-        [(1, 0), (2, 0), (5, 0), (10, 0), (20, 0), (40, 0), (60, 0), (240, 0), (40, 1), (40, 8), (40, 40)]
+        [(1, 0), (2, 0), (5, 0), (10, 0), (20, 0), (40, 0), (60, 0), (100, 0), (240, 0), (40, 1), (40, 8), (40, 40)]
     {
         let expected: Vec<bool> = (0..SIGNATURE_COUNT).map(|index| index % batch_size >= invalid_count).collect();
         let mut timings = [[0.0; ROUND_COUNT]; 3];
