@@ -5,7 +5,7 @@ use nuhaven_client::types::StreamLine;
 use nuhaven_client::{DeliveryStream, Start, StreamOptions};
 
 use crate::connection::NodeArguments;
-use crate::output::escape_line;
+use crate::output::{escape_line, flush_stdout};
 use crate::record::print_record;
 use crate::selection::{FieldArguments, FilterArguments};
 use crate::subscribe::warn_if_incomplete;
@@ -89,5 +89,6 @@ async fn print_stream(
             print_record(&line, json)?;
         }
     }
+    flush_stdout()?;
     Ok((record_count, first_cursor))
 }

@@ -104,7 +104,7 @@ fn main() -> ExitCode {
         Command::Params(arguments) => params::run(arguments, json),
         Command::Completions { shell } => print_completions(shell, json),
     };
-    match result {
+    match result.and(output::flush_stdout()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
         Err(error) => {

@@ -1,11 +1,15 @@
 //! Standard output, and escaping of text that other members control.
 
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Stdout, Write};
+use std::sync::{LazyLock, Mutex};
 use std::{fs::File, os::fd::AsFd, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use unicode_width::UnicodeWidthStr;
+
+/// The default capacity of a pipe.
+const STDOUT_BUFFER_SIZE: usize = 64 << 10;
 
 /// The reader of standard output has exited, as `head` does. The command ends successfully.
 #[derive(Debug, thiserror::Error)]
@@ -24,8 +28,27 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
 
 /// Writes `bytes` to standard output and flushes it.
 pub fn write_bytes(bytes: &[u8]) -> Result<()> {
-    let mut stdout = io::stdout().lock();
-    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+    buffer_bytes(bytes).and_then(|()| flush_stdout())
+}
+
+/// Appends `bytes` to the buffer of standard output. The caller must call [`flush_stdout`] before it waits.
+pub fn buffer_bytes(bytes: &[u8]) -> Result<()> {
+    use_stdout(|stdout| stdout.write_all(bytes))
+}
+
+pub fn flush_stdout() -> Result<()> {
+    use_stdout(BufWriter::flush)
+}
+
+fn use_stdout(operation: impl FnOnce(&mut BufWriter<Stdout>) -> io::Result<()>) -> Result<()> {
+    static STDOUT: LazyLock<Mutex<BufWriter<Stdout>>> =
+        LazyLock::new(|| Mutex::new(BufWriter::with_capacity(STDOUT_BUFFER_SIZE, io::stdout())));
+    check_write(operation(&mut STDOUT.lock().expect("no write has panicked")))
+}
+
+/// Converts the result of a write to standard output. A broken pipe becomes [`StdoutClosed`].
+pub fn check_write(result: io::Result<()>) -> Result<()> {
+    match result {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
         result => result.context("cannot write to standard output"),
     }

@@ -7,15 +7,16 @@ use jiff::{SignedDuration, Timestamp};
 use nuhaven_client::types::{Alias, Delivery, Gap, StreamLine};
 
 use crate::media_type::decode_text;
-use crate::output::{escape_line, escape_lines, format_json, print_text};
+use crate::output::{buffer_bytes, escape_line, escape_lines, format_json};
 
 /// Every payload line starts with this, so that a payload cannot imitate a record's heading or fields.
 const PAYLOAD_PREFIX: &str = "  | ";
 /// A message that was delivered later than this after it was written shows both times.
 const MAX_UNMARKED_DELAY: SignedDuration = SignedDuration::from_secs(10);
 
+/// Writes to the buffer of standard output, which the caller flushes before it waits for further records.
 pub fn print_record(record: &StreamLine, json: bool) -> Result<()> {
-    print_text(&format_record(record, json)?)
+    buffer_bytes((format_record(record, json)? + "\n").as_bytes())
 }
 
 pub fn format_record(record: &StreamLine, json: bool) -> Result<String> {

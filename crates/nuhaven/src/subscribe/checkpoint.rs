@@ -9,7 +9,7 @@ use nuhaven_node::files::read_text;
 use tokio::time::{Instant, timeout_at};
 
 use crate::files::replace_file;
-use crate::output::duplicate_stdout;
+use crate::output::{duplicate_stdout, flush_stdout};
 
 /// Minimum time between checkpoint writes. After SIGKILL, the records seen since the last write repeat.
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
@@ -94,6 +94,7 @@ impl CheckpointFile {
 
     /// Syncs the output first, so that a power loss cannot leave a checkpoint that contains lost records.
     fn save_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+        flush_stdout()?;
         if let Some(output_file) = &self.output_file {
             output_file.sync_data().context("cannot sync standard output")?;
         }

@@ -1,8 +1,9 @@
 //! The receivers of records. A record counts as seen when its receiver has taken it.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::os::unix::fs::FileTypeExt;
-use std::{io, process::Stdio, time::Duration};
+use std::{process::Stdio, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use nuhaven_client::types::StreamLine;
@@ -10,7 +11,7 @@ use rustix::io::{Errno, ioctl_fionread};
 use tokio::io::{AsyncWriteExt, Interest, unix::AsyncFd};
 use tokio::process::Command;
 
-use crate::output::{StdoutClosed, duplicate_stdout, format_json, write_bytes};
+use crate::output::{StdoutClosed, check_write, duplicate_stdout, format_json};
 use crate::record::{format_record, print_record};
 
 const PIPE_RESIZE_INTERVAL: Duration = Duration::from_millis(10);
@@ -69,7 +70,8 @@ impl Pipe {
 
     async fn send_bytes(&self, bytes: &[u8]) -> Result<()> {
         for page in bytes.chunks(self.capacity) {
-            write_bytes(page)?;
+            // A failed write must leave nothing in the output buffer, which each checkpoint save flushes.
+            check_write(self.descriptor.get_ref().write_all(page))?;
             let mut is_closed = false;
             while ioctl_fionread(&self.descriptor)? > 0 {
                 ensure!(!is_closed, StdoutClosed);

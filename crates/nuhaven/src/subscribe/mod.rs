@@ -7,13 +7,13 @@ mod start;
 use std::{path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::{Result, anyhow};
-use futures_util::future::OptionFuture;
+use futures_util::{FutureExt, future::OptionFuture};
 use nuhaven_client::types::{Checkpoint, Heartbeat, StreamLine};
 use nuhaven_client::{Event, Subscription, SubscriptionOptions};
 use tokio::time::timeout;
 
 use crate::connection::NodeArguments;
-use crate::output::escape_line;
+use crate::output::{escape_line, flush_stdout};
 use crate::record::get_seq_range;
 use crate::selection::{FieldArguments, FilterArguments};
 use crate::signals::listen_for_shutdown;
@@ -92,7 +92,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
             let event = tokio::select! {
                 biased;
                 Some(()) = &mut shutdown => break,
-                event = position.save_during(subscription.next_event()) => event?.map_err(describe_error)?,
+                event = position.save_during(read_event(&mut subscription)) => event??,
             };
             let Some(record) = reporter.handle_event(event) else {
                 if position.checkpoint() != subscription.checkpoint() {
@@ -122,9 +122,19 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     position.save_checkpoint().and(result)
 }
 
-fn describe_error(error: nuhaven_client::Error) -> anyhow::Error {
-    let is_pruned = error.problem().is_some_and(|problem| problem.status == 410);
-    anyhow!("{error}{}", if is_pruned { "; pass --accept-gap to continue after the gap" } else { "" })
+/// Flushes standard output if the next event has not arrived yet.
+async fn read_event(subscription: &mut Subscription) -> Result<Event> {
+    let result = match subscription.next_event().now_or_never() {
+        Some(result) => result,
+        None => {
+            flush_stdout()?;
+            subscription.next_event().await
+        }
+    };
+    result.map_err(|error| {
+        let is_pruned = error.problem().is_some_and(|problem| problem.status == 410);
+        anyhow!("{error}{}", if is_pruned { "; pass --accept-gap to continue after the gap" } else { "" })
+    })
 }
 
 /// Prints changes of the connection's health on stderr.

@@ -26,6 +26,8 @@ fn records_that_a_failed_reader_did_not_take_are_printed_by_the_next_run() {
         ("", unbuffered),
         ("", "{ sleep 0.3; head -n 3; }"),
         ("--limit 5", "true"),
+        ("", "head -n 1"),
+        ("", "head -n 2"),
         ("--no-follow", "cat"),
     ] {
         let script = format!("nuhaven subscribe --json --checkpoint file {options} {} | {reader}", select_node(0));
