@@ -9,6 +9,7 @@ mod examples;
 mod failover;
 mod lifecycle;
 mod outbox;
+mod roster_fork;
 mod search;
 mod support;
 mod testnet;
