@@ -9,8 +9,8 @@ use bytes::Bytes;
 use nuhaven_fuzz::{ROSTERS, sign_message};
 use nuhaven_proto::message::Evidence;
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record, Storage};
-use nuhaven_proto::types::{MemberId, Now, Seq, Slot, Votes};
-use nuhaven_store::{Config, EntryBody, FileSystem, MemoryFileSystem, ReadOptions, StoreError};
+use nuhaven_proto::types::{MemberId, MessageRef, Now, Seq, Slot, Votes};
+use nuhaven_store::{Config, Direction, EntryBody, FileSystem, Filter, MemoryFileSystem, ReadOptions, StoreError};
 
 #[derive(Arbitrary, Debug)]
 enum Edit<'a> {
@@ -26,7 +26,7 @@ static DIRECTORY: LazyLock<MemoryFileSystem> = LazyLock::new(|| {
 });
 
 fn create_config() -> Config {
-    Config { segment_size: 4096, ..Config::new(1) }
+    Config { segment_size: 4096, min_snapshot_change_count: 0, ..Config::new(1) }
 }
 
 /// Appends every kind of record, and leaves the last message undelivered.
@@ -38,6 +38,7 @@ fn append_chain(file_system: &MemoryFileSystem, sender: MemberId, message_count:
     writer.append(Record::Roster(&ROSTERS.current().encode()));
     writer.append(Record::Incarnation(slot.seq));
     writer.append(Record::Gap(Gap { first_index: 0, last: Slot { sender, seq: Seq::new(1, 1, 5) }, last_id: None }));
+    writer.append(Record::Votes(MessageRef { slot: slot.with_index(1000), ..MessageRef::default() }, Votes::READY));
     let mut prev = None;
     for index in 0..message_count {
         let message = sign_message(slot.with_index(index), prev, Vec::new(), index as u8).unwrap();
@@ -49,23 +50,29 @@ fn append_chain(file_system: &MemoryFileSystem, sender: MemberId, message_count:
         }
         writer.commit_batch();
         flusher.flush_batches()?;
+        flusher.run_maintenance(Now::default())?;
     }
     Ok(())
 }
 
 fn read_and_prune(file_system: &MemoryFileSystem) -> Result<(), Box<dyn std::error::Error>> {
-    let (mut writer, mut flusher, reader, _) = nuhaven_store::open(file_system.clone(), create_config())?;
+    let config = Config { max_age: Duration::ZERO, ..create_config() };
+    let (mut writer, mut flusher, reader, _) = nuhaven_store::open(file_system.clone(), config)?;
+    let filter = Filter { senders: vec![MemberId(0)], since_micros: Some(0), ..Filter::default() };
+    let range = reader.get_oldest_cursor()..reader.get_end_cursor();
+    let _ = reader.search_entries(range, &filter, Direction::Backward, ReadOptions::default());
     for entry in reader.read_entries(reader.get_oldest_cursor(), ReadOptions::default())? {
         if let EntryBody::Delivery(delivery) = entry.body {
             let header = delivery.header;
             writer.read_message(header.reference());
             writer.find_by_key(header.slot().sender, header.key_hash());
             reader.read_by_id(header.id(), true)?;
+            reader.list_copy_ids(header.id())?;
             let _ = reader.find_resume_cursor(&[header.slot()]);
         }
     }
-    for (seconds, unix_micros) in [(1, 0), (2, 0), (3, u64::MAX)] {
-        flusher.run_maintenance(Now { monotonic: Duration::from_secs(seconds), unix_micros })?;
+    for seconds in 1..4 {
+        flusher.run_maintenance(Now { monotonic: Duration::from_secs(seconds), unix_micros: 0 })?;
     }
     Ok(())
 }

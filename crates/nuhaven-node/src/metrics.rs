@@ -125,7 +125,7 @@ fn register_transport(registry: &mut Registry, transport: &nuhaven_net::Counters
 fn register_storage(registry: &mut Registry, api: &Api) {
     let statistics = api.reader.get_statistics();
     let counters = [
-        ("commits", "Group commits", statistics.commit_count),
+        ("commits", "Group commits", statistics.sync_count),
         ("written_bytes", "Bytes written", statistics.written_bytes),
         ("repairs", "Repairs of damaged data", statistics.repair_count),
     ];

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf, time::Duration};
 
 use nuhaven_proto::message::Header;
-use nuhaven_proto::storage::{DeliveryNotes, Gap, MAX_RESIDENT_READY_VOTES};
+use nuhaven_proto::storage::{DeliveryNotes, Gap};
 use nuhaven_proto::types::MessageRef;
 use serde::Serialize;
 
@@ -20,14 +20,14 @@ pub struct Config {
     pub nonce: u64,
     /// Limit of the total size of all files. Only data that is exempt from retention can exceed it.
     pub max_bytes: u64,
-    /// Deliveries older than this are pruned, one segment at a time.
+    /// Deliveries are pruned, one segment at a time, once the store has been open for this long after them.
     pub max_age: Duration,
     /// Size at which a segment is closed. The store lowers it to 1/16 of `max_bytes`.
     pub segment_size: u64,
     /// Rate at which [`crate::Flusher::run_maintenance`] reads the log to find damage. 0 disables the scrub.
     pub scrub_bytes_per_second: u64,
-    /// If a checkpoint has more undelivered versions with a ready vote, they are read from it instead of kept in memory.
-    pub max_resident_ready_votes: u64,
+    /// A snapshot of the open versions is written only after this many of them have changed since the last one.
+    pub min_snapshot_change_count: u64,
 }
 
 impl Config {
@@ -39,7 +39,7 @@ impl Config {
             max_age: Duration::from_secs(30 * 24 * 3600),
             segment_size: 128 << 20,
             scrub_bytes_per_second: 256 << 10,
-            max_resident_ready_votes: MAX_RESIDENT_READY_VOTES as u64,
+            min_snapshot_change_count: 32_768,
         }
     }
 
@@ -65,7 +65,9 @@ pub enum StoreError {
     Config { name: &'static str, value: u64, minimum: u64 },
     #[error("data directory {0:?} is in use by another process; stop that process or use another data_directory")]
     Locked(PathBuf),
-    #[error("{file} has log format version {actual}, but this build supports version {supported}; upgrade nuhaven")]
+    #[error(
+        "{file} has log format version {actual}, but this build supports up to version {supported}; upgrade nuhaven"
+    )]
     Version { file: String, actual: u32, supported: u32 },
     #[error(
         "{file} is missing or has unrecoverable damage at offset {offset}; restore a backup or empty the data \
@@ -162,8 +164,8 @@ pub struct Statistics {
     pub damaged_message_count: u64,
     /// Messages, metadata blocks and index files repaired since the start.
     pub repair_count: u64,
-    /// Group commits since the start.
-    pub commit_count: u64,
+    /// Group syncs since the start.
+    pub sync_count: u64,
     /// Bytes written to all files since the start.
     pub written_bytes: u64,
 }

@@ -1,156 +1,119 @@
-//! The unit of one write and fsync. Segments and the archive are sequences of blocks.
+//! The unit of one write and sync. Segments, the journal, snapshots and the archive are sequences of blocks.
 //!
 //! ```text
-//! | frame | metadata | data | metadata | frame |
+//! format 2: | frame | data | metadata | padding | metadata | frame |
+//! format 1: | frame | metadata | data | metadata | frame |
 //! ```
 //!
-//! The data holds messages, which peers can replace, and any padding. The frame and the metadata exist only here, so
-//! each is stored twice. A frame, with integers in little-endian order:
+//! The data holds messages, which peers can replace. The frame and the metadata exist only here, so each is stored
+//! twice. A block of format 2 fills whole sectors, so a torn write damages no earlier block, and no sector holds a part
+//! of both copies. Blocks of format 1 are unaligned, and are only read. A frame, with integers in little-endian order:
 //!
 //! | Offset | Size | Field |
 //! |---|---|---|
 //! | 0 | 4 + 1 | `NUHL`, format version |
 //! | 5 | 8 | the log's secret salt, which keeps a payload from passing as a frame |
 //! | 13 | 8 | file offset of the block |
-//! | 21 | 4 + 4 | metadata size, data size |
+//! | 21 | 4 + 4 | metadata size; data size, with the padding |
 //! | 29 | 4 | CRC-32 of the metadata |
-//! | 33 | 4 | number of 512-byte file sectors in which the block has only zeros |
-//! | 37 | 4 + 1 | CRC-32 of the preceding fields, `0xff` |
+//! | 33 | 2 + 2 | number of 512-byte units in which the data has only zeros, modulo 65,536; padding size |
+//! | 37 | 4 + 1 | CRC-32 of the preceding fields and of [`BlockFile::tag`]; `0xff` |
 //!
-//! A sector that a power loss left unwritten reads as zeros. The zero sector count therefore distinguishes a torn
-//! last block from a complete one that was damaged later. A frame starts and ends with a nonzero byte, so its fields
-//! do not affect that count.
+//! Format 1 has no tag, and its field at offset 33 is one count of the zero units in the whole block.
+//!
+//! A sector that a power loss left unwritten usually reads as zeros. The count therefore distinguishes a torn last
+//! block from a complete one that was damaged later.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 
-use crate::metadata::{Decoder, MetadataCopies, Part, combine_checksums};
+use crate::file_system::sectors::{MAX_SECTOR_SIZE, Patch, create_filler, read_readable_sectors};
 use crate::{FileId, FileSystem, StoreError};
 
-pub const SECTOR_SIZE: u64 = 512;
 pub const FRAME_SIZE: u64 = 42;
+pub const FORMAT_VERSION: u8 = 2;
 const MAGIC: &[u8; 4] = b"NUHL";
-const FORMAT_VERSION: u8 = 1;
-/// Lets one system call read many small blocks.
+const ZERO_UNIT_SIZE: u64 = 512;
+/// Lets one system call read both copies of a block's metadata and the next block's frame.
 const READ_AHEAD_SIZE: u64 = 16 << 10;
-const SEARCH_WINDOW_SIZE: u64 = 1 << 20;
-/// Larger blocks and their metadata are read in parts.
-const MAX_PART_SIZE: u64 = 2 << 20;
+const SEARCH_WINDOW_SIZE: u64 = 256 << 10;
 
-/// Splits a file range at the multiples of [`MAX_PART_SIZE`], which are sector boundaries.
-pub fn split_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    (range.start / MAX_PART_SIZE..range.end.div_ceil(MAX_PART_SIZE))
-        .map(move |index| range.start.max(index * MAX_PART_SIZE)..range.end.min((index + 1) * MAX_PART_SIZE))
+#[derive(Clone, Copy)]
+pub struct BlockFile {
+    pub file: FileId,
+    /// Keeps the frames of another file, or of an earlier use of this one, from passing as this file's.
+    pub tag: u64,
 }
 
-/// Writes and syncs a block at file offset `offset`, and returns its size.
-pub fn write_block(
-    file_system: &dyn FileSystem,
-    file: FileId,
-    offset: u64,
-    salt: u64,
-    metadata: Bytes,
-    mut data: Vec<Bytes>,
-) -> Result<u64, StoreError> {
-    let mut frame = Frame {
-        salt,
-        offset,
-        metadata_size: metadata.len() as u32,
-        data_size: data.iter().map(|chunk| chunk.len() as u32).sum(),
-        metadata_checksum: crc32fast::hash(&metadata),
-        zero_sector_count: 0,
-    };
-    let padding_size = file_system.get_padding_size(offset..frame.end_offset());
-    data.push(vec![0xff; padding_size as usize].into());
-    frame.data_size += padding_size as u32;
-    let mut chunks = vec![frame.encode(), metadata.clone()];
-    chunks.extend(data.into_iter().chain([metadata, frame.encode()]));
-    frame.zero_sector_count = count_zero_sectors(offset, &chunks);
-    for index in [0, chunks.len() - 1] {
-        chunks[index] = frame.encode();
-    }
-    file_system.write_chunks(file, offset, &chunks)?;
-    file_system.sync_file(file)?;
-    Ok(frame.end_offset() - offset)
-}
-
-/// Writes a checkpoint, the first block of a file, without holding its metadata in memory.
-pub struct LargeBlockWriter<'a> {
-    file_system: &'a dyn FileSystem,
-    /// Only the first copy exists before [`Self::finish_block`].
-    copies: MetadataCopies,
-    parts: Vec<Part>,
-    /// The unwritten metadata, and its offset in the whole.
-    buffer: Vec<u8>,
-    position: u32,
-}
-
-impl<'a> LargeBlockWriter<'a> {
-    /// Reserves the first `prefix_size` bytes of the metadata for [`Self::finish_block`].
-    pub fn start(file_system: &'a dyn FileSystem, file: FileId, prefix_size: u32) -> Result<Self, StoreError> {
-        file_system.write_chunks(file, 0, &[vec![0; FRAME_SIZE as usize + prefix_size as usize].into()])?;
-        let copies = MetadataCopies { file, ..MetadataCopies::default() };
-        Ok(Self { file_system, copies, parts: Vec::new(), buffer: Vec::new(), position: prefix_size })
+impl BlockFile {
+    /// The journal of the block that will start at `log_offset`.
+    pub fn for_journal(log_offset: u64) -> Self {
+        Self { file: FileId::Journal, tag: 2 << 62 | log_offset }
     }
 
-    pub fn append_value(&mut self, value: &impl Serialize) -> Result<(), StoreError> {
-        postcard::to_io(value, &mut self.buffer).expect("writing to a Vec cannot fail");
-        if self.buffer.len() as u64 >= MAX_PART_SIZE { self.flush_buffer() } else { Ok(()) }
-    }
-
-    /// Completes and syncs the block, and returns its size.
-    pub fn finish_block(mut self, salt: u64, prefix: Vec<u8>) -> Result<(u64, MetadataCopies), StoreError> {
-        self.flush_buffer()?;
-        let (file_system, file, metadata_size) = (self.file_system, self.copies.file, self.position);
-        (self.position, self.buffer) = (0, prefix);
-        self.flush_buffer()?;
-        self.parts.rotate_right(1);
-        let metadata_checksum = combine_checksums(&self.parts);
-        // The last frame completes the block. It gets a sector of its own, so that its loss shows as a zero sector.
-        let unpadded_size = FRAME_SIZE + 2 * u64::from(metadata_size);
-        let data_size = (unpadded_size.next_multiple_of(SECTOR_SIZE) - unpadded_size) as u32;
-        file_system.write_chunks(
-            file,
-            FRAME_SIZE + u64::from(metadata_size),
-            &[vec![0xff; data_size as usize].into()],
-        )?;
-        // Every element of a checkpoint's lists is shorter than a sector and has a nonzero byte.
-        let frame = Frame { salt, offset: 0, metadata_size, data_size, metadata_checksum, zero_sector_count: 0 };
-        let copies = frame.locate_metadata(file);
-        for part in &self.parts {
-            let bytes = self.copies.read_part(file_system, part)?;
-            file_system.write_chunks(file, part.locate(copies.offsets[1]).start, &[bytes])?;
-        }
-        // The other writes share sectors, so they must be durable before it.
-        for offset in [0, frame.end_offset() - FRAME_SIZE] {
-            Patch { file, offset, chunks: vec![frame.encode()] }.write_to(file_system)?;
-        }
-        Ok((frame.end_offset(), copies))
-    }
-
-    fn flush_buffer(&mut self) -> Result<(), StoreError> {
-        let (part, bytes) = (Part::new(self.position, &self.buffer), std::mem::take(&mut self.buffer));
-        self.file_system.write_chunks(self.copies.file, part.locate(FRAME_SIZE).start, &[bytes.into()])?;
-        self.position = part.range.end;
-        self.parts.push(part);
-        Ok(())
+    /// Writes and syncs a block at the first sector boundary from file offset `min_offset`, and returns its end.
+    pub fn write_block(
+        self,
+        file_system: &dyn FileSystem,
+        min_offset: u64,
+        salt: u64,
+        metadata: Bytes,
+        data: impl IntoIterator<Item = Bytes>,
+    ) -> Result<u64, StoreError> {
+        let sector_size = file_system.get_sector_size();
+        let offset = min_offset.next_multiple_of(sector_size);
+        let mut chunks: Vec<_> = std::iter::once(Bytes::new()).chain(data).collect();
+        let (data_size, metadata_size) = (chunks.iter().map(|chunk| chunk.len() as u64).sum(), metadata.len() as u64);
+        let padded_size = compute_block_size(sector_size, metadata_size, data_size) - 2 * (FRAME_SIZE + metadata_size);
+        let frame = Frame {
+            version: FORMAT_VERSION,
+            salt,
+            offset,
+            metadata_size: metadata_size as u32,
+            padded_size: padded_size as u32,
+            metadata_checksum: crc32fast::hash(&metadata),
+            zero_unit_count: count_zero_units(offset + FRAME_SIZE, &chunks),
+            padding_size: (padded_size - data_size) as u16,
+        };
+        chunks[0] = Bytes::copy_from_slice(&frame.encode(self.tag));
+        chunks.extend([metadata.clone(), create_filler(frame.padding_size.into()), metadata, chunks[0].clone()]);
+        file_system.write_chunks(self.file, offset, &chunks)?;
+        file_system.sync_file(self.file)?;
+        Ok(frame.end_offset())
     }
 }
 
-pub struct Block<'a> {
-    file_system: &'a dyn FileSystem,
+impl From<FileId> for BlockFile {
+    fn from(file: FileId) -> Self {
+        let tag = match file {
+            FileId::Segment(log_offset) => log_offset,
+            FileId::Snapshot(number) => 1 << 62 | number,
+            _ => 3 << 62,
+        };
+        Self { file, tag }
+    }
+}
+
+pub fn compute_block_size(sector_size: u64, metadata_size: u64, data_size: u64) -> u64 {
+    let copy_size = FRAME_SIZE + metadata_size;
+    (copy_size + data_size).next_multiple_of(sector_size) + copy_size.next_multiple_of(sector_size)
+}
+
+pub struct Block {
+    pub file: FileId,
     frame: Frame,
-    copies: MetadataCopies,
-    /// They cover the metadata, and are at least one.
-    parts: Vec<Part>,
-    first_part: Bytes,
+    pub metadata: Bytes,
 }
 
-impl Block<'_> {
+impl Block {
     pub fn salt(&self) -> u64 {
         self.frame.salt
+    }
+
+    pub fn version(&self) -> u8 {
+        self.frame.version
     }
 
     /// File offsets.
@@ -160,151 +123,169 @@ impl Block<'_> {
 
     /// The number of bytes that a [`BlockReader`] reads for both copies of the metadata.
     pub fn read_size(&self) -> u64 {
-        2 * (FRAME_SIZE + u64::from(self.frame.metadata_size)) + READ_AHEAD_SIZE.min(self.frame.data_size.into())
+        2 * (FRAME_SIZE + u64::from(self.frame.metadata_size)) + READ_AHEAD_SIZE.min(self.frame.padded_size.into())
     }
 
     /// Decodes a prefix of the metadata.
     pub fn decode_metadata<T: DeserializeOwned>(&self) -> Result<T, StoreError> {
-        self.open_metadata().decode_next()
-    }
-
-    pub fn open_metadata(&self) -> Decoder<'_> {
-        let Self { file_system, copies, .. } = *self;
-        Decoder { file_system, copies, window: self.first_part.clone(), unread_parts: &self.parts[1..], position: 0 }
+        postcard::from_bytes(&self.metadata).map_err(|_| self.to_error())
     }
 
     pub fn to_error(&self) -> StoreError {
-        self.copies.to_error()
+        StoreError::from_damage(self.file, self.frame.offset)
     }
 }
 
-/// The correct contents of a file range.
-pub struct Patch {
-    pub file: FileId,
-    pub offset: u64,
-    pub chunks: Vec<Bytes>,
-}
-
-impl Patch {
-    /// A torn patch is harmless, because it changes no intact byte.
-    pub fn write_to(&self, file_system: &dyn FileSystem) -> Result<(), StoreError> {
-        file_system.write_chunks(self.file, self.offset, &self.chunks)?;
-        Ok(file_system.sync_file(self.file)?)
-    }
-}
-
-/// Reads the blocks of one file in order.
+/// Reads the blocks of one file in order. It treats an unreadable sector as a damaged one.
 pub struct BlockReader<'a> {
     file_system: &'a dyn FileSystem,
-    file: FileId,
+    source: BlockFile,
     /// File offsets of the unread blocks.
     remaining: Range<u64>,
     /// `None` until a block has been read.
     salt: Option<u64>,
+    /// The format of the last block. A later block never has an earlier format.
+    min_version: u8,
     window_offset: u64,
     window: Bytes,
+    /// Ascending file offsets.
+    unreadable_sectors: Vec<u64>,
 }
 
 impl<'a> BlockReader<'a> {
-    pub fn new(file_system: &'a dyn FileSystem, file: FileId, range: Range<u64>, salt: Option<u64>) -> Self {
-        Self { file_system, file, remaining: range, salt, window_offset: 0, window: Bytes::new() }
+    pub fn new(file_system: &'a dyn FileSystem, source: BlockFile, remaining: Range<u64>, salt: Option<u64>) -> Self {
+        let (window, unreadable_sectors) = Default::default();
+        Self { file_system, source, remaining, salt, min_version: 1, window_offset: 0, window, unreadable_sectors }
     }
 
     /// Reads the next block of a range that is known to be synced. `None` at its end.
-    pub fn read_block(&mut self) -> Result<Option<Block<'a>>, StoreError> {
+    pub fn read_block(&mut self) -> Result<Option<Block>, StoreError> {
         if self.remaining.is_empty() {
             return Ok(None);
         }
-        let frame = self.find_frame()?.filter(|frame| frame.end_offset() <= self.remaining.end);
-        self.finish_block(frame.ok_or_else(|| self.to_error())?).map(Some)
+        let frame = self.find_next_frame()?.ok_or_else(|| self.to_error())?;
+        self.finish_block(frame)?.ok_or_else(|| self.to_error()).map(Some)
     }
 
     /// Reads the next block of a range whose last block may be torn. `None` at that block or at the end.
-    pub fn read_block_unless_torn(&mut self) -> Result<Option<Block<'a>>, StoreError> {
-        let Some(frame) = self.find_frame()? else {
-            return self.check_file_type().map(|()| None);
-        };
-        // A write starts after the previous one is synced, so a block that is followed by any byte is complete.
-        let is_torn = frame.end_offset() > self.remaining.end
-            || frame.end_offset() == self.remaining.end
-                && self.count_remaining_zero_sectors()? > frame.zero_sector_count;
-        if is_torn { Ok(None) } else { self.finish_block(frame).map(Some) }
+    pub fn read_block_unless_torn(&mut self) -> Result<Option<Block>, StoreError> {
+        if let Some(frame) = self.find_next_frame()? {
+            // A write starts after the previous one is synced, so only the last block can be torn.
+            let is_at_end = frame.end_offset() == self.remaining.end;
+            if is_at_end && self.has_unwritten_data(frame)? {
+                return Ok(None);
+            }
+            if let Some(block) = self.finish_block(frame)? {
+                return Ok(Some(block));
+            }
+            // The journal is overwritten, so bytes of its earlier uses follow its last block.
+            let may_have_stale_bytes = self.source.file == FileId::Journal;
+            if !is_at_end && (!may_have_stale_bytes || self.find_frame(frame.end_offset())?.is_some()) {
+                return Err(self.to_error());
+            }
+        }
+        // Read errors may be transient, so they must not make a synced block pass as torn.
+        let hidden_copy_count = self.unreadable_sectors.iter().filter(|offset| **offset >= self.get_sector_start());
+        if hidden_copy_count.count() >= if self.source.file != FileId::Journal && self.min_version == 1 { 1 } else { 2 }
+        {
+            return Err(self.to_error());
+        }
+        self.check_file_type().map(|()| None)
     }
 
     /// Compares both copies of the frame and the metadata of `block` with their correct contents.
-    pub fn find_patches(&mut self, block: &Block<'_>) -> Result<Vec<Patch>, StoreError> {
+    pub fn find_patches(&mut self, block: &Block) -> Result<Vec<Patch>, StoreError> {
+        let (file, frame) = (self.source.file, Bytes::copy_from_slice(&block.frame.encode(self.source.tag)));
+        let [first_offset, second_offset] = block.frame.locate_metadata();
+        // The first frame is last, because it is not in the window.
+        let copies = [
+            (first_offset, &block.metadata),
+            (second_offset, &block.metadata),
+            (block.range().end - FRAME_SIZE, &frame),
+            (block.range().start, &frame),
+        ];
         let mut patches = Vec::new();
-        let mut compare_range = |offset: u64, expected: Bytes| -> Result<(), StoreError> {
+        for (offset, expected) in copies {
             if self.read_range(offset..offset + expected.len() as u64)? != expected {
-                tracing::warn!(file = %self.file, offset, "one copy of a block's metadata is damaged");
-                patches.push(Patch { file: self.file, offset, chunks: vec![expected] });
-            }
-            Ok(())
-        };
-        compare_range(block.range().start, block.frame.encode())?;
-        for (index, part) in block.parts.iter().enumerate() {
-            let expected =
-                if index == 0 { block.first_part.clone() } else { block.copies.read_part(block.file_system, part)? };
-            for offset in block.copies.offsets {
-                compare_range(part.locate(offset).start, expected.clone())?;
+                tracing::warn!(%file, offset, "one copy of a block's metadata is damaged");
+                patches.push(Patch { file, offset, bytes: expected.clone() });
             }
         }
-        compare_range(block.range().end - FRAME_SIZE, block.frame.encode())?;
         Ok(patches)
     }
 
-    fn count_remaining_zero_sectors(&mut self) -> Result<u32, StoreError> {
-        split_range(self.remaining.clone())
-            .map(|part| Ok(count_zero_sectors(part.start, &[self.read_range(part)?])))
-            .sum()
+    fn get_sector_start(&self) -> u64 {
+        self.remaining.start - self.remaining.start % self.file_system.get_sector_size()
     }
 
-    fn finish_block(&mut self, frame: Frame) -> Result<Block<'a>, StoreError> {
-        let (size, copies) = (u64::from(frame.metadata_size), frame.locate_metadata(self.file));
-        for offset in copies.offsets {
-            let mut read_part = |start| self.read_range(offset + start..offset + size.min(start + MAX_PART_SIZE));
-            let first_part = read_part(0)?;
-            let mut parts = vec![Part::new(0, &first_part)];
-            for start in (MAX_PART_SIZE..size).step_by(MAX_PART_SIZE as usize) {
-                parts.push(Part::new(start as u32, &read_part(start)?));
-            }
-            if combine_checksums(&parts) == frame.metadata_checksum {
-                self.remaining.start = frame.end_offset();
-                self.salt = Some(frame.salt);
-                return Ok(Block { file_system: self.file_system, frame, copies, parts, first_part });
+    fn has_unwritten_data(&mut self, frame: Frame) -> Result<bool, StoreError> {
+        let range = match frame.version {
+            1 => frame.offset..frame.end_offset(),
+            _ => frame.offset + FRAME_SIZE..frame.locate_metadata()[0],
+        };
+        Ok(count_zero_units(range.start, &[self.read_range(range)?]) > frame.zero_unit_count)
+    }
+
+    /// Returns `None` if both copies of the metadata are damaged.
+    fn finish_block(&mut self, frame: Frame) -> Result<Option<Block>, StoreError> {
+        for offset in frame.locate_metadata() {
+            let metadata = self.read_range(offset..offset + u64::from(frame.metadata_size))?;
+            if crc32fast::hash(&metadata) == frame.metadata_checksum {
+                (self.remaining.start, self.salt) = (frame.end_offset(), Some(frame.salt));
+                self.min_version = frame.version;
+                return Ok(Some(Block { file: self.source.file, frame, metadata }));
             }
         }
-        Err(self.to_error())
+        Ok(None)
     }
 
-    /// Returns either copy of the next block's frame, or `None` if no frame is left. Fails if the first intact frame
-    /// belongs to another block.
-    fn find_frame(&mut self) -> Result<Option<Frame>, StoreError> {
-        let (mut offset, mut window_size) = (self.remaining.start, FRAME_SIZE);
-        while offset + FRAME_SIZE <= self.remaining.end {
-            let window = self.read_range(offset..self.remaining.end.min(offset + window_size))?;
-            let mut frames = window.windows(FRAME_SIZE as usize).filter_map(Frame::decode);
-            if let Some(frame) = frames.find(|frame| self.salt.is_none_or(|salt| salt == frame.salt)) {
-                return if frame.offset == self.remaining.start { Ok(Some(frame)) } else { Err(self.to_error()) };
+    /// Returns either copy of the next block's frame, or `None` if no frame is left or the block is truncated. Fails if
+    /// the first intact frame belongs to a later block.
+    fn find_next_frame(&mut self) -> Result<Option<Frame>, StoreError> {
+        let Range { start, end } = self.remaining;
+        // The archive can continue in format 2 at the sector boundary after a block of format 1.
+        let max_offset = if self.min_version == 1 { start.next_multiple_of(MAX_SECTOR_SIZE) } else { start };
+        match self.find_frame(start)? {
+            Some(frame) if frame.offset > if frame.version == 1 { start } else { max_offset } => Err(self.to_error()),
+            frame => Ok(frame.filter(|frame| frame.end_offset() <= end)),
+        }
+    }
+
+    /// Returns the first intact frame of a block that starts at or after `min_offset`. A frame that is not at one of its
+    /// two offsets is a stale copy in an unwritten sector.
+    fn find_frame(&mut self, min_offset: u64) -> Result<Option<Frame>, StoreError> {
+        let (mut window_offset, mut window_size) = (min_offset, FRAME_SIZE);
+        while window_offset + FRAME_SIZE <= self.remaining.end {
+            let window = self.read_range(window_offset..self.remaining.end.min(window_offset + window_size))?;
+            for (offset, bytes) in (window_offset..).zip(window.windows(FRAME_SIZE as usize)) {
+                if let Some(frame) = Frame::decode(bytes, self.source.tag)
+                    && self.salt.is_none_or(|salt| salt == frame.salt)
+                    && frame.version >= self.min_version
+                    && (min_offset..=offset).contains(&frame.offset)
+                    && [frame.offset, frame.end_offset() - FRAME_SIZE].contains(&offset)
+                {
+                    return Ok(Some(frame));
+                }
             }
-            offset += window_size - FRAME_SIZE + 1;
+            window_offset += window_size - FRAME_SIZE + 1;
             window_size = SEARCH_WINDOW_SIZE;
         }
         Ok(None)
     }
 
-    /// Fails if a file without any intact frame starts with bytes that a torn write cannot leave.
+    /// Fails if a segment without any intact block starts with bytes that a torn write cannot leave.
     fn check_file_type(&mut self) -> Result<(), StoreError> {
-        if self.remaining.start > 0 || self.remaining.end < FRAME_SIZE {
+        if self.source.file == FileId::Journal || self.remaining.start > 0 || self.remaining.end < FRAME_SIZE {
             return Ok(());
         }
         let prefix = self.read_range(0..FRAME_SIZE)?;
         match prefix.strip_prefix(MAGIC) {
-            Some(&[version, ..]) if version != FORMAT_VERSION => Err(StoreError::Version {
-                file: self.file.to_string(),
+            Some(&[version, ..]) if version > FORMAT_VERSION => Err(StoreError::Version {
+                file: self.source.file.to_string(),
                 actual: version.into(),
                 supported: FORMAT_VERSION.into(),
             }),
+            Some([1, ..]) => Ok(()),
             _ if prefix.iter().all(|byte| *byte == 0) => Ok(()),
             _ => Err(self.to_error()),
         }
@@ -312,79 +293,98 @@ impl<'a> BlockReader<'a> {
 
     fn read_range(&mut self, range: Range<u64>) -> Result<Bytes, StoreError> {
         if range.start < self.window_offset || range.end > self.window_offset + self.window.len() as u64 {
-            let end = self.remaining.end.min(range.end + READ_AHEAD_SIZE);
-            self.window = self.file_system.read_range(self.file, range.start..end)?;
+            let window_range = range.start..self.remaining.end.min(range.end + READ_AHEAD_SIZE);
+            let sectors = &mut self.unreadable_sectors;
+            self.window = read_readable_sectors(self.file_system, self.source.file, window_range, sectors)?;
+            sectors.sort_unstable();
+            sectors.dedup();
             self.window_offset = range.start;
         }
         Ok(self.window.slice((range.start - self.window_offset) as usize..(range.end - self.window_offset) as usize))
     }
 
     fn to_error(&self) -> StoreError {
-        StoreError::from_damage(self.file, self.remaining.start)
+        StoreError::from_damage(self.source.file, self.remaining.start)
     }
 }
 
 #[derive(Clone, Copy)]
 struct Frame {
+    version: u8,
     salt: u64,
     offset: u64,
     metadata_size: u32,
-    data_size: u32,
+    padded_size: u32,
     metadata_checksum: u32,
-    zero_sector_count: u32,
+    zero_unit_count: u16,
+    padding_size: u16,
 }
 
 impl Frame {
     fn end_offset(&self) -> u64 {
-        self.offset + 2 * (FRAME_SIZE + u64::from(self.metadata_size)) + u64::from(self.data_size)
+        self.offset + 2 * (FRAME_SIZE + u64::from(self.metadata_size)) + u64::from(self.padded_size)
     }
 
-    fn locate_metadata(&self, file: FileId) -> MetadataCopies {
-        let second_offset = self.end_offset() - FRAME_SIZE - u64::from(self.metadata_size);
-        MetadataCopies { file, offsets: [self.offset + FRAME_SIZE, second_offset] }
+    /// Returns the file offsets of both copies.
+    fn locate_metadata(&self) -> [u64; 2] {
+        let data_size = if self.version == 1 { 0 } else { self.padded_size.saturating_sub(self.padding_size.into()) };
+        [
+            self.offset + FRAME_SIZE + u64::from(data_size),
+            self.end_offset() - FRAME_SIZE - u64::from(self.metadata_size),
+        ]
     }
 
-    fn encode(&self) -> Bytes {
-        let mut buffer = Vec::with_capacity(FRAME_SIZE as usize);
-        buffer.put_slice(MAGIC);
-        buffer.put_u8(FORMAT_VERSION);
-        buffer.put_u64_le(self.salt);
-        buffer.put_u64_le(self.offset);
-        for field in [self.metadata_size, self.data_size, self.metadata_checksum, self.zero_sector_count] {
-            buffer.put_u32_le(field);
+    fn encode(&self, tag: u64) -> [u8; FRAME_SIZE as usize] {
+        let mut bytes = [0xff; FRAME_SIZE as usize];
+        let (body, mut trailer) = bytes.split_at_mut(FRAME_SIZE as usize - 5);
+        let mut fields = &mut *body;
+        fields.put_slice(MAGIC);
+        fields.put_u8(self.version);
+        fields.put_u64_le(self.salt);
+        fields.put_u64_le(self.offset);
+        for field in [self.metadata_size, self.padded_size, self.metadata_checksum] {
+            fields.put_u32_le(field);
         }
-        buffer.put_u32_le(crc32fast::hash(&buffer));
-        buffer.put_u8(0xff);
-        buffer.into()
+        fields.put_u16_le(self.zero_unit_count);
+        fields.put_u16_le(self.padding_size);
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(body);
+        if self.version > 1 {
+            hasher.update(&tag.to_le_bytes());
+        }
+        trailer.put_u32_le(hasher.finalize());
+        bytes
     }
 
     /// `bytes` must have [`FRAME_SIZE`] bytes.
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut fields = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
+    fn decode(bytes: &[u8], tag: u64) -> Option<Self> {
+        let mut fields = bytes.strip_prefix(MAGIC)?;
         let frame = Self {
+            version: fields.get_u8(),
             salt: fields.get_u64_le(),
             offset: fields.get_u64_le(),
             metadata_size: fields.get_u32_le(),
-            data_size: fields.get_u32_le(),
+            padded_size: fields.get_u32_le(),
             metadata_checksum: fields.get_u32_le(),
-            zero_sector_count: fields.get_u32_le(),
+            zero_unit_count: fields.get_u16_le(),
+            padding_size: fields.get_u16_le(),
         };
-        (frame.encode() == bytes).then_some(frame)
+        (frame.version <= FORMAT_VERSION && frame.encode(tag) == bytes).then_some(frame)
     }
 }
 
-/// Counts the sectors in which `chunks`, written at file offset `start`, have only zeros.
-fn count_zero_sectors(start: u64, chunks: &[Bytes]) -> u32 {
+/// Counts the aligned units of [`ZERO_UNIT_SIZE`] in which `chunks`, written at file offset `start`, have only zeros.
+fn count_zero_units(start: u64, chunks: &[Bytes]) -> u16 {
     let (mut chunk_offset, mut search_offset, mut nonzero_count) = (start, start, 0);
     for chunk in chunks {
         while let Some(rest) = chunk.get((search_offset - chunk_offset) as usize..)
             && let Some(index) = rest.iter().position(|byte| *byte != 0)
         {
             nonzero_count += 1;
-            search_offset = (search_offset + index as u64 + 1).next_multiple_of(SECTOR_SIZE);
+            search_offset = (search_offset + index as u64 + 1).next_multiple_of(ZERO_UNIT_SIZE);
         }
         chunk_offset += chunk.len() as u64;
         search_offset = search_offset.max(chunk_offset);
     }
-    (chunk_offset.div_ceil(SECTOR_SIZE) - start / SECTOR_SIZE - nonzero_count) as u32
+    (chunk_offset.div_ceil(ZERO_UNIT_SIZE) - start / ZERO_UNIT_SIZE - nonzero_count) as u16
 }

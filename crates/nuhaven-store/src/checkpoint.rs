@@ -1,132 +1,75 @@
 //! Writes and reads the first block of a segment.
 //!
-//! Its metadata is the frontier, the number of open versions, those versions, and the other fields of [`Checkpoint`].
-//! If that number is padded to five bytes, the versions start with those to page, sorted by slot. A reader that pages
-//! nothing can ignore this, because padding does not change the value of a varint.
+//! Its metadata is the frontier, the open versions that differ from the [`Snapshot`], the serialized fields of
+//! [`Checkpoint`], its [`crate::state::Extension`], and the versions of the snapshot that a discard has changed.
+//! Format 1 lacks the last two.
 
-use nuhaven_proto::types::{Slot, Votes};
+use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::types::MessageRef;
+use serde::{Deserialize, Serialize};
 
-use crate::block::{Block, LargeBlockWriter, write_block};
-use crate::metadata::Part;
-use crate::open_versions::{OpenVersions, Page};
+use crate::block::{Block, BlockFile, BlockReader};
 use crate::record::encode_metadata;
-use crate::state::Checkpoint;
+use crate::state::{Checkpoint, Extension};
 use crate::version_map::StoredVersion;
 use crate::{FileId, FileSystem, StoreError};
 
-/// A page ends with the version that reaches this size.
-const PAGE_SIZE: usize = 4000;
-const PADDED_COUNT_SIZE: usize = 5;
-
-/// Divides consecutive versions of a checkpoint into pages.
-#[derive(Default)]
-struct PageBuilder {
-    versions: OpenVersions,
-    /// The contents of the last page while it is unfinished, and their offset in the metadata.
-    buffer: Vec<u8>,
-    position: u32,
+/// A file whose blocks list open versions. It is written in steps and serves many checkpoints, so that closing a
+/// segment takes no time in proportion to the versions that stay open. Snapshot 0 is empty and has no file.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub number: u32,
+    pub size: u64,
+    pub version_count: u64,
 }
 
-impl PageBuilder {
-    /// Returns false, and adds nothing, if `version` has no ready vote or precedes the last one.
-    fn try_push_version(&mut self, version: StoredVersion) -> bool {
-        let StoredVersion(reference, location, votes) = version;
-        let (slot, last_slot) = (reference.slot, self.versions.pages.last().map(|page| *page.slots.end()));
-        if !votes.contains(Votes::READY) || Some(slot) < last_slot {
-            return false;
-        }
-        match self.versions.pages.last_mut() {
-            Some(page) if page.slots.end().sender == slot.sender && self.buffer.len() < PAGE_SIZE => {
-                page.slots = *page.slots.start()..=slot;
-            }
-            _ => {
-                self.finish_page();
-                self.versions.pages.push(Page { slots: slot..=slot, part: Part::default() });
-            }
-        }
-        self.versions.paged_totals.slot_count += 1;
-        self.versions.paged_totals.replace_location(None, location);
-        postcard::to_io(&version, &mut self.buffer).expect("writing to a Vec cannot fail");
-        true
-    }
-
-    fn finish_page(&mut self) {
-        if let Some(page) = self.versions.pages.last_mut() {
-            page.part = Part::new(self.position, &self.buffer);
-            self.position = page.part.range.end;
-            self.buffer.clear();
-        }
-    }
-
-    fn into_versions(mut self) -> OpenVersions {
-        self.finish_page();
-        self.versions
+impl Snapshot {
+    pub fn file(&self) -> FileId {
+        FileId::Snapshot(self.number.into())
     }
 }
 
-/// Writes and syncs a checkpoint that has no paged versions. Returns its size.
-pub fn write_resident(
+/// Creates the segment `file` durably, and returns its size. A segment that has its name is never torn.
+pub fn write_checkpoint(
     file_system: &dyn FileSystem,
     file: FileId,
     salt: u64,
     log: &Checkpoint,
 ) -> Result<u64, StoreError> {
-    let metadata = encode_metadata(&(&log.frontier, &log.open_versions.resident, log));
-    write_block(file_system, file, 0, salt, metadata, Vec::new())
+    let (versions, discards) = log.open_versions.list_changes(log.extension.snapshot);
+    let metadata = encode_metadata(&(&log.frontier, versions, log, &log.extension, discards));
+    let target = BlockFile { file: FileId::Temporary(0), ..file.into() };
+    let size = target.write_block(file_system, 0, salt, metadata, [])?;
+    file_system.rename_file(target.file, file)?;
+    file_system.sync_directory()?;
+    Ok(size)
 }
 
-/// Writes and syncs a checkpoint one sender at a time. Returns its size and its versions, of which those with a ready
-/// vote are paged if `is_paging` is set.
-pub fn write_streamed(
-    file_system: &dyn FileSystem,
-    file: FileId,
-    salt: u64,
-    log: &Checkpoint,
-    is_paging: bool,
-) -> Result<(u64, OpenVersions), StoreError> {
-    let frontier = encode_metadata(&log.frontier);
-    let prefix_size = (frontier.len() + PADDED_COUNT_SIZE) as u32;
-    let mut writer = LargeBlockWriter::start(file_system, file, prefix_size)?;
-    let (mut builder, mut count) = (PageBuilder { position: prefix_size, ..PageBuilder::default() }, 0u32);
-    for sender in log.open_versions.list_senders() {
-        let versions = log.open_versions.load_versions(file_system, &log.frontier, Slot::range_of(sender))?;
-        let mut versions: Vec<_> = versions.versions().collect();
-        versions.sort_by_key(|StoredVersion(reference, ..)| reference.slot);
-        count += versions.len() as u32;
-        for version in versions {
-            if is_paging && builder.try_push_version(version) {
-                writer.append_value(&version)?;
-            } else {
-                builder.versions.resident.insert_version(version);
+pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Checkpoint, StoreError> {
+    type Format1 = (Frontier, Vec<StoredVersion>, Checkpoint);
+    let ((frontier, versions, mut log), extension, discards): (Format1, Extension, Vec<MessageRef>) =
+        match block.version() {
+            1 => (block.decode_metadata()?, Extension::default(), Vec::new()),
+            _ => block.decode_metadata()?,
+        };
+    let snapshot = extension.snapshot;
+    (log.frontier, log.extension) = (frontier, extension);
+    if !log.is_valid() {
+        return Err(block.to_error());
+    }
+    let file_size = file_system.list_files()?.get(&snapshot.file()).copied().unwrap_or(0);
+    if file_size < snapshot.size {
+        return Err(StoreError::from_damage(snapshot.file(), file_size));
+    }
+    log.open_versions.restore_discards(snapshot, discards);
+    let mut reader = BlockReader::new(file_system, snapshot.file().into(), 0..snapshot.size, Some(block.salt()));
+    while let Some(block) = reader.read_block()? {
+        for version in block.decode_metadata::<Vec<StoredVersion>>()? {
+            if !log.frontier.contains(version.0.slot) {
+                log.open_versions.restore_version(snapshot, version);
             }
         }
     }
-    let mut versions = builder.into_versions();
-    versions.resident.versions().try_for_each(|version| writer.append_value(&version))?;
-    writer.append_value(log)?;
-    let mut padded_count: [u8; PADDED_COUNT_SIZE] = std::array::from_fn(|index| (count >> (7 * index)) as u8 | 0x80);
-    padded_count[PADDED_COUNT_SIZE - 1] &= 0x7f;
-    let size;
-    (size, versions.checkpoint) = writer.finish_block(salt, [&frontier[..], &padded_count].concat())?;
-    Ok((size, versions))
-}
-
-pub fn read_checkpoint(block: &Block<'_>) -> Result<Checkpoint, StoreError> {
-    let mut decoder = block.open_metadata();
-    let (frontier, count_position) = (decoder.decode_next()?, decoder.position);
-    let count: u64 = decoder.decode_next()?;
-    let mut is_paging = decoder.position - count_position == PADDED_COUNT_SIZE as u32;
-    let mut builder = PageBuilder { position: decoder.position, ..PageBuilder::default() };
-    for _ in 0..count {
-        let version = decoder.decode_next()?;
-        is_paging = is_paging && builder.try_push_version(version);
-        if !is_paging {
-            builder.versions.resident.insert_version(version);
-        }
-    }
-    let mut open_versions = builder.into_versions();
-    open_versions.checkpoint = decoder.copies;
-    open_versions.pageable_change_count = open_versions.resident.count_ready_votes();
-    let log = Checkpoint { frontier, open_versions, ..decoder.decode_next()? };
-    if log.is_valid() { Ok(log) } else { Err(block.to_error()) }
+    versions.into_iter().for_each(|version| log.open_versions.update_version(&log.frontier, version));
+    Ok(log)
 }

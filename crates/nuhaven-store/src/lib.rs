@@ -18,13 +18,13 @@ mod filter;
 mod flusher;
 mod index;
 mod lookup_queue;
-mod metadata;
-mod open_versions;
 mod reader;
 mod record;
 mod recovery;
+mod search;
 mod shared;
 mod state;
+mod tail;
 mod verify;
 mod version_map;
 mod writer;
@@ -49,7 +49,7 @@ pub fn open(file_system: impl FileSystem, config: Config) -> Result<(Writer, Flu
     config.check_limits()?;
     let (state, archive) = recovery::recover_log(&file_system, &config)?;
     let shared = Arc::new(shared::Shared::new(Box::new(file_system), state));
-    let recovered = recovery::build_recovered(&shared, archive)?;
+    let recovered = recovery::build_recovered(&shared, archive);
     let flusher = Flusher::new(shared.clone(), config)?;
     Ok((Writer::new(shared.clone()), flusher, Reader::new(shared), recovered))
 }

@@ -7,20 +7,15 @@ use nuhaven_proto::storage::{FinishedLookup, Found, Lookup};
 use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 
 use crate::index::Key;
-use crate::record::{StoredDelivery, StoredEntry};
+use crate::record::StoredDelivery;
 use crate::shared::{Loaded, Shared};
 use crate::state::{Floors, Segment, State};
-use crate::{
-    Cursor, Delivery, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Statistics, StoreError,
-};
-
-/// Entries are read from a table in steps of this many, until a bound of the read is reached.
-const TABLE_READ_COUNT: usize = 70;
+use crate::{Cursor, Delivery, ReadError, Statistics, StoreError};
 
 /// Its methods may block on a disk read, but never on a write or an fsync.
 #[derive(Clone)]
 pub struct Reader {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 impl Reader {
@@ -70,84 +65,6 @@ impl Reader {
         self.shared.max_read_position.fetch_max(cursor.position.max(1), Ordering::Relaxed);
     }
 
-    /// Empty at the end of the log. Stops before a damaged message, or fails if that is the first entry.
-    pub fn read_entries(&self, after: Cursor, options: ReadOptions) -> Result<Vec<Entry>, ReadError> {
-        let stored_entries = self.select_entries(after, options)?;
-        let deliveries = stored_entries.iter().filter_map(StoredEntry::as_delivery);
-        let requests: Vec<_> = deliveries.map(|delivery| (delivery.reference, delivery.location)).collect();
-        let mut messages = self.shared.load_messages(&requests, options.with_payload).into_iter();
-        let mut entries = Vec::with_capacity(stored_entries.len());
-        let mut first_error = None;
-        // The loop continues after an error, so that all damage in the range is repaired in one round trip.
-        for (position, stored_entry) in (after.position..).zip(stored_entries) {
-            let body = match stored_entry {
-                StoredEntry::Gap(gap) => Ok(EntryBody::Gap(gap)),
-                StoredEntry::Delivery(stored) => self
-                    .build_delivery(position, stored, messages.next().flatten(), options.with_payload)
-                    .map(EntryBody::Delivery),
-            };
-            match body {
-                _ if first_error.is_some() => {}
-                Ok(body) => entries.push(Entry { cursor: after, body }),
-                Err(error) => first_error = Some(error),
-            }
-        }
-        self.shared.max_read_position.fetch_max(after.position + entries.len() as u64, Ordering::Relaxed);
-        let state = self.shared.state.read();
-        for (position, entry) in (after.position + 1..).zip(&mut entries) {
-            entry.cursor = state.get_cursor(position);
-        }
-        first_error.filter(|_| entries.is_empty()).map_or(Ok(entries), Err)
-    }
-
-    /// Returns the first entries in `range` that match `filter`, after a bounded amount of work. A forward search fails
-    /// if `range.start` is pruned. A backward search ends at the oldest retained entry.
-    pub fn search_entries(
-        &self,
-        range: std::ops::Range<Cursor>,
-        filter: &Filter,
-        direction: Direction,
-        options: ReadOptions,
-    ) -> Result<Page, ReadError> {
-        let is_forward = direction == Direction::Forward;
-        let start = if is_forward { range.start } else { self.get_cursor(range.start.position) };
-        let count = range.end.position.saturating_sub(start.position) as usize;
-        if count == 0 {
-            return Ok(Page {
-                entries: Vec::new(),
-                next: if is_forward { start } else { range.end },
-                is_complete: true,
-            });
-        }
-        let (after, max_count) = if is_forward {
-            (start, options.max_count.min(count))
-        } else {
-            (self.get_cursor(range.end.position - 1), 1)
-        };
-        let mut entries = self.read_entries(after, ReadOptions { max_count, ..options })?;
-        let next = entries.last().filter(|_| is_forward).map_or(after, |entry| entry.cursor);
-        let is_complete = entries.len() == count;
-        entries.retain(|entry| filter.matches(&entry.body));
-        Ok(Page { entries, next, is_complete })
-    }
-
-    /// Returns the ids of the update that `id` names: the original, even if it is pruned, and its retained aliases.
-    /// Empty if no copy is retained.
-    pub fn list_copy_ids(&self, id: MessageId) -> Result<Vec<MessageId>, ReadError> {
-        let found = self.shared.find_delivery(Key::Id(id))?;
-        let original = found.as_ref().and_then(|(_, delivery)| delivery.notes.duplicate_of).unwrap_or(id);
-        let (mut ids, mut positions) = (vec![original], self.shared.state.read().positions());
-        let is_alias =
-            |entry: &StoredEntry| entry.as_delivery().is_some_and(|it| it.notes.duplicate_of == Some(original));
-        while let Some((position, StoredEntry::Delivery(alias))) =
-            self.shared.find_entry(positions.clone(), is_alias)?
-        {
-            ids.push(alias.reference.id);
-            positions.start = position + 1;
-        }
-        Ok(if found.is_none() && ids.len() == 1 { Vec::new() } else { ids })
-    }
-
     /// Returns a retained delivery and the cursor after it.
     pub fn read_by_id(&self, id: MessageId, with_payload: bool) -> Result<Option<(Cursor, Delivery)>, ReadError> {
         let Some((position, stored)) = self.shared.find_delivery(Key::Id(id))? else {
@@ -163,6 +80,16 @@ impl Reader {
     /// Succeeds for a damaged message too.
     pub fn find_by_id(&self, id: MessageId) -> Result<Option<MessageRef>, ReadError> {
         Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.reference))
+    }
+
+    /// Returns the number of entries before the retained delivery in `slot`.
+    pub fn find_position(&self, slot: Slot) -> Result<Option<u64>, ReadError> {
+        Ok(self.shared.find_delivery(Key::Slot(slot))?.map(|(position, _)| position))
+    }
+
+    /// Returns whether `slot` is durably delivered or inside a gap. It reads no file.
+    pub fn contains_slot(&self, slot: Slot) -> bool {
+        self.shared.state.read().log.frontier.contains(slot)
     }
 
     /// The cursor before the first entry that a client lacks, given its last seen slot of each incarnation. Later
@@ -213,35 +140,15 @@ impl Reader {
             disk_bytes: state.get_disk_bytes(),
             segment_count: state.log.segments.len() as u64,
             entry_count: state.positions().end - state.positions().start,
-            open_message_count: state.log.open_versions.get_totals().message_count,
+            open_message_count: state.log.open_versions.totals().message_count,
             damaged_message_count: self.shared.damage.lock().messages.len() as u64,
             repair_count: self.shared.repair_count.load(Ordering::Relaxed),
-            commit_count: self.shared.commit_count.load(Ordering::Relaxed),
+            sync_count: self.shared.sync_count.load(Ordering::Relaxed),
             written_bytes: self.shared.written_bytes.load(Ordering::Relaxed),
         }
     }
 
-    fn select_entries(&self, after: Cursor, options: ReadOptions) -> Result<Vec<StoredEntry>, ReadError> {
-        let state = self.shared.state.read();
-        check_cursor(&state, after)?;
-        let max_count = (state.positions().end - after.position).min(options.max_count.max(1) as u64) as usize;
-        drop(state);
-        let (mut entries, mut size) = (Vec::new(), 0);
-        while entries.len() < max_count {
-            let position = after.position + entries.len() as u64;
-            let positions = position..position + TABLE_READ_COUNT.min(max_count - entries.len()) as u64;
-            for entry in self.shared.read_stored_entries(positions)?.ok_or_else(|| self.build_pruned_error())? {
-                size += entry.as_delivery().map_or(0, |delivery| delivery.location.get_size(options.with_payload));
-                if size > options.max_bytes as u64 && !entries.is_empty() {
-                    return Ok(entries);
-                }
-                entries.push(entry);
-            }
-        }
-        Ok(entries)
-    }
-
-    fn build_delivery(
+    pub(crate) fn build_delivery(
         &self,
         position: u64,
         stored: StoredDelivery,
@@ -259,7 +166,7 @@ impl Reader {
         Ok(Delivery { header, payload, notes: stored.notes })
     }
 
-    fn build_pruned_error(&self) -> ReadError {
+    pub(crate) fn build_pruned_error(&self) -> ReadError {
         ReadError::Pruned { oldest_cursor: self.get_oldest_cursor() }
     }
 
@@ -279,7 +186,7 @@ impl Reader {
     }
 }
 
-fn check_cursor(state: &State, cursor: Cursor) -> Result<(), ReadError> {
+pub(crate) fn check_cursor(state: &State, cursor: Cursor) -> Result<(), ReadError> {
     let positions = state.positions();
     if cursor.position > positions.end || cursor != state.get_cursor(cursor.position) {
         Err(ReadError::UnknownHistory { oldest_cursor: state.get_oldest_cursor() })

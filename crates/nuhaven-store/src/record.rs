@@ -1,19 +1,27 @@
 //! The contents of blocks. Metadata is encoded with `postcard`, so the order of fields and variants is the format.
 //!
+//! The metadata of a segment's block is a sequence of [`LogRecord`]s, which format 1 precedes with their number.
+//!
 //! The data of a block is a sequence of stored messages: CRC-32 of the signed header, CRC-32 of the payload, and the
 //! encoded message. The checksums are next to the message, and not in the metadata, because a repair may bring another
 //! valid signature for the same id.
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message};
 use nuhaven_proto::storage::{DeliveryNotes, Gap};
-use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Seq, Slot, Votes};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
+use crate::index::terms::HeaderTerms;
+use crate::version_map::StoredVersion;
+
+/// The checksums and the encoding of a message.
+pub type StoredMessage = [Bytes; 2];
+
 pub const CHECKSUMS_SIZE: usize = 8;
-/// The origin of an open version is stored in two bits of its votes that name no vote, and that release 0.1.0 ignores.
+/// The origin of an open version is stored in two bits of its votes that name no vote.
 pub const PEER_ORIGIN_BIT: Votes = Votes(1 << 6);
 pub const CLIENT_ORIGIN_BIT: Votes = Votes(1 << 7);
 pub const ORIGIN_BITS: Votes = Votes(PEER_ORIGIN_BIT.0 | CLIENT_ORIGIN_BIT.0);
@@ -23,7 +31,7 @@ pub enum LogRecord {
     Message(#[serde(with = "packed_reference")] MessageRef, Location),
     Discard(#[serde(with = "packed_reference")] MessageRef),
     Votes(#[serde(with = "packed_reference")] MessageRef, Votes),
-    /// With the slot of `prev` for the first delivery of an incarnation.
+    /// A gap, or a delivery of format 1.
     Entry(StoredEntry, Option<Slot>),
     Permanent(PermanentRecord),
     Incarnation(Seq),
@@ -31,6 +39,51 @@ pub enum LogRecord {
     Epoch(u64),
     /// Prunes the entries of the oldest retained segment, which end at these slots.
     Prune(Vec<Slot>),
+    /// A new message, and the votes for it in the same sync.
+    Version(StoredVersion),
+    /// With the slot of `prev` for the first delivery of an incarnation.
+    Delivery(StoredDelivery, Option<Slot>, HeaderTerms),
+    /// The encoded [`CompactVote`]s of one sync.
+    CompactVotes(Bytes),
+    /// A reading of the log's clock.
+    Clock(u64),
+    /// Releases the file of the pruned segment at this log offset.
+    Delete(u64),
+}
+
+/// Votes for a version that is already open: sender, `seq`, the first two bytes of the id, and the votes.
+#[derive(Clone, Copy)]
+pub struct CompactVote {
+    /// The votes are for the slot's first version that is not below this. The flusher checks that it is the right one.
+    pub min_reference: MessageRef,
+    pub votes: Votes,
+}
+
+impl CompactVote {
+    const ID_PREFIX_SIZE: usize = 2;
+    pub const SIZE: usize = 11 + Self::ID_PREFIX_SIZE;
+
+    pub fn new(mut min_reference: MessageRef, votes: Votes) -> Self {
+        min_reference.id.0[Self::ID_PREFIX_SIZE..].fill(0);
+        Self { min_reference, votes }
+    }
+
+    pub fn encode(&self) -> [u8; Self::SIZE] {
+        let (mut bytes, MessageRef { slot, id }) = ([0; Self::SIZE], self.min_reference);
+        let mut fields = &mut bytes[..];
+        fields.put_u16_le(slot.sender.0);
+        fields.put_u64_le(slot.seq.0);
+        fields.put_slice(&id.0[..Self::ID_PREFIX_SIZE]);
+        fields.put_u8(self.votes.0);
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; Self::SIZE]) -> Self {
+        let (mut fields, mut id) = (&bytes[..], MessageId::default());
+        let slot = Slot { sender: MemberId(fields.get_u16_le()), seq: Seq(fields.get_u64_le()) };
+        fields.copy_to_slice(&mut id.0[..Self::ID_PREFIX_SIZE]);
+        Self { min_reference: MessageRef { slot, id }, votes: Votes(fields.get_u8()) }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,14 +185,30 @@ fn compute_part_checksums(bytes: &[u8], header_size: usize) -> [u8; CHECKSUMS_SI
     (u64::from(crc32fast::hash(header)) | u64::from(crc32fast::hash(payload)) << 32).to_le_bytes()
 }
 
-pub fn get_encoded_size(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("every length is known")
+pub fn encode_metadata(value: &impl Serialize) -> Bytes {
+    postcard::to_allocvec(value).expect("every length is known").into()
 }
 
-pub fn encode_metadata(value: &impl Serialize) -> Bytes {
-    let mut buffer = vec![0; get_encoded_size(value)];
-    postcard::to_slice(value, &mut buffer).expect("the buffer has the encoded size");
+pub fn encode_records<'a>(records: impl Iterator<Item = &'a LogRecord>) -> Bytes {
+    const USUAL_RECORD_SIZE: usize = 128;
+    let mut buffer = Vec::with_capacity(records.size_hint().0 * USUAL_RECORD_SIZE);
+    for record in records {
+        postcard::to_io(record, &mut buffer).expect("writing to a Vec cannot fail");
+    }
     buffer.into()
+}
+
+pub fn decode_records(format_version: u8, mut bytes: &[u8]) -> Option<Vec<LogRecord>> {
+    if format_version == 1 {
+        return postcard::from_bytes(bytes).ok();
+    }
+    let mut records = Vec::new();
+    while !bytes.is_empty() {
+        let record;
+        (record, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        records.push(record);
+    }
+    Some(records)
 }
 
 /// Encodes a [`MessageRef`] as one byte string. The derived encoding handles each byte of the id separately.

@@ -1,50 +1,66 @@
 //! Start-up: loads the last checkpoint and replays the blocks after it. Closed segments are not read.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cmp::Reverse, ops::Range};
 
 use nuhaven_proto::message::{Evidence, Header};
-use nuhaven_proto::storage::{MAX_RESIDENT_READY_VOTES, Recovered};
-use nuhaven_proto::types::{MessageRef, Votes};
+use nuhaven_proto::storage::{Origin, Recovered};
+use nuhaven_proto::types::MessageRef;
 
-use crate::block::{BlockReader, Patch, split_range};
-use crate::checkpoint::{read_checkpoint, write_resident};
-use crate::index::{run::Run, table};
-use crate::record::{Location, LogRecord, PermanentRecord};
+use crate::block::{Block, BlockFile, BlockReader};
+use crate::checkpoint::{read_checkpoint, write_checkpoint};
+use crate::file_system::sectors::Patch;
+use crate::index::{page::PAGE_SIZE, run::Run};
+use crate::record::{CLIENT_ORIGIN_BIT, Location, ORIGIN_BITS, PEER_ORIGIN_BIT, PermanentRecord, decode_records};
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::{Checkpoint, Epoch, Segment, State};
+use crate::tail::Increment;
+use crate::version_map::StoredVersion;
 use crate::{Config, FileId, FileSystem, StoreError};
 
-/// Above this number of ready votes, start-up reads none of their messages. Most of them may be abandoned.
-const MAX_READY_HEADER_COUNT: usize = 16_384;
+/// Above this number of open messages, start-up reads none that has a vote. Most of them may never be delivered.
+const MAX_RECOVERED_HEADER_COUNT: u64 = 65_536;
+
+type FileSizes = BTreeMap<FileId, u64>;
 
 /// The result of reading a log without changing it.
 pub struct Replay {
     pub state: State,
-    /// File range of the active segment's last complete block.
-    last_block: Range<u64>,
+    /// The file and offset of the last sync. A torn write can complete just one copy of its metadata.
+    pub last_sync: Option<(FileId, u64)>,
     patches: Vec<Patch>,
 }
 
+impl Replay {
+    /// Applies a block of the active segment or of the journal.
+    fn apply_block(&mut self, reader: &mut BlockReader<'_>, block: &Block, records: &[u8]) -> Result<(), StoreError> {
+        if !decode_records(block.version(), records).is_some_and(|records| self.state.apply_records(records)) {
+            return Err(block.to_error());
+        }
+        self.last_sync = Some((block.file, block.range().start));
+        self.patches.extend(reader.find_patches(block)?);
+        Ok(())
+    }
+}
+
 /// Returns `None` if no segment was ever completely created.
-pub fn replay_log(file_system: &dyn FileSystem, files: &BTreeMap<FileId, u64>) -> Result<Option<Replay>, StoreError> {
-    let segments = files.range(FileId::Segment(0)..=FileId::Segment(u64::MAX)).rev();
+pub fn replay_log(file_system: &dyn FileSystem, files: &FileSizes) -> Result<Option<Replay>, StoreError> {
     let mut torn_file = None;
-    // Only the creation of the last segment can have been interrupted.
-    for (&file, &size) in segments.take(2) {
-        let Some(mut replay) = replay_segment(file_system, file, size)? else {
+    // Format 1 creates a segment under its final name, so its last one can be torn.
+    for (&file, &size) in files.range(..FileId::Archive).rev().take(2) {
+        let Some(mut replay) = replay_segment(file_system, file, size, get_size(files, FileId::Journal))? else {
             torn_file = torn_file.or(Some(file));
             continue;
         };
-        let active = replay.state.active_segment();
-        if active.file() != file || torn_file.is_some_and(|torn_file| torn_file != FileId::Segment(active.end_offset()))
-        {
-            return Err(StoreError::from_damage(file, active.size));
+        let next_file = FileId::Segment(replay.state.active_segment().end_offset());
+        let is_upgraded = replay.state.format_version > 1 || files.contains_key(&FileId::Journal);
+        if let Some(damaged_file) = torn_file.filter(|torn_file| *torn_file != next_file || is_upgraded) {
+            return Err(StoreError::from_damage(damaged_file, 0));
         }
         match_files(&mut replay.state, files)?;
         return Ok(Some(replay));
     }
-    if files.keys().any(|file| *file != FileId::Segment(0)) {
+    if files.keys().any(|file| !matches!(file, FileId::Segment(0) | FileId::Temporary(_) | FileId::Reserve)) {
         return Err(StoreError::from_damage(torn_file.unwrap_or(FileId::Segment(0)), 0));
     }
     Ok(None)
@@ -53,30 +69,28 @@ pub fn replay_log(file_system: &dyn FileSystem, files: &BTreeMap<FileId, u64>) -
 /// Replays or creates the log, removes what a crash left unfinished and syncs the rest. Also returns the archive.
 pub fn recover_log(file_system: &dyn FileSystem, config: &Config) -> Result<(State, Vec<PermanentRecord>), StoreError> {
     let files = file_system.list_files()?;
-    let Some(Replay { state, last_block, mut patches }) = replay_log(file_system, &files)? else {
+    let last_segment = files.keys().rfind(|file| matches!(file, FileId::Segment(_)));
+    let newest_files: Vec<_> =
+        last_segment.into_iter().chain(files.keys().find(|file| **file == FileId::Journal)).collect();
+    newest_files.iter().try_for_each(|file| file_system.evict_cached_pages(**file))?;
+    let Some(Replay { state, mut patches, .. }) = replay_log(file_system, &files)? else {
+        files.keys().try_for_each(|file| file_system.remove_file(*file))?;
         return Ok((create_log(file_system, config)?, Vec::new()));
     };
-    let mut archive = Vec::new();
-    let mut reader = BlockReader::new(file_system, FileId::Archive, 0..state.log.archive_size, Some(state.salt));
+    let (mut archive, archive_range) = (Vec::new(), 0..state.log.archive_size);
+    let mut reader = BlockReader::new(file_system, FileId::Archive.into(), archive_range, Some(state.salt));
     while let Some(block) = reader.read_block()? {
         archive.extend(block.decode_metadata::<Vec<PermanentRecord>>()?);
         patches.extend(reader.find_patches(&block)?);
     }
+    newest_files.iter().try_for_each(|file| file_system.sync_file(**file))?;
+    patches.iter().try_for_each(|patch| patch.write_and_sync(file_system))?;
 
-    // After a failed fsync, Linux keeps the unwritten pages in its cache and marks them clean. Only another write
-    // brings them to the disk.
-    let active = state.active_segment();
-    for part in split_range(last_block) {
-        file_system.write_chunks(active.file(), part.start, &[file_system.read_range(active.file(), part)?])?;
-    }
-    file_system.sync_file(active.file())?;
-    patches.iter().try_for_each(|patch| patch.write_to(file_system))?;
-
-    let expected_sizes = list_expected_files(&state);
+    let expected_sizes: FileSizes = state.iter_files().collect();
     for (&file, &size) in &files {
         match (file, expected_sizes.get(&file)) {
             (_, Some(&expected)) if size == expected => {}
-            (FileId::Segment(_) | FileId::Archive, Some(&expected)) => {
+            (FileId::Segment(_) | FileId::Archive | FileId::Snapshot(_), Some(&expected)) => {
                 tracing::info!(%file, size, expected, "truncating an unfinished write");
                 file_system.truncate_file(file, expected)?;
                 file_system.sync_file(file)?;
@@ -88,15 +102,7 @@ pub fn recover_log(file_system: &dyn FileSystem, config: &Config) -> Result<(Sta
     Ok((state, archive))
 }
 
-/// Returns the size of each file that `state` uses.
-pub fn list_expected_files(state: &State) -> BTreeMap<FileId, u64> {
-    let segments = state.log.segments.iter().map(|segment| (segment.file(), segment.size));
-    let archive = Some((FileId::Archive, state.log.archive_size)).filter(|(_, size)| *size > 0);
-    let tables = state.indexed_segments().map(|segment| (FileId::Table(segment.offset), table::get_size(segment)));
-    segments.chain(archive).chain(tables).chain(state.runs.iter().map(|run| (run.file(), run.size))).collect()
-}
-
-/// Reads and checks the open messages, and discards the damaged ones.
+/// Reads and checks open messages. A damaged one stays in the log, because its read error may be transient.
 fn recover_messages(shared: &Shared, mut open_messages: Vec<(MessageRef, Location)>, recovered: &mut Recovered) {
     open_messages.sort_unstable_by_key(|(_, location)| location.offset);
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
@@ -106,8 +112,7 @@ fn recover_messages(shared: &Shared, mut open_messages: Vec<(MessageRef, Locatio
                 let headers = if is_displaced { &mut recovered.displaced_messages } else { &mut recovered.messages };
                 headers.push(loaded.header().to_detached());
             } else {
-                tracing::warn!(id = %reference.id, "discarding a damaged undelivered message");
-                shared.state.write().log.open_versions.discard_message(*reference, Votes::NONE);
+                tracing::warn!(id = %reference.id, "an undelivered message is damaged or unreadable");
             }
         }
     }
@@ -117,28 +122,23 @@ fn recover_messages(shared: &Shared, mut open_messages: Vec<(MessageRef, Locatio
     }
 }
 
-pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result<Recovered, StoreError> {
-    let (mut recovered, mut open_messages) = (Recovered::default(), Vec::new());
-    let ready_count = shared.state.read().log.open_versions.estimate_ready_count() as usize;
-    for versions in shared.iter_open_senders() {
-        let versions = versions?;
-        open_messages.extend(
-            versions.filter_messages(|votes| ready_count <= MAX_READY_HEADER_COUNT || !votes.contains(Votes::READY)),
-        );
-        recovered.origins.extend(versions.origins());
-        let (omitted, listed): (Vec<_>, Vec<_>) = (versions.votes())
-            .partition(|(_, votes)| ready_count > MAX_RESIDENT_READY_VOTES && votes.contains(Votes::READY));
-        recovered.votes.extend(listed);
-        if let Some((first, _)) = omitted.first() {
-            let mut sequences: Vec<_> = omitted.iter().map(|(reference, _)| reference.slot.seq).collect();
-            sequences.sort_unstable();
-            recovered.omitted_votes.insert(first.slot.sender, sequences);
+pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recovered {
+    let (mut recovered, mut open_messages, state) = (Recovered::default(), Vec::new(), shared.state.read());
+    let totals = state.log.open_versions.totals();
+    recovered.votes.reserve_exact(totals.version_count as usize);
+    for StoredVersion(reference, location, bits) in state.log.open_versions.versions() {
+        let votes = bits.without(ORIGIN_BITS);
+        recovered.votes.extend((!votes.is_empty()).then_some((reference, votes)));
+        if votes.is_empty() || totals.message_count <= MAX_RECOVERED_HEADER_COUNT {
+            open_messages.extend(location.map(|location| (reference, location)));
+        }
+        if bits.contains(CLIENT_ORIGIN_BIT) {
+            recovered.origins.insert(reference, Origin::Client);
+        } else if bits.contains(PEER_ORIGIN_BIT) {
+            recovered.origins.insert(reference, Origin::Peer);
         }
     }
-    recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
-    recover_messages(shared, open_messages, &mut recovered);
-
-    let state = shared.state.read();
+    recovered.votes.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
     recovered.frontier = state.log.frontier.clone();
     recovered.last_incarnation = state.log.last_incarnation;
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
@@ -150,53 +150,89 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
             }
         }
     }
-    Ok(recovered)
+    drop(state);
+    recover_messages(shared, open_messages, &mut recovered);
+    recovered
+}
+
+fn get_size(files: &FileSizes, file: FileId) -> u64 {
+    files.get(&file).copied().unwrap_or(0)
 }
 
 fn create_log(file_system: &dyn FileSystem, config: &Config) -> Result<State, StoreError> {
-    let (file, salt) = (FileId::Segment(0), config.derive_value("nuhaven 1 log salt"));
+    let salt = config.derive_value("nuhaven 1 log salt");
     let epoch = Epoch { first_position: 0, tag: config.derive_value("nuhaven 1 first cursor tag") };
     let log = Checkpoint { epochs: vec![epoch], ..Checkpoint::default() };
-    file_system.remove_file(file)?;
-    let size = write_resident(file_system, file, salt, &log)?;
-    file_system.sync_directory()?;
+    let size = write_checkpoint(file_system, FileId::Segment(0), salt, &log)?;
     Ok(State::new(salt, log, size))
 }
 
-/// Returns `None` if the segment's checkpoint is torn.
-fn replay_segment(file_system: &dyn FileSystem, file: FileId, size: u64) -> Result<Option<Replay>, StoreError> {
-    let mut reader = BlockReader::new(file_system, file, 0..size, None);
+/// Replays a segment and the journal. Returns `None` if the segment's checkpoint is torn.
+fn replay_segment(
+    file_system: &dyn FileSystem,
+    file: FileId,
+    size: u64,
+    journal_size: u64,
+) -> Result<Option<Replay>, StoreError> {
+    let mut reader = BlockReader::new(file_system, file.into(), 0..size, None);
     let Some(block) = reader.read_block_unless_torn()? else {
         return Ok(None);
     };
-    let mut state = State::new(block.salt(), read_checkpoint(&block)?, block.range().end);
-    let (mut last_block, mut patches) = (block.range(), reader.find_patches(&block)?);
-    drop(block);
-    while let Some(block) = reader.read_block_unless_torn()? {
-        last_block = block.range();
-        if !state.apply_block(last_block.end - last_block.start, block.decode_metadata::<Vec<LogRecord>>()?) {
-            return Err(block.to_error());
-        }
-        patches.extend(reader.find_patches(&block)?);
+    let mut state = State::new(block.salt(), read_checkpoint(file_system, &block)?, block.range().end);
+    let (segment, salt) = (state.active_segment(), Some(state.salt));
+    if segment.file() != file {
+        return Err(block.to_error());
     }
-    Ok(Some(Replay { state, last_block, patches }))
+    state.format_version = block.version();
+    let mut replay = Replay { state, last_sync: None, patches: reader.find_patches(&block)? };
+    drop(block);
+
+    let open_journal = |segment_size| {
+        BlockReader::new(file_system, BlockFile::for_journal(segment.offset + segment_size), 0..journal_size, salt)
+    };
+    // A block that the journal continues was synced, even if it looks torn.
+    let is_continued = |block: &Block| !matches!(open_journal(block.range().end).read_block_unless_torn(), Ok(None));
+    while let Some(block) = reader.read_block_unless_torn()?.or_else(|| reader.read_block().ok()?.filter(is_continued))
+    {
+        replay.state.active_segment_mut().size = block.range().end;
+        replay.apply_block(&mut reader, &block, &block.metadata)?;
+    }
+    let mut reader = open_journal(replay.state.active_segment().size);
+    while let Some(block) = reader.read_block_unless_torn()? {
+        let increment: Increment = block.decode_metadata()?;
+        replay.apply_block(&mut reader, &block, &increment.records)?;
+        replay.state.tail.push(increment, block.range().end);
+    }
+    if replay.state.format_version == 1 {
+        adopt_wall_clock(&mut replay.state);
+    }
+    Ok(Some(replay))
 }
 
-/// Removes the segments that retention deleted from `state`, checks that the others are complete, and adopts the runs.
-fn match_files(state: &mut State, files: &BTreeMap<FileId, u64>) -> Result<(), StoreError> {
-    let min_needed_offset = state.get_min_needed_offset();
-    let segments = &mut state.log.segments;
-    let is_deleted =
-        |segment: &Segment| segment.end_offset() <= min_needed_offset && !files.contains_key(&segment.file());
-    if let Some(index) = segments.iter().rposition(is_deleted) {
-        segments.drain(..=index);
-    }
-    for (&file, &expected) in list_expected_files(state).range(..=FileId::Archive) {
-        let size = files.get(&file).copied().unwrap_or(0);
-        if size < expected {
-            return Err(StoreError::from_damage(file, size));
+/// Format 1 dates segments by the wall clock. The log's clock continues from the time of its last delivery.
+fn adopt_wall_clock(state: &mut State) {
+    let times =
+        state.active_index.iter_entries().filter_map(|entry| Some(entry.as_delivery()?.notes.delivered_at_micros));
+    let closed_segments = &state.log.segments[..state.log.segments.len() - 1];
+    let last_time =
+        times.last().or_else(|| closed_segments.iter().rev().find_map(|segment| segment.last_delivery_micros));
+    state.set_clock(last_time.unwrap_or(0));
+}
+
+/// Removes the segments that retention deleted from `state`, checks that the others are complete, and adopts the indexes.
+fn match_files(state: &mut State, files: &FileSizes) -> Result<(), StoreError> {
+    let is_present = |segment: &Segment| files.contains_key(&segment.file()) || state.is_needed(segment);
+    state.log.segments = state.log.segments.iter().copied().filter(is_present).collect();
+    for (file, expected) in state.iter_files().filter(|(file, _)| !file.is_index()) {
+        if get_size(files, file) < expected {
+            return Err(StoreError::from_damage(file, get_size(files, file)));
         }
     }
+    (state.journal_size, state.reserve_size) = (get_size(files, FileId::Journal), get_size(files, FileId::Reserve));
+    state.postings_sizes = (state.indexed_segments())
+        .map(|segment| (segment.offset, get_size(files, FileId::Postings(segment.offset))))
+        .filter(|(_, size)| *size > 0 && size.is_multiple_of(PAGE_SIZE))
+        .collect();
 
     let boundaries: BTreeSet<u64> = state.indexed_segments().map(|segment| segment.positions().end).collect();
     let oldest_position = state.positions().start;

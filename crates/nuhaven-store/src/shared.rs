@@ -1,7 +1,7 @@
 //! What the writer, the flusher and the readers share, and the reads of durable data that all of them use.
 //!
-//! Only the flusher takes the state's write lock, and it does no I/O while it holds it. Under the read lock, other
-//! threads read only paged versions. Any other file can vanish during a read, which then consults the state again.
+//! Only the flusher takes the state's write lock, and it does no I/O while it holds it. Other threads do none
+//! under the read lock. A file can therefore vanish during a read, which then consults the state again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,12 +13,13 @@ use nuhaven_proto::storage::{NotInMemory, to_displaced_reference};
 use nuhaven_proto::types::{MessageId, MessageRef, Slot, Votes};
 use parking_lot::{Condvar, Mutex, RwLock};
 
-use crate::block::BlockReader;
+use crate::block::{BlockFile, BlockReader};
 use crate::index::{Key, MemoryIndex, page::PageFile, recent::LoadedIndexes, table};
 use crate::lookup_queue::LookupQueue;
-use crate::record::{Location, LogRecord, StoredDelivery, StoredEntry, to_mirror_reference};
-use crate::state::{Checkpoint, Segment, State};
-use crate::version_map::VersionMap;
+use crate::record::{
+    Location, LogRecord, StoredDelivery, StoredEntry, StoredMessage, decode_records, to_mirror_reference,
+};
+use crate::state::{Segment, State};
 use crate::writer::Queue;
 use crate::{FileId, FileSystem, StoreError};
 
@@ -43,7 +44,7 @@ pub struct Shared {
     pub failure: OnceLock<String>,
     pub damage: Mutex<Damage>,
     pub repair_count: AtomicU64,
-    pub commit_count: AtomicU64,
+    pub sync_count: AtomicU64,
     pub written_bytes: AtomicU64,
     /// The highest position up to which any client has read.
     pub max_read_position: AtomicU64,
@@ -95,7 +96,7 @@ impl Shared {
             failure: OnceLock::new(),
             damage: Mutex::default(),
             repair_count: 0.into(),
-            commit_count: 0.into(),
+            sync_count: 0.into(),
             written_bytes: 0.into(),
             max_read_position: 0.into(),
         }
@@ -141,40 +142,12 @@ impl Shared {
         Ok(index)
     }
 
-    /// Calls `read` with a map that has all open versions of `slot`. If one is unreadable, the store stops before
-    /// anything that follows from its absence becomes durable.
-    fn read_open_slot<T>(&self, slot: Slot, read: impl FnOnce(&VersionMap) -> T) -> T {
-        let Checkpoint { open_versions, frontier, .. } = &self.state.read().log;
-        if open_versions.is_paged(frontier, slot) {
-            match open_versions.load_versions(&*self.file_system, frontier, slot..=slot) {
-                Ok(versions) => return read(&versions),
-                Err(error) => _ = self.failure.get_or_init(|| error.to_string()),
-            }
-        }
-        read(&open_versions.resident)
-    }
-
-    /// Like [`Self::read_open_slot`] without a file read.
-    pub fn try_read_open_slot<T>(&self, slot: Slot, read: impl FnOnce(&VersionMap) -> T) -> Result<T, NotInMemory> {
-        let Checkpoint { open_versions, frontier, .. } = &self.state.read().log;
-        if open_versions.is_paged(frontier, slot) { Err(NotInMemory) } else { Ok(read(&open_versions.resident)) }
-    }
-
     pub fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        self.read_open_slot(slot, |versions| versions.list_ready_versions(slot))
+        self.state.read().log.open_versions.list_ready_versions(slot)
     }
 
     pub fn find_open_location(&self, reference: MessageRef) -> Option<Location> {
-        self.read_open_slot(reference.slot, |versions| versions.get_location(reference))
-    }
-
-    /// Loads the open versions of one sender at a time. The state is not locked between those.
-    pub fn iter_open_senders(&self) -> impl Iterator<Item = Result<VersionMap, StoreError>> {
-        let senders = self.state.read().log.open_versions.list_senders();
-        senders.into_iter().map(|sender| {
-            let Checkpoint { open_versions, frontier, .. } = &self.state.read().log;
-            open_versions.load_versions(&*self.file_system, frontier, Slot::range_of(sender))
-        })
+        self.state.read().log.open_versions.get_location(reference)
     }
 
     /// Returns the first retained delivery with `key`, and its position.
@@ -282,14 +255,12 @@ impl Shared {
     /// Reads the entries in `positions`, up to the end of the first one's segment. `None` if the first one is pruned.
     pub fn read_stored_entries(&self, positions: Range<u64>) -> Result<Option<Vec<StoredEntry>>, StoreError> {
         let state = self.state.read();
-        let retained = state.retained_segments();
-        let count = retained.partition_point(|segment| segment.first_position <= positions.start);
-        let Some(&segment) = retained[..count].last() else {
+        let Some(segment) = state.find_retained_segment(positions.start) else {
             return Ok(None);
         };
         let [start, end] =
             [positions.start, positions.end].map(|position| segment.entry_count.min(position - segment.first_position));
-        if count == retained.len() {
+        if segment.offset == state.active_segment().offset {
             return Ok(Some(state.active_index.list_entries(start as usize..end as usize)));
         }
         drop(state);
@@ -313,9 +284,11 @@ impl Shared {
         let mut entries = Vec::new();
         reader.read_block()?;
         while let Some(block) = reader.read_block()? {
-            for record in block.decode_metadata::<Vec<LogRecord>>()? {
-                if let LogRecord::Entry(entry, _) = record {
-                    entries.push(entry);
+            for record in decode_records(block.version(), &block.metadata).ok_or_else(|| block.to_error())? {
+                match record {
+                    LogRecord::Entry(entry, _) => entries.push(entry),
+                    LogRecord::Delivery(delivery, ..) => entries.push(StoredEntry::Delivery(delivery)),
+                    _ => {}
                 }
             }
         }
@@ -333,30 +306,55 @@ impl Shared {
             .iter()
             .map(|(_, location)| state.cache.get(location.offset).cloned().map(Loaded::Message))
             .collect();
-        let mut misses: Vec<_> = (requests.iter().enumerate())
-            .filter(|(index, _)| results[*index].is_none())
-            .filter_map(|(index, (_, location))| Some((state.find_segment(location.offset)?.offset, location, index)))
+        drop(state);
+        let misses: Vec<_> = (0..requests.len()).filter(|index| results[*index].is_none()).collect();
+        let locations: Vec<_> = misses.iter().map(|index| requests[*index].1).collect();
+        for (index, stored) in misses.into_iter().zip(self.read_stored_messages(&locations, with_payload)) {
+            let (reference, location) = requests[index];
+            if let Some([checksums, bytes]) = stored
+                && location.is_intact(&checksums, &bytes, with_payload)
+            {
+                let references = [reference, to_mirror_reference(reference)];
+                results[index] = decode_message(bytes, with_payload).filter(|loaded| {
+                    let reference = loaded.header().reference();
+                    references.contains(&reference) || references.contains(&to_displaced_reference(reference))
+                });
+            }
+        }
+        results
+    }
+
+    /// Like [`Self::load_messages`], with one result for each delivery in `entries`.
+    pub fn load_entry_messages(&self, entries: &[StoredEntry], with_payload: bool) -> Vec<Option<Loaded>> {
+        let deliveries = entries.iter().filter_map(StoredEntry::as_delivery);
+        let requests: Vec<_> = deliveries.map(|delivery| (delivery.reference, delivery.location)).collect();
+        self.load_messages(&requests, with_payload)
+    }
+
+    pub fn read_stored_message(&self, location: Location, with_payload: bool) -> Option<StoredMessage> {
+        self.read_stored_messages(&[location], with_payload).pop()?
+    }
+
+    /// Returns the unchecked bytes at each location, or `None` if they are deleted or two reads have failed.
+    pub fn read_stored_messages(&self, locations: &[Location], with_payload: bool) -> Vec<Option<StoredMessage>> {
+        let state = self.state.read();
+        let read_tail = |location| state.tail.get_message(state.get_tail_data_offset(), location, with_payload);
+        let mut results: Vec<_> = locations.iter().copied().map(read_tail).collect();
+        let mut reads: Vec<_> = (locations.iter().enumerate())
+            .filter_map(|(index, location)| {
+                let segment = state.find_segment(location.offset)?;
+                Some((segment.file(), location.get_ranges(segment.offset, with_payload), index))
+            })
             .collect();
         drop(state);
-        misses.sort_unstable_by_key(|(_, location, _)| location.offset);
-        for group in misses.chunk_by(|first, second| first.0 == second.0) {
-            let ranges: Vec<_> =
-                group.iter().flat_map(|(offset, location, _)| location.get_ranges(*offset, with_payload)).collect();
-            let Ok(parts) = self.file_system.read_ranges(FileId::Segment(group[0].0), &ranges) else {
+        reads.sort_unstable_by_key(|(.., index)| locations[*index].offset);
+        for group in reads.chunk_by(|first, second| first.0 == second.0) {
+            let ranges: Vec<_> = group.iter().flat_map(|(_, ranges, _)| ranges.clone()).collect();
+            let mut parts = self.file_system.read_ranges(group[0].0, &ranges).unwrap_or_default().into_iter();
+            for (file, ranges, index) in group {
                 // One unreadable sector must not make the other messages count as damaged.
-                for &(_, _, index) in group.iter().filter(|_| group.len() > 1) {
-                    results[index] = self.load_messages(&requests[index..=index], with_payload).pop().flatten();
-                }
-                continue;
-            };
-            for (&(_, location, index), [checksums, bytes]) in group.iter().zip(parts.as_chunks::<2>().0) {
-                if location.is_intact(checksums, bytes, with_payload) {
-                    let references = [requests[index].0, to_mirror_reference(requests[index].0)];
-                    results[index] = decode_message(bytes.clone(), with_payload).filter(|loaded| {
-                        let reference = loaded.header().reference();
-                        references.contains(&reference) || references.contains(&to_displaced_reference(reference))
-                    });
-                }
+                let read_alone = || self.file_system.read_ranges(*file, ranges).ok()?.try_into().ok();
+                results[*index] = parts.next().zip(parts.next()).map(StoredMessage::from).or_else(read_alone);
             }
         }
         results
@@ -388,8 +386,12 @@ impl Shared {
         PageFile { file: FileId::Table(segment.offset), salt: self.salt }
     }
 
-    pub fn open_blocks(&self, file: FileId, range: Range<u64>) -> BlockReader<'_> {
-        BlockReader::new(&*self.file_system, file, range, Some(self.salt))
+    pub fn get_postings_file(&self, segment: &Segment) -> PageFile {
+        PageFile { file: FileId::Postings(segment.offset), salt: self.salt }
+    }
+
+    pub fn open_blocks(&self, source: impl Into<BlockFile>, range: Range<u64>) -> BlockReader<'_> {
+        BlockReader::new(&*self.file_system, source.into(), range, Some(self.salt))
     }
 }
 

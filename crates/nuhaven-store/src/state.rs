@@ -11,11 +11,16 @@ use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
+use crate::block::{BlockFile, FORMAT_VERSION, FRAME_SIZE};
+use crate::checkpoint::Snapshot;
 use crate::index::recent::RecentIndexes;
-use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, run::Run, table};
-use crate::open_versions::OpenVersions;
-use crate::record::{LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference};
-use crate::version_map::StoredVersion;
+use crate::index::terms::{Term, list_header_terms};
+use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
+use crate::record::{
+    CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference,
+};
+use crate::tail::Tail;
+use crate::version_map::{StoredVersion, VersionMap};
 use crate::{Cursor, FileId};
 
 /// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
@@ -24,12 +29,14 @@ const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=20 << 20;
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// These two are encoded separately. See [`crate::checkpoint`].
+    /// These three are encoded separately. See [`crate::checkpoint`].
     #[serde(skip)]
     pub frontier: Frontier,
     #[serde(skip)]
-    pub open_versions: OpenVersions,
-    /// Contiguous. In a [`State`], the last one is the active segment and the others are closed.
+    pub open_versions: VersionMap,
+    #[serde(skip)]
+    pub extension: Extension,
+    /// Ascending, and contiguous unless pruned. In a [`State`], the last one is the active segment and the others are closed.
     pub segments: Vec<Segment>,
     pub pruned_floors: Floors,
     pub gap_floors: Floors,
@@ -37,6 +44,17 @@ pub struct Checkpoint {
     pub epochs: Vec<Epoch>,
     pub last_incarnation: Option<Seq>,
     pub archive_size: u64,
+}
+
+/// The fields of a [`Checkpoint`] that format 1 lacks.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Extension {
+    /// The total time for which the store has been open.
+    pub clock_micros: u64,
+    /// The last complete one.
+    pub snapshot: Snapshot,
+    /// The position of the last delivery that needs a segment beyond [`Segment::min_needed_offset`], by its log offset.
+    pub pinned_segments: BTreeMap<u64, u64>,
 }
 
 impl Checkpoint {
@@ -49,9 +67,13 @@ impl Checkpoint {
         };
         self.segments.iter().all(is_bounded)
             && self.segments.is_sorted_by(|first, second| {
-                first.end_offset() == second.offset
-                    && first.positions().end == second.first_position
-                    && first.is_pruned >= second.is_pruned
+                if first.is_pruned {
+                    first.end_offset() <= second.offset && first.positions().end <= second.first_position
+                } else {
+                    first.end_offset() == second.offset
+                        && first.positions().end == second.first_position
+                        && !second.is_pruned
+                }
             })
     }
 }
@@ -69,8 +91,9 @@ pub struct Segment {
     pub size: u64,
     pub first_position: u64,
     pub entry_count: u64,
-    /// The lowest log offset that this segment's entries need.
+    /// The lowest log offset that this segment's entries need, apart from [`Extension::pinned_segments`].
     pub min_needed_offset: u64,
+    /// The first reading of the log's clock after the last delivery, or `u64::MAX` until then.
     pub last_delivery_micros: Option<u64>,
     /// The file of a pruned segment stays until no retained entry needs a message in it.
     pub is_pruned: bool,
@@ -123,8 +146,21 @@ pub struct State {
     pub log: Checkpoint,
     /// Size of the active segment's first block.
     pub checkpoint_size: u64,
+    /// The format of the active segment.
+    pub format_version: u8,
+    /// The snapshot to which the active segment's checkpoint refers.
+    pub required_snapshot: Snapshot,
+    pub tail: Tail,
+    /// File sizes.
+    pub journal_size: u64,
+    pub reserve_size: u64,
+    /// Like [`Segment::last_delivery_micros`], for the first delivery of the active segment.
+    pub first_delivery_micros: Option<u64>,
     /// The entries of the active segment.
     pub active_index: MemoryIndex,
+    pub active_postings: Postings,
+    /// The size of each postings file, by the log offset of its segment. The missing ones are built in the background.
+    pub postings_sizes: BTreeMap<u64, u64>,
     pub recent_indexes: RecentIndexes,
     /// The permanent records of the active segment.
     pub unarchived: Vec<PermanentRecord>,
@@ -181,24 +217,41 @@ impl State {
             ..Segment::default()
         });
         self.checkpoint_size = checkpoint_size;
+        (self.format_version, self.required_snapshot) = (FORMAT_VERSION, self.log.extension.snapshot);
+        (self.first_delivery_micros, self.active_postings) = Default::default();
         self.active_index.reset(self.salt);
         self.unarchived.clear();
     }
 
     /// Adds messages that were just written, by ascending log offset.
     pub fn cache_messages(&mut self, messages: impl Iterator<Item = (u64, Message)>) {
-        let max_size = (2 * self.log.open_versions.resident.totals().message_bytes)
-            .clamp(*CACHE_BYTES.start(), *CACHE_BYTES.end());
+        let max_size =
+            (2 * self.log.open_versions.totals().message_bytes).clamp(*CACHE_BYTES.start(), *CACHE_BYTES.end());
         // The limit falls slowly, because a commit that delivers many messages precedes the reads of all of them.
         self.cache.max_size = (max_size as usize).max(self.cache.max_size / 16 * 15);
         messages.for_each(|(offset, message)| self.cache.push(offset, message));
     }
 
-    /// Applies a durable block of the active segment. Returns false at a record that the flusher cannot have written.
+    /// Applies durable records of the active segment. Returns false at one that the flusher cannot have written.
     #[must_use]
-    pub fn apply_block(&mut self, block_size: u64, records: impl IntoIterator<Item = LogRecord>) -> bool {
-        self.active_segment_mut().size += block_size;
+    pub fn apply_records(&mut self, records: impl IntoIterator<Item = LogRecord>) -> bool {
         records.into_iter().all(|record| self.apply_record(record))
+    }
+
+    /// Sets the log's clock, and dates the deliveries since its last reading.
+    pub fn set_clock(&mut self, micros: u64) {
+        self.log.extension.clock_micros = micros;
+        let times = self.log.segments.iter_mut().map(|segment| &mut segment.last_delivery_micros);
+        times.chain([&mut self.first_delivery_micros]).flatten().for_each(|time| *time = micros.min(*time));
+    }
+
+    pub fn get_journal(&self) -> BlockFile {
+        BlockFile::for_journal(self.active_segment().end_offset())
+    }
+
+    /// The log offset of the first message in the tail.
+    pub fn get_tail_data_offset(&self) -> u64 {
+        self.active_segment().end_offset() + FRAME_SIZE
     }
 
     pub fn active_segment(&self) -> Segment {
@@ -222,9 +275,17 @@ impl State {
         self.log.segments.get(index).copied().filter(|segment| segment.offset <= offset)
     }
 
-    /// The lowest log offset that a retained entry needs.
-    pub fn get_min_needed_offset(&self) -> u64 {
-        self.retained_segments().iter().map(|segment| segment.min_needed_offset.min(segment.offset)).min().unwrap_or(0)
+    /// Returns the last retained segment that starts at or before `position`.
+    pub fn find_retained_segment(&self, position: u64) -> Option<Segment> {
+        let retained = self.retained_segments();
+        retained[..retained.partition_point(|segment| segment.first_position <= position)].last().copied()
+    }
+
+    /// Returns whether `segment` may have a retained entry or the message of one.
+    pub fn is_needed(&self, segment: &Segment) -> bool {
+        !segment.is_pruned
+            || self.log.extension.pinned_segments.contains_key(&segment.offset)
+            || self.retained_segments().iter().any(|retained| retained.min_needed_offset < segment.end_offset())
     }
 
     /// Positions of the retained entries.
@@ -242,9 +303,25 @@ impl State {
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        let segment_bytes = self.active_segment().end_offset() - self.log.segments[0].offset;
-        let table_bytes: u64 = self.indexed_segments().map(table::get_size).sum();
-        segment_bytes + table_bytes + self.runs.iter().map(|run| run.size).sum::<u64>() + self.log.archive_size
+        self.iter_files().map(|(_, size)| size).sum()
+    }
+
+    /// Returns each file in use with its size.
+    pub fn iter_files(&self) -> impl Iterator<Item = (FileId, u64)> {
+        let new_snapshot = Some(self.log.extension.snapshot).filter(|snapshot| *snapshot != self.required_snapshot);
+        let snapshots = new_snapshot.into_iter().chain([self.required_snapshot]);
+        [
+            (FileId::Archive, self.log.archive_size),
+            (FileId::Journal, self.journal_size),
+            (FileId::Reserve, self.reserve_size),
+        ]
+        .into_iter()
+        .chain(snapshots.map(|snapshot| (snapshot.file(), snapshot.size)))
+        .filter(|(_, size)| *size > 0)
+        .chain(self.log.segments.iter().map(|segment| (segment.file(), segment.size)))
+        .chain(self.indexed_segments().map(|segment| (FileId::Table(segment.offset), table::get_size(segment))))
+        .chain(self.postings_sizes.iter().map(|(offset, size)| (FileId::Postings(*offset), *size)))
+        .chain(self.runs.iter().map(|run| (run.file(), run.size)))
     }
 
     fn apply_record(&mut self, record: LogRecord) -> bool {
@@ -256,12 +333,30 @@ impl State {
             LogRecord::Votes(reference, votes) => {
                 open_versions.update_version(frontier, StoredVersion(reference, None, votes))
             }
+            LogRecord::Version(version) => open_versions.update_version(frontier, version),
+            LogRecord::CompactVotes(bytes) => {
+                return bytes.as_chunks().0.iter().all(|vote| open_versions.add_votes(CompactVote::decode(vote)));
+            }
             LogRecord::Discard(reference) => {
                 open_versions.discard_message(reference, Votes::ECHO | ORIGIN_BITS);
                 open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
             }
-            LogRecord::Entry(..) if self.active_segment().entry_count == MAX_SEGMENT_ENTRY_COUNT => return false,
-            LogRecord::Entry(entry, prev) => self.apply_entry(entry, prev),
+            LogRecord::Entry(..) | LogRecord::Delivery(..)
+                if self.active_segment().entry_count == MAX_SEGMENT_ENTRY_COUNT =>
+            {
+                return false;
+            }
+            LogRecord::Entry(entry, prev) => {
+                let terms = entry.as_delivery().map(|delivery| list_header_terms(None, &delivery.notes));
+                self.apply_entry(entry, prev, &terms.unwrap_or_default());
+            }
+            LogRecord::Delivery(delivery, prev, terms) => {
+                self.apply_entry(StoredEntry::Delivery(delivery), prev, &terms)
+            }
+            LogRecord::Clock(micros) => self.set_clock(micros),
+            LogRecord::Delete(offset) => {
+                self.log.segments.retain(|segment| !segment.is_pruned || segment.offset != offset)
+            }
             LogRecord::Permanent(record) => self.unarchived.push(record),
             LogRecord::Incarnation(seq) => self.log.last_incarnation = Some(seq),
             LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
@@ -270,33 +365,50 @@ impl State {
                 let index = self.log.segments.len() - self.retained_segments().len();
                 self.log.segments[index].is_pruned = true;
                 self.log.pruned_floors.extend(last_slots);
+                let segment = self.log.segments[index];
+                self.postings_sizes.remove(&segment.offset);
+                self.log.extension.pinned_segments.retain(|_, position| *position >= segment.positions().end);
             }
         }
         true
     }
 
-    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>) {
+    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>, header_terms: &[Term]) {
         let last = entry.last_slot();
-        let segment = self.active_segment_mut();
-        segment.entry_count += 1;
         match &entry {
             StoredEntry::Delivery(delivery) => {
-                segment.min_needed_offset = segment.min_needed_offset.min(delivery.location.offset);
-                segment.last_delivery_micros =
-                    segment.last_delivery_micros.max(Some(delivery.notes.delivered_at_micros));
-                self.log.open_versions.resident.close_slots(last.index(), last);
+                self.retain_offset(delivery.location.offset);
+                self.active_segment_mut().last_delivery_micros = Some(u64::MAX);
+                self.first_delivery_micros.get_or_insert(u64::MAX);
+                self.log.open_versions.close_slots(last.index(), last);
                 self.log.frontier.advance(last, Some(delivery.reference.id), prev);
             }
             StoredEntry::Gap(gap) => {
                 self.log.gap_floors.extend([last]);
-                self.log.open_versions.resident.close_slots(self.log.frontier.get_next_index(last), last);
+                self.log.open_versions.close_slots(self.log.frontier.get_next_index(last), last);
                 self.log.frontier.advance(last, gap.last_id, None);
             }
         }
+        self.active_segment_mut().entry_count += 1;
+        self.active_postings.push(&entry, header_terms);
         self.active_index.push(entry);
     }
 
-    fn active_segment_mut(&mut self) -> &mut Segment {
+    /// Keeps the file with log offset `offset` until the next entry is pruned.
+    fn retain_offset(&mut self, offset: u64) {
+        let active = self.active_segment();
+        if offset < active.min_needed_offset
+            && let Some(segment) = self.find_segment(offset)
+        {
+            if segment.end_offset() == active.offset {
+                self.active_segment_mut().min_needed_offset = offset;
+            } else {
+                self.log.extension.pinned_segments.insert(segment.offset, active.positions().end);
+            }
+        }
+    }
+
+    pub fn active_segment_mut(&mut self) -> &mut Segment {
         self.log.segments.last_mut().expect("a state has an active segment")
     }
 }

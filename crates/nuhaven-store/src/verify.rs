@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use nuhaven_proto::types::MessageRef;
 
-use crate::block::Patch;
+use crate::block::BlockFile;
+use crate::file_system::sectors::Patch;
 use crate::index::page::{PAGE_SIZE, PageFile};
 use crate::record::Location;
-use crate::recovery::{list_expected_files, replay_log};
+use crate::recovery::replay_log;
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::State;
 use crate::{FileId, FileSystem, Problem, StoreError, VerifyReport};
@@ -47,15 +48,22 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
     while scan.run_step(&shared, &mut findings).is_some() {}
     (report.delivery_count, report.gap_count) = (scan.delivery_count, scan.gap_count);
     let describe_message = |kind: &str, reference: MessageRef, location: Location| {
-        let segment = shared.state.read().find_segment(location.offset).unwrap_or_default();
+        let segment = shared.state.read().find_segment(location.offset);
+        let (file, offset) =
+            segment.map_or((FileId::Journal, 0), |segment| (segment.file(), location.offset - segment.offset));
         let description =
             format!("{kind} message {} is damaged; the node fetches it from a peer that has it", reference.id);
-        (segment.file(), location.offset - segment.offset, description, true)
+        (file, offset, description, true)
     };
     let mut problems = Vec::new();
     for finding in findings {
         problems.push(match finding {
             Finding::Message(_, reference, location) => describe_message("delivered", reference, location),
+            Finding::Metadata(patch)
+                if replay.last_sync.is_some_and(|(file, offset)| patch.file == file && patch.offset >= offset) =>
+            {
+                continue;
+            }
             Finding::Metadata(patch) => {
                 (patch.file, patch.offset, "one copy of a block's metadata is damaged".into(), true)
             }
@@ -65,16 +73,13 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
             Finding::Unreadable(file, offset, error) => (file, offset, error.to_string(), false),
         });
     }
-    for versions in shared.iter_open_senders() {
-        let open_messages: Vec<_> = versions?.messages().collect();
-        report.open_message_count += open_messages.len() as u64;
-        for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
-            let damaged =
-                requests.iter().zip(shared.load_messages(requests, true)).filter(|(_, loaded)| loaded.is_none());
-            problems.extend(
-                damaged.map(|((reference, location), _)| describe_message("undelivered", *reference, *location)),
-            );
-        }
+    let mut open_messages: Vec<_> = shared.state.read().log.open_versions.messages().collect();
+    open_messages.sort_unstable_by_key(|(_, location)| location.offset);
+    report.open_message_count = open_messages.len() as u64;
+    for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
+        let damaged = requests.iter().zip(shared.load_messages(requests, true)).filter(|(_, loaded)| loaded.is_none());
+        problems
+            .extend(damaged.map(|((reference, location), _)| describe_message("undelivered", *reference, *location)));
     }
     for (file, offset, description, is_repairable) in problems {
         report.problems.push(Problem { file: file.to_string(), offset, description, is_repairable });
@@ -103,7 +108,9 @@ pub(crate) struct Scan {
 
 impl Scan {
     pub fn new(state: &State) -> Self {
-        let files = list_expected_files(state).into_iter().rev().map(|(file, size)| (file, 0..size)).collect();
+        let files = state.iter_files().filter(|(file, _)| *file != FileId::Reserve);
+        let mut files: Vec<_> = files.map(|(file, size)| (file, 0..size)).collect();
+        files.reverse();
         Self { files, positions: state.positions(), delivery_count: 0, gap_count: 0 }
     }
 
@@ -112,18 +119,23 @@ impl Scan {
         let Some((file, mut range)) = self.files.pop() else {
             return self.check_entries(shared, findings);
         };
-        let is_index = file > FileId::Archive;
+        let is_index = file.is_index();
         let result = if is_index {
             check_pages(shared, file, &mut range)
+        } else if file == FileId::Journal {
+            // It may be reused between steps, so one step checks all of it.
+            let state = shared.state.read();
+            range = 0..state.tail.journal_offset;
+            check_blocks(shared, state.get_journal(), &mut range, u64::MAX, findings)
         } else {
-            check_blocks(shared, file, &mut range, findings)
+            check_blocks(shared, file.into(), &mut range, STEP_SIZE, findings)
         };
         match result {
             Ok(size) => {
                 self.files.extend((!range.is_empty()).then_some((file, range)));
                 return Some(size);
             }
-            Err(_) if !list_expected_files(&shared.state.read()).contains_key(&file) => {}
+            Err(_) if shared.state.read().iter_files().all(|(used_file, _)| used_file != file) => {}
             Err(StoreError::Corrupt { offset, .. }) if is_index => findings.push(Finding::Index(file, offset)),
             Err(_) if is_index => findings.push(Finding::Index(file, range.start)),
             Err(error) => findings.push(Finding::Unreadable(file, range.start, error)),
@@ -167,13 +179,14 @@ fn check_pages(shared: &Shared, file: FileId, range: &mut Range<u64>) -> Result<
 /// Checks the frames and metadata in a prefix of `range`, removes it from `range`, and returns the bytes read.
 fn check_blocks(
     shared: &Shared,
-    file: FileId,
+    source: BlockFile,
     range: &mut Range<u64>,
+    max_size: u64,
     findings: &mut Vec<Finding>,
 ) -> Result<u64, StoreError> {
-    let mut reader = shared.open_blocks(file, range.clone());
+    let mut reader = shared.open_blocks(source, range.clone());
     let mut size = 0;
-    while size < STEP_SIZE
+    while size < max_size
         && let Some(block) = reader.read_block()?
     {
         findings.extend(reader.find_patches(&block)?.into_iter().map(Finding::Metadata));

@@ -1,18 +1,21 @@
-//! Versions of undelivered slots in memory.
+//! The versions of undelivered slots, at 56 bytes each, and their changes since a [`Snapshot`].
 
-use std::collections::VecDeque;
-use std::ops::{Add, Range, RangeInclusive};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use indexmap::{IndexMap, map::Entry};
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::storage::Origin;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
-use serde::{Deserialize, Serialize, Serializer, ser::SerializeSeq};
+use serde::{Deserialize, Serialize};
 
-use crate::record::{CLIENT_ORIGIN_BIT, Location, ORIGIN_BITS, PEER_ORIGIN_BIT, packed_reference};
+use crate::checkpoint::Snapshot;
+use crate::record::{CompactVote, Location, ORIGIN_BITS, packed_reference};
 
 /// Limits the versions that an insertion moves in a long backlog.
 const INDEXES_PER_BUCKET: u32 = 1024;
+/// Set in [`Version::snapshot_bits`] once any snapshot has listed the version.
+const WAS_SAVED_BIT: u8 = 1 << 2;
+const _: () = assert!(size_of::<Version>() == 56);
 
 /// Its iteration order depends only on the order of changes, not on the hasher.
 #[derive(Default)]
@@ -20,52 +23,68 @@ pub struct VersionMap {
     /// No bucket is empty.
     buckets: IndexMap<BucketKey, Bucket, foldhash::fast::RandomState>,
     totals: Totals,
+    /// The versions whose copy in a snapshot has a discarded message or vote, by [`get_parity`].
+    discards: [BTreeSet<MessageRef>; 2],
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
-    pub slot_count: u64,
+    pub version_count: u64,
     pub message_count: u64,
     pub message_bytes: u64,
+    /// The number of versions that equal their copy in a snapshot, by [`get_parity`].
+    saved_counts: [u64; 2],
 }
 
 impl Totals {
-    pub fn replace_location(&mut self, old: Option<Location>, new: Option<Location>) {
-        let get_size = |location: Option<Location>| location.map_or(0, |location| location.get_size(true));
-        self.message_count = self.message_count + u64::from(new.is_some()) - u64::from(old.is_some());
-        self.message_bytes = self.message_bytes + get_size(new) - get_size(old);
-    }
-}
-
-impl Add for Totals {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            slot_count: self.slot_count + other.slot_count,
-            message_count: self.message_count + other.message_count,
-            message_bytes: self.message_bytes + other.message_bytes,
+    /// Adds `version` for a `sign` of 1, and removes it for -1.
+    fn count_version(&mut self, version: &Version, sign: i64) {
+        let add_amount = |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
+        add_amount(&mut self.version_count, 1);
+        if let Some(location) = version.get_location() {
+            add_amount(&mut self.message_count, 1);
+            add_amount(&mut self.message_bytes, location.get_size(true));
         }
+        for (parity, count) in self.saved_counts.iter_mut().enumerate() {
+            add_amount(count, u64::from(version.snapshot_bits >> parity & 1));
+        }
+    }
+
+    fn change_version(&mut self, version: &mut Version, change: impl FnOnce(&mut Version)) {
+        self.count_version(version, -1);
+        change(version);
+        self.count_version(version, 1);
     }
 }
 
 /// It omits the incarnation, so that many short incarnations take no more memory than a long one.
-type BucketKey = (MemberId, u32);
-/// Sorted by `seq`, and within a slot from the newest version.
+pub type BucketKey = (MemberId, u32);
+/// Sorted by `seq` and `id`.
 type Bucket = VecDeque<Version>;
 
-/// `Option<Location>` would add two bytes.
+#[derive(Default)]
 struct Version {
     seq: Seq,
     id: MessageId,
+    /// The default if the log has no message. `Option<Location>` would add two bytes.
     location: Location,
-    has_location: bool,
     votes: Votes,
+    /// Bit [`get_parity`] is set while the version equals its copy in that snapshot.
+    snapshot_bits: u8,
 }
 
 impl Version {
     fn get_location(&self) -> Option<Location> {
-        self.has_location.then_some(self.location)
+        Some(self.location).filter(|location| *location != Location::default())
+    }
+
+    fn set_contents(&mut self, location: Location, votes: Votes) {
+        (self.location, self.votes) = (location, votes);
+        self.snapshot_bits &= WAS_SAVED_BIT;
+    }
+
+    fn mark_saved(&mut self, snapshot: Snapshot) {
+        self.snapshot_bits |= WAS_SAVED_BIT | 1 << get_parity(snapshot);
     }
 
     fn to_stored(&self, sender: MemberId) -> StoredVersion {
@@ -74,22 +93,39 @@ impl Version {
     }
 }
 
+/// Distinguishes the last complete snapshot from the one that is being written.
+fn get_parity(snapshot: Snapshot) -> usize {
+    snapshot.number as usize % 2
+}
+
 fn get_bucket_key(slot: Slot) -> BucketKey {
     (slot.sender, slot.index() / INDEXES_PER_BUCKET)
 }
 
+/// Returns the index of the first version that is not below `(seq, id)`.
+fn find_lower_bound(bucket: &Bucket, seq: Seq, id: &MessageId) -> usize {
+    let is_below = |version: &Version| (version.seq, &version.id) < (seq, id);
+    // Most slots open at the back and close at the front. A search would read several cache lines in between.
+    match (bucket.front(), bucket.back()) {
+        (Some(front), _) if !is_below(front) => 0,
+        (_, Some(back)) if is_below(back) => bucket.len(),
+        _ => bucket.partition_point(is_below),
+    }
+}
+
+/// Returns the index of the version, or the index at which to insert it.
+fn find_version(bucket: &Bucket, MessageRef { slot, id }: MessageRef) -> Result<usize, usize> {
+    let index = find_lower_bound(bucket, slot.seq, &id);
+    if bucket.get(index).is_some_and(|found| (found.seq, found.id) == (slot.seq, id)) { Ok(index) } else { Err(index) }
+}
+
 /// Returns the indexes of the versions of `first..=last`.
 fn find_versions(bucket: &Bucket, first: Seq, last: Seq) -> Range<usize> {
-    // Most slots open at the back and close at the front. A search would read several cache lines in between.
-    let start = match (bucket.front(), bucket.back()) {
-        (Some(front), _) if front.seq >= first => 0,
-        (_, Some(back)) if back.seq < first => bucket.len(),
-        _ => bucket.partition_point(|version| version.seq < first),
-    };
+    let start = find_lower_bound(bucket, first, &MessageId::default());
     start..start + bucket.range(start..).take_while(|version| version.seq <= last).count()
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StoredVersion(#[serde(with = "packed_reference")] pub MessageRef, pub Option<Location>, pub Votes);
 
 impl VersionMap {
@@ -97,88 +133,65 @@ impl VersionMap {
         self.totals
     }
 
-    /// A sender may occur several times.
-    pub fn senders(&self) -> impl Iterator<Item = MemberId> {
-        self.buckets.keys().map(|&(sender, _)| sender)
-    }
-
-    pub fn count_ready_votes(&self) -> u64 {
-        self.buckets.values().flatten().filter(|version| version.votes.contains(Votes::READY)).count() as u64
+    pub fn versions(&self) -> impl Iterator<Item = StoredVersion> {
+        self.iter_with_senders().map(|(sender, version)| version.to_stored(sender))
     }
 
     pub fn messages(&self) -> impl Iterator<Item = (MessageRef, Location)> {
-        self.filter_messages(|_| true)
-    }
-
-    pub fn filter_messages(&self, predicate: impl Fn(Votes) -> bool) -> impl Iterator<Item = (MessageRef, Location)> {
-        self.versions().filter_map(move |StoredVersion(reference, location, votes)| {
-            Some((reference, location.filter(|_| predicate(votes))?))
-        })
-    }
-
-    pub fn votes(&self) -> impl Iterator<Item = (MessageRef, Votes)> {
-        self.versions()
-            .map(|StoredVersion(reference, _, votes)| (reference, votes.without(ORIGIN_BITS)))
-            .filter(|(_, votes)| !votes.is_empty())
-    }
-
-    pub fn origins(&self) -> impl Iterator<Item = (MessageRef, Origin)> {
-        self.versions().filter_map(|StoredVersion(reference, _, bits)| match bits.contains(CLIENT_ORIGIN_BIT) {
-            true => Some((reference, Origin::Client)),
-            false => bits.contains(PEER_ORIGIN_BIT).then_some((reference, Origin::Peer)),
-        })
+        self.versions().filter_map(|StoredVersion(reference, location, _)| Some((reference, location?)))
     }
 
     pub fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        let versions = self.iter_slot(slot).filter(|version| version.votes.contains(Votes::READY));
-        versions.map(|version| (MessageRef { slot, id: version.id }, version.votes.without(ORIGIN_BITS))).collect()
+        let bucket = self.buckets.get(&get_bucket_key(slot));
+        (bucket.into_iter().flat_map(|bucket| bucket.range(find_versions(bucket, slot.seq, slot.seq))))
+            .filter(|version| version.votes.contains(Votes::READY))
+            .map(|version| (MessageRef { slot, id: version.id }, version.votes.without(ORIGIN_BITS)))
+            .collect()
     }
 
     pub fn get_location(&self, reference: MessageRef) -> Option<Location> {
-        self.iter_slot(reference.slot).find(|version| version.id == reference.id)?.get_location()
+        let bucket = self.buckets.get(&get_bucket_key(reference.slot))?;
+        bucket[find_version(bucket, reference).ok()?].get_location()
     }
 
-    /// Like [`Self::insert_version`], unless `frontier` contains the slot.
-    pub fn update_version(&mut self, frontier: &Frontier, version: StoredVersion) {
-        if !frontier.contains(version.0.slot) {
-            self.insert_version(version);
-        }
+    /// Returns the first version that is not below `min_reference` in its bucket.
+    pub fn find_first_reference(&self, MessageRef { slot, id }: MessageRef) -> Option<MessageRef> {
+        let bucket = self.buckets.get(&get_bucket_key(slot))?;
+        Some(bucket.get(find_lower_bound(bucket, slot.seq, &id))?.to_stored(slot.sender).0)
     }
 
-    /// Adds `votes` and, if it is `Some`, replaces the location.
-    pub fn insert_version(&mut self, StoredVersion(reference, location, votes): StoredVersion) {
-        let MessageRef { slot: Slot { seq, .. }, id } = reference;
-        let bucket = self.buckets.entry(get_bucket_key(reference.slot)).or_default();
-        let indexes = find_versions(bucket, seq, seq);
-        self.totals.slot_count += u64::from(indexes.is_empty());
-        let index = indexes.clone().find(|&index| bucket[index].id == id).unwrap_or_else(|| {
-            if bucket.len() == bucket.capacity() {
-                bucket.reserve_exact(get_spare_capacity(bucket));
-            }
-            bucket
-                .insert(indexes.start, Version { seq, id, location: Location::default(), has_location: false, votes });
-            indexes.start
-        });
-        let version = &mut bucket[index];
-        version.votes |= votes;
-        if let Some(location) = location {
-            self.totals.replace_location(version.get_location(), Some(location));
-            (version.location, version.has_location) = (location, true);
+    /// Adds the votes to the version that [`Self::find_first_reference`] finds. Returns false if its slot has none.
+    pub fn add_votes(&mut self, CompactVote { min_reference: MessageRef { slot, id }, votes }: CompactVote) -> bool {
+        let bucket = self.buckets.get_mut(&get_bucket_key(slot));
+        let version = bucket.and_then(|bucket| bucket.get_mut(find_lower_bound(bucket, slot.seq, &id)));
+        let Some(version) = version.filter(|version| version.seq == slot.seq) else { return false };
+        self.totals.change_version(version, |version| version.set_contents(version.location, version.votes | votes));
+        true
+    }
+
+    /// Adds `votes` and, if it is `Some`, replaces the location. Does nothing if `frontier` contains the slot.
+    pub fn update_version(&mut self, frontier: &Frontier, StoredVersion(reference, location, votes): StoredVersion) {
+        if !frontier.contains(reference.slot) {
+            self.insert_and_change(reference, |version| {
+                version.set_contents(location.unwrap_or(version.location), version.votes | votes)
+            });
         }
     }
 
     /// Removes the message of a version, and `votes` from its votes.
-    pub fn discard_message(&mut self, MessageRef { slot, id }: MessageRef, votes: Votes) {
-        let Entry::Occupied(mut entry) = self.buckets.entry(get_bucket_key(slot)) else { return };
+    pub fn discard_message(&mut self, reference: MessageRef, votes: Votes) {
+        let Entry::Occupied(mut entry) = self.buckets.entry(get_bucket_key(reference.slot)) else { return };
         let bucket = entry.get_mut();
-        let indexes = find_versions(bucket, slot.seq, slot.seq);
-        let Some(index) = indexes.clone().find(|&index| bucket[index].id == id) else { return };
+        let Ok(index) = find_version(bucket, reference) else { return };
         let version = &mut bucket[index];
-        self.totals.replace_location(version.get_location(), None);
-        (version.votes, version.has_location) = (version.votes.without(votes), false);
-        if version.votes.is_empty() {
+        if version.snapshot_bits & WAS_SAVED_BIT != 0 {
+            self.discards.iter_mut().for_each(|discards| _ = discards.insert(reference));
+        }
+        let remaining_votes = version.votes.without(votes);
+        self.totals.change_version(version, |version| version.set_contents(Location::default(), remaining_votes));
+        if remaining_votes.is_empty() {
+            self.totals.count_version(version, -1);
             bucket.remove(index);
-            self.totals.slot_count -= u64::from(indexes.len() == 1);
         }
         if bucket.is_empty() {
             entry.swap_remove();
@@ -189,10 +202,9 @@ impl VersionMap {
     pub fn close_slots(&mut self, first_index: u32, last: Slot) {
         for bucket_number in first_index / INDEXES_PER_BUCKET..=last.index() / INDEXES_PER_BUCKET {
             let Entry::Occupied(mut entry) = self.buckets.entry((last.sender, bucket_number)) else { continue };
-            let (bucket, mut previous_seq) = (entry.get_mut(), None);
+            let bucket = entry.get_mut();
             for version in bucket.drain(find_versions(bucket, last.seq.with_index(first_index), last.seq)) {
-                self.totals.slot_count -= u64::from(previous_seq.replace(version.seq) != Some(version.seq));
-                self.totals.replace_location(version.get_location(), None);
+                self.totals.count_version(&version, -1);
             }
             if bucket.is_empty() {
                 entry.swap_remove();
@@ -206,38 +218,67 @@ impl VersionMap {
         self.buckets.values_mut().for_each(|bucket| bucket.shrink_to(bucket.len() + get_spare_capacity(bucket)));
     }
 
-    /// `slots` must have one sender.
-    pub fn iter_range(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = StoredVersion> {
-        let (first, last) = slots.into_inner();
-        let indexes = if first.chain() == last.chain() { [first.index(), last.index()] } else { [0, Seq::MAX_INDEX] };
-        (indexes[0] / INDEXES_PER_BUCKET..=indexes[1] / INDEXES_PER_BUCKET)
-            .filter_map(move |bucket_number| self.buckets.get(&(first.sender, bucket_number)))
-            .flat_map(move |bucket| bucket.range(find_versions(bucket, first.seq, last.seq)))
-            .map(move |version| version.to_stored(first.sender))
+    /// Returns the number of versions that differ from `snapshot`, which must be the last complete one.
+    pub fn count_unsaved(&self, snapshot: Snapshot) -> u64 {
+        self.totals.version_count - self.totals.saved_counts[get_parity(snapshot)]
     }
 
-    fn iter_slot(&self, slot: Slot) -> impl Iterator<Item = &Version> {
-        let bucket = self.buckets.get(&get_bucket_key(slot));
-        bucket.into_iter().flat_map(move |bucket| bucket.range(find_versions(bucket, slot.seq, slot.seq)))
+    /// Returns the versions that differ from `snapshot`, and those whose copy in it must be ignored.
+    pub fn list_changes(&self, snapshot: Snapshot) -> (Vec<StoredVersion>, &BTreeSet<MessageRef>) {
+        let parity = get_parity(snapshot);
+        let unsaved = self.iter_with_senders().filter(|(_, version)| version.snapshot_bits >> parity & 1 == 0);
+        (unsaved.map(|(sender, version)| version.to_stored(sender)).collect(), &self.discards[parity])
     }
 
-    pub fn versions(&self) -> impl DoubleEndedIterator<Item = StoredVersion> {
-        self.buckets
-            .iter()
-            .flat_map(|(&(sender, _), bucket)| bucket.iter().map(move |version| version.to_stored(sender)))
+    /// Returns the buckets to pass to [`Self::save_bucket`]. The map may change between those calls.
+    pub fn start_snapshot(&mut self, snapshot: Snapshot) -> Vec<BucketKey> {
+        self.discards[get_parity(snapshot)].clear();
+        self.buckets.keys().copied().collect()
+    }
+
+    /// Adds the versions of a bucket to `output`, which the caller writes to `snapshot`.
+    pub fn save_bucket(&mut self, snapshot: Snapshot, key: BucketKey, output: &mut Vec<StoredVersion>) {
+        for version in self.buckets.get_mut(&key).into_iter().flatten() {
+            self.totals.change_version(version, |version| version.mark_saved(snapshot));
+            let stored = version.to_stored(key.0);
+            self.discards[get_parity(snapshot)].remove(&stored.0);
+            output.push(stored);
+        }
+    }
+
+    /// Must precede [`Self::restore_version`].
+    pub fn restore_discards(&mut self, snapshot: Snapshot, discards: Vec<MessageRef>) {
+        self.discards[get_parity(snapshot)].extend(discards);
+    }
+
+    pub fn restore_version(&mut self, snapshot: Snapshot, StoredVersion(reference, location, votes): StoredVersion) {
+        if !self.discards[get_parity(snapshot)].contains(&reference) {
+            self.insert_and_change(reference, |version| {
+                version.set_contents(location.unwrap_or_default(), votes);
+                version.mark_saved(snapshot);
+            });
+        }
+    }
+
+    fn insert_and_change(&mut self, reference: MessageRef, change: impl FnOnce(&mut Version)) {
+        let bucket = self.buckets.entry(get_bucket_key(reference.slot)).or_default();
+        let index = find_version(bucket, reference).unwrap_or_else(|index| {
+            if bucket.len() == bucket.capacity() {
+                bucket.reserve_exact(get_spare_capacity(bucket));
+            }
+            bucket.insert(index, Version { seq: reference.slot.seq, id: reference.id, ..Version::default() });
+            self.totals.version_count += 1;
+            index
+        });
+        self.totals.change_version(&mut bucket[index], change);
+    }
+
+    fn iter_with_senders(&self) -> impl Iterator<Item = (MemberId, &Version)> {
+        self.buckets.iter().flat_map(|(&(sender, _), bucket)| bucket.iter().map(move |version| (sender, version)))
     }
 }
 
 /// A small bucket doubles, and a large one grows by a sixteenth.
 fn get_spare_capacity(bucket: &Bucket) -> usize {
     bucket.len().clamp(1, 64).max(bucket.len() / 16)
-}
-
-impl Serialize for VersionMap {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut sequence = serializer.serialize_seq(Some(self.versions().count()))?;
-        // Readers accept any order. The fixture of format version 1 has the highest slot first.
-        self.versions().rev().try_for_each(|version| sequence.serialize_element(&version))?;
-        sequence.end()
-    }
 }

@@ -11,10 +11,10 @@ use nuhaven_proto::storage::{
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot, Votes};
 use smallvec::SmallVec;
 
-use crate::index::Key;
+use crate::index::{Key, terms::list_header_terms};
 use crate::record::{
     CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, StoredDelivery, StoredEntry,
-    to_mirror_reference,
+    StoredMessage, to_mirror_reference,
 };
 use crate::shared::Shared;
 
@@ -24,11 +24,10 @@ pub(crate) const RETAINED_CAPACITY: usize = 2048;
 /// A record that has no log offset yet.
 pub(crate) enum Operation {
     Message(MessageRef, Message),
-    /// The flusher sets the offset of the location.
-    Delivery(StoredDelivery, Option<Slot>),
-    /// Copies an open message to the end of the log.
-    Relocation(MessageRef, Location),
+    /// A copy of the open message at this location.
+    Relocation(MessageRef, Location, StoredMessage),
     Repair(Message),
+    /// The flusher sets the log offset in a delivery.
     Record(LogRecord),
 }
 
@@ -95,7 +94,7 @@ impl Writer {
         let open_location = match self.find_pending_message(reference) {
             Some(Some(message)) => return Ok(Some(message)),
             Some(None) => None,
-            None => self.shared.try_read_open_slot(reference.slot, |versions| versions.get_location(reference))?,
+            None => self.shared.find_open_location(reference),
         };
         let location = match open_location {
             Some(location) => location,
@@ -173,7 +172,8 @@ impl Storage for Writer {
                 overlay.keys.entry((reference.slot.sender, key_hash)).or_default().push(reference.slot);
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
                 let location = Location::new(0, header);
-                Operation::Delivery(StoredDelivery { reference, key_hash, location, notes: notes.clone() }, prev)
+                let delivery = StoredDelivery { reference, key_hash, location, notes: notes.clone() };
+                Operation::Record(LogRecord::Delivery(delivery, prev, list_header_terms(Some(header), notes)))
             }
             Record::Gap(gap) => {
                 overlay.gaps.push((batch, gap));
@@ -243,9 +243,7 @@ impl Storage for Writer {
                     .into()
             }
             Lookup::Message(reference) => self.try_read_message(reference)?.into(),
-            Lookup::ReadyVersions(slot) => {
-                Found::Versions(self.shared.try_read_open_slot(slot, |versions| versions.list_ready_versions(slot))?)
-            }
+            Lookup::ReadyVersions(slot) => Found::Versions(self.list_ready_versions(slot)),
             Lookup::Delivery(slot) => {
                 self.try_find_by_slot(slot)?.map_or(Ok(None), |reference| self.try_read_message(reference))?.into()
             }

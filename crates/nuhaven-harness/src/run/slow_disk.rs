@@ -40,8 +40,12 @@ impl FileSystem for SlowDisk {
         self.disk.read_ranges(file, ranges)
     }
 
-    fn get_padding_size(&self, range: Range<u64>) -> u64 {
-        self.disk.get_padding_size(range)
+    fn allocate_file(&self, file: FileId, size: u64) -> io::Result<()> {
+        self.disk.allocate_file(file, size)
+    }
+
+    fn evict_cached_pages(&self, file: FileId) -> io::Result<()> {
+        self.disk.evict_cached_pages(file)
     }
 
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()> {

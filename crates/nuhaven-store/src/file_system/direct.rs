@@ -7,8 +7,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-/// Alignment of file offsets, sizes and buffers. It is a multiple of the sector size of common devices.
-pub const ALIGNMENT: usize = 4096;
+/// Alignment of file offsets, sizes and buffers.
+pub const ALIGNMENT: usize = super::sectors::MAX_SECTOR_SIZE as usize;
 /// A larger block takes several writes.
 const BUFFER_SIZE: usize = 2 << 20;
 

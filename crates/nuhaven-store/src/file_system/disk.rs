@@ -8,23 +8,21 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
+use rustix::{fs::FallocateFlags, io::Errno};
 
 use super::direct::{ALIGNMENT, DirectFile};
 use super::read_ahead::ReadAhead;
+use super::sectors::create_filler;
 use crate::{FileId, FileSystem, StoreError};
 
 const MAX_OPEN_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(96).unwrap();
 /// Copying this many unused bytes costs about as much as another system call.
 const MAX_READ_GAP: u64 = 4096;
-/// A smaller append is not padded, which would waste more than a fifth of its space on average.
-const MIN_PADDED_SIZE: u64 = 8192;
-/// After an append of this size the next one is padded too, so that a busy log stays aligned.
-const BUSY_APPEND_SIZE: u64 = 32 << 10;
 
 /// A locked directory. The lock ends when this value is dropped or the process exits.
 pub struct DiskFileSystem {
@@ -32,11 +30,10 @@ pub struct DiskFileSystem {
     directory: File,
     is_writable: bool,
     has_direct_writes: AtomicBool,
-    last_append_size: AtomicU64,
     read_ahead: Option<Mutex<ReadAhead>>,
     open_direct_file: fn(&Path) -> io::Result<DirectFile>,
-    /// The file of the last direct write.
-    direct_file: Mutex<Option<(FileId, DirectFile)>>,
+    /// The segment of the last direct write, and the journal.
+    direct_files: Mutex<[Option<(FileId, DirectFile)>; 2]>,
     open_files: Mutex<LruCache<FileId, Arc<File>>>,
 }
 
@@ -62,10 +59,9 @@ impl DiskFileSystem {
                 directory,
                 is_writable: false,
                 has_direct_writes: false.into(),
-                last_append_size: 0.into(),
                 read_ahead: None,
                 open_direct_file: DirectFile::open,
-                direct_file: Mutex::default(),
+                direct_files: Mutex::default(),
                 open_files: LruCache::new(MAX_OPEN_FILE_COUNT).into(),
             }),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path)),
@@ -80,8 +76,8 @@ impl DiskFileSystem {
     }
 
     fn write_direct(&self, file: FileId, offset: u64, chunks: &[Bytes]) -> io::Result<()> {
-        let mut cached = self.direct_file.lock();
-        let (_, direct_file) = match &mut *cached {
+        let mut cached = self.direct_files.lock();
+        let (_, direct_file) = match &mut cached[usize::from(file == FileId::Journal)] {
             Some(entry) if entry.0 == file => entry,
             other => other.insert((file, (self.open_direct_file)(&self.get_path(file))?)),
         };
@@ -131,7 +127,13 @@ impl FileSystem for DiskFileSystem {
             if let Some(read_ahead) = &self.read_ahead {
                 read_ahead.lock().record_read(file, handle, range.start);
             }
-            handle.read_exact_at(&mut buffer, range.start)
+            // The last three report a failed checksum of the file system or the device, and a medium error.
+            handle.read_exact_at(&mut buffer, range.start).map_err(|error| match Errno::from_io_error(&error) {
+                Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA) => {
+                    io::Error::new(io::ErrorKind::InvalidData, error)
+                }
+                _ => error,
+            })
         })?;
         Ok(buffer.into())
     }
@@ -156,9 +158,8 @@ impl FileSystem for DiskFileSystem {
     fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {
         let size: usize = chunks.iter().map(Bytes::len).sum();
         let is_aligned = offset.is_multiple_of(ALIGNMENT as u64) && size.is_multiple_of(ALIGNMENT);
-        if let (Some(read_ahead), FileId::Segment(_)) = (&self.read_ahead, file) {
+        if let (Some(read_ahead), FileId::Segment(_) | FileId::Journal) = (&self.read_ahead, file) {
             read_ahead.lock().record_write(file, offset..offset + size as u64);
-            self.last_append_size.store(size as u64, Relaxed);
             if is_aligned && self.has_direct_writes.load(Relaxed) {
                 match self.write_direct(file, offset, chunks) {
                     // `EINVAL`: the file system has no direct I/O, or needs a larger alignment.
@@ -186,10 +187,22 @@ impl FileSystem for DiskFileSystem {
         })
     }
 
-    fn get_padding_size(&self, range: Range<u64>) -> u64 {
-        let is_padded = self.has_direct_writes.load(Relaxed)
-            && (range.end - range.start >= MIN_PADDED_SIZE || self.last_append_size.load(Relaxed) >= BUSY_APPEND_SIZE);
-        if is_padded { range.end.next_multiple_of(ALIGNMENT as u64) - range.end } else { 0 }
+    fn allocate_file(&self, file: FileId, size: u64) -> io::Result<()> {
+        self.use_file(file, true, |handle| match rustix::fs::fallocate(handle, FallocateFlags::empty(), 0, size) {
+            Err(Errno::OPNOTSUPP) => {
+                let offset = handle.metadata()?.len();
+                handle.write_all_at(&create_filler(size.saturating_sub(offset)), offset)
+            }
+            result => Ok(result?),
+        })
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_cached_pages(&self, file: FileId) -> io::Result<()> {
+        self.use_file(file, false, |handle| {
+            handle.sync_data()?;
+            Ok(rustix::fs::fadvise(handle, 0, None, rustix::fs::Advice::DontNeed)?)
+        })
     }
 
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()> {
@@ -213,7 +226,7 @@ impl FileSystem for DiskFileSystem {
         // Closing the last descriptor frees the file's blocks, which must not happen under the lock.
         let handle = self.open_files.lock().pop(&file);
         drop(handle);
-        self.direct_file.lock().take_if(|(cached, _)| *cached == file);
+        self.direct_files.lock()[usize::from(file == FileId::Journal)].take_if(|(cached, _)| *cached == file);
         result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 
@@ -228,8 +241,6 @@ fn add_path(error: io::Error, path: &Path) -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use rustix::io::Errno;
-
     use super::*;
 
     #[test]
@@ -239,13 +250,13 @@ mod tests {
         let (chunks, size) = ([Bytes::from(vec![7; 2 * ALIGNMENT])], 2 * ALIGNMENT as u64);
         disk.open_direct_file = |_| Err(Errno::NOSPC.into());
         assert_eq!(disk.write_chunks(file, 0, &chunks).unwrap_err().kind(), io::ErrorKind::StorageFull);
-        assert_ne!(disk.get_padding_size(0..size + 1), 0);
+        assert!(disk.has_direct_writes.load(Relaxed));
 
         disk.open_direct_file = |_| Err(Errno::INVAL.into());
         disk.write_chunks(file, 0, &chunks).unwrap();
         disk.open_direct_file = |_| panic!("O_DIRECT was requested again after EINVAL");
         disk.write_chunks(file, size, &chunks).unwrap();
         assert_eq!(disk.read_range(file, 0..2 * size).unwrap(), chunks[0].repeat(2));
-        assert_eq!(disk.get_padding_size(0..size + 1), 0);
+        assert!(!disk.has_direct_writes.load(Relaxed));
     }
 }

@@ -5,6 +5,7 @@ pub mod disk;
 #[cfg(feature = "simulation")]
 pub mod memory;
 mod read_ahead;
+pub mod sectors;
 
 use std::{collections::BTreeMap, fmt, io, ops::Range};
 
@@ -15,7 +16,7 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Returns the size of each file.
     fn list_files(&self) -> io::Result<BTreeMap<FileId, u64>>;
 
-    /// Fails unless the whole range exists.
+    /// Fails unless the whole range exists. An unreadable sector gives [`io::ErrorKind::InvalidData`].
     fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes>;
 
     /// Reads several ranges, which must be sorted by their start.
@@ -26,9 +27,17 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Writes the concatenation of `chunks` at `offset`. Creates the file if it is missing.
     fn write_chunks(&self, file: FileId, offset: u64, chunks: &[Bytes]) -> io::Result<()>;
 
-    /// Returns the number of bytes to add to an append of `range` to make it, or the next one, cheaper.
-    fn get_padding_size(&self, _range: Range<u64>) -> u64 {
-        0
+    /// The aligned unit that a torn write or a media error can destroy: a power of two from 512 to 4,096.
+    fn get_sector_size(&self) -> u64 {
+        sectors::MAX_SECTOR_SIZE
+    }
+
+    /// Creates or extends `file`, so that it occupies `size` bytes of the disk.
+    fn allocate_file(&self, file: FileId, size: u64) -> io::Result<()>;
+
+    /// Makes later reads return what is on the disk. After a failed sync, Linux keeps the unwritten pages in its cache.
+    fn evict_cached_pages(&self, _file: FileId) -> io::Result<()> {
+        Ok(())
     }
 
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()>;
@@ -51,21 +60,37 @@ pub enum FileId {
     Segment(u64),
     /// The rosters and evidence of all closed segments.
     Archive,
+    /// A list of open versions, with this number.
+    Snapshot(u64),
+    /// The small syncs since the active segment's last block.
+    Journal,
+    /// Disk space that a start releases in order to prune on a full disk.
+    Reserve,
     /// The entries of the closed segment that starts at this log offset.
     Table(u64),
+    /// The search index of the closed segment that starts at this log offset.
+    Postings(u64),
     /// The hash index of the entries from the first position up to, but excluding, the second.
     Run(u64, u64),
-    /// An unfinished table or run.
+    /// An unfinished checkpoint or index.
     Temporary(u64),
 }
 
 impl FileId {
+    pub fn is_index(self) -> bool {
+        matches!(self, Self::Table(_) | Self::Postings(_) | Self::Run(..))
+    }
+
     fn parse(name: &str) -> Option<Self> {
         let (stem, extension) = name.split_once('.')?;
         let mut numbers = stem.split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
         let file = match extension {
             "log" => Self::Segment(numbers.next()??),
             "archive" => Self::Archive,
+            "snapshot" => Self::Snapshot(numbers.next()??),
+            "journal" => Self::Journal,
+            "reserve" => Self::Reserve,
+            "postings" => Self::Postings(numbers.next()??),
             "table" => Self::Table(numbers.next()??),
             "run" => Self::Run(numbers.next()??, numbers.next()??),
             "tmp" => Self::Temporary(numbers.next()??),
@@ -80,6 +105,10 @@ impl fmt::Display for FileId {
         match self {
             Self::Segment(offset) => write!(formatter, "{offset:016x}.log"),
             Self::Archive => formatter.write_str("permanent.archive"),
+            Self::Snapshot(number) => write!(formatter, "{number:08x}.snapshot"),
+            Self::Journal => formatter.write_str("tail.journal"),
+            Self::Reserve => formatter.write_str("space.reserve"),
+            Self::Postings(offset) => write!(formatter, "{offset:016x}.postings"),
             Self::Table(offset) => write!(formatter, "{offset:016x}.table"),
             Self::Run(first, end) => write!(formatter, "{first:012x}-{end:012x}.run"),
             Self::Temporary(number) => write!(formatter, "{number:016x}.tmp"),

@@ -1,7 +1,7 @@
 //! Loads the parts of the log that peers request into the page cache, which direct writes bypass.
 //!
 //! A returning peer requests the messages of one period in no useful order. Without read-ahead, the engine thread would
-//! wait for the disk once per message. Each window is loaded at most once, so peers cannot make a node read more than
+//! wait for the disk once per message. A window is loaded at most once after its last write, so peers cannot make a node read more than
 //! it has written.
 
 use std::fs::File;
@@ -43,8 +43,8 @@ impl ReadAhead {
     }
 
     pub fn record_write(&mut self, file: FileId, range: Range<u64>) {
-        for window_index in range.start.div_ceil(WINDOW_SIZE)..range.end.div_ceil(WINDOW_SIZE) {
-            self.read_counts.put((file, window_index), 0);
+        for window_index in range.start / WINDOW_SIZE..range.end.div_ceil(WINDOW_SIZE) {
+            self.read_counts.get_or_insert((file, window_index), || 0);
         }
     }
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use super::Flusher;
 use crate::index::recent::RECENT_SEGMENT_COUNT;
 use crate::index::run::{MERGE_FILE, Merge, Run, RunWriter};
-use crate::index::{MemoryIndex, table};
+use crate::index::{MemoryIndex, postings::Postings, table, terms::list_header_terms};
 use crate::record::StoredEntry;
+use crate::shared::{Loaded, MAX_READ_MESSAGE_COUNT};
 use crate::state::Segment;
 use crate::{FileId, StoreError};
 
@@ -34,6 +35,46 @@ impl Flusher {
         writer.finish_run(&*self.shared.file_system).inspect(|run| self.count_written_bytes(run.size))
     }
 
+    /// Returns the size of the file.
+    pub(super) fn write_postings(&self, segment: &Segment, postings: &Postings) -> Result<u64, StoreError> {
+        let size = postings.write_file(&*self.shared.file_system, self.shared.get_postings_file(segment))?;
+        self.count_written_bytes(size);
+        Ok(size)
+    }
+
+    /// Selects the newest segment that has no postings file, unless one is selected.
+    pub(super) fn select_postings_build(&mut self) {
+        let state = self.shared.state.read();
+        if self.postings_build.is_none() {
+            let missing =
+                state.indexed_segments().filter(|segment| !state.postings_sizes.contains_key(&segment.offset));
+            self.postings_build = missing.last().map(|segment| (*segment, Postings::default()));
+        }
+    }
+
+    /// Reads some headers of the selected segment. A whole log can take minutes, so start-up does not wait for it.
+    pub(super) fn advance_postings_build(&mut self) -> Result<(), StoreError> {
+        let Some((segment, mut postings)) = self.postings_build.take() else { return Ok(()) };
+        let start = segment.first_position + postings.entry_count;
+        if let Some(entries) = self.shared.read_stored_entries(start..start + MAX_READ_MESSAGE_COUNT as u64)? {
+            let mut messages = self.shared.load_entry_messages(&entries, false).into_iter();
+            for entry in &entries {
+                let terms = entry.as_delivery().map(|delivery| {
+                    list_header_terms(messages.next().flatten().as_ref().map(Loaded::header), &delivery.notes)
+                });
+                postings.push(entry, &terms.unwrap_or_default());
+            }
+            if postings.entry_count < segment.entry_count {
+                self.postings_build = Some((segment, postings));
+            } else {
+                let size = self.write_postings(&segment, &postings)?;
+                self.shared.state.write().postings_sizes.insert(segment.offset, size);
+            }
+        }
+        self.select_postings_build();
+        Ok(())
+    }
+
     pub(super) fn build_missing_indexes(&mut self) -> Result<(), StoreError> {
         let files = self.shared.file_system.list_files()?;
         let tables = self
@@ -51,6 +92,7 @@ impl Flusher {
     pub(super) fn load_recent_indexes(&self) {
         let segments: Vec<Segment> = self.shared.state.read().indexed_segments().copied().collect();
         let segments = &segments[segments.len().saturating_sub(RECENT_SEGMENT_COUNT)..];
+        self.shared.state.write().recent_indexes = Default::default();
         let indexes: Result<Vec<_>, _> = segments.iter().map(|segment| self.shared.load_index(segment)).collect();
         for (segment, index) in segments.iter().zip(indexes.unwrap_or_default()) {
             self.shared.state.write().recent_indexes.push_segment(segment.first_position, index);
@@ -166,6 +208,7 @@ impl Flusher {
     }
 
     /// Rewrites the tables in `damaged_files`, and indexes each segment that no run outside `damaged_files` covers.
+    /// Damaged and missing postings are left to [`Self::advance_postings_build`].
     fn rebuild_indexes(&mut self, damaged_files: &BTreeSet<FileId>) -> Result<(), StoreError> {
         let segments: Vec<Segment> = self.shared.state.read().indexed_segments().copied().collect();
         let runs = self.shared.state.read().runs.clone();
@@ -175,10 +218,15 @@ impl Flusher {
             if damaged_files.contains(&FileId::Table(segment.offset)) {
                 self.write_table(segment, self.shared.scan_entries(segment)?)?;
             }
+            if damaged_files.contains(&FileId::Postings(segment.offset)) {
+                self.shared.state.write().postings_sizes.remove(&segment.offset);
+                self.shared.file_system.remove_file(FileId::Postings(segment.offset))?;
+            }
             if !runs.iter().any(|run| run.positions.contains(&segment.first_position) && !is_damaged(run)) {
                 new_runs.push(self.write_run(segment, &self.shared.load_index(segment)?)?);
             }
         }
+        self.select_postings_build();
         self.replace_runs(is_damaged, new_runs)
     }
 }

@@ -1,9 +1,12 @@
 //! The only code that changes the files of an open store.
 
 mod append;
+mod clock;
 mod indexing;
+mod relocation;
 mod retention;
 mod scrub;
+mod segments;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering};
@@ -11,14 +14,17 @@ use std::time::Duration;
 
 use nuhaven_proto::types::Now;
 
-use crate::index::run::Merge;
+use crate::block::FORMAT_VERSION;
+use crate::index::{postings::Postings, run::Merge};
 use crate::shared::Shared;
+use crate::state::Segment;
 use crate::writer::{Operation, RETAINED_CAPACITY};
 use crate::{Config, StoreError};
 
 const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// A message leaves the cache after one to two times this long.
 const CACHE_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_mins(1);
 const MIN_SEGMENT_COUNT: u64 = 16;
 
 /// The disk thread's handle. After its first error, every call fails and nothing more is written.
@@ -34,6 +40,23 @@ pub struct Flusher {
     config: Config,
     /// An empty queue, kept for its allocation.
     spare_operations: VecDeque<Operation>,
+    spare_builder: append::SyncBuilder,
+    /// While it is set, closing a segment writes no index, because the disk may be full, and because a segment of
+    /// format 1 has no postings in memory.
+    is_starting: bool,
+    /// True until a later sync follows a block with messages. Zeros in those messages would look like a torn write.
+    may_pass_as_torn: bool,
+    /// The durable batch at the last maintenance pass.
+    maintained_batch: u64,
+    clock: clock::Clock,
+    snapshot_writer: Option<segments::SnapshotWriter>,
+    postings_build: Option<(Segment, Postings)>,
+    relocation: Option<relocation::Relocation>,
+    /// The pruned files before this log offset were found to be worth keeping, or unreadable.
+    min_deletion_offset: u64,
+    /// The time at which deleting those files and extending the reserve were last allowed again.
+    last_retry: Duration,
+    has_failed_allocation: bool,
     /// This process's cursor tag, until it is written before the first entry.
     unwritten_epoch_tag: Option<u64>,
     merge: Option<Box<Merge>>,
@@ -50,9 +73,21 @@ pub struct Flusher {
 impl Flusher {
     pub(crate) fn new(shared: Arc<Shared>, mut config: Config) -> Result<Self, StoreError> {
         config.segment_size = config.segment_size.min(config.max_bytes / MIN_SEGMENT_COUNT);
+        let written_micros = shared.state.read().log.extension.clock_micros;
         let mut flusher = Self {
             shared,
             spare_operations: VecDeque::new(),
+            spare_builder: append::SyncBuilder::default(),
+            is_starting: true,
+            may_pass_as_torn: false,
+            maintained_batch: 0,
+            clock: clock::Clock { written_micros },
+            snapshot_writer: None,
+            postings_build: None,
+            relocation: None,
+            min_deletion_offset: 0,
+            last_retry: Duration::ZERO,
+            has_failed_allocation: false,
             unwritten_epoch_tag: Some(config.derive_value("nuhaven 1 cursor tag")),
             config,
             merge: None,
@@ -63,28 +98,43 @@ impl Flusher {
             open_peak: retention::OpenPeak::default(),
             burst_pin: retention::BurstPin::default(),
         };
-        // A lowered limit takes effect before any index is rebuilt, so that deleting the indexes unblocks a full disk.
-        if flusher.shared.state.read().get_disk_bytes() > flusher.config.max_bytes {
-            flusher.enforce_max_bytes(&VecDeque::new())?;
-            flusher.shared.damage.lock().index_files.clear();
+        // A lowered limit takes effect before any index is rebuilt, because the disk may be full.
+        flusher.apply_lowered_limit()?;
+        if flusher.shared.state.read().format_version < FORMAT_VERSION {
+            flusher.close_segment()?;
         }
+        flusher.is_starting = false;
         flusher.build_missing_indexes()?;
         flusher.load_recent_indexes();
+        flusher.extend_reserve();
         Ok(flusher)
     }
 
-    /// Blocks until a batch is committed or `timeout` passes. False once the writer is dropped and all is flushed.
+    /// Blocks until a batch is committed or `timeout` passes, unless [`Self::run_maintenance`] has unfinished work.
+    /// False once the writer is dropped and all is flushed. The journal then holds nothing that a start needs.
     pub fn wait_for_batch(&mut self, timeout: Duration) -> bool {
-        let shared = &*self.shared;
-        let has_work =
-            |last_batch| last_batch > shared.durable_batch.load(Ordering::Relaxed) && shared.failure.get().is_none();
+        let shared = self.shared.clone();
+        let is_working = shared.failure.get().is_none();
+        let has_batch = |last_batch| is_working && last_batch > shared.durable_batch.load(Ordering::Relaxed);
+        let has_steps = self.snapshot_writer.is_some() || self.postings_build.is_some() || self.relocation.is_some();
         let mut queue = shared.queue.lock();
-        shared.queue_changed.wait_while_for(
-            &mut queue,
-            |queue| !has_work(queue.last_batch) && !queue.is_closed,
-            timeout,
-        );
-        has_work(queue.last_batch) || !queue.is_closed
+        if !(is_working && has_steps) {
+            shared.queue_changed.wait_while_for(
+                &mut queue,
+                |queue| !has_batch(queue.last_batch) && !queue.is_closed,
+                timeout,
+            );
+        }
+        let is_open = has_batch(queue.last_batch) || !queue.is_closed;
+        drop(queue);
+        if !is_open
+            && is_working
+            && let Err(error) =
+                self.run_unless_failed(|flusher| flusher.write_tail().and_then(|()| flusher.confirm_last_block()))
+        {
+            tracing::warn!(%error, "the last write before the shutdown failed; no confirmed record is lost");
+        }
+        is_open
     }
 
     /// Writes and syncs all committed batches and returns the highest durable batch number (0 if none).
@@ -97,8 +147,15 @@ impl Flusher {
             drop(queue);
             flusher.pin_next_flush();
             while !operations.is_empty() {
-                flusher.enforce_max_bytes(&operations)?;
-                flusher.append_block(&mut operations)?;
+                flusher.close_full_segment()?;
+                let (mut plan, free_space) = (flusher.plan_sync(&operations), flusher.get_free_space());
+                flusher.enforce_max_bytes(plan.size)?;
+                if flusher.get_free_space() != free_space {
+                    flusher.close_full_segment()?;
+                    plan = flusher.plan_sync(&operations);
+                }
+                flusher.sync_planned(plan, &mut operations)?;
+                flusher.extend_reserve();
             }
             operations.shrink_to(RETAINED_CAPACITY);
             flusher.spare_operations = operations;
@@ -110,12 +167,17 @@ impl Flusher {
         })
     }
 
-    /// Rebuilds and merges indexes, applies `max_age` and advances the scrub. Call it about once per second; extra
-    /// calls are cheap.
+    /// Advances indexes, snapshots, retention and the scrub by one bounded step each. Call it after every flush, and at
+    /// least once per second. It ignores the wall clock.
     pub fn run_maintenance(&mut self, now: Now) -> Result<(), StoreError> {
         self.run_unless_failed(|flusher| {
             flusher.rebuild_damaged_indexes()?;
             flusher.close_full_segment()?;
+            flusher.advance_snapshot()?;
+            flusher.advance_postings_build()?;
+            if flusher.relocation.is_some() {
+                flusher.delete_pruned_files()?;
+            }
             let elapsed =
                 flusher.last_maintenance.map_or(MIN_MAINTENANCE_INTERVAL, |last| now.monotonic.saturating_sub(last));
             if elapsed < MIN_MAINTENANCE_INTERVAL {
@@ -124,8 +186,17 @@ impl Flusher {
             flusher.last_maintenance = Some(now.monotonic);
             flusher.release_memory(now.monotonic);
             flusher.open_peak.advance_time(now.monotonic);
-            flusher.enforce_max_age(now.unix_micros)?;
-            flusher.enforce_max_bytes(&VecDeque::new())?;
+            if now.monotonic >= flusher.last_retry + RETRY_INTERVAL {
+                (flusher.last_retry, flusher.min_deletion_offset, flusher.has_failed_allocation) =
+                    (now.monotonic, 0, false);
+            }
+            flusher.advance_clock(elapsed)?;
+            flusher.enforce_max_age()?;
+            flusher.enforce_max_bytes(0)?;
+            let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);
+            if std::mem::replace(&mut flusher.maintained_batch, durable_batch) == durable_batch {
+                flusher.confirm_last_block()?;
+            }
             flusher.burst_pin.count_maintenance_pass();
             flusher.advance_merge()?;
             flusher.extend_key_filter();
@@ -133,12 +204,16 @@ impl Flusher {
         })
     }
 
+    fn confirm_last_block(&mut self) -> Result<(), StoreError> {
+        if self.may_pass_as_torn { self.write_clock() } else { Ok(()) }
+    }
+
     fn release_memory(&mut self, now: Duration) {
         let (last_time, end_offset) = self.last_eviction;
         if now >= last_time + CACHE_EVICTION_INTERVAL {
             let mut state = self.shared.state.write();
             state.cache.evict_before(end_offset);
-            state.log.open_versions.resident.shrink_capacity();
+            state.log.open_versions.shrink_capacity();
             self.last_eviction = (now, state.active_segment().end_offset());
         }
     }

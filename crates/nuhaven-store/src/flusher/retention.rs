@@ -1,24 +1,26 @@
 //! Retention by age and by bytes.
 //!
 //! A segment goes in two steps. A durable record prunes its entries. Once no retained entry needs a message in its
-//! file, the open messages are copied to the end of the log and the file is deleted.
+//! file, [`super::relocation`] deletes the file.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
 use crate::record::{LogRecord, PermanentRecord, StoredEntry};
-use crate::state::Floors;
+use crate::state::{Floors, State};
 use crate::writer::Operation;
 use crate::{FileId, StoreError};
 
 /// The active segment is closed when its first delivery has reached this fraction of `max_age`.
 const SEGMENTS_PER_MAX_AGE: u64 = 8;
 
-/// Open messages are copied in batches of this size, plus those of one sender.
-const RELOCATION_BATCH_SIZE: usize = 16_384;
+/// The bytes of open messages that one step may copy, at least.
+const MIN_RELOCATION_BUDGET: u64 = 256 << 10;
+/// The reserve is at most `max_bytes` divided by this.
+const RESERVE_DIVISOR: u64 = 12;
 
 /// Open messages count as exempt for one to two times this long after their delivery.
 const OPEN_PEAK_INTERVAL: Duration = Duration::from_secs(3);
@@ -88,30 +90,83 @@ impl Flusher {
         }
     }
 
-    /// Frees the space for the next block of `operations`.
-    pub(super) fn enforce_max_bytes(&mut self, operations: &VecDeque<Operation>) -> Result<(), StoreError> {
-        self.close_full_segment()?;
-        // Segments that this call creates hold only exempt data.
-        let end_offset = self.shared.state.read().active_segment().offset;
-        while self.shared.state.read().log.segments[0].offset < end_offset && self.is_over_limit(operations) {
-            if !self.delete_oldest_segment()? {
-                let end_position = self.shared.state.read().retained_segments()[0].positions().end;
-                if self.burst_pin.try_retain_entries(end_position) {
-                    break;
-                }
-                self.prune_oldest_entries()?;
-            }
+    /// Prunes a log that starts above `max_bytes`. The reserve provides the space for that on a full disk.
+    pub(super) fn apply_lowered_limit(&mut self) -> Result<(), StoreError> {
+        if self.is_over_limit(0) {
+            self.shared.file_system.remove_file(FileId::Reserve)?;
+            self.shared.file_system.sync_directory()?;
+            self.shared.state.write().reserve_size = 0;
+            self.close_full_segment()?;
+            self.free_space(0, u64::MAX)?;
+            self.shared.damage.lock().index_files.clear();
         }
         Ok(())
     }
 
-    pub(super) fn enforce_max_age(&mut self, now_micros: u64) -> Result<(), StoreError> {
-        let max_age = u64::try_from(self.config.max_age.as_micros()).unwrap_or(u64::MAX);
-        let get_age = |micros: u64| now_micros.saturating_sub(micros);
+    /// Keeps the reserve at twice the space that deleting one file can need. The log may use the last free space, so a
+    /// failure is not an error.
+    pub(super) fn extend_reserve(&mut self) {
         let state = self.shared.state.read();
-        let first_delivery = state.active_index.iter_entries().find_map(|entry| entry.as_delivery().cloned());
-        let is_due = first_delivery
-            .is_some_and(|delivery| get_age(delivery.notes.delivered_at_micros) > max_age / SEGMENTS_PER_MAX_AGE);
+        let (size, target_size) = (state.reserve_size, self.get_reserve_target(&state));
+        if target_size <= size || self.has_failed_allocation {
+            return;
+        }
+        let target_size = target_size.min(size + self.config.max_bytes.saturating_sub(state.get_disk_bytes()));
+        drop(state);
+        if target_size > size
+            && let Err(error) = self.shared.file_system.allocate_file(FileId::Reserve, target_size)
+        {
+            tracing::warn!(%error, target_size, "cannot extend the space reserve; the disk may be almost full");
+            _ = self.shared.file_system.truncate_file(FileId::Reserve, size);
+            self.has_failed_allocation = true;
+        } else {
+            self.shared.state.write().reserve_size = target_size;
+        }
+    }
+
+    /// Frees the space for a sync of `sync_size` bytes. It copies just enough open messages to keep up with such syncs.
+    pub(super) fn enforce_max_bytes(&mut self, sync_size: u64) -> Result<(), StoreError> {
+        self.free_space(sync_size, MIN_RELOCATION_BUDGET.max((MAX_COPY_RATIO + 1) * sync_size))
+    }
+
+    fn free_space(&mut self, sync_size: u64, mut relocation_budget: u64) -> Result<(), StoreError> {
+        // Segments that this call creates hold only exempt data, so it goes on to them only after it has freed space.
+        let (mut end_offset, mut disk_bytes) = (0, u64::MAX);
+        while self.is_over_limit(sync_size) {
+            match self.advance_deletion(end_offset, &mut relocation_budget)? {
+                Progress::Finished => continue,
+                Progress::Unfinished => break,
+                Progress::Idle => {}
+            }
+            let state = self.shared.state.read();
+            let end_position = state.retained_segments()[0].positions().end;
+            let can_free =
+                state.log.segments.iter().any(|segment| segment.offset < end_offset && state.is_needed(segment));
+            if !can_free && state.get_disk_bytes() < disk_bytes {
+                (end_offset, disk_bytes) = (state.active_segment().offset, state.get_disk_bytes());
+                continue;
+            }
+            drop(state);
+            if !can_free || self.burst_pin.try_retain_entries(end_position) {
+                break;
+            }
+            self.prune_oldest_entries("max_size_mib")?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete_pruned_files(&mut self) -> Result<(), StoreError> {
+        let (end_offset, mut budget) = (self.shared.state.read().active_segment().offset, MIN_RELOCATION_BUDGET);
+        while self.advance_deletion(end_offset, &mut budget)? == Progress::Finished {}
+        Ok(())
+    }
+
+    pub(super) fn enforce_max_age(&mut self) -> Result<(), StoreError> {
+        let max_age = u64::try_from(self.config.max_age.as_micros()).unwrap_or(u64::MAX);
+        let state = self.shared.state.read();
+        let now_micros = state.log.extension.clock_micros;
+        let get_age = |micros: u64| now_micros.saturating_sub(micros);
+        let is_due = state.first_delivery_micros.is_some_and(|micros| get_age(micros) > max_age / SEGMENTS_PER_MAX_AGE);
         drop(state);
         if is_due {
             self.close_segment()?;
@@ -123,38 +178,55 @@ impl Flusher {
         // A segment without deliveries has no age and expires with the next one that has.
         let known_ages = (1..).zip(ages).filter_map(|(count, age)| Some((count, age?)));
         let expired_count = known_ages.take_while(|(_, age)| *age > max_age).last().map_or(0, |(count, _)| count);
-        let end_offset = state.active_segment().offset;
         drop(state);
         for _ in 0..expired_count {
-            self.prune_oldest_entries()?;
+            self.prune_oldest_entries("max_age_hours")?;
         }
-        while self.shared.state.read().log.segments[0].offset < end_offset && self.delete_oldest_segment()? {}
-        Ok(())
+        self.delete_pruned_files()
     }
 
-    fn is_over_limit(&mut self, operations: &VecDeque<Operation>) -> bool {
-        let block_size = self.plan_block(operations).size;
-        let state = self.shared.state.read();
+    /// Returns the space for closing the active segment.
+    fn estimate_closing_size(&self, state: &State) -> u64 {
         let unarchived_size = 2 * state.unarchived.iter().map(PermanentRecord::size).sum::<u64>();
-        let open = state.log.open_versions.get_totals();
-        let version_bytes = open.slot_count * RECORD_SIZE;
-        let index_size = state.active_segment().entry_count * INDEX_BYTES_PER_ENTRY + 3 * PAGE_SIZE;
-        let closing_size = state.checkpoint_size + version_bytes + unarchived_size + index_size;
-        // Before a file is deleted, its open messages are copied, which can close a segment too.
-        let relocation_size = open.message_bytes.min(2 * self.config.segment_size.max(state.log.segments[0].size));
-        let reserved_size = 2 * (block_size + closing_size) + relocation_size + self.get_max_run_size();
-        // Exempt data raises the limit. Otherwise every commit would copy all open messages and free nothing.
+        let version_size = state.log.open_versions.count_unsaved(state.log.extension.snapshot) * RECORD_SIZE;
+        let index_size = state.active_segment().entry_count * INDEX_BYTES_PER_ENTRY + 4 * PAGE_SIZE;
+        let tail_size = state.tail.get_size() + 2 * self.shared.file_system.get_sector_size();
+        state.checkpoint_size + version_size + unarchived_size + index_size + tail_size
+    }
+
+    /// Returns the space for the copies of open messages that precede the deletion of a file.
+    fn estimate_relocation_size(&self, state: &State) -> u64 {
+        let segment_size = self.config.segment_size.max(state.log.segments[0].size);
+        state.log.open_versions.totals().message_bytes.min(2 * segment_size)
+    }
+
+    fn get_reserve_target(&self, state: &State) -> u64 {
+        let min_size = 2 * (self.estimate_closing_size(state) + self.estimate_relocation_size(state));
+        let size = if state.reserve_size < min_size { min_size + min_size / 4 } else { state.reserve_size };
+        size.min(self.config.max_bytes / RESERVE_DIVISOR)
+    }
+
+    fn is_over_limit(&mut self, sync_size: u64) -> bool {
+        let state = self.shared.state.read();
+        let open = state.log.open_versions.totals();
+        let version_bytes = open.version_count * RECORD_SIZE;
+        let snapshot_size = if open.version_count > self.config.min_snapshot_change_count { version_bytes } else { 0 };
+        let growth_size = self.get_max_journal_size().saturating_sub(state.journal_size)
+            + self.get_reserve_target(&state).saturating_sub(state.reserve_size)
+            + self.get_max_run_size()
+            + snapshot_size;
+        // Copying open messages can close a segment too.
+        let closing_size = self.estimate_closing_size(&state) * if open.message_count > 0 { 2 } else { 1 };
+        let headroom = 2 * sync_size + closing_size + self.estimate_relocation_size(&state) + growth_size;
+        // Exempt data raises the limit. Otherwise it would displace every delivery at once.
         let body_size = self.config.segment_size.max(state.checkpoint_size);
         let exempt_segment_count = (open.message_bytes + version_bytes) / body_size + 1;
-        // Copying paged versions closes segments before they are full.
-        let checkpoint_count = exempt_segment_count.max(open.slot_count / self.get_max_pageable_changes());
-        let min_limit =
-            2 * (exempt_segment_count * body_size + checkpoint_count * state.checkpoint_size) + state.log.archive_size;
+        let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
         let min_limit = self.open_peak.update_maximum(min_limit);
-        state.get_disk_bytes() > self.config.max_bytes.saturating_sub(reserved_size).max(min_limit)
+        state.get_disk_bytes() > self.config.max_bytes.saturating_sub(headroom).max(min_limit)
     }
 
-    fn prune_oldest_entries(&mut self) -> Result<(), StoreError> {
+    fn prune_oldest_entries(&mut self, limit_name: &str) -> Result<(), StoreError> {
         if self.shared.state.read().retained_segments().len() == 1 {
             self.close_segment()?;
         }
@@ -162,40 +234,15 @@ impl Flusher {
         let mut floors = Floors::default();
         floors
             .extend(self.shared.read_stored_entries(segment.positions())?.iter().flatten().map(StoredEntry::last_slot));
-        self.append_block(&mut [Operation::Record(LogRecord::Prune(floors.last_slots().collect()))].into())?;
+        self.sync_operations([Operation::Record(LogRecord::Prune(floors.last_slots().collect()))])?;
+        tracing::info!(file = %segment.file(), entry_count = segment.entry_count, limit = limit_name, "pruned a segment");
+        self.min_deletion_offset = 0;
         let mut damage = self.shared.damage.lock();
         damage.messages.retain(|_, position| *position >= segment.positions().end);
         damage.unreported.retain(|reference| !floors.contains(reference.slot));
         drop(damage);
         self.shared.file_system.remove_file(FileId::Table(segment.offset))?;
+        self.shared.file_system.remove_file(FileId::Postings(segment.offset))?;
         self.replace_runs(|_| false, Vec::new())
-    }
-
-    /// Returns false if a retained entry needs the oldest segment.
-    fn delete_oldest_segment(&mut self) -> Result<bool, StoreError> {
-        let state = self.shared.state.read();
-        let segment = state.log.segments[0];
-        if segment.end_offset() > state.get_min_needed_offset() {
-            return Ok(false);
-        }
-        drop(state);
-        let (shared, mut relocations) = (self.shared.clone(), VecDeque::new());
-        for versions in shared.iter_open_senders() {
-            relocations.extend(
-                (versions?.messages())
-                    .filter(|(_, location)| location.offset < segment.end_offset())
-                    .map(|(reference, location)| Operation::Relocation(reference, location)),
-            );
-            while relocations.len() >= RELOCATION_BATCH_SIZE {
-                self.append_block(&mut relocations)?;
-            }
-        }
-        while !relocations.is_empty() {
-            self.append_block(&mut relocations)?;
-        }
-        self.shared.state.write().log.segments.remove(0);
-        self.shared.file_system.remove_file(segment.file())?;
-        self.shared.file_system.sync_directory()?;
-        Ok(true)
     }
 }

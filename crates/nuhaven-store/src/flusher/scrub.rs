@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use nuhaven_proto::message::Message;
 
 use super::Flusher;
-use crate::StoreError;
+use crate::file_system::sectors::Patch;
 use crate::index::Key;
 use crate::record::compute_checksums;
 use crate::verify::{Finding, Scan};
+use crate::{FileId, StoreError};
 
 /// Keeps an idle node from reading a small log continuously.
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(30);
@@ -41,7 +41,7 @@ impl Flusher {
         for finding in findings {
             match finding {
                 Finding::Metadata(patch) => {
-                    patch.write_to(&*self.shared.file_system)?;
+                    patch.write_and_sync(&*self.shared.file_system)?;
                     self.count_repair();
                 }
                 Finding::Message(position, reference, _) => _ = self.shared.report_damaged_message(reference, position),
@@ -49,7 +49,14 @@ impl Flusher {
                 Finding::Unreadable(file, offset, error) => {
                     tracing::error!(%file, offset, %error, "the scrub cannot read a block");
                     // Memory still has the effects of the lost records. A new checkpoint and table preserve them.
-                    if file == self.shared.state.read().active_segment().file() {
+                    if let FileId::Snapshot(_) = file {
+                        self.start_snapshot();
+                        while self.snapshot_writer.is_some() {
+                            self.advance_snapshot()?;
+                        }
+                    }
+                    let is_active = file == self.shared.state.read().active_segment().file();
+                    if is_active || matches!(file, FileId::Snapshot(_) | FileId::Journal) {
                         self.close_segment()?;
                     }
                 }
@@ -59,21 +66,19 @@ impl Flusher {
     }
 
     /// Overwrites the stored copies of retained deliveries.
-    pub(super) fn repair_messages(&self, messages: &[Message]) -> Result<(), StoreError> {
+    pub(super) fn repair_messages(&mut self, messages: &[Message]) -> Result<(), StoreError> {
         let mut changed_files = BTreeSet::new();
         for message in messages {
+            self.write_tail()?;
             let reference = message.header().reference();
             // An intact copy is left alone: with another signature, a torn overwrite would damage it.
             if let Some((_, delivery)) = self.shared.find_delivery(Key::Id(reference.id))?
                 && self.shared.load_messages(&[(reference, delivery.location)], true)[0].is_none()
                 && let Some(segment) = self.shared.state.read().find_segment(delivery.location.offset)
             {
-                let chunks = [Bytes::copy_from_slice(&compute_checksums(message)), message.bytes().clone()];
-                self.shared.file_system.write_chunks(
-                    segment.file(),
-                    delivery.location.offset - segment.offset,
-                    &chunks,
-                )?;
+                let bytes = [&compute_checksums(message)[..], message.bytes()].concat().into();
+                let patch = Patch { file: segment.file(), offset: delivery.location.offset - segment.offset, bytes };
+                patch.write_to(&*self.shared.file_system)?;
                 changed_files.insert(segment.file());
                 self.count_repair();
             }

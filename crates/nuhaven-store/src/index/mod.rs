@@ -2,11 +2,14 @@
 //!
 //! The active segment has a [`MemoryIndex`]. A closed segment has a [`table`] from positions to entries, and is
 //! covered by a [`run`] from key hashes to positions. The [`recent`] ones also keep their [`MemoryIndex`].
+//! Every segment has [`postings`] for searches.
 
 pub mod page;
+pub mod postings;
 pub mod recent;
 pub mod run;
 pub mod table;
+pub mod terms;
 
 use std::{hash::Hasher, ops::Range};
 
@@ -21,8 +24,8 @@ use crate::record::{Location, StoredDelivery, StoredEntry};
 pub const MAX_SEGMENT_ENTRY_COUNT: u64 = 32_768;
 /// A run stores positions in 48 bits.
 pub const MAX_POSITION: u64 = 1 << 48;
-/// Upper bound of the table and run bytes of one entry, apart from partly filled pages.
-pub const INDEX_BYTES_PER_ENTRY: u64 = 200;
+/// The table, run and postings bytes of one entry with one link, apart from partly filled pages.
+pub const INDEX_BYTES_PER_ENTRY: u64 = 224;
 /// The bits that are zero in a key's hash.
 const INDEX_MASK: u64 = 0xffff;
 /// The number of entries by which a [`MemoryIndex`] grows at most.

@@ -33,6 +33,7 @@ impl PageFile {
         let (first, second) = match self.file {
             FileId::Run(first, end) => (first, end),
             FileId::Table(offset) => (offset, 0),
+            FileId::Postings(offset) => (offset, u64::MAX),
             _ => (0, 0),
         };
         let mut hasher = crc32fast::Hasher::new();

@@ -1,7 +1,11 @@
 //! Damage that a crash cannot explain.
 
+use std::ops::Range;
+
+use bytes::Buf;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
+use nuhaven_proto::types::Votes;
 use nuhaven_store::*;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -14,25 +18,45 @@ fn create_sample_disk() -> (MemoryFileSystem, Vec<Message>) {
     (disk, messages)
 }
 
-fn find_last_segment(disk: &MemoryFileSystem) -> (FileId, u64) {
-    disk.list_files().unwrap().into_iter().rfind(|(file, _)| matches!(file, FileId::Segment(_))).unwrap()
+/// Returns the ranges of each block, of its first metadata and of its padding. It relies on the frame layout.
+fn list_blocks(contents: &[u8]) -> Vec<(Range<usize>, Range<usize>, Range<usize>)> {
+    let (mut blocks, mut start) = (Vec::new(), 0);
+    while contents[start..].starts_with(b"NUHL") {
+        let [metadata_size, padded_size, padding_size] =
+            [(21, 4), (25, 4), (35, 2)].map(|(offset, size)| (&contents[start + offset..]).get_uint_le(size) as usize);
+        let padding_end = start + 42 + metadata_size + padded_size;
+        let (padding_start, end) = (padding_end - padding_size, padding_end + metadata_size + 42);
+        blocks.push((start..end, padding_start - metadata_size..padding_start, padding_start..padding_end));
+        start = end;
+    }
+    blocks
 }
 
 #[test]
 fn a_flipped_bit_in_any_byte_is_detected_and_repaired() {
     let (original, messages) = create_sample_disk();
+    let mut store = TestStore::open(&original, 2);
+    for votes in [Votes::READY, Votes::COMMIT] {
+        store.commit_records(&[Record::Votes(messages[7].header().reference(), votes)]);
+    }
     let expected = TestStore::open(&original.take_snapshot(), 2);
     let expected_entries = expected.read_all_entries().unwrap();
     let mut undetected_count = 0;
-    for (file, size) in original.list_files().unwrap() {
-        for offset in 0..size {
+    for (file, contents) in read_files(&original) {
+        let blocks = if file.is_index() { Vec::new() } else { list_blocks(&contents) };
+        let paddings: Vec<_> = blocks.iter().map(|(_, _, padding)| padding.clone()).collect();
+        // The journal has two syncs. One damaged copy of the last is repaired, but may be torn, so it is not reported.
+        let used_journal_size = blocks.first().map_or(0, |(block, ..)| block.end as u64);
+        for offset in 0..contents.len() as u64 {
             println!("{file} at offset {offset}");
             let disk = original.take_snapshot();
             disk.flip_bit(file, offset, (offset % 8) as u8).unwrap();
             let report = verify(disk.clone()).unwrap();
             assert_eq!(report.torn_tail_bytes, 0);
             assert!(report.problems.iter().all(|problem| problem.is_repairable && problem.file == file.to_string()));
-            undetected_count += usize::from(report.problems.is_empty());
+            let is_padding = paddings.iter().any(|padding| padding.contains(&(offset as usize)));
+            let is_used = !is_padding && (file != FileId::Journal || offset < used_journal_size);
+            undetected_count += usize::from(report.problems.is_empty() && is_used);
 
             let mut store = TestStore::open(&disk, 2);
             if store.recovered.messages.is_empty() {
@@ -92,12 +116,13 @@ fn a_delivery_without_its_message_is_repaired() {
 #[test]
 fn deleted_indexes_are_rebuilt_and_trailing_bytes_are_truncated() {
     let (disk, _) = create_sample_disk();
+    TestStore::open(&disk, 2).advance_minutes(1).unwrap();
     let expected_files = disk.list_files().unwrap();
-    expected_files.keys().filter(|file| **file > FileId::Archive).for_each(|file| disk.remove_file(*file).unwrap());
+    expected_files.keys().filter(|file| file.is_index()).for_each(|file| disk.remove_file(*file).unwrap());
     let (file, size) = find_last_segment(&disk);
     disk.write_chunks(file, size, &[vec![0xab; 700].into()]).unwrap();
     assert_eq!(verify(disk.clone()).unwrap().torn_tail_bytes, 700);
-    TestStore::open(&disk, 2);
+    TestStore::open(&disk, 2).advance_minutes(3).unwrap();
     assert_eq!(disk.list_files().unwrap(), expected_files);
 }
 
@@ -127,8 +152,8 @@ fn lost_metadata_is_an_error_and_changes_no_file() {
 #[test]
 fn a_later_format_version_is_refused() {
     let disk = MemoryFileSystem::default();
-    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x02".into(), vec![1; 100].into()]).unwrap();
-    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 2, .. })));
+    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x03".into(), vec![1; 100].into()]).unwrap();
+    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 3, .. })));
 }
 
 #[test]
@@ -162,36 +187,39 @@ fn arbitrary_overwrites_cause_no_panic_and_no_wrong_entry() {
     assert!(readable_count > 300);
 }
 
-/// Reaches the decoders behind the checksums. It relies on the frame layout of format version 1.
+/// Reaches the decoders behind the checksums.
 #[test]
 fn arbitrary_metadata_with_valid_checksums_causes_no_panic() {
     let (original, _) = create_sample_disk();
-    let (file, size) = find_last_segment(&original);
+    let mut store = TestStore::open(&original, 2);
+    store.advance_minutes(1).unwrap();
+    store.commit_records(&[Record::Votes(store.recovered.votes[0].0, Votes::COMMIT)]);
+    store.deliver_messages(&create_chain(4, 0..1, 2000));
+    let (file @ FileId::Segment(tag), size) = find_last_segment(&original) else { unreachable!() };
     let (new_messages, mut open_count) = (create_chain(5, 0..2, 4000), 0);
     for seed in 0..5000 {
         let (disk, rng) = (original.take_snapshot(), &mut ChaCha8Rng::seed_from_u64(seed));
         let mut bytes = disk.read_range(file, 0..size).unwrap().to_vec();
-        let mut block = &mut bytes[..];
-        while let Some((frame, rest)) = block.split_at_mut_checked(42) {
-            let [metadata_size, data_size] =
-                [21, 25].map(|offset| u32::from_le_bytes(*frame[offset..].first_chunk().unwrap()) as usize);
+        for (block, metadata_range, _) in list_blocks(&bytes) {
+            let (metadata_size, metadata) = (metadata_range.len(), &mut bytes[metadata_range]);
             for _ in 0..rng.random_range(0..2) {
                 let start = rng.random_range(0..metadata_size);
                 let length = if rng.random() { 1 } else { rng.random_range(1..10) };
-                rest[start..metadata_size.min(start + length)].fill([0, 1, 0xff, rng.random()][rng.random_range(0..4)]);
+                metadata[start..metadata_size.min(start + length)]
+                    .fill([0, 1, 0xff, rng.random()][rng.random_range(0..4)]);
             }
-            frame[29..33].copy_from_slice(&crc32fast::hash(&rest[..metadata_size]).to_le_bytes());
-            let frame_checksum = crc32fast::hash(&frame[..37]);
+            let (metadata_checksum, frame) = (crc32fast::hash(metadata), &mut bytes[block]);
+            frame[29..33].copy_from_slice(&metadata_checksum.to_le_bytes());
+            let frame_checksum = crc32fast::hash(&[&frame[..37], &tag.to_le_bytes()].concat());
             frame[37..41].copy_from_slice(&frame_checksum.to_le_bytes());
-            block = &mut rest[2 * metadata_size + data_size + 42..];
         }
         disk.write_chunks(file, 0, &[bytes.into()]).unwrap();
         _ = verify(disk.clone());
-        if let Ok(mut store) = TestStore::try_open(disk, create_config(2)) {
+        if let Ok(mut store) = TestStore::try_open(disk, Config { max_age: Default::default(), ..create_config(2) }) {
             open_count += 1;
             _ = (store.read_all_entries(), store.reader.find_resume_cursor(&[]));
             store.deliver_messages(&new_messages);
-            _ = store.advance_minutes(100_000);
+            _ = store.advance_minutes(2);
         }
     }
     assert!((500..4500).contains(&open_count), "open_count {open_count}");

@@ -10,23 +10,22 @@ use crate::support::*;
 
 /// A failure means that the format has changed. That needs a new format version and a new fixture beside this one.
 #[test]
-fn format_version_1_matches_its_fixture() {
+fn format_version_2_matches_its_fixture() {
     let directory = tempfile::tempdir().unwrap();
-    TestStore::try_open(DiskFileSystem::open(directory.path()).unwrap(), create_config(1)).unwrap().write_sample_log();
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1");
-    let read_files = |path: &Path| -> Vec<_> {
-        let disk = DiskFileSystem::open_read_only(path).unwrap();
-        disk.list_files()
-            .unwrap()
-            .into_iter()
-            .map(|(file, size)| (file, disk.read_range(file, 0..size).unwrap()))
-            .collect()
-    };
+    let config = Config { segment_size: 12_000, min_snapshot_change_count: 0, ..create_config(1) };
+    let mut store = TestStore::try_open(DiskFileSystem::open(directory.path()).unwrap(), config).unwrap();
+    let open_reference = store.write_sample_log()[7].header().reference();
+    store.advance_minutes(1).unwrap();
+    store.deliver_messages(&create_chain(2, 0..1, 12_000));
+    store.commit_records(&[Record::Votes(open_reference, nuhaven_proto::types::Votes::READY)]);
+    drop(store);
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-2");
+    let read_files = |path: &Path| read_files(&DiskFileSystem::open_read_only(path).unwrap());
     assert!(read_files(directory.path()) == read_files(&fixture), "{:?} differs from {fixture:?}", directory.keep());
     let report = verify(DiskFileSystem::open_read_only(&fixture).unwrap()).unwrap();
     assert_eq!(
         (report.delivery_count, report.gap_count, report.open_message_count, report.problems),
-        (7, 1, 1, vec![])
+        (8, 1, 1, vec![])
     );
 }
 

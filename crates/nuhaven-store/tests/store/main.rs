@@ -1,5 +1,6 @@
 //! Tests of the store through its public API.
 
+mod clock;
 mod cursors;
 mod damage;
 mod disk;
@@ -7,4 +8,7 @@ mod model;
 mod open_versions;
 mod reads;
 mod retention;
+mod search;
+mod sectors;
 mod support;
+mod upgrade;

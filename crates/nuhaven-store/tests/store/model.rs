@@ -19,21 +19,21 @@ const KEY_COUNT: u64 = 12;
 
 #[test]
 fn crashes_keep_a_prefix_with_every_durable_batch() {
-    run_schedules(Config::new(0).max_resident_ready_votes);
+    run_schedules(Config::new(0).min_snapshot_change_count);
 }
 
 #[test]
-fn crashes_keep_paged_votes_and_their_messages() {
+fn crashes_keep_the_votes_and_messages_in_snapshots() {
     run_schedules(1);
 }
 
 /// `NUHAVEN_STORE_SEED_COUNT` selects a longer run.
-fn run_schedules(max_resident_ready_votes: u64) {
+fn run_schedules(min_snapshot_change_count: u64) {
     let seed_count = std::env::var("NUHAVEN_STORE_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
     let mut coverage = Coverage::default();
     for seed in 0..seed_count {
         println!("seed {seed}");
-        run_schedule(seed, max_resident_ready_votes, &mut coverage);
+        run_schedule(seed, min_snapshot_change_count, &mut coverage);
     }
     let Coverage { lost_suffix_count, failed_flush_count, pruned_log_count } = coverage;
     assert!(lost_suffix_count > 0 && failed_flush_count > 0 && pruned_log_count > 0);
@@ -42,13 +42,13 @@ fn run_schedules(max_resident_ready_votes: u64) {
 #[test]
 fn power_loss_at_any_step_of_closing_a_segment_keeps_its_roster() {
     let (roster, messages) = (Bytes::from(vec![1; MIN_SEGMENT_SIZE as usize]), create_chain(0, 0..1, 10));
-    for (operation_count, seed) in (0..16).flat_map(|count| (0..64).map(move |seed| (count, seed))) {
+    for (operation_count, seed) in (0..24).flat_map(|count| (0..64).map(move |seed| (count, seed))) {
         let disk = MemoryFileSystem::default();
         let mut store = TestStore::open(&disk, 1);
         store.deliver_messages(&messages);
         store.commit_records(&[Record::Roster(&roster)]);
         disk.set_operation_limit(Some(operation_count));
-        assert!(store.advance_minutes(1).is_ok() || operation_count < 15, "closing a segment needs more operations");
+        assert!(store.advance_minutes(1).is_ok() || operation_count < 23, "closing a segment needs more operations");
         disk.lose_power(seed);
         disk.set_operation_limit(None);
         let store = TestStore::open(&disk, 2);
@@ -63,15 +63,15 @@ struct Coverage {
     pruned_log_count: usize,
 }
 
-fn run_schedule(seed: u64, max_resident_ready_votes: u64, coverage: &mut Coverage) {
+fn run_schedule(seed: u64, min_snapshot_change_count: u64, coverage: &mut Coverage) {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let disk = MemoryFileSystem::default();
+    let disk = MemoryFileSystem::default().with_sector_size(if seed % 4 == 3 { 4096 } else { 512 });
     let config = Config {
         max_bytes: *[MIN_MAX_BYTES, 200_000, 1 << 30].choose(rng).unwrap(),
         segment_size: *[MIN_SEGMENT_SIZE, 20_000].choose(rng).unwrap(),
         max_age: Duration::from_mins(*[10, 100_000].choose(rng).unwrap()),
         scrub_bytes_per_second: 10_000,
-        max_resident_ready_votes,
+        min_snapshot_change_count,
         nonce: 0,
     };
     let (mut durable, mut pending, mut now) = (Model::default(), Vec::<Event>::new(), Default::default());

@@ -1,134 +1,125 @@
 //! Logs with many undelivered messages.
 
-use nuhaven_proto::engine::{Engine, Output, Protocol, Settings, Setup};
-use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::Message;
-use nuhaven_proto::roster::{Budget, Member, Quota, RosterHistory, SignedRoster};
 use nuhaven_proto::storage::{Gap, Record, Storage};
-use nuhaven_proto::types::{Class, MemberId, MessageRef, Now, Seq, Slot, Votes};
-use nuhaven_proto::verify::BatchVerifier;
-use nuhaven_proto::wire::{Packet, VoteQuery};
+use nuhaven_proto::types::{MessageId, MessageRef, Seq, Slot, Votes};
 use nuhaven_store::{Config, FileId, FileSystem, MemoryFileSystem, StoreError, verify};
 
 use crate::support::*;
 
-/// Writes two messages of member 0, the first with a ready vote, and abandoned ready votes for member 1.
-fn write_ready_votes(abandoned_count: u32, config: Config) -> (MemoryFileSystem, Vec<Message>) {
+/// Returns the most bytes that one sync and the maintenance after it wrote.
+fn measure_largest_step(store: &mut TestStore, messages: &[nuhaven_proto::message::Message]) -> u64 {
+    let sizes = messages.chunks(1).map(|message| {
+        let start_size = store.reader.get_statistics().written_bytes;
+        store.deliver_messages(message);
+        store.flusher.run_maintenance(store.now).unwrap();
+        store.reader.get_statistics().written_bytes - start_size
+    });
+    sizes.max().unwrap()
+}
+
+/// Writes votes for 20,000 slots, completes their snapshot, and returns the votes in order.
+fn write_snapshot(disk: &MemoryFileSystem) -> (TestStore, Vec<(MessageRef, Votes)>) {
+    let config = Config { segment_size: 100_000, min_snapshot_change_count: 500, ..create_config(1) };
+    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
+    let slots = (1..=200).flat_map(|sender| (0..100).map(move |index| create_slot(sender, index)));
+    let votes: Vec<_> = slots.map(|slot| (MessageRef { slot, id: MessageId([1; 32]) }, Votes::READY)).collect();
+    for chunk in votes.chunks(20) {
+        store.commit_records(
+            &chunk.iter().map(|&(reference, votes)| Record::Votes(reference, votes)).collect::<Vec<_>>(),
+        );
+        store.flusher.run_maintenance(store.now).unwrap();
+    }
+    measure_largest_step(&mut store, &create_chain(0, 0..50, 20_000));
+    (store, votes)
+}
+
+fn find_snapshot(disk: &MemoryFileSystem) -> (FileId, u64) {
+    disk.list_files().unwrap().into_iter().find(|(file, _)| matches!(file, FileId::Snapshot(_))).unwrap()
+}
+
+#[test]
+fn closing_a_segment_does_not_rewrite_unchanged_votes() {
     let disk = MemoryFileSystem::default();
-    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
-    let messages = create_chain(0, 0..2, 10);
-    for (message, votes) in messages.iter().zip([Votes::ECHO | Votes::READY, Votes::ECHO]) {
-        store.commit_records(&[Record::Message(message), Record::Votes(message.header().reference(), votes)]);
+    let (mut store, expected) = write_snapshot(&disk);
+    let (segment_count, snapshot) = (store.reader.get_statistics().segment_count, find_snapshot(&disk));
+    assert!(measure_largest_step(&mut store, &create_chain(0, 50..100, 20_000)) < snapshot.1 / 6);
+    assert!(store.reader.get_statistics().segment_count > segment_count + 2 && find_snapshot(&disk) == snapshot);
+    assert!(TestStore::open(&disk, 2).recovered.votes == expected);
+}
+
+#[test]
+fn destroyed_snapshot_stops_a_start_and_is_replaced_by_a_running_store() {
+    let disk = MemoryFileSystem::default();
+    let (mut store, expected) = write_snapshot(&disk);
+    let (file, size) = find_snapshot(&disk);
+    disk.write_chunks(file, size / 4, &[vec![0; size as usize / 2].into()]).unwrap();
+    assert!(matches!(TestStore::try_open(disk.take_snapshot(), create_config(2)), Err(StoreError::Corrupt { .. })));
+    store.advance_minutes(2).unwrap();
+    assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    assert!(TestStore::open(&disk, 2).recovered.votes == expected);
+}
+
+#[test]
+fn retention_keeps_files_of_open_messages_and_copies_others_in_small_steps() {
+    let (disk, max_bytes) = (MemoryFileSystem::default(), 64 << 20);
+    disk.set_capacity(Some(max_bytes));
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes, ..Config::new(1) }).unwrap();
+    let (open_messages, messages) = (create_chain(1, 0..300, 50_000), create_chain(0, 0..1500, 50_000));
+    store.commit_records(&open_messages[..200].iter().map(Record::Message).collect::<Vec<_>>());
+    for (open_message, message) in open_messages[200..].iter().zip(messages.chunks(1)) {
+        store.writer.append(Record::Message(open_message));
+        store.deliver_messages(message);
     }
-    let create_record =
-        |index| Record::Votes(MessageRef { slot: create_slot(1, index), ..Default::default() }, Votes::READY);
-    store.commit_records(&(0..abandoned_count).map(create_record).collect::<Vec<_>>());
-    // Supersedes the incarnation of those votes.
-    let last = Slot { seq: Seq::new(1, 2, 0), ..create_slot(1, 0) };
-    store.commit_records(&[Record::Gap(Gap { first_index: 0, last, last_id: None })]);
-    (disk, messages)
-}
+    let (mixed_file, _) = find_last_segment(&disk);
+    // A mixed file has 2 MB of open messages.
+    assert!(measure_largest_step(&mut store, &messages[100..]) < 1_000_000);
+    let files = disk.list_files().unwrap();
+    assert!(files.contains_key(&FileId::Segment(0)) && !files.contains_key(&mixed_file));
 
-/// Checks that the engine of member 0 loads exactly its two messages, and answers a query for an abandoned vote.
-fn check_engine_start(store: TestStore, expected_lookup_count: usize) {
-    let keys = [1, 2, 3, 4].map(|seed| NodeKey::from_seed([seed; 32]));
-    let members = keys.iter().enumerate().map(|(index, key)| {
-        Member::new(format!("node-{index}"), key.public_keys(), vec![format!("node-{index}.invalid:1")], Quota::DEFAULT)
-    });
-    let roster = SignedRoster::create_single_authority([0; 32], members.collect(), Budget::DEFAULT).unwrap();
-    let setup = Setup {
-        settings: Settings::default(),
-        key: keys[0].clone(),
-        rosters: RosterHistory::new(roster, &[]).unwrap(),
-        recovered: store.recovered,
-        storage: Box::new(store.writer),
-        verifier: Box::new(BatchVerifier::new([0; 32])),
-        seed: [0; 32],
-    };
-    let (now, mut output) = (Now::default(), Output::default());
-    let mut engine = Engine::new(now, setup).unwrap();
-    let status = engine.get_status();
-    assert_eq!((status.tracked_messages, status.outbox_messages), (2, 2));
-
-    let slot = create_slot(1, 100);
-    let query = VoteQuery { salt: Default::default(), slots: vec![slot], is_explicit: true };
-    engine.handle_packet(now, MemberId(2), Class::Control, Packet::VoteQuery(query).encode());
-    let lookups: Vec<_> = std::iter::from_fn(|| store.reader.run_lookup()).collect();
-    assert_eq!(lookups.len(), expected_lookup_count);
-    lookups.into_iter().for_each(|lookup| engine.handle_lookup(now, lookup));
-    engine.poll_output(now, &mut output);
-    let votes = output.transmits.iter().find_map(|transmit| match Packet::decode(&transmit.bytes)? {
-        Packet::VoteReply(reply) => Some(reply.explicit),
-        _ => None,
-    });
-    assert_eq!(votes.unwrap(), [(MessageRef { slot, ..Default::default() }, Votes::READY)]);
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes, ..Config::new(2) }).unwrap();
+    assert!(open_messages.iter().map(|message| message.header()).eq(&store.recovered.messages));
+    store.advance_minutes(1).unwrap();
+    let discards: Vec<_> = open_messages.iter().map(|message| Record::Discard(message.header().reference())).collect();
+    store.commit_records(&discards);
+    store.advance_minutes(1).unwrap();
+    assert!(!disk.list_files().unwrap().contains_key(&FileId::Segment(0)));
 }
 
 #[test]
-fn start_omits_the_headers_of_many_ready_votes_and_the_engine_reads_those_that_it_loads() {
-    let (disk, messages) = write_ready_votes(20_000, Config::new(1));
-    let store = TestStore::open(&disk, 2);
-    assert_eq!(store.recovered.votes.len(), 20_002);
-    assert_eq!(store.recovered.messages, [messages[1].header().clone()]);
-    check_engine_start(store, 0);
-}
-
-#[test]
-fn paged_votes_survive_an_upgrade_and_damage_to_either_copy() {
-    const VOTE_COUNT: u32 = 70_000;
-    // Earlier releases page nothing.
-    let (disk, _) = write_ready_votes(VOTE_COUNT, Config { max_resident_ready_votes: 1 << 40, ..create_config(1) });
-    let open_store = || TestStore::try_open(disk.clone(), Config { max_resident_ready_votes: 9, ..create_config(2) });
-    open_store().unwrap().advance_minutes(1).unwrap();
-
-    let mut store = open_store().unwrap();
-    let expected_sequences = (0..VOTE_COUNT).map(|index| create_slot(1, index).seq);
-    assert!(store.recovered.omitted_votes[&MemberId(1)].iter().copied().eq(expected_sequences));
-    let (&file, &size) = disk.list_files().unwrap().range(..FileId::Archive).next_back().unwrap();
-    [size / 8, size / 8 * 7].into_iter().for_each(|offset| disk.flip_bit(file, offset, 0).unwrap());
-    for slot in (0..VOTE_COUNT).step_by(7).map(|index| create_slot(1, index)) {
-        let expected = [(MessageRef { slot, ..Default::default() }, Votes::READY)];
-        assert_eq!(store.writer.list_ready_versions(slot), expected);
+fn start_with_many_open_messages_reads_only_those_without_a_vote() {
+    let (disk, template) = (MemoryFileSystem::default(), create_message(create_slot(0, 0), 0, Vec::new()));
+    let mut store = TestStore::try_open(disk.clone(), Config::new(1)).unwrap();
+    for number in 1..=65_536u32 {
+        // The store checks no signature, so another timestamp makes another version.
+        let mut bytes = template.bytes().to_vec();
+        bytes[91..95].copy_from_slice(&number.to_le_bytes());
+        [81, 154].into_iter().for_each(|sender_offset| bytes[sender_offset] = number as u8);
+        let message = nuhaven_proto::message::Message::decode(bytes.into()).unwrap();
+        store.writer.append(Record::Message(&message));
+        store.writer.append(Record::Votes(message.header().reference(), Votes::ECHO));
     }
-    disk.flip_bit(file, size / 8, 0).unwrap();
-    store.advance_minutes(1).unwrap();
-    assert_eq!((store.reader.get_statistics().repair_count, verify(disk.clone()).unwrap().problems), (1, vec![]));
-    check_engine_start(store, 1);
+    store.commit_records(&[Record::Message(&template)]);
+    let mut store = TestStore::open(&disk, 2);
+    assert_eq!((store.recovered.votes.len(), store.recovered.messages), (65_536, vec![template.header().clone()]));
+    assert!(store.writer.read_message(store.recovered.votes[0].0).is_some());
 }
 
 #[test]
-fn unreadable_paged_vote_stops_the_store() {
-    let config = Config { max_resident_ready_votes: 1, ..Config::new(1) };
-    let (disk, _) = write_ready_votes(10, config.clone());
-    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
-    store.advance_minutes(1).unwrap();
-    disk.remove_all_files();
-    assert_eq!(store.writer.list_ready_versions(create_slot(1, 0)), []);
-    store.writer.commit_batch();
-    assert!(matches!(store.flusher.flush_batches(), Err(StoreError::Failed(_))));
-}
-
-#[test]
-fn unreadable_page_does_not_make_a_delivery_lose_its_message() {
-    let config = Config { max_resident_ready_votes: 1, ..Config::new(1) };
-    let (disk, messages) = write_ready_votes(10, config.clone());
-    let open_store = || TestStore::try_open(disk.clone(), config.clone()).unwrap();
-    let (mut store, reference) = (open_store(), messages[0].header().reference());
-    store.advance_minutes(1).unwrap();
-    let (&file, &size) = disk.list_files().unwrap().range(..FileId::Archive).next_back().unwrap();
-    let checkpoint = disk.read_range(file, 0..size).unwrap();
-    let flip_both_copies = || {
-        let id_offsets = (0..).zip(checkpoint.windows(32)).filter(|(_, bytes)| *bytes == reference.id.0);
-        id_offsets.for_each(|(offset, _)| disk.flip_bit(file, offset, 0).unwrap());
-    };
-    flip_both_copies();
-    store.writer.append(Record::Delivery(messages[0].header(), &Default::default()));
-    store.writer.commit_batch();
-    assert!(matches!(store.flusher.flush_batches(), Err(StoreError::Failed(_))));
-    drop(store);
-    // The read error was transient.
-    flip_both_copies();
-    assert_eq!(open_store().writer.read_message(reference).as_ref(), Some(&messages[0]));
+fn votes_stay_with_their_version_when_ids_share_a_prefix() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::open(&disk, 1);
+    let [low, middle, high] = [1, 2, 3].map(|last_byte| MessageRef {
+        slot: create_slot(0, 0),
+        id: MessageId(std::array::from_fn(|index| if index < 31 { 9 } else { last_byte })),
+    });
+    store.commit_records(&[Record::Votes(middle, Votes::ECHO), Record::Votes(high, Votes::READY)]);
+    store.commit_records(&[
+        Record::Votes(low, Votes::READY),
+        Record::Votes(middle, Votes::COMMIT),
+        Record::Votes(high, Votes::ECHO),
+    ]);
+    let expected = [(low, Votes::READY), (middle, Votes::ECHO | Votes::COMMIT), (high, Votes::ECHO | Votes::READY)];
+    assert_eq!(TestStore::open(&disk, 2).recovered.votes, expected);
 }
 
 #[test]

@@ -128,7 +128,7 @@ fn assert_burst_is_readable(connect_client: impl FnOnce(&mut TestStore) -> nuhav
     assert!(!store.reader.read_entries(cursor, ReadOptions::default()).unwrap().is_empty());
 
     (0..4).for_each(|_| store.advance_minutes(1).unwrap());
-    assert!(disk.get_used_bytes() <= MIN_MAX_BYTES);
+    assert!(disk.get_used_bytes() <= MIN_MAX_BYTES, "{:?}", disk.list_files());
 }
 
 #[test]
@@ -144,14 +144,14 @@ fn max_age_counts_from_the_delivery() {
     store.commit_records(&[Record::Delivery(messages[1].header(), &notes)]);
     assert_eq!(store.read_all_entries().unwrap().len(), 2);
 
-    store.advance_minutes(2).unwrap();
+    store.advance_minutes(3).unwrap();
     assert_eq!(list_ids(&store.read_all_entries().unwrap()), [messages[1].header().id()]);
     let result = store.reader.read_entries(first_cursor, ReadOptions::default());
     assert!(matches!(result, Err(ReadError::Pruned { oldest_cursor }) if oldest_cursor.position() == 1));
 
     store.advance_minutes(60).unwrap();
     assert_eq!(store.reader.get_pruned_frontier(), store.reader.get_end_frontier());
-    assert!(disk.get_used_bytes() < 2000);
+    assert!(store.reader.get_statistics().segment_count == 1 && find_last_segment(&disk).1 < 2000);
 }
 
 #[test]
@@ -174,16 +174,40 @@ fn merged_runs_stay_few_and_find_every_key() {
 }
 
 #[test]
-fn a_full_disk_recovers_with_a_lower_limit_and_deleted_tables() {
-    let disk = MemoryFileSystem::default();
-    TestStore::open(&disk, 1).deliver_messages(&create_chain(0, 0..300, 1000));
-    disk.set_capacity(Some(disk.get_used_bytes()));
-    for file in disk.list_files().unwrap().into_keys().filter(|file| matches!(file, FileId::Table(_))) {
-        disk.remove_file(file).unwrap();
+fn a_full_disk_recovers_with_a_lower_limit_whatever_the_log_holds() {
+    // The cases are a single segment, many small entries, few large ones, and open messages in every segment.
+    for (segment_size, payload_size, open_interval) in
+        [(128 << 20, 10_000, 1000), (20_000, 1000, 10_000), (500_000, 60_000, 1000), (500_000, 20_000, 5)]
+    {
+        let disk = MemoryFileSystem::default().with_sector_size(4096);
+        disk.set_capacity(Some(6 << 20));
+        let config = Config { segment_size, ..Config::new(1) };
+        let (mut index, mut open_count) = (0, 0);
+        // A service manager restarts the node before the operator acts.
+        for mut store in (0..3).filter_map(|_| TestStore::try_open(disk.clone(), config.clone()).ok()) {
+            (index, open_count) = (store.reader.get_end_cursor().position() as u32, store.recovered.messages.len());
+            loop {
+                let [message, open] =
+                    [0, 1].map(|sender| create_message(create_slot(sender, index), 0, vec![1; payload_size]));
+                store.writer.append(Record::Message(&message));
+                store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
+                if index % open_interval == 0 {
+                    store.writer.append(Record::Message(&open));
+                }
+                store.writer.commit_batch();
+                if store.flusher.flush_batches().is_err() {
+                    break;
+                }
+                (index, open_count) = (index + 1, open_count + usize::from(index % open_interval == 0));
+            }
+        }
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: 4 << 20, ..config }).unwrap();
+        let end_index = store.reader.get_end_cursor().position() as u32;
+        assert!(end_index >= index && store.recovered.messages.len() >= open_count);
+        store.deliver_messages(&create_chain(0, end_index..end_index + 300, 20_000));
+        assert!(disk.get_used_bytes() <= 4 << 20 && store.read_all_entries().unwrap().len() > 50);
     }
-    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: 200_000, ..create_config(2) }).unwrap();
-    store.deliver_messages(&create_chain(0, 300..400, 1000));
-    assert!(disk.get_used_bytes() <= 200_000 && store.read_all_entries().unwrap().len() > 50);
 }
 
 #[test]

@@ -13,13 +13,21 @@ pub fn create_slot(sender: u16, index: u32) -> Slot {
 }
 
 pub fn create_message(slot: Slot, key: u64, payload: Vec<u8>) -> Message {
+    sign_content(slot, 0, Content { key_hash: create_key_hash(key), payload: payload.into(), ..Content::default() })
+}
+
+pub fn sign_content(slot: Slot, timestamp_micros: u64, content: Content) -> Message {
     let prev = match slot.index() {
         0 => Slot { seq: Seq::new(1, slot.seq.incarnation() - 1, 3), ..slot },
         index => slot.with_index(index - 1),
     };
-    let content = Content { key_hash: create_key_hash(key), payload: payload.into(), ..Content::default() };
-    let draft =
-        Draft { slot, prev: Some(MessageRef { slot: prev, id: MessageId::default() }), content, ..Draft::default() };
+    let draft = Draft {
+        slot,
+        prev: Some(MessageRef { slot: prev, id: MessageId::default() }),
+        timestamp_micros,
+        content,
+        ..Draft::default()
+    };
     static KEY: std::sync::LazyLock<NodeKey> = std::sync::LazyLock::new(|| NodeKey::from_seed([1; 32]));
     draft.sign(&KEY).unwrap()
 }
@@ -45,6 +53,16 @@ pub fn list_ids(entries: &[Entry]) -> Vec<MessageId> {
         EntryBody::Gap(_) => None,
     };
     entries.iter().filter_map(get_id).collect()
+}
+
+pub fn find_last_segment(disk: &MemoryFileSystem) -> (FileId, u64) {
+    disk.list_files().unwrap().into_iter().rfind(|(file, _)| matches!(file, FileId::Segment(_))).unwrap()
+}
+
+/// Returns the contents of every file except the reserve.
+pub fn read_files(disk: &dyn FileSystem) -> Vec<(FileId, bytes::Bytes)> {
+    let files = disk.list_files().unwrap().into_iter().filter(|(file, _)| *file != FileId::Reserve);
+    files.map(|(file, size)| (file, disk.read_range(file, 0..size).unwrap())).collect()
 }
 
 pub struct TestStore {
@@ -81,9 +99,36 @@ impl TestStore {
 
     /// With [`create_config`], a minute is enough for one whole pass of the scrub.
     pub fn advance_minutes(&mut self, minutes: u64) -> Result<(), StoreError> {
-        self.now.monotonic += Duration::from_mins(minutes);
-        self.now.unix_micros += minutes * 60_000_000;
-        self.flusher.run_maintenance(self.now)
+        (0..minutes).try_for_each(|_| {
+            self.now.monotonic += Duration::from_mins(1);
+            self.now.unix_micros += 60_000_000;
+            self.flusher.run_maintenance(self.now)
+        })
+    }
+
+    pub fn search_all_pages(
+        &self,
+        mut range: std::ops::Range<Cursor>,
+        filter: &Filter,
+        direction: Direction,
+        options: ReadOptions,
+    ) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        loop {
+            let page = self.reader.search_entries(range.clone(), filter, direction, options).unwrap();
+            assert!(page.entries.len() <= options.max_count);
+            entries.extend(page.entries);
+            match direction {
+                _ if page.is_complete => return entries,
+                Direction::Forward => range.start = page.next,
+                Direction::Backward => range.end = page.next,
+            }
+        }
+    }
+
+    pub fn search_ids(&self, filter: &Filter) -> Vec<MessageId> {
+        let range = self.reader.get_oldest_cursor()..self.reader.get_end_cursor();
+        list_ids(&self.search_all_pages(range, filter, Direction::Forward, ReadOptions::default()))
     }
 
     pub fn run_lookup(&mut self, lookup: Lookup) -> Found {

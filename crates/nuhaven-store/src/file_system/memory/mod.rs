@@ -4,7 +4,8 @@ mod content;
 mod pool;
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+use std::sync::{Arc, LazyLock};
+use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -13,14 +14,18 @@ use rand_chacha::ChaCha8Rng;
 
 use self::content::{Chunk, Content};
 pub use self::pool::StringPool;
-use crate::block::SECTOR_SIZE;
+use super::sectors::split_sectors;
 use crate::{FileId, FileSystem};
+
+/// Small, so that tests with small segments have several blocks in each.
+const DEFAULT_SECTOR_SIZE: u64 = 512;
 
 /// Clones share one disk. It stores and returns chunks by reference, so simulated nodes share payloads.
 #[derive(Clone, Default)]
 pub struct MemoryFileSystem {
     disk: Arc<Mutex<Disk>>,
     pool: Option<StringPool>,
+    sector_size: Option<u64>,
     read_time: Duration,
     read_count: Arc<AtomicU32>,
 }
@@ -29,6 +34,17 @@ impl MemoryFileSystem {
     /// Creates a file system that compresses log blocks against `pool`.
     pub fn with_pool(pool: StringPool) -> Self {
         Self { pool: Some(pool), ..Self::default() }
+    }
+
+    pub fn with_sector_size(self, sector_size: u64) -> Self {
+        Self { sector_size: Some(sector_size), ..self }
+    }
+
+    /// Fails the next `failure_count` reads of the sector that contains `offset`. Until then, a write must cover the
+    /// whole sector, which makes it readable.
+    pub fn fail_sector(&self, file: FileId, offset: u64, failure_count: u32) -> io::Result<()> {
+        self.disk.lock().get_inode(file)?.failure_counts.insert(offset / self.get_sector_size(), failure_count);
+        Ok(())
     }
 
     /// Makes each read advance [`Self::read_clock`] by `read_time`.
@@ -57,7 +73,7 @@ impl MemoryFileSystem {
             change.apply_to(&mut disk.names);
         }
         disk.sync_names();
-        disk.inodes.values_mut().for_each(|inode| inode.lose_power(&mut rng));
+        disk.inodes.values_mut().for_each(|inode| inode.lose_power(&mut rng, self.get_sector_size()));
     }
 
     /// An independent copy.
@@ -89,8 +105,10 @@ impl MemoryFileSystem {
     /// Flips one stored bit and returns its file name and byte offset.
     pub fn flip_random_bit(&self, seed: u64) -> Option<(String, u64)> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut offset = rng.random::<u64>().checked_rem(self.get_used_bytes())?;
-        for (file, size) in self.list_files().ok()? {
+        let mut files = self.list_files().ok()?;
+        files.remove(&FileId::Reserve);
+        let mut offset = rng.random::<u64>().checked_rem(files.values().sum())?;
+        for (file, size) in files {
             if offset < size {
                 return self.flip_bit(file, offset, rng.random_range(0..8)).ok().map(|()| (file.to_string(), offset));
             }
@@ -109,12 +127,13 @@ impl MemoryFileSystem {
         self.disk.lock().get_used_bytes()
     }
 
-    fn pack_chunks(&self, chunks: &[Bytes]) -> Vec<Chunk> {
-        match (&self.pool, chunks) {
-            (Some(pool), [frame, metadata, data @ .., metadata_copy, frame_copy]) if metadata == metadata_copy => {
-                let [frame, frame_copy] = [frame, frame_copy].map(|frame| frame.to_vec().into());
+    fn pack_chunks(&self, file: FileId, chunks: &[Bytes]) -> Vec<Chunk> {
+        // The pool releases nothing, so it must not hold what is overwritten.
+        match (self.pool.as_ref().filter(|_| file != FileId::Journal), chunks) {
+            (Some(pool), [frame, data @ .., metadata, padding, metadata_copy, _]) if metadata == metadata_copy => {
+                let (frame, padding) = (Chunk::Plain(frame.clone()), Chunk::Plain(padding.clone()));
                 let metadata = Chunk::Packed(pool.pack_metadata(metadata));
-                vec![frame, metadata.clone(), Chunk::Packed(pool.pack_data(data)), metadata, frame_copy]
+                vec![frame.clone(), Chunk::Packed(pool.pack_data(data)), metadata.clone(), padding, metadata, frame]
             }
             _ => chunks.iter().cloned().map(Chunk::Plain).collect(),
         }
@@ -138,7 +157,12 @@ impl FileSystem for MemoryFileSystem {
     fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
         self.read_count.fetch_add(1, Relaxed);
         let mut disk = self.disk.lock();
-        let content = &disk.get_inode(file)?.content;
+        let Inode { content, failure_counts, .. } = disk.get_inode(file)?;
+        let sectors = range.start / self.get_sector_size()..range.end.div_ceil(self.get_sector_size());
+        if let Some((_, count)) = failure_counts.range_mut(sectors).find(|(_, count)| **count > 0) {
+            *count -= 1;
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         if range.end > content.size() {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
@@ -147,15 +171,21 @@ impl FileSystem for MemoryFileSystem {
 
     fn write_chunks(&self, file: FileId, mut offset: u64, chunks: &[Bytes]) -> io::Result<()> {
         let mut disk = self.start_operation()?;
-        if !disk.names.contains_key(&file) {
-            let number = disk.inodes.last_key_value().map_or(0, |(number, _)| number + 1);
-            disk.inodes.insert(number, Inode::default());
-            disk.change_names(NameChange { removed: None, added: Some((file, number)) });
+        let free_bytes = disk.get_free_bytes();
+        let inode = disk.get_or_create_inode(file)?;
+        if !inode.failure_counts.is_empty() {
+            let (size, sector_size) =
+                (chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>(), self.get_sector_size());
+            for part in split_sectors(offset..offset + size, sector_size) {
+                let Some(count) = inode.failure_counts.get_mut(&(part.start / sector_size)) else { continue };
+                if *count > 0 && part.end - part.start < sector_size {
+                    return Err(io::Error::other("simulated read failure in a partial write of a sector"));
+                }
+                *count = 0;
+            }
         }
-        let free_bytes = disk.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(disk.get_used_bytes()));
-        let inode = disk.get_inode(file)?;
         let max_size = inode.content.size().saturating_add(free_bytes);
-        for chunk in self.pack_chunks(chunks) {
+        for chunk in self.pack_chunks(file, chunks) {
             let size = max_size.saturating_sub(offset).min(chunk.size());
             inode.save_synced_range(offset..offset + size);
             if size < chunk.size() {
@@ -166,6 +196,21 @@ impl FileSystem for MemoryFileSystem {
             offset += size;
         }
         Ok(())
+    }
+
+    fn get_sector_size(&self) -> u64 {
+        self.sector_size.unwrap_or(DEFAULT_SECTOR_SIZE)
+    }
+
+    fn allocate_file(&self, file: FileId, size: u64) -> io::Result<()> {
+        static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 1 << 20].into());
+        let offset = self.disk.lock().get_inode(file).map_or(0, |inode| inode.content.size());
+        let parts = split_sectors(0..size.saturating_sub(offset), ZEROS.len() as u64);
+        self.write_chunks(
+            file,
+            offset,
+            &parts.map(|part| ZEROS.slice(..(part.end - part.start) as usize)).collect::<Vec<_>>(),
+        )
     }
 
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()> {
@@ -211,6 +256,19 @@ impl Disk {
         self.names.get(&file).and_then(|number| self.inodes.get_mut(number)).ok_or(io::ErrorKind::NotFound.into())
     }
 
+    fn get_or_create_inode(&mut self, file: FileId) -> io::Result<&mut Inode> {
+        if !self.names.contains_key(&file) {
+            let number = self.inodes.last_key_value().map_or(0, |(number, _)| number + 1);
+            self.inodes.insert(number, Inode::default());
+            self.change_names(NameChange { removed: None, added: Some((file, number)) });
+        }
+        self.get_inode(file)
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        self.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.get_used_bytes()))
+    }
+
     fn get_used_bytes(&self) -> u64 {
         self.names.values().map(|number| self.inodes[number].content.size()).sum()
     }
@@ -249,6 +307,8 @@ struct Inode {
     synced_size: u64,
     /// Offsets and earlier contents of the synced ranges that were overwritten or truncated since the last sync.
     undo_log: Vec<(u64, Bytes)>,
+    /// The number of reads that will fail, by sector index.
+    failure_counts: BTreeMap<u64, u32>,
 }
 
 impl Inode {
@@ -264,22 +324,29 @@ impl Inode {
         self.undo_log.clear();
     }
 
-    /// Reverts some overwrites, keeps none, some or all of the appended bytes, and may zero some of their sectors.
-    fn lose_power(&mut self, rng: &mut ChaCha8Rng) {
-        for (offset, bytes) in self.undo_log.drain(..).rev().filter(|_| rng.random()) {
-            self.content.write_chunk(offset, Chunk::Plain(bytes));
+    /// Reverts or zeroes some overwritten sectors, keeps none, some or all of the appended bytes, and zeroes some of
+    /// their sectors, including the synced bytes in them.
+    fn lose_power(&mut self, rng: &mut ChaCha8Rng, sector_size: u64) {
+        let create_zeros = |part: &Range<u64>| Chunk::from(vec![0; (part.end - part.start) as usize]);
+        let loss_probability = [0.0, 0.3, 1.0][rng.random_range(0..3)];
+        for (offset, bytes) in self.undo_log.drain(..).rev() {
+            let earlier = Chunk::Plain(bytes);
+            for part in split_sectors(offset..offset + earlier.size(), sector_size) {
+                if rng.random_bool(loss_probability) {
+                    let reverted = Chunk::Plain(earlier.read_overlap(offset, part.clone()));
+                    self.content.write_chunk(part.start, if rng.random() { reverted } else { create_zeros(&part) });
+                }
+            }
         }
-        let (mut offset, written_size) = (self.synced_size, self.content.size());
+        let (offset, written_size) = (self.synced_size, self.content.size());
         if written_size > offset {
             let size = [offset, rng.random_range(offset..written_size), written_size][rng.random_range(0..3)];
             self.content.split_off(size);
             let loss_probability = [0.0, 0.05, 0.5][rng.random_range(0..3)];
-            while offset < size {
-                let end = (offset + 1).next_multiple_of(SECTOR_SIZE).min(size);
+            for part in split_sectors(offset - offset % sector_size..size, sector_size) {
                 if rng.random_bool(loss_probability) {
-                    self.content.write_chunk(offset, vec![0; (end - offset) as usize].into());
+                    self.content.write_chunk(part.start, create_zeros(&part));
                 }
-                offset = end;
             }
         }
         self.mark_synced();

@@ -10,8 +10,8 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use super::content::clip_range;
 use crate::record::{CHECKSUMS_SIZE, packed_reference};
 
-/// The record tags that precede an encoded reference are at most this.
-const MAX_REFERENCE_TAG: u8 = 2;
+/// The tags of the records and entries that start with an encoded reference.
+const REFERENCE_TAGS: [u8; 5] = [0, 1, 2, 8, 9];
 /// A record tag, a length prefix and a reference.
 const TAGGED_REFERENCE_SIZE: usize = 2 + packed_reference::SIZE;
 /// A run of this many bytes without a reference is usually a part of a roster, which every node logs.
@@ -58,7 +58,8 @@ impl StringPool {
 
     /// Pools everything that looks like a reference. A false match only adds an unused string to the pool.
     pub(super) fn pack_metadata(&self, mut metadata: &[u8]) -> Packed {
-        let is_reference = |pair: &[u8]| usize::from(pair[1]) == packed_reference::SIZE && pair[0] <= MAX_REFERENCE_TAG;
+        let is_reference =
+            |pair: &[u8]| usize::from(pair[1]) == packed_reference::SIZE && REFERENCE_TAGS.contains(&pair[0]);
         let mut encoder = Encoder::new(self);
         while !metadata.is_empty() {
             let (literal, rest) =

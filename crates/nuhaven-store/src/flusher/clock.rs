@@ -1,0 +1,48 @@
+//! The log's clock: the total time for which the store has been open, in microseconds.
+//!
+//! Retention measures ages on it, so no wall clock, however wrong, can prune an entry early.
+
+use std::time::Duration;
+
+use super::Flusher;
+use crate::StoreError;
+use crate::record::LogRecord;
+use crate::state::State;
+use crate::writer::Operation;
+
+/// A longer interval between maintenance passes is a suspension of the process, or a step of the monotonic clock.
+const MAX_STEP: Duration = Duration::from_mins(1);
+/// An idle store writes its clock this many times per `max_age`. A restart loses the time since the last write.
+const WRITES_PER_MAX_AGE: u32 = 1024;
+const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct Clock {
+    /// The last durable reading.
+    pub written_micros: u64,
+}
+
+impl Clock {
+    /// Returns a record of the clock if it has advanced. The caller must write it.
+    pub fn take_unwritten(&mut self, state: &State) -> Option<LogRecord> {
+        let micros = state.log.extension.clock_micros;
+        (std::mem::replace(&mut self.written_micros, micros) != micros).then_some(LogRecord::Clock(micros))
+    }
+}
+
+impl Flusher {
+    pub(super) fn advance_clock(&mut self, elapsed: Duration) -> Result<(), StoreError> {
+        let mut state = self.shared.state.write();
+        let micros = state.log.extension.clock_micros.saturating_add(elapsed.min(MAX_STEP).as_micros() as u64);
+        state.set_clock(micros);
+        let has_entries = !state.positions().is_empty();
+        drop(state);
+        let write_interval = MIN_WRITE_INTERVAL.max(self.config.max_age / WRITES_PER_MAX_AGE);
+        let is_due = has_entries && Duration::from_micros(micros - self.clock.written_micros) > write_interval;
+        if is_due { self.write_clock() } else { Ok(()) }
+    }
+
+    pub(super) fn write_clock(&mut self) -> Result<(), StoreError> {
+        self.clock.written_micros = self.shared.state.read().log.extension.clock_micros;
+        self.sync_operations([Operation::Record(LogRecord::Clock(self.clock.written_micros))])
+    }
+}

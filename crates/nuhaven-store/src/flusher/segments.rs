@@ -1,0 +1,125 @@
+//! Closes segments, and writes the snapshots that keep their checkpoints small.
+
+use std::sync::Arc;
+
+use super::Flusher;
+use crate::block::{BlockFile, FORMAT_VERSION};
+use crate::checkpoint::{Snapshot, write_checkpoint};
+use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
+use crate::record::encode_metadata;
+use crate::version_map::BucketKey;
+use crate::{FileId, StoreError};
+
+/// A step writes about 0.5 MB.
+const SNAPSHOT_STEP_VERSION_COUNT: u64 = 4096;
+/// A snapshot is replaced once it is wrong for one in this many versions, which bounds the rewrites per change.
+const VERSIONS_PER_CHANGE: u64 = 8;
+
+pub struct SnapshotWriter {
+    snapshot: Snapshot,
+    unwritten_buckets: Vec<BucketKey>,
+}
+
+impl Flusher {
+    /// Returns the bytes and entries that the active segment can still take, or `None` if it is full.
+    pub(super) fn get_free_space(&self) -> Option<(u64, u64)> {
+        let state = self.shared.state.read();
+        let segment = state.active_segment();
+        let index_size = segment.entry_count * INDEX_BYTES_PER_ENTRY;
+        let used_size = segment.size - state.checkpoint_size + state.tail.get_size() + index_size;
+        // Checkpoints are at most half of the log, however small the configured size.
+        let free_size = self.config.segment_size.max(state.checkpoint_size).saturating_sub(used_size);
+        Some((free_size, MAX_SEGMENT_ENTRY_COUNT - segment.entry_count))
+            .filter(|(size, count)| *size > 0 && *count > 0 && state.format_version == FORMAT_VERSION)
+    }
+
+    pub(super) fn close_full_segment(&mut self) -> Result<(), StoreError> {
+        if self.get_free_space().is_none() { self.close_segment() } else { Ok(()) }
+    }
+
+    /// Archives the active segment's permanent records, starts the next segment, and writes the indexes. A crash
+    /// before the new checkpoint is durable undoes the first step. After it, the next start completes the last step.
+    pub(super) fn close_segment(&mut self) -> Result<(), StoreError> {
+        self.write_tail()?;
+        let (file_system, salt) = (&*self.shared.file_system, self.shared.salt);
+        let mut state = self.shared.state.upgradable_read();
+        let segment = state.active_segment();
+        if !state.unarchived.is_empty() {
+            let (offset, metadata) = (state.log.archive_size, encode_metadata(&state.unarchived));
+            let size = BlockFile::from(FileId::Archive).write_block(file_system, offset, salt, metadata, [])?;
+            self.count_written_bytes(size - offset);
+            // A new archive's name must be durable before that of the segment whose checkpoint requires it.
+            file_system.sync_directory()?;
+            state.with_upgraded(|state| state.log.archive_size = size);
+        }
+        let checkpoint_size = write_checkpoint(file_system, FileId::Segment(segment.end_offset()), salt, &state.log)?;
+        self.count_written_bytes(checkpoint_size);
+        if state.required_snapshot != state.log.extension.snapshot {
+            file_system.remove_file(state.required_snapshot.file())?;
+        }
+        let (mut run, mut postings_size) = (None, None);
+        if segment.entry_count > 0 && !self.is_starting {
+            self.write_table(&segment, state.active_index.iter_entries())?;
+            run = Some(self.write_run(&segment, &state.active_index)?);
+            postings_size = Some((segment.offset, self.write_postings(&segment, &state.active_postings)?));
+        }
+        state.with_upgraded(|state| {
+            Arc::make_mut(&mut state.runs).extend(run);
+            state.postings_sizes.extend(postings_size);
+            state.close_segment(checkpoint_size);
+        });
+        Ok(())
+    }
+
+    pub(super) fn start_snapshot(&mut self) {
+        if self.snapshot_writer.is_none() {
+            let log = &mut self.shared.state.write().log;
+            let snapshot = Snapshot { number: log.extension.snapshot.number.wrapping_add(1), ..Snapshot::default() };
+            let unwritten_buckets = log.open_versions.start_snapshot(snapshot);
+            self.snapshot_writer = Some(SnapshotWriter { snapshot, unwritten_buckets });
+        }
+    }
+
+    /// Writes one block of a new snapshot, if one is due. The next checkpoint after its completion refers to it.
+    pub(super) fn advance_snapshot(&mut self) -> Result<(), StoreError> {
+        if self.is_snapshot_outdated() {
+            self.start_snapshot();
+        }
+        let Some(SnapshotWriter { mut snapshot, mut unwritten_buckets }) = self.snapshot_writer.take() else {
+            return Ok(());
+        };
+        let (file_system, mut versions) = (&*self.shared.file_system, Vec::new());
+        while versions.len() as u64 <= SNAPSHOT_STEP_VERSION_COUNT.min(self.config.min_snapshot_change_count)
+            && let Some(key) = unwritten_buckets.pop()
+        {
+            self.shared.state.write().log.open_versions.save_bucket(snapshot, key, &mut versions);
+        }
+        if !versions.is_empty() {
+            let (target, offset) = (BlockFile::from(snapshot.file()), snapshot.size);
+            snapshot.size =
+                target.write_block(file_system, offset, self.shared.salt, encode_metadata(&versions), [])?;
+            snapshot.version_count += versions.len() as u64;
+            self.count_written_bytes(snapshot.size - offset);
+        }
+        if !unwritten_buckets.is_empty() {
+            self.snapshot_writer = Some(SnapshotWriter { snapshot, unwritten_buckets });
+            return Ok(());
+        }
+        let previous = std::mem::replace(&mut self.shared.state.write().log.extension.snapshot, snapshot);
+        if previous != self.shared.state.read().required_snapshot {
+            file_system.remove_file(previous.file())?;
+        }
+        Ok(file_system.sync_directory()?)
+    }
+
+    fn is_snapshot_outdated(&self) -> bool {
+        let log = &self.shared.state.read().log;
+        let (snapshot, version_count) = (log.extension.snapshot, log.open_versions.totals().version_count);
+        let unsaved_count = log.open_versions.count_unsaved(snapshot);
+        let obsolete_count = snapshot.version_count.saturating_sub(version_count - unsaved_count);
+        let min_count = self.config.min_snapshot_change_count;
+        // An obsolete version costs only space and start-up time, so more of them are tolerated.
+        unsaved_count > min_count.max(version_count / VERSIONS_PER_CHANGE)
+            || obsolete_count > min_count.max(version_count)
+    }
+}

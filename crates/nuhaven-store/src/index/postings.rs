@@ -1,0 +1,151 @@
+//! The entries of one segment by [`Term`].
+//!
+//! A posting is a term (48 bits) followed by the index of its entry (16 bits). The first page of a closed segment's
+//! file is a [`Directory`]. The others hold the sorted postings in little-endian order, padded with `u64::MAX`.
+
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+use serde::{Deserialize, Serialize};
+
+use super::INDEX_MASK;
+use super::page::{BODY_SIZE, PageFile, PageWriter};
+use super::terms::{Clause, Term, TermRange, iter_entry_terms};
+use crate::record::StoredEntry;
+use crate::{FileId, FileSystem, StoreError};
+
+const INDEX_BITS: u32 = INDEX_MASK.count_ones();
+const POSTINGS_PER_PAGE: usize = BODY_SIZE / size_of::<u64>();
+/// This many encoded terms of 7 bytes fit in a page, beside the other fields of a [`Directory`].
+const MAX_GROUP_COUNT: usize = 140;
+
+/// Postings in the order of their entries.
+#[derive(Default)]
+pub struct Postings {
+    postings: Vec<u64>,
+    pub entry_count: u64,
+}
+
+impl Postings {
+    pub fn push(&mut self, entry: &StoredEntry, header_terms: &[Term]) {
+        for term in iter_entry_terms(entry).chain(header_terms.iter().copied()) {
+            self.postings.push(term << INDEX_BITS | self.entry_count);
+        }
+        self.entry_count += 1;
+    }
+
+    /// Returns a copy of the postings of the entries with these `indexes`.
+    pub fn copy_range(&self, indexes: Range<u64>) -> Self {
+        let [start, end] = [indexes.start, indexes.end]
+            .map(|index| self.postings.partition_point(|posting| posting & INDEX_MASK < index));
+        Self { postings: self.postings[start..end].to_vec(), entry_count: indexes.end }
+    }
+
+    /// Returns the indexes of the entries that meet all `clauses`.
+    pub fn find_candidates(&self, clauses: &[Clause]) -> FixedBitSet {
+        let mut candidates = create_full_set(self.entry_count);
+        for clause in clauses {
+            let mut matches = FixedBitSet::with_capacity(candidates.len());
+            clause.ranges.iter().for_each(|range| insert_matches(&mut matches, self.postings.iter().copied(), range));
+            candidates &= matches;
+        }
+        candidates
+    }
+
+    /// Returns the size of the file.
+    pub fn write_file(&self, file_system: &dyn FileSystem, target: PageFile) -> Result<u64, StoreError> {
+        let mut postings = self.postings.clone();
+        postings.sort_unstable();
+        let page_count = postings.len().div_ceil(POSTINGS_PER_PAGE);
+        let pages_per_group = page_count.div_ceil(MAX_GROUP_COUNT).max(1);
+        let first_postings = postings.iter().step_by(pages_per_group * POSTINGS_PER_PAGE);
+        let directory = Directory {
+            page_count: page_count as u32,
+            pages_per_group: pages_per_group as u32,
+            first_terms: first_postings.map(|posting| posting >> INDEX_BITS).collect(),
+            last_term: postings.last().map_or(0, |posting| posting >> INDEX_BITS),
+        };
+        let (mut writer, mut body) = (PageWriter::new(target, FileId::Temporary(0)), [0; BODY_SIZE]);
+        writer.reserve_pages(1 + page_count);
+        postcard::to_slice(&directory, &mut body).expect("MAX_GROUP_COUNT terms fit in a page");
+        writer.push_page(&body);
+        for page_postings in postings.chunks(POSTINGS_PER_PAGE) {
+            body.fill(0xff);
+            for (encoded, posting) in body.as_chunks_mut().0.iter_mut().zip(page_postings) {
+                *encoded = posting.to_le_bytes();
+            }
+            writer.push_page(&body);
+        }
+        writer.finish_file(file_system)
+    }
+}
+
+/// Divides the pages of postings into groups of equal size.
+#[derive(Serialize, Deserialize)]
+struct Directory {
+    page_count: u32,
+    pages_per_group: u32,
+    first_terms: Vec<Term>,
+    last_term: Term,
+}
+
+impl Directory {
+    /// Returns the numbers of the pages that may have a term in `range`.
+    fn find_pages(&self, range: &TermRange) -> Range<u64> {
+        if range.is_empty() || *range.start() > self.last_term {
+            return 0..0;
+        }
+        let first_group = self.first_terms.partition_point(|term| term < range.start()).saturating_sub(1);
+        let end_group = self.first_terms.partition_point(|term| term <= range.end());
+        let [start, end] = [first_group, end_group]
+            .map(|group| 1 + (group as u64 * u64::from(self.pages_per_group)).min(self.page_count.into()));
+        start..end
+    }
+
+    fn count_pages(&self, ranges: &[TermRange]) -> u64 {
+        ranges.iter().map(|range| self.find_pages(range)).map(|pages| pages.end - pages.start).sum()
+    }
+}
+
+/// Like [`Postings::find_candidates`], for the file of a segment with `entry_count` entries.
+pub fn read_candidates(
+    file_system: &dyn FileSystem,
+    source: PageFile,
+    entry_count: u64,
+    clauses: &[Clause],
+) -> Result<FixedBitSet, StoreError> {
+    let directory: Directory = postcard::from_bytes(&source.read_pages(file_system, 0..1)?[0])
+        .map_err(|_| StoreError::from_damage(source.file, 0))?;
+    let mut candidates = create_full_set(entry_count);
+    for Clause { ranges, excluded_ranges } in clauses {
+        let is_cheaper = |excluded: &&Vec<_>| directory.count_pages(excluded) < directory.count_pages(ranges);
+        let excluded_ranges = excluded_ranges.as_ref().filter(is_cheaper);
+        let mut matches = FixedBitSet::with_capacity(candidates.len());
+        for range in excluded_ranges.unwrap_or(ranges) {
+            let numbers = directory.find_pages(range);
+            for body in if numbers.is_empty() { Vec::new() } else { source.read_pages(file_system, numbers)? } {
+                insert_matches(&mut matches, body.as_chunks().0.iter().copied().map(u64::from_le_bytes), range);
+            }
+        }
+        if excluded_ranges.is_some() {
+            matches.toggle_range(..);
+        }
+        candidates &= matches;
+        if candidates.is_clear() {
+            break;
+        }
+    }
+    Ok(candidates)
+}
+
+fn create_full_set(entry_count: u64) -> FixedBitSet {
+    let mut set = FixedBitSet::with_capacity(entry_count as usize);
+    set.insert_range(..);
+    set
+}
+
+fn insert_matches(matches: &mut FixedBitSet, postings: impl Iterator<Item = u64>, range: &TermRange) {
+    for posting in postings.filter(|posting| range.contains(&(posting >> INDEX_BITS))) {
+        matches.grow_and_insert((posting & INDEX_MASK) as usize);
+    }
+}

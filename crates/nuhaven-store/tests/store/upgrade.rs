@@ -1,0 +1,121 @@
+//! Directories of log format 1.
+//!
+//! `format-1` is [`TestStore::write_sample_log`]. `release-0.1.0` is the directory of one of four nodes of that release,
+//! which was restarted once and killed with two pending messages, and what its API had returned.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use nuhaven_proto::storage::{Origin, Record, Storage};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, Votes};
+use nuhaven_store::*;
+use serde::Deserialize;
+
+use crate::support::*;
+
+#[derive(Deserialize)]
+struct ApiRecord {
+    cursor: String,
+    id: String,
+    sender_id: u16,
+    content_type: String,
+    links: Vec<String>,
+}
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(name)
+}
+
+fn load_fixture(name: &str) -> MemoryFileSystem {
+    static DIRECTORY_LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let _guard = DIRECTORY_LOCK.lock().unwrap();
+    let disk = MemoryFileSystem::default().with_sector_size(4096);
+    for (file, contents) in read_files(&DiskFileSystem::open_read_only(&get_fixture_path(name)).unwrap()) {
+        disk.write_chunks(file, 0, &[contents]).and_then(|()| disk.sync_file(file)).unwrap();
+    }
+    disk.sync_directory().unwrap();
+    disk
+}
+
+#[test]
+fn directory_of_the_released_binary_keeps_cursors_keys_pending_messages_and_votes() {
+    let read_text = |name| std::fs::read_to_string(get_fixture_path("release-0.1.0").join(name)).unwrap();
+    let records: Vec<ApiRecord> =
+        read_text("deliveries.jsonl").lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let pending_ids: Vec<MessageId> = read_text("pending-ids.txt").lines().map(|id| id.parse().unwrap()).collect();
+    let select_ids = |predicate: &dyn Fn(&ApiRecord) -> bool| -> Vec<MessageId> {
+        records.iter().filter(|record| predicate(record)).map(|record| record.id.parse().unwrap()).collect()
+    };
+    let disk = load_fixture("release-0.1.0/data");
+    assert_eq!((records.len(), verify(disk.clone()).unwrap().problems), (40, vec![]));
+    // The first start searches without postings, and the second with them.
+    for nonce in 1..3 {
+        let mut store = TestStore::try_open(disk.clone(), Config::new(nonce)).unwrap();
+        let entries = store.read_all_entries().unwrap();
+        assert_eq!(list_ids(&entries), select_ids(&|_| true));
+        for (index, (entry, record)) in entries.iter().zip(&records).enumerate() {
+            assert_eq!(store.reader.parse_cursor(&record.cursor).unwrap(), entry.cursor);
+            let key_hash = KeyHash::from_key(format!("key-{index}").as_bytes());
+            assert_eq!(
+                store.writer.find_by_key(MemberId(record.sender_id), key_hash).unwrap().id.to_string(),
+                record.id
+            );
+        }
+        let pending: Vec<_> = store.recovered.messages.iter().map(|header| header.reference()).collect();
+        assert!(pending.iter().map(|reference| &reference.id).eq(&pending_ids));
+        assert!(pending.iter().map(|reference| (*reference, Votes::ECHO)).eq(store.recovered.votes.clone()));
+        assert!(pending.iter().all(|reference| store.writer.read_message(*reference).is_some()));
+        assert!(store.recovered.origins.values().all(|origin| *origin == Origin::Client));
+        assert_eq!(store.recovered.last_incarnation, Some(pending[0].slot.chain().seq));
+
+        let by_type = Filter { content_types: vec!["text/csv".into()], ..Filter::default() };
+        assert_eq!(store.search_ids(&by_type), select_ids(&|record| record.content_type == "text/csv"));
+        let replies = Filter { cited_ids: vec![records[0].id.parse().unwrap()], ..Filter::default() };
+        assert_eq!(store.search_ids(&replies), select_ids(&|record| !record.links.is_empty()));
+        store.advance_minutes(5).unwrap();
+        assert!(disk.list_files().unwrap().contains_key(&FileId::Postings(0)));
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
+}
+
+#[test]
+fn power_loss_at_any_step_of_the_upgrade_loses_nothing() {
+    let new_disk = MemoryFileSystem::default();
+    TestStore::open(&new_disk, 1).write_sample_log();
+    let (expected, original) = (TestStore::open(&new_disk, 2), load_fixture("format-1"));
+    for (operation_count, seed) in (0..40).flat_map(|count| (0..16).map(move |seed| (count, seed))) {
+        let disk = original.take_snapshot();
+        disk.set_operation_limit(Some(operation_count));
+        let result = TestStore::try_open(disk.clone(), create_config(2));
+        assert!(result.is_ok() || operation_count < 39, "the upgrade needs more operations");
+        disk.lose_power(seed);
+        disk.set_operation_limit(None);
+        let store = TestStore::open(&disk, 3);
+        assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
+        assert_eq!(store.read_all_entries().unwrap(), expected.read_all_entries().unwrap());
+    }
+}
+
+#[test]
+fn segments_of_format_1_expire_and_keep_their_open_messages_and_rosters() {
+    let (disk, config) = (load_fixture("format-1"), Config { max_age: Duration::from_hours(1), ..create_config(2) });
+    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
+    store.commit_records(&[Record::Roster(&"third roster".into())]);
+    store.deliver_messages(&create_chain(2, 0..1, 10));
+    store.advance_minutes(59).unwrap();
+    assert_eq!(store.read_all_entries().unwrap().len(), 9);
+    store.advance_minutes(4).unwrap();
+    assert_eq!((store.read_all_entries().unwrap().len(), store.reader.get_statistics().segment_count), (0, 1));
+    let recovered = TestStore::open(&disk, 3).recovered;
+    assert_eq!((recovered.messages, recovered.votes), (store.recovered.messages, store.recovered.votes));
+    assert_eq!(recovered.rosters, ["first roster", "second roster", "third roster"]);
+}
+
+#[test]
+fn torn_tail_of_format_1_is_truncated_even_with_stale_blocks() {
+    let disk = load_fixture("format-1");
+    let (file, size) = find_last_segment(&disk);
+    disk.write_chunks(file, size, &[disk.read_range(FileId::Segment(0), 0..3000).unwrap()]).unwrap();
+    assert_eq!(verify(disk.clone()).unwrap().torn_tail_bytes, 3000);
+    assert_eq!(TestStore::open(&disk, 2).recovered.messages.len(), 1);
+}
