@@ -1,6 +1,9 @@
-//! Measures appends, restart, replay and lookups on a real disk, and checks every answer.
+//! Measures appends, restart, replay, lookups and searches on a real disk, and checks every answer.
 //!
 //! `cargo run --release -p nuhaven-store --example benchmark -- --help` lists the options.
+
+mod search;
+mod workload;
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -9,16 +12,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Now, Seq, Slot, Votes};
+use nuhaven_proto::storage::{DeliveryNotes, Found, Lookup, Record, Storage};
+use nuhaven_proto::types::{KeyHash, MessageRef, Now, Votes};
 use nuhaven_store::*;
-use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
 
-const SENDER_COUNT: u16 = 3000;
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const OUTAGE_MESSAGE_COUNT: usize = 60_000;
 const LOOKUP_COUNT: usize = 20_000;
 
@@ -32,7 +35,7 @@ struct Arguments {
     message_count: usize,
     #[arg(long, default_value_t = 4096)]
     mean_payload_size: usize,
-    /// Messages per commit.
+    /// Messages per sync.
     #[arg(long, default_value_t = 250)]
     batch_size: usize,
     /// Messages per second. By default, as many as one thread can sign.
@@ -41,6 +44,17 @@ struct Arguments {
     /// Messages that are stored but not delivered at any time.
     #[arg(long, default_value_t = 1500)]
     open_count: usize,
+    /// Echoed messages that are never delivered. They precede the measurement.
+    #[arg(long, default_value_t = 0)]
+    abandoned_count: usize,
+    #[arg(long, default_value_t = 0)]
+    abandoned_payload_size: usize,
+    /// Skip the reads that follow the restarts.
+    #[arg(long)]
+    skip_reads: bool,
+    /// A limit that makes the log prune needs --skip-reads.
+    #[arg(long, default_value_t = 20 << 10)]
+    max_size_mib: u64,
     /// Append through the page cache.
     #[arg(long)]
     buffered_writes: bool,
@@ -54,14 +68,16 @@ fn main() -> Result<()> {
     let open_store = |nonce| {
         open(
             DiskFileSystem::open(directory.path())?.with_direct_writes(!arguments.buffered_writes)?,
-            Config::new(nonce),
+            Config { max_bytes: arguments.max_size_mib << 20, ..Config::new(nonce) },
         )
     };
-    let (writer, flusher, reader, _) = open_store(1)?;
+    let (mut writer, mut flusher, reader, _) = open_store(1)?;
+    append_abandoned_messages(&arguments, &mut writer, &mut flusher)?;
     let references = measure_appends(&arguments, writer, flusher)?;
     println!("{:?}", reader.get_statistics());
     let period = &references[references.len().saturating_sub(OUTAGE_MESSAGE_COUNT)..];
-    let requests = period.sample(&mut ChaCha8Rng::seed_from_u64(3), period.len() / 4);
+    let requests =
+        period.sample(&mut ChaCha8Rng::seed_from_u64(3), if arguments.skip_reads { 1 } else { period.len() / 4 });
     measure_time("a quarter of an outage in random order", requests.len(), || {
         requests.into_iter().try_for_each(|reference| {
             ensure!(reader.read_by_id(reference.id, true)?.is_some(), "message {} is missing", reference.id);
@@ -73,7 +89,12 @@ fn main() -> Result<()> {
     measure_time("restart, warm page cache", 1, || Ok(open_store(2).map(drop)?))?;
     evict_page_cache(directory.path())?;
     let (mut writer, _flusher, reader, recovered) = measure_time("restart, cold page cache", 1, || Ok(open_store(3)?))?;
-    ensure!(recovered.messages.len() == arguments.open_count);
+    ensure!(recovered.votes.len() == arguments.open_count + arguments.abandoned_count);
+    if arguments.skip_reads {
+        return Ok(());
+    }
+    search::measure_searches(&reader, &references, directory.path())?;
+    evict_page_cache(directory.path())?;
 
     for (name, with_payload) in [("replay, cold", true), ("replay, warm", true), ("replay of headers", false)] {
         measure_time(name, references.len(), || replay_log(&reader, &references, with_payload))?;
@@ -113,11 +134,32 @@ fn evict_page_cache(directory: &Path) -> Result<()> {
     Ok(())
 }
 
+fn append_abandoned_messages(arguments: &Arguments, writer: &mut Writer, flusher: &mut Flusher) -> Result<()> {
+    let messages = workload::generate_abandoned_messages(arguments.abandoned_payload_size);
+    for (remaining_count, message) in (0..arguments.abandoned_count).rev().zip(messages) {
+        let message = message?;
+        writer.append(Record::Message(&message));
+        writer.append(Record::Votes(message.header().reference(), Votes::ECHO));
+        if remaining_count % 250 == 0 {
+            writer.commit_batch();
+            flusher.flush_batches()?;
+            flusher.run_maintenance(Now::default())?;
+        }
+    }
+    mimalloc::collect(true);
+    #[cfg(target_os = "linux")]
+    for line in std::fs::read_to_string("/proc/self/status")?.lines().filter(|line| line.starts_with("RssAnon")) {
+        println!("memory with {} abandoned messages: {line}", arguments.abandoned_count);
+    }
+    Ok(())
+}
+
 /// Returns the delivered messages in order.
 fn measure_appends(arguments: &Arguments, mut writer: Writer, flusher: Flusher) -> Result<Vec<MessageRef>> {
     let (commit_sender, commit_receiver) = mpsc::sync_channel(16);
     let disk_thread = std::thread::spawn(move || run_disk_thread(flusher, &commit_receiver));
-    let (mut messages, start) = (generate_messages(arguments), Instant::now());
+    let (mut messages, start) =
+        (workload::generate_messages(arguments.mean_payload_size).take(arguments.message_count), Instant::now());
     let (mut open_headers, mut references, mut engine_time) = (VecDeque::new(), Vec::new(), Duration::ZERO);
     for sent_count in (0..arguments.message_count).step_by(arguments.batch_size) {
         let batch = messages.by_ref().take(arguments.batch_size).collect::<Result<Vec<_>>>()?;
@@ -134,7 +176,14 @@ fn measure_appends(arguments: &Arguments, mut writer: Writer, flusher: Flusher) 
         for votes in [Votes::READY, Votes::COMMIT] {
             decided.iter().for_each(|header| writer.append(Record::Votes(header.reference(), votes)));
         }
-        decided.iter().for_each(|header| writer.append(Record::Delivery(header, &DeliveryNotes::default())));
+        for header in &decided {
+            let original = writer.try_look_up(Lookup::Key(header.slot().sender, header.key_hash(), 0));
+            ensure!(!matches!(original, Ok(Found::Reference(_))), "a new key was found");
+            for link in header.links() {
+                ensure!(writer.try_look_up(Lookup::Id(link.slot)) != Ok(Found::Nothing), "a link was not found");
+            }
+            writer.append(Record::Delivery(header, &DeliveryNotes::default()));
+        }
         writer.commit_batch();
         engine_time += get_thread_cpu_time() - start_cpu_time;
         commit_sender.send(Instant::now())?;
@@ -147,35 +196,20 @@ fn measure_appends(arguments: &Arguments, mut writer: Writer, flusher: Flusher) 
     let [p50, p99, max] = [50, 99, 100].map(|percentile| latencies[(latencies.len() - 1) * percentile / 100]);
     println!("append: {:.0} messages/s", f64::from(count) / start.elapsed().as_secs_f64());
     println!("CPU per message: engine thread {:.2?}, disk thread {:.2?}", engine_time / count, disk_time / count);
-    println!("commit latency: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+    println!("sync latency: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
     Ok(references)
 }
 
-/// Returns the thread's CPU time and the latency of each commit.
+/// Returns the thread's CPU time and the latency of each batch.
 fn run_disk_thread(mut flusher: Flusher, commits: &mpsc::Receiver<Instant>) -> Result<(Duration, Vec<Duration>)> {
     let (start, mut latencies) = (Instant::now(), Vec::new());
+    let first_batch = flusher.flush_batches()?;
     while flusher.wait_for_batch(Duration::from_secs(1)) {
-        let new_count = flusher.flush_batches()? as usize - latencies.len();
+        let new_count = (flusher.flush_batches()? - first_batch) as usize - latencies.len();
         latencies.extend(commits.iter().take(new_count).map(|commit_time| commit_time.elapsed()));
         flusher.run_maintenance(Now { monotonic: start.elapsed(), unix_micros: 0 })?;
     }
     Ok((get_thread_cpu_time(), latencies))
-}
-
-/// Senders are skewed, and payload sizes are uniform.
-fn generate_messages(arguments: &Arguments) -> impl Iterator<Item = Result<Message>> {
-    let (key, mut rng) = (NodeKey::from_seed([1; 32]), ChaCha8Rng::seed_from_u64(1));
-    let mut tips: Vec<Option<MessageRef>> = vec![None; SENDER_COUNT.into()];
-    (0..arguments.message_count).map(move |_| {
-        let sender = MemberId((rng.random::<f64>().powi(3) * f64::from(SENDER_COUNT)) as u16);
-        let prev = tips[sender.index()];
-        let slot = Slot { sender, seq: prev.map_or(Seq::new(1, 1 << 30, 0), |prev| Seq(prev.slot.seq.0 + 1)) };
-        let payload = vec![rng.random(); rng.random_range(0..=2 * arguments.mean_payload_size)].into();
-        let content = Content { key_hash: KeyHash(rng.random()), payload, ..Content::default() };
-        let message = Draft { slot, prev, content, ..Draft::default() }.sign(&key)?;
-        tips[sender.index()] = Some(message.header().reference());
-        Ok(message)
-    })
 }
 
 fn replay_log(reader: &Reader, references: &[MessageRef], with_payload: bool) -> Result<()> {
