@@ -25,6 +25,6 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:032x}", u128::from(self.tag) << 64 | u128::from(self.position))
+        write!(formatter, "{:016x}{:016x}", self.tag, self.position)
     }
 }

@@ -138,7 +138,7 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
             recovered.origins.insert(reference, Origin::Peer);
         }
     }
-    recovered.votes.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+    recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     recovered.frontier = state.log.frontier.clone();
     recovered.last_incarnation = state.log.last_incarnation;
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
@@ -204,19 +204,9 @@ fn replay_segment(
         replay.state.tail.push(increment, block.range().end);
     }
     if replay.state.format_version == 1 {
-        adopt_wall_clock(&mut replay.state);
+        replay.state.adopt_wall_clock();
     }
     Ok(Some(replay))
-}
-
-/// Format 1 dates segments by the wall clock. The log's clock continues from the time of its last delivery.
-fn adopt_wall_clock(state: &mut State) {
-    let times =
-        state.active_index.iter_entries().filter_map(|entry| Some(entry.as_delivery()?.notes.delivered_at_micros));
-    let closed_segments = &state.log.segments[..state.log.segments.len() - 1];
-    let last_time =
-        times.last().or_else(|| closed_segments.iter().rev().find_map(|segment| segment.last_delivery_micros));
-    state.set_clock(last_time.unwrap_or(0));
 }
 
 /// Removes the segments that retention deleted from `state`, checks that the others are complete, and adopts the indexes.

@@ -139,6 +139,7 @@ impl Shared {
         let mut index = MemoryIndex::default();
         index.reset(self.salt);
         self.read_stored_entries(segment.positions())?.into_iter().flatten().for_each(|entry| index.push(entry));
+        index.insert_pending_items();
         Ok(index)
     }
 

@@ -25,6 +25,8 @@ use crate::{Cursor, FileId};
 
 /// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
 const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=20 << 20;
+/// Makes a time later than any reading of the log's clock.
+const UNDATED_BIT: u64 = 1 << 63;
 
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ pub struct Segment {
     pub entry_count: u64,
     /// The lowest log offset that this segment's entries need, apart from [`Extension::pinned_segments`].
     pub min_needed_offset: u64,
-    /// The first reading of the log's clock after the last delivery, or `u64::MAX` until then.
+    /// On the log's clock. Until that next advances, it is the wall clock time plus [`UNDATED_BIT`].
     pub last_delivery_micros: Option<u64>,
     /// The file of a pruned segment stays until no retained entry needs a message in it.
     pub is_pruned: bool,
@@ -196,6 +198,9 @@ impl State {
         let closed = segments.iter().map(|(position, index)| (*position, index));
         let indexes = closed.chain([(active_position, &self.active_index)]);
         let retained = indexes.filter(|(position, _)| *position >= oldest_position);
+        if !key.is_unique() {
+            retained.clone().for_each(|(_, index)| index.prefetch_item(hash));
+        }
         let mut matches = retained.filter_map(|(position, index)| index.find_delivery(key, hash, position));
         let found = if key.is_unique() { matches.next_back() } else { matches.next() };
         let end = match segments.front() {
@@ -235,14 +240,35 @@ impl State {
     /// Applies durable records of the active segment. Returns false at one that the flusher cannot have written.
     #[must_use]
     pub fn apply_records(&mut self, records: impl IntoIterator<Item = LogRecord>) -> bool {
-        records.into_iter().all(|record| self.apply_record(record))
+        let is_valid = records.into_iter().all(|record| self.apply_record(record));
+        self.active_index.insert_pending_items();
+        is_valid
     }
 
-    /// Sets the log's clock, and dates the deliveries since its last reading.
+    /// Sets the log's clock, and gives its reading to the undated deliveries.
     pub fn set_clock(&mut self, micros: u64) {
         self.log.extension.clock_micros = micros;
+        self.iter_delivery_times().for_each(|time| *time = micros.min(*time));
+    }
+
+    /// Advances the log's clock. The wall clock `unix_micros` only places the undated deliveries within this step.
+    pub fn advance_clock(&mut self, step_micros: u64, unix_micros: u64) {
+        let micros = self.log.extension.clock_micros.saturating_add(step_micros);
+        for time in self.iter_delivery_times().filter(|time| **time >= UNDATED_BIT) {
+            *time = micros - unix_micros.saturating_sub(*time - UNDATED_BIT).min(step_micros);
+        }
+        self.log.extension.clock_micros = micros;
+    }
+
+    fn iter_delivery_times(&mut self) -> impl Iterator<Item = &mut u64> {
         let times = self.log.segments.iter_mut().map(|segment| &mut segment.last_delivery_micros);
-        times.chain([&mut self.first_delivery_micros]).flatten().for_each(|time| *time = micros.min(*time));
+        times.chain([&mut self.first_delivery_micros]).flatten()
+    }
+
+    /// Format 1 dates segments by the wall clock. The log's clock continues from the time of its last delivery.
+    pub fn adopt_wall_clock(&mut self) {
+        self.iter_delivery_times().for_each(|time| *time &= !UNDATED_BIT);
+        self.set_clock(self.log.segments.iter().rev().find_map(|segment| segment.last_delivery_micros).unwrap_or(0));
     }
 
     pub fn get_journal(&self) -> BlockFile {
@@ -378,8 +404,9 @@ impl State {
         match &entry {
             StoredEntry::Delivery(delivery) => {
                 self.retain_offset(delivery.location.offset);
-                self.active_segment_mut().last_delivery_micros = Some(u64::MAX);
-                self.first_delivery_micros.get_or_insert(u64::MAX);
+                let time = delivery.notes.delivered_at_micros | UNDATED_BIT;
+                self.active_segment_mut().last_delivery_micros = Some(time);
+                self.first_delivery_micros.get_or_insert(time);
                 self.log.open_versions.close_slots(last.index(), last);
                 self.log.frontier.advance(last, Some(delivery.reference.id), prev);
             }
@@ -416,7 +443,9 @@ impl State {
 /// The most recently written messages, by ascending log offset. Reading one costs no system call, copy or hash.
 #[derive(Default)]
 pub struct MessageCache {
-    messages: VecDeque<(u64, Message)>,
+    /// Separate from `messages`, so that a search reads few cache lines.
+    offsets: VecDeque<u64>,
+    messages: VecDeque<Message>,
     size: usize,
     max_size: usize,
 }
@@ -424,19 +453,19 @@ pub struct MessageCache {
 impl MessageCache {
     fn push(&mut self, offset: u64, message: Message) {
         self.size += Self::get_cost(&message);
-        self.messages.push_back((offset, message));
+        self.offsets.push_back(offset);
+        self.messages.push_back(message);
         self.evict_before(0);
     }
 
     pub fn get(&self, offset: u64) -> Option<&Message> {
-        let index = self.messages.binary_search_by_key(&offset, |(offset, _)| *offset).ok()?;
-        Some(&self.messages[index].1)
+        self.messages.get(self.offsets.binary_search(&offset).ok()?)
     }
 
     /// Evicts the messages below `min_offset`, and the oldest ones that exceed `max_size`.
     pub fn evict_before(&mut self, min_offset: u64) {
-        while let Some((_, message)) =
-            self.messages.pop_front_if(|(offset, _)| *offset < min_offset || self.size > self.max_size)
+        while self.offsets.pop_front_if(|offset| *offset < min_offset || self.size > self.max_size).is_some()
+            && let Some(message) = self.messages.pop_front()
         {
             self.size -= Self::get_cost(&message);
         }

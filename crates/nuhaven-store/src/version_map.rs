@@ -3,10 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use indexmap::{IndexMap, map::Entry};
 use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::checkpoint::Snapshot;
 use crate::record::{CompactVote, Location, ORIGIN_BITS, packed_reference};
@@ -17,11 +18,9 @@ const INDEXES_PER_BUCKET: u32 = 1024;
 const WAS_SAVED_BIT: u8 = 1 << 2;
 const _: () = assert!(size_of::<Version>() == 56);
 
-/// Its iteration order depends only on the order of changes, not on the hasher.
 #[derive(Default)]
 pub struct VersionMap {
-    /// No bucket is empty.
-    buckets: IndexMap<BucketKey, Bucket, foldhash::fast::RandomState>,
+    buckets: Buckets,
     totals: Totals,
     /// The versions whose copy in a snapshot has a discarded message or vote, by [`get_parity`].
     discards: [BTreeSet<MessageRef>; 2],
@@ -61,6 +60,41 @@ impl Totals {
 pub type BucketKey = (MemberId, u32);
 /// Sorted by `seq` and `id`.
 type Bucket = VecDeque<Version>;
+
+/// Indexed by sender, and sorted by bucket number. An empty bucket stays for reuse until the capacity is shrunk.
+#[derive(Default)]
+struct Buckets(Vec<SmallVec<[(u32, Bucket); 1]>>);
+
+impl Buckets {
+    fn find_index(&self, (sender, number): BucketKey) -> Result<usize, usize> {
+        self.0
+            .get(sender.index())
+            .map_or(Err(0), |buckets| buckets.binary_search_by_key(&number, |(number, _)| *number))
+    }
+
+    fn get(&self, key: BucketKey) -> Option<&Bucket> {
+        self.find_index(key).ok().map(|index| &self.0[key.0.index()][index].1)
+    }
+
+    fn get_mut(&mut self, key: BucketKey) -> Option<&mut Bucket> {
+        self.find_index(key).ok().map(|index| &mut self.0[key.0.index()][index].1)
+    }
+
+    fn get_or_insert(&mut self, key @ (sender, number): BucketKey) -> &mut Bucket {
+        let index = self.find_index(key).unwrap_or_else(|index| {
+            self.0.resize_with(self.0.len().max(sender.index() + 1), SmallVec::new);
+            self.0[sender.index()].insert(index, (number, Bucket::new()));
+            index
+        });
+        &mut self.0[sender.index()][index].1
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (BucketKey, &Bucket)> {
+        self.0.iter().enumerate().flat_map(|(sender, buckets)| {
+            buckets.iter().map(move |(number, bucket)| ((MemberId(sender as u16), *number), bucket))
+        })
+    }
+}
 
 #[derive(Default)]
 struct Version {
@@ -105,12 +139,11 @@ fn get_bucket_key(slot: Slot) -> BucketKey {
 /// Returns the index of the first version that is not below `(seq, id)`.
 fn find_lower_bound(bucket: &Bucket, seq: Seq, id: &MessageId) -> usize {
     let is_below = |version: &Version| (version.seq, &version.id) < (seq, id);
-    // Most slots open at the back and close at the front. A search would read several cache lines in between.
-    match (bucket.front(), bucket.back()) {
-        (Some(front), _) if !is_below(front) => 0,
-        (_, Some(back)) if is_below(back) => bucket.len(),
-        _ => bucket.partition_point(is_below),
-    }
+    // Most buckets hold consecutive slots with one version each. A search would read several cache lines.
+    let distance = bucket.front().map_or(0, |front| seq.0.saturating_sub(front.seq.0));
+    let index = distance.min(bucket.len() as u64) as usize;
+    let is_lower_bound = (index == 0 || is_below(&bucket[index - 1])) && !bucket.get(index).is_some_and(is_below);
+    if is_lower_bound { index } else { bucket.partition_point(is_below) }
 }
 
 /// Returns the index of the version, or the index at which to insert it.
@@ -142,7 +175,7 @@ impl VersionMap {
     }
 
     pub fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        let bucket = self.buckets.get(&get_bucket_key(slot));
+        let bucket = self.buckets.get(get_bucket_key(slot));
         (bucket.into_iter().flat_map(|bucket| bucket.range(find_versions(bucket, slot.seq, slot.seq))))
             .filter(|version| version.votes.contains(Votes::READY))
             .map(|version| (MessageRef { slot, id: version.id }, version.votes.without(ORIGIN_BITS)))
@@ -150,19 +183,19 @@ impl VersionMap {
     }
 
     pub fn get_location(&self, reference: MessageRef) -> Option<Location> {
-        let bucket = self.buckets.get(&get_bucket_key(reference.slot))?;
+        let bucket = self.buckets.get(get_bucket_key(reference.slot))?;
         bucket[find_version(bucket, reference).ok()?].get_location()
     }
 
     /// Returns the first version that is not below `min_reference` in its bucket.
     pub fn find_first_reference(&self, MessageRef { slot, id }: MessageRef) -> Option<MessageRef> {
-        let bucket = self.buckets.get(&get_bucket_key(slot))?;
+        let bucket = self.buckets.get(get_bucket_key(slot))?;
         Some(bucket.get(find_lower_bound(bucket, slot.seq, &id))?.to_stored(slot.sender).0)
     }
 
     /// Adds the votes to the version that [`Self::find_first_reference`] finds. Returns false if its slot has none.
     pub fn add_votes(&mut self, CompactVote { min_reference: MessageRef { slot, id }, votes }: CompactVote) -> bool {
-        let bucket = self.buckets.get_mut(&get_bucket_key(slot));
+        let bucket = self.buckets.get_mut(get_bucket_key(slot));
         let version = bucket.and_then(|bucket| bucket.get_mut(find_lower_bound(bucket, slot.seq, &id)));
         let Some(version) = version.filter(|version| version.seq == slot.seq) else { return false };
         self.totals.change_version(version, |version| version.set_contents(version.location, version.votes | votes));
@@ -180,8 +213,7 @@ impl VersionMap {
 
     /// Removes the message of a version, and `votes` from its votes.
     pub fn discard_message(&mut self, reference: MessageRef, votes: Votes) {
-        let Entry::Occupied(mut entry) = self.buckets.entry(get_bucket_key(reference.slot)) else { return };
-        let bucket = entry.get_mut();
+        let Some(bucket) = self.buckets.get_mut(get_bucket_key(reference.slot)) else { return };
         let Ok(index) = find_version(bucket, reference) else { return };
         let version = &mut bucket[index];
         if version.snapshot_bits & WAS_SAVED_BIT != 0 {
@@ -193,29 +225,33 @@ impl VersionMap {
             self.totals.count_version(version, -1);
             bucket.remove(index);
         }
-        if bucket.is_empty() {
-            entry.swap_remove();
-        }
     }
 
     /// Removes the indexes `first_index..=last.index()` of one incarnation.
     pub fn close_slots(&mut self, first_index: u32, last: Slot) {
         for bucket_number in first_index / INDEXES_PER_BUCKET..=last.index() / INDEXES_PER_BUCKET {
-            let Entry::Occupied(mut entry) = self.buckets.entry((last.sender, bucket_number)) else { continue };
-            let bucket = entry.get_mut();
+            let Some(bucket) = self.buckets.get_mut((last.sender, bucket_number)) else { continue };
             for version in bucket.drain(find_versions(bucket, last.seq.with_index(first_index), last.seq)) {
                 self.totals.count_version(&version, -1);
-            }
-            if bucket.is_empty() {
-                entry.swap_remove();
             }
         }
     }
 
     /// Frees the memory that an earlier backlog needed.
     pub fn shrink_capacity(&mut self) {
-        self.buckets.shrink_to(4 * self.buckets.len());
-        self.buckets.values_mut().for_each(|bucket| bucket.shrink_to(bucket.len() + get_spare_capacity(bucket)));
+        for buckets in &mut self.buckets.0 {
+            buckets.retain(|(_, bucket)| {
+                bucket.shrink_to(bucket.len() + get_spare_capacity(bucket));
+                !bucket.is_empty()
+            });
+            buckets.shrink_to_fit();
+        }
+    }
+
+    /// Starts loading the first and the last version near `slot`, which are those that most changes concern.
+    pub fn prefetch_versions(&self, slot: Slot) {
+        let bucket = self.buckets.get(get_bucket_key(slot));
+        bucket.into_iter().flat_map(|bucket| [bucket.front(), bucket.back()]).flatten().for_each(prefetch_value);
     }
 
     /// Returns the number of versions that differ from `snapshot`, which must be the last complete one.
@@ -233,12 +269,12 @@ impl VersionMap {
     /// Returns the buckets to pass to [`Self::save_bucket`]. The map may change between those calls.
     pub fn start_snapshot(&mut self, snapshot: Snapshot) -> Vec<BucketKey> {
         self.discards[get_parity(snapshot)].clear();
-        self.buckets.keys().copied().collect()
+        self.buckets.iter().map(|(key, _)| key).collect()
     }
 
     /// Adds the versions of a bucket to `output`, which the caller writes to `snapshot`.
     pub fn save_bucket(&mut self, snapshot: Snapshot, key: BucketKey, output: &mut Vec<StoredVersion>) {
-        for version in self.buckets.get_mut(&key).into_iter().flatten() {
+        for version in self.buckets.get_mut(key).into_iter().flatten() {
             self.totals.change_version(version, |version| version.mark_saved(snapshot));
             let stored = version.to_stored(key.0);
             self.discards[get_parity(snapshot)].remove(&stored.0);
@@ -261,7 +297,7 @@ impl VersionMap {
     }
 
     fn insert_and_change(&mut self, reference: MessageRef, change: impl FnOnce(&mut Version)) {
-        let bucket = self.buckets.entry(get_bucket_key(reference.slot)).or_default();
+        let bucket = self.buckets.get_or_insert(get_bucket_key(reference.slot));
         let index = find_version(bucket, reference).unwrap_or_else(|index| {
             if bucket.len() == bucket.capacity() {
                 bucket.reserve_exact(get_spare_capacity(bucket));
@@ -274,7 +310,7 @@ impl VersionMap {
     }
 
     fn iter_with_senders(&self) -> impl Iterator<Item = (MemberId, &Version)> {
-        self.buckets.iter().flat_map(|(&(sender, _), bucket)| bucket.iter().map(move |version| (sender, version)))
+        self.buckets.iter().flat_map(|((sender, _), bucket)| bucket.iter().map(move |version| (sender, version)))
     }
 }
 

@@ -121,6 +121,10 @@ impl Flusher {
                     let copied = location.filter(|location| self.is_copied_at_delivery(&state, *location));
                     copied.map_or(0, |location| location.get_size(true)) + terms.len() as u64 * TERM_SIZE
                 }
+                Operation::Record(LogRecord::Votes(reference, _)) => {
+                    state.log.open_versions.prefetch_versions(reference.slot);
+                    0
+                }
                 Operation::Record(LogRecord::Permanent(record)) => 2 * record.size(),
                 _ => 0,
             };

@@ -1,6 +1,6 @@
 //! The log's clock: the total time for which the store has been open, in microseconds.
 //!
-//! Retention measures ages on it, so no wall clock, however wrong, can prune an entry early.
+//! Retention measures ages on it, so a wrong wall clock changes an age by at most one maintenance interval.
 
 use std::time::Duration;
 
@@ -30,10 +30,10 @@ impl Clock {
 }
 
 impl Flusher {
-    pub(super) fn advance_clock(&mut self, elapsed: Duration) -> Result<(), StoreError> {
+    pub(super) fn advance_clock(&mut self, elapsed: Duration, unix_micros: u64) -> Result<(), StoreError> {
         let mut state = self.shared.state.write();
-        let micros = state.log.extension.clock_micros.saturating_add(elapsed.min(MAX_STEP).as_micros() as u64);
-        state.set_clock(micros);
+        state.advance_clock(elapsed.min(MAX_STEP).as_micros() as u64, unix_micros);
+        let micros = state.log.extension.clock_micros;
         let has_entries = !state.positions().is_empty();
         drop(state);
         let write_interval = MIN_WRITE_INTERVAL.max(self.config.max_age / WRITES_PER_MAX_AGE);

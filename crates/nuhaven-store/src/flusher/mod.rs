@@ -168,7 +168,7 @@ impl Flusher {
     }
 
     /// Advances indexes, snapshots, retention and the scrub by one bounded step each. Call it after every flush, and at
-    /// least once per second. It ignores the wall clock.
+    /// least once per second.
     pub fn run_maintenance(&mut self, now: Now) -> Result<(), StoreError> {
         self.run_unless_failed(|flusher| {
             flusher.rebuild_damaged_indexes()?;
@@ -190,7 +190,7 @@ impl Flusher {
                 (flusher.last_retry, flusher.min_deletion_offset, flusher.has_failed_allocation) =
                     (now.monotonic, 0, false);
             }
-            flusher.advance_clock(elapsed)?;
+            flusher.advance_clock(elapsed, now.unix_micros)?;
             flusher.enforce_max_age()?;
             flusher.enforce_max_bytes(0)?;
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);

@@ -4,6 +4,7 @@
 //! covered by a [`run`] from key hashes to positions. The [`recent`] ones also keep their [`MemoryIndex`].
 //! Every segment has [`postings`] for searches.
 
+mod item_table;
 pub mod page;
 pub mod postings;
 pub mod recent;
@@ -11,13 +12,14 @@ pub mod run;
 pub mod table;
 pub mod terms;
 
-use std::{hash::Hasher, ops::Range};
+use std::ops::Range;
 
-use hashbrown::HashTable;
+use bytes::BufMut;
 use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use siphasher::sip::SipHasher13;
 
+use self::item_table::ItemTable;
 use crate::record::{Location, StoredDelivery, StoredEntry};
 
 /// Bounds a [`MemoryIndex`] at about 4 MB. An entry's index must fit in [`INDEX_MASK`].
@@ -30,6 +32,8 @@ pub const INDEX_BYTES_PER_ENTRY: u64 = 224;
 const INDEX_MASK: u64 = 0xffff;
 /// The number of entries by which a [`MemoryIndex`] grows at most.
 const MAX_CAPACITY_STEP: usize = 4096;
+/// The slots of this many items stay in the first-level cache.
+const MAX_PENDING_ITEM_COUNT: usize = 96;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Key {
@@ -49,19 +53,21 @@ impl Key {
 
     /// Returns a hash in the upper 48 bits. The secret `salt` keeps senders from choosing keys that collide.
     pub fn compute_hash(self, salt: u64) -> u64 {
-        let mut hasher = SipHasher13::new_with_keys(salt, 0);
+        let mut bytes = [0; size_of::<MessageId>()];
+        let mut unused = &mut bytes[..];
         match self {
             Self::Slot(slot) => {
-                hasher.write(&slot.seq.0.to_le_bytes());
-                hasher.write(&slot.sender.0.to_le_bytes());
+                unused.put_u64_le(slot.seq.0);
+                unused.put_u16_le(slot.sender.0);
             }
-            Self::Id(id) => hasher.write(&id.0),
+            Self::Id(id) => unused.put_slice(&id.0),
             Self::Idempotency(sender, key_hash) => {
-                hasher.write(&key_hash.0);
-                hasher.write(&sender.0.to_le_bytes());
+                unused.put_slice(&key_hash.0);
+                unused.put_u16_le(sender.0);
             }
         }
-        hasher.finish() & !INDEX_MASK
+        let size = size_of::<MessageId>() - unused.len();
+        SipHasher13::new_with_keys(salt, 0).hash(&bytes[..size]) & !INDEX_MASK
     }
 
     fn list_keys(StoredDelivery { reference, key_hash, .. }: &StoredDelivery) -> [Self; 3] {
@@ -110,8 +116,9 @@ impl CompactEntry {
 pub struct MemoryIndex {
     salt: u64,
     entries: Vec<CompactEntry>,
-    /// Each item is a key's hash plus the index of its entry.
-    items: HashTable<u64>,
+    items: ItemTable,
+    /// The items whose slots in `items` are being prefetched.
+    pending_items: Vec<u64>,
 }
 
 impl MemoryIndex {
@@ -134,12 +141,15 @@ impl MemoryIndex {
         self.entries[index].to_entry()
     }
 
+    /// Lookups find the entry after [`Self::insert_pending_items`].
     pub fn push(&mut self, entry: StoredEntry) {
+        if self.pending_items.len() >= MAX_PENDING_ITEM_COUNT {
+            self.insert_pending_items();
+        }
         for key in entry.as_delivery().into_iter().flat_map(Key::list_keys) {
             let hash = key.compute_hash(self.salt);
-            if self.find_index(key, hash).is_none() {
-                self.items.insert_unique(get_bucket_hash(&hash), hash | self.entries.len() as u64, get_bucket_hash);
-            }
+            self.prefetch_item(hash);
+            self.pending_items.push(hash | self.entries.len() as u64);
         }
         if self.entries.len() == self.entries.capacity() {
             self.entries.reserve_exact(self.entries.len().min(MAX_CAPACITY_STEP));
@@ -147,29 +157,35 @@ impl MemoryIndex {
         self.entries.push(CompactEntry::new(entry));
     }
 
-    /// Returns the first delivery with `key` and its position, given that of the segment's first entry.
-    pub fn find_delivery(&self, key: Key, hash: u64, first_position: u64) -> Option<(u64, StoredDelivery)> {
-        let index = self.find_index(key, hash)?;
-        Some((first_position + index as u64, self.get_entry(index).as_delivery()?.clone()))
+    pub fn insert_pending_items(&mut self) {
+        for item in self.pending_items.drain(..) {
+            let hash = item & !INDEX_MASK;
+            let get_key = |index: usize| {
+                let keys = self.entries[index].to_entry().as_delivery().map(Key::list_keys);
+                keys.into_iter().flatten().find(|key| key.compute_hash(self.salt) == hash)
+            };
+            if self.items.find_indexes(hash).all(|index| get_key(index) != get_key((item & INDEX_MASK) as usize)) {
+                self.items.insert(item);
+            }
+        }
     }
 
-    fn find_index(&self, key: Key, hash: u64) -> Option<usize> {
-        let is_match =
-            |item: &u64| item & !INDEX_MASK == hash && key.matches(&self.get_entry((item & INDEX_MASK) as usize));
-        self.items.find(get_bucket_hash(&hash), is_match).map(|item| (item & INDEX_MASK) as usize)
+    pub fn prefetch_item(&self, hash: u64) {
+        self.items.prefetch_slot(hash);
+    }
+
+    /// Returns the first delivery with `key` and its position, given that of the segment's first entry.
+    pub fn find_delivery(&self, key: Key, hash: u64, first_position: u64) -> Option<(u64, StoredDelivery)> {
+        let index = self.items.find_indexes(hash).find(|index| key.matches(&self.get_entry(*index)))?;
+        Some((first_position + index as u64, self.get_entry(index).as_delivery()?.clone()))
     }
 
     /// Returns the items of a run in ascending order.
     pub fn list_items(&self, first_position: u64) -> impl Iterator<Item = run::Item> {
-        let mut items: Vec<u64> = self.items.iter().copied().collect();
+        let mut items: Vec<u64> = self.items.iter().collect();
         items.sort_unstable();
         items
             .into_iter()
             .map(move |item| run::Item { hash: item & !INDEX_MASK, position: first_position + (item & INDEX_MASK) })
     }
-}
-
-/// `HashTable` needs entropy in both the highest and the lowest bits.
-fn get_bucket_hash(item: &u64) -> u64 {
-    item & !INDEX_MASK | (item >> 32) & INDEX_MASK
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use fastbloom::BloomFilter;
 
-use super::{Key, MemoryIndex};
+use super::{INDEX_MASK, Key, MemoryIndex};
 use crate::record::StoredEntry;
 use crate::state::Segment;
 
@@ -94,7 +94,7 @@ impl KeyFilter {
             if let Some(delivery) = entry.as_delivery() {
                 let hash = Key::Idempotency(delivery.reference.slot.sender, delivery.key_hash).compute_hash(salt);
                 let filter = self.filters.entry(position / POSITIONS_PER_FILTER).or_insert_with(create_filter);
-                filter.insert_hash(super::get_bucket_hash(&hash));
+                filter.insert_hash(get_filter_hash(hash));
             }
         }
         let min_position = self.get_min_position();
@@ -103,8 +103,13 @@ impl KeyFilter {
     }
 
     pub fn may_contain(&self, hash: u64) -> bool {
-        self.filters.values().any(|filter| filter.contains_hash(super::get_bucket_hash(&hash)))
+        self.filters.values().any(|filter| filter.contains_hash(get_filter_hash(hash)))
     }
+}
+
+/// The filter needs entropy in both the highest and the lowest bits.
+fn get_filter_hash(hash: u64) -> u64 {
+    hash | (hash >> 32) & INDEX_MASK
 }
 
 #[cfg(test)]
