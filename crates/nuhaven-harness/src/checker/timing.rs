@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::order::GapIndex;
-use super::receipts::{Delays, count_receipts, record_node_latencies, sample_stages};
+use super::gaps::{GAP_TIMEOUT, GapIndex, find_gap_descendants};
+use super::receipts::{Delays, record_node_latencies, sample_stages};
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};
 use crate::report::{Group, Recovery, Summary, to_milliseconds};
@@ -46,7 +46,6 @@ pub(super) fn check_timing(scenario: &Scenario, history: &History, summary: &mut
                 }
             }
         }
-        count_receipts(&receipts, summary);
         delays.push(checker.record_latencies(node, &receipts, summary));
         let marks = || node.log.marks.values();
         let counts = [
@@ -161,9 +160,11 @@ impl<'a> TimingChecker<'a> {
             return;
         }
 
+        let is_gap_descendant = find_gap_descendants(&self.history.catalog, &gaps);
         for (index, version) in versions.iter().enumerate() {
             let (first_time, time) = (self.first_times[index], times[index]);
-            let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits);
+            let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits)
+                .saturating_add(GAP_TIMEOUT * u32::from(is_gap_descendant[index]));
             let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
             if used_ms > summary.max_totality_ms {
                 summary.max_totality_ms = used_ms;
