@@ -1,61 +1,92 @@
 // Authenticated requests to the node that served the page.
 
-/** @import { StreamLine } from "./types.js" */
+/** @import { Delivery, Gap, Problem, Receipt, StreamLine } from "./types.js" */
 
 export const TOKEN_STORAGE_KEY = "nuhaven-token";
-/** Time without a response or a heartbeat after which the node counts as unreachable. */
-const SILENCE_TIMEOUT_MS = 6000;
+/** Time without a byte of the response after which the node counts as unreachable. */
+const IDLE_TIMEOUT_MS = 8000;
 
 export class ApiError extends Error {
-  /** @param {{ status: number, detail: string }} problem */
+  /** @param {Problem} problem */
   constructor(problem) {
     super(problem.detail);
     this.status = problem.status;
+    this.code = problem.code;
   }
 }
 
 /**
- * Throws an ApiError for every status other than 2xx.
+ * Throws an ApiError for a problem document. A slow response does not time out while it makes progress.
  * @param {string} path
- * @param {RequestInit} options
+ * @param {RequestInit} [options]
  */
-export async function sendRequest(path, options) {
-  const headers = new Headers(options.headers);
+export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS) {
+  const headers = new Headers(options?.headers);
   headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}`);
-  const response = await fetch(path, { ...options, headers, cache: "no-store" });
-  if (!response.ok) throw new ApiError(await response.json());
-  return response;
+  const controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), idleTimeoutMs);
+  let timer = startTimer();
+  try {
+    const response = await fetch(path, { ...options, headers, cache: "no-store", signal: controller.signal });
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+    let text = "";
+    for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
+      clearTimeout(timer);
+      timer = startTimer();
+      text += chunk;
+    }
+    if (!response.ok) throw new ApiError(JSON.parse(text));
+    return { text, headers: response.headers };
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 /** @param {string} path */
 export async function getJson(path) {
-  return (await sendRequest(path, { signal: AbortSignal.timeout(SILENCE_TIMEOUT_MS) })).json();
+  return JSON.parse((await sendRequest(path)).text);
 }
 
 /**
- * Yields the last `recordCount` records of the delivery log, and then every new line.
- * @param {number} recordCount
- * @returns {AsyncGenerator<StreamLine>}
+ * Resolves an alias to its original. Returns a receipt for an update that is still in the outbox.
+ * @param {string} id
+ * @returns {Promise<Delivery | Receipt>}
  */
-export async function* followDeliveries(recordCount) {
-  const controller = new AbortController();
-  const startTimer = () => setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
-  let timer = startTimer();
-  try {
-    const response = await sendRequest(`v1/deliveries?follow=true&last=${recordCount}`, { signal: controller.signal });
-    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-    let partialLine = "";
-    for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
-      clearTimeout(timer);
-      timer = startTimer();
-      const lines = (partialLine + chunk).split("\n");
-      partialLine = lines.pop() ?? "";
-      for (const line of lines) yield JSON.parse(line);
-    }
-  } finally {
-    clearTimeout(timer);
-    controller.abort();
+export async function getMessage(id) {
+  const message = await getJson(`v1/messages/${encodeURIComponent(id)}`);
+  return (message.duplicate_of && (await getMessage(message.duplicate_of).catch(ignoreNotFound))) ?? message;
+}
+
+/**
+ * Returns the deliveries and gaps of a JSON Lines response, in log order.
+ * @param {string} path
+ */
+export async function getRecords(path) {
+  const { text, headers } = await sendRequest(path);
+  /** @type {(Delivery | Gap)[]} */
+  const records = [];
+  for (const json of text.split("\n").filter(Boolean)) {
+    /** @type {StreamLine} */
+    const line = JSON.parse(json);
+    if ("error" in line) throw new ApiError(line.error);
+    if ("gap" in line) records.push(line.gap);
+    if ("id" in line) records.push(line);
   }
+  return { records, headers, responseLength: text.length };
+}
+
+/**
+ * Rethrows every error except a 404.
+ * @param {unknown} error
+ * @returns {undefined}
+ */
+export function ignoreNotFound(error) {
+  if (!(error instanceof ApiError && error.status === 404)) throw error;
+}
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof ApiError ? error.message : "the node does not respond";
 }
 
 /** @param {number} milliseconds */

@@ -1,99 +1,177 @@
-// The publish form.
+// The publish form. A draft with a file and text becomes two messages: the file, then the text, which cites it.
 
-/** @import { Receipt } from "./types.js" */
+/** @import { Quote } from "./quote.js" */
+/** @import { Content, OutboxEntry, Receipt } from "./types.js" */
 
-import { ApiError, sendRequest } from "./api.js";
-import { abbreviateId, createButton, formatSize, getElement, setText } from "./dom.js";
+import { ApiError, describeError, sendRequest } from "./api.js";
+import { decodeBytes, encodeBase64, encodeText, getFileType } from "./content.js";
+import { createButton, createElement, getElement, selectPanel, setText } from "./dom.js";
+import { draft, replaceIdempotencyKey, saveDraft } from "./draft.js";
+import { formatSize } from "./format.js";
+import { cacheQuote, renderQuote } from "./quote.js";
 
 const MAX_PAYLOAD_SIZE = 65536;
 /** Time after which the node answers that the message is pending. */
-const SAVE_TIMEOUT_MS = 5000;
-const RESPONSE_TIMEOUT_MS = 20000;
+const SAVE_TIMEOUT_MS = 3000;
+/** Includes the upload on a slow link. */
+const RESPONSE_TIMEOUT_MS = 30000;
+const UNKNOWN_OUTCOME_TEXT =
+  "This update may already be published. Press Publish again to make sure: it will not be sent twice.";
 
-const form = getElement("composer", HTMLFormElement);
 const fields = getElement("composer-fields", HTMLFieldSetElement);
 const textInput = getElement("text", HTMLTextAreaElement);
 const fileInput = getElement("file", HTMLInputElement);
-/** @type {Map<string, string>} Sender names by cited message id. */
-const links = new Map();
-/** Changes with the draft, so that submitting the same draft again after an error publishes it once. */
-let idempotencyKey = "";
 
-export function initializeComposer() {
-  textInput.oninput = fileInput.onchange = updateDraft;
-  getElement("choose-file", HTMLButtonElement).onclick = () => {
-    if (!fileInput.value) return fileInput.click();
-    fileInput.value = "";
-    updateDraft();
-  };
-  form.onsubmit = (event) => {
+/** @param {(entry: OutboxEntry) => void} followUpdate */
+export function initializeComposer(followUpdate) {
+  document.body.classList.add("can-publish");
+  textInput.value = draft.text;
+  textInput.oninput = () => editDraft({ text: textInput.value });
+  fileInput.onchange = attachFile;
+  getElement("choose-file", HTMLButtonElement).onclick = () =>
+    draft.file ? editDraft({ file: undefined }) : fileInput.click();
+  getElement("composer", HTMLFormElement).onsubmit = (event) => {
     event.preventDefault();
-    publishDraft();
+    publishDraft(followUpdate);
   };
-  updateDraft();
+  editDraft({});
+}
+
+/** @param {Quote} quote */
+export function createReplyButton(quote) {
+  const button = createButton("Reply", () => {
+    editDraft({ quotes: [...draft.quotes.filter(({ id }) => id !== quote.id), quote] });
+    selectPanel("write");
+    textInput.focus();
+  });
+  button.className = "needs-publish";
+  return button;
+}
+
+/** @param {Partial<typeof draft>} changes */
+function editDraft(changes) {
+  Object.assign(draft, changes);
+  saveDraft();
+  const { text, file, quotes } = draft;
+  const [size, hasText] = [Math.max(new Blob([text]).size, file?.size ?? 0), text.trim() !== ""];
+  const isTooLarge = size > MAX_PAYLOAD_SIZE;
+  setText("choose-file", file ? `Remove ${file.name} (${formatSize(file.size)})` : "Attach a file");
+  const subject = size === file?.size ? "file" : "text";
+  if (isTooLarge)
+    setText(
+      "draft-note",
+      `The ${subject} is too large: ${size} bytes exceed the limit of ${MAX_PAYLOAD_SIZE}.`,
+      "error",
+    );
+  else
+    setText(
+      "draft-note",
+      file && hasText ? "The file is published first, then your text as a reply to it." : "",
+      "muted",
+    );
+  getElement("publish", HTMLButtonElement).disabled = isTooLarge || !(file || hasText);
+  const rows = quotes.map((quote, index) => {
+    const button = createButton("×", () => editDraft({ quotes: quotes.toSpliced(index, 1) }));
+    button.ariaLabel = "Remove this quote";
+    return createElement("div", { className: "row" }, renderQuote(quote), button);
+  });
+  getElement("links", HTMLElement).replaceChildren(...rows);
+  setText("outcome-warning", draft.isOutcomeUnknown && !fields.disabled ? UNKNOWN_OUTCOME_TEXT : "");
+  setText("publish-result", fields.disabled ? "Publishing…" : "", "muted");
+}
+
+async function attachFile() {
+  const file = fileInput.files?.[0];
+  if (!file) return;
+  const { name, size } = file;
+  fileInput.value = "";
+  getElement("publish", HTMLButtonElement).disabled = true;
+  try {
+    // An oversized file stays in the draft and blocks publishing, so that the text is not sent without it.
+    const payload = size > MAX_PAYLOAD_SIZE ? "" : encodeBase64(new Uint8Array(await file.arrayBuffer()));
+    editDraft({ file: { name, size, payload, content_type: getFileType(file) } });
+  } catch (error) {
+    editDraft({ file: undefined });
+    setText("publish-result", `Not attached. ${error}`, "error");
+  }
+}
+
+/** @param {(entry: OutboxEntry) => void} followUpdate */
+async function publishDraft(followUpdate) {
+  // A quote that the user adds during the requests belongs to the next draft.
+  const { file, text } = draft;
+  const quotes = [...draft.quotes];
+  /** @type {Receipt[]} */
+  const receipts = [];
+  const publishPart = async (/** @type {Content} */ content) => {
+    const [links, timestamp] = [quotes.map(({ id }) => id), new Date().toISOString()];
+    const receipt = await publishMessage(content, links);
+    const entry = { ...content, ...receipt, links, timestamp };
+    receipts.push(receipt);
+    followUpdate(entry);
+    return entry;
+  };
+  /** @type {[text: string, className: string]} */
+  let result;
+  fields.disabled = true;
+  editDraft({});
+  try {
+    if (file) {
+      const quote = cacheQuote(await publishPart(file));
+      quotes.push(quote);
+      editDraft({ file: undefined, quotes: [...draft.quotes, quote] });
+    }
+    if (text.trim()) await publishPart(encodeText(text));
+    textInput.value = draft.text = "";
+    draft.quotes = draft.quotes.filter((quote) => !quotes.includes(quote));
+    result = receipts.every(({ state }) => state === "saved")
+      ? ["Saved. Every member will receive it.", "success"]
+      : ["Added to the outbox below, which shows its progress.", "warning"];
+  } catch (error) {
+    const prefix = receipts.length > 0 ? "The file is in the outbox, but your text is still here. " : "";
+    result = [prefix + describeFailure(error), "error"];
+  }
+  fields.disabled = false;
+  editDraft({});
+  setText("publish-result", ...result);
 }
 
 /**
- * @param {string} id
- * @param {string} sender
+ * @param {Content} content
+ * @param {string[]} links
+ * @returns {Promise<Receipt>}
  */
-export function addLink(id, sender) {
-  if (fields.disabled) return;
-  links.set(id, sender);
-  updateDraft();
-  textInput.scrollIntoView();
-  textInput.focus();
-}
-
-function getPayload() {
-  return fileInput.files?.[0] ?? new Blob([textInput.value], { type: "text/plain" });
-}
-
-function updateDraft() {
-  idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const file = fileInput.files?.[0];
-  const { size } = getPayload();
-  textInput.disabled = file !== undefined;
-  setText("choose-file", file ? `Remove ${file.name}` : "Choose a file");
-  if (size > MAX_PAYLOAD_SIZE)
-    setText("payload-size", `${size} bytes exceed the limit of ${MAX_PAYLOAD_SIZE}`, "error fill");
-  else setText("payload-size", size > 0 ? formatSize(size) : "", "muted fill");
-  getElement("publish", HTMLButtonElement).disabled = size === 0 || size > MAX_PAYLOAD_SIZE;
-  const buttons = [...links].map(([id, sender]) =>
-    createButton(`× Reply to ${sender} ${abbreviateId(id)}`, () => {
-      links.delete(id);
-      updateDraft();
-    }),
-  );
-  getElement("links", HTMLElement).replaceChildren(...buttons);
-  setText("publish-result", "");
-}
-
-async function publishDraft() {
-  const body = getPayload();
-  const query = new URLSearchParams({ timeout_ms: String(SAVE_TIMEOUT_MS) });
-  for (const id of links.keys()) query.append("link", id);
-  const headers = { "Content-Type": body.type || "application/octet-stream", "Idempotency-Key": idempotencyKey };
-  fields.disabled = true;
-  setText("publish-result", "Publishing…", "muted");
+async function publishMessage(content, links) {
+  const body = decodeBytes(content);
+  const query = new URLSearchParams({ queue: "true", timeout_ms: String(SAVE_TIMEOUT_MS) });
+  for (const id of links) query.append("link", id);
+  const headers = { "Content-Type": content.content_type, "Idempotency-Key": draft.idempotencyKey };
+  const wasOutcomeUnknown = draft.isOutcomeUnknown;
+  draft.isOutcomeUnknown = true;
+  saveDraft();
   try {
-    const signal = AbortSignal.timeout(RESPONSE_TIMEOUT_MS);
-    /** @type {Receipt} */
-    const receipt = await (await sendRequest(`v1/messages?${query}`, { method: "POST", headers, body, signal })).json();
-    form.reset();
-    links.clear();
-    updateDraft();
-    const id = abbreviateId(receipt.id);
-    if (receipt.state === "saved") setText("publish-result", `Saved as ${id}.`, "success");
-    else
-      setText("publish-result", `Pending as ${id}: stored on this node, and sent when the network allows.`, "warning");
+    const response = await sendRequest(`v1/messages?${query}`, { method: "POST", headers, body }, RESPONSE_TIMEOUT_MS);
+    const receipt = JSON.parse(response.text);
+    replaceIdempotencyKey();
+    return receipt;
   } catch (error) {
-    const text =
-      error instanceof ApiError
-        ? `Not published: ${error.message}`
-        : "The node did not respond. Publish the unchanged draft again; it will not be duplicated.";
-    setText("publish-result", text, "error");
-  } finally {
-    fields.disabled = false;
+    // These statuses prove that this request published nothing. They say nothing about an earlier request.
+    if (error instanceof ApiError && (error.status < 500 || error.status === 503))
+      draft.isOutcomeUnknown = wasOutcomeUnknown;
+    if (isKeyReused(error)) replaceIdempotencyKey();
+    throw error;
   }
+}
+
+/** @param {unknown} error */
+function isKeyReused(error) {
+  return error instanceof ApiError && error.code === "key_reused";
+}
+
+/** @param {unknown} error */
+function describeFailure(error) {
+  if (isKeyReused(error)) {
+    return "The version before your edit was published. Press Publish again to send this one as a separate update.";
+  }
+  return `${draft.isOutcomeUnknown ? "No confirmation" : "Not published"}: ${describeError(error)}`;
 }

@@ -1,7 +1,11 @@
 // Element construction. Strings become text nodes, never markup.
 
-/** Controls other than tab and line feed, and bidirectional embeddings, overrides and isolates. */
-const CONTROL_CHARACTERS = /(?![\t\n])[\p{Cc}\u202a-\u202e\u2066-\u2069]/gu;
+/**
+ * Controls other than tab and line feed, and the right-to-left override, which displays text backwards. The other
+ * bidirectional controls keep phone numbers in order, and their effect ends with the enclosing block.
+ */
+const CONTROL_CHARACTERS = /(?![\t\n])[\p{Cc}\u202e]/gu;
+const LINE_BREAKS = /\r\n|[\r\v\f\u0085\u2028\u2029]/g;
 
 /**
  * @template {HTMLElement} T
@@ -49,19 +53,38 @@ export function setText(id, text, className) {
   if (className !== undefined) element.className = className;
 }
 
-/** @param {number} byteCount */
-export function formatSize(byteCount) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
-  const exponent = Math.min(Math.floor(Math.log2(byteCount || 1) / 10), units.length - 1);
-  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${units[exponent]}`;
+/**
+ * @param {string} label
+ * @param {"success" | "warning" | "error"} severity
+ */
+export function createBadge(label, severity) {
+  return createElement("span", { className: `badge ${severity}` }, label);
 }
 
-/** @param {string} id */
-export function abbreviateId(id) {
-  return id.slice(0, 12);
+/**
+ * Like `replaceChildren`, but the children that remain keep their focus, selection and scroll offset.
+ * @param {Element} parent
+ * @param {Element[]} children
+ */
+export function updateChildren(parent, children) {
+  const retained = new Set(children);
+  for (const child of [...parent.children]) if (!retained.has(child)) child.remove();
+  let next = parent.firstElementChild;
+  for (const child of children) {
+    if (child === next) next = child.nextElementSibling;
+    else parent.insertBefore(child, next);
+  }
+}
+
+/**
+ * Selects the panel that a narrow screen displays.
+ * @param {"updates" | "write" | "node"} name
+ */
+export function selectPanel(name) {
+  getElement(`tab-${name}`, HTMLInputElement).checked = true;
 }
 
 /** @param {string} text */
 function replaceControls(text) {
-  return text.replaceAll("\r\n", "\n").replace(CONTROL_CHARACTERS, "\ufffd");
+  return text.replace(LINE_BREAKS, "\n").replace(CONTROL_CHARACTERS, "\ufffd");
 }

@@ -3,8 +3,11 @@
 /** @import { Evidence, Peer, Status } from "./types.js" */
 /** @typedef {{ label: string, severity: "success" | "warning" | "error", explanation?: string }} Condition */
 
-import { ApiError, getJson, sleep } from "./api.js";
-import { createElement, formatSize, getElement, setText } from "./dom.js";
+import { describeError, getJson, sleep } from "./api.js";
+import { createButton, createElement, getElement, setText } from "./dom.js";
+import { abbreviateId, formatCount, formatDuration, formatSize } from "./format.js";
+import { downloadFile } from "./payload.js";
+import { updateTitle } from "./title.js";
 
 const POLL_INTERVAL_MS = 1000;
 /** The federation's latency requirement. */
@@ -21,8 +24,8 @@ export async function runHealthMonitor() {
       if (status.evidence_count !== renderedEvidenceCount) renderEvidence((await getJson("v1/evidence")).evidence);
       if (getElement("peer-details", HTMLDetailsElement).open) renderPeers((await getJson("v1/peers")).peers);
     } catch (error) {
-      const cause = error instanceof ApiError ? error.message : "The node does not respond";
-      renderCondition({ label: "Disconnected", severity: "error", explanation: `${cause}. This page is out of date.` });
+      const explanation = `This page is out of date: ${describeError(error)}.`;
+      renderCondition({ label: "Disconnected", severity: "error", explanation });
     }
     await sleep(POLL_INTERVAL_MS);
   }
@@ -32,26 +35,30 @@ export async function runHealthMonitor() {
  * @param {Status} status
  * @returns {Condition}
  */
-function getCondition({ state, lag_ms, backlog_messages, storage }) {
-  const lag = `${Math.round(lag_ms / 1000)} s`;
+function getCondition({ state, problems, is_throttled, lag_ms, backlog_messages, storage }) {
   if (storage.error) {
-    return {
-      label: "Storage failure",
-      severity: "error",
-      explanation: `Nothing is delivered or published. ${storage.error}`,
-    };
+    const explanation = "Nothing is received or sent. Call this node's operator.";
+    return { label: "Storage failure", severity: "error", explanation };
   }
+  const details = problems.map(({ detail }) => detail).join("; ");
+  const advice = details && ` Tell this node's operator: ${details}`;
   if (state === "cut_off") {
-    const explanation = "This node cannot reach enough members. You are not receiving updates, and yours are not sent.";
+    const explanation = `You are not receiving updates, and yours are not sent.${advice || " They wait in the outbox."}`;
     return { label: "Cut off", severity: "error", explanation };
   }
   if (state === "recovering") {
-    const explanation = "The feed may be incomplete, and publishing is refused until this node has caught up.";
+    const explanation = `Updates may be missing until this node has caught up with the others. Yours wait in the outbox.${advice}`;
     return { label: "Recovering", severity: "warning", explanation };
   }
+  if (advice) return { label: "Fault", severity: "error", explanation: advice.trim() };
   if (lag_ms > MAX_LAG_MS) {
-    const explanation = `This node has lagged for ${lag} and lacks ${backlog_messages} messages.`;
+    const backlog = backlog_messages > 0 ? formatCount(backlog_messages, "update") : "updates";
+    const explanation = `This node has lagged for ${formatDuration(lag_ms)} and is still fetching ${backlog}. What you see may be out of date.`;
     return { label: "Behind", severity: "warning", explanation };
+  }
+  if (is_throttled) {
+    const explanation = "This node publishes faster than the network accepts, so your updates may be delayed.";
+    return { label: "Throttled", severity: "warning", explanation };
   }
   return { label: "Ready", severity: "success" };
 }
@@ -60,7 +67,7 @@ function getCondition({ state, lag_ms, backlog_messages, storage }) {
 function renderCondition({ label, severity, explanation }) {
   setText("state", label, `badge ${severity}`);
   setText("banner", explanation ? `${label}. ${explanation}` : "", severity);
-  document.title = explanation ? `${label.toUpperCase()} · Nuhaven` : "Nuhaven";
+  updateTitle({ warning: explanation ? label : "" });
 }
 
 /** @param {Status} status */
@@ -68,14 +75,17 @@ function renderStatus(status) {
   const { size, responsive, required } = status.sample;
   renderCondition(getCondition(status));
   setText("node-name", status.name);
+  setText("storage-error", status.storage.error ?? "");
   setText(
     "sample-summary",
-    `${responsive} of ${size} respond; ${required} are required.`,
+    `${responsive} of ${size} members respond; ${required} are required.`,
     responsive < required ? "error" : "",
   );
   const meter = { max: size, value: responsive, low: required, high: (required + size) / 2, optimum: size };
   Object.assign(getElement("sample-meter", HTMLMeterElement), meter);
   renderDefinitions("node-details", [
+    ["Mode", status.mode, status.mode === "voting" ? "" : "warning"],
+    ["Throttled", status.is_throttled ? "yes" : "no"],
     ["Lag", `${status.lag_ms} ms`],
     ["Messages behind", String(status.backlog_messages)],
     ["Messages in outbox", String(status.buffers.outbox_messages)],
@@ -107,14 +117,25 @@ function renderEvidence(evidence) {
   renderedEvidenceCount = evidence.length;
   if (evidence.length === 0)
     setText("evidence-summary", "No member is known to have signed conflicting messages.", "muted");
-  else setText("evidence-summary", "These members signed conflicting messages. Tell the roster authorities.", "error");
-  const items = evidence.map(({ sender, seq, first, second }) =>
+  else
+    setText(
+      "evidence-summary",
+      "These members signed conflicting messages, so their keys may be stolen. Confirm their updates another way, and send the evidence to the roster authorities.",
+      "error",
+    );
+  setText("node-count", evidence.length > 0 ? "!" : "");
+  const items = evidence.map((proof) =>
     createElement(
       "details",
       {},
-      createElement("summary", {}, createElement("bdi", {}, sender)),
-      createElement("p", { className: "muted" }, `Two messages with seq ${seq}:`),
-      ...[first, second].map(({ id }) => createElement("p", {}, createElement("code", {}, id))),
+      createElement("summary", {}, createElement("bdi", {}, proof.sender)),
+      createElement("p", { className: "muted" }, `Two messages with seq ${proof.seq}:`),
+      ...[proof.first, proof.second].map(({ id }) =>
+        createElement("p", { className: "muted" }, createElement("code", {}, id)),
+      ),
+      createButton("Download the evidence", () =>
+        downloadFile(`evidence-${abbreviateId(proof.first.id)}.json`, JSON.stringify({ evidence: [proof] })),
+      ),
     ),
   );
   getElement("evidence", HTMLElement).replaceChildren(...items);

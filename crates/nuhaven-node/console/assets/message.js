@@ -1,105 +1,85 @@
-// Rendering of one delivery. Every field is untrusted.
+// Rendering of one record of the delivery log. Every field is untrusted.
 
-/** @import { Delivery } from "./types.js" */
+/** @import { Delivery, Gap } from "./types.js" */
 
-import { addLink } from "./composer.js";
-import { abbreviateId, createButton, createElement, formatSize } from "./dom.js";
+import { createReplyButton } from "./composer.js";
+import { getMediaType } from "./content.js";
+import { createBadge, createButton, createElement } from "./dom.js";
+import { abbreviateId, formatCount, formatDuration, formatTime } from "./format.js";
+import { downloadPayload, renderPayload } from "./payload.js";
+import { cacheQuote, renderCitation } from "./quote.js";
 
-/** Raster formats only: a blob URL has this page's origin, and SVG can contain script. */
-const IMAGE_TYPES = ["image/png", "image/jpeg", "image/gif", "image/webp"];
-const PREVIEW_LENGTH = 600;
+/** The network delivers to a reachable node within this time. */
+const MAX_DELAY_MS = 5000;
 
-/** @param {Delivery} delivery */
-export function renderMessage(delivery) {
-  const bytes = decodeBase64(delivery.payload);
-  const time = createElement(
-    "time",
-    { className: "muted", dateTime: delivery.delivered_at, title: `Sender's clock: ${delivery.timestamp}` },
-    new Date(delivery.delivered_at).toLocaleString(),
-  );
-  const badges = [
-    delivery.late && "late",
-    delivery.duplicate_of && `duplicate of ${abbreviateId(delivery.duplicate_of)}`,
-    delivery.unverified_links && "has unverified links",
-  ].flatMap((label) => (label ? [createElement("span", { className: "badge warning" }, label)] : []));
-  const sender = createElement("bdi", { className: "sender" }, delivery.sender);
-  const citations = delivery.links.length > 0 ? [`Cites ${delivery.links.map(abbreviateId).join(", ")}`] : [];
-  const metadata = createElement(
-    "span",
-    { className: "muted fill" },
-    createElement("code", { title: delivery.id }, abbreviateId(delivery.id)),
-    ` · ${formatSize(delivery.size)} · `,
-    createElement("bdi", {}, delivery.content_type),
-  );
-  const actions = createElement(
-    "span",
+/**
+ * @param {Delivery} delivery
+ * @param {number} maxQuoteCount
+ */
+export function renderMessage(delivery, maxQuoteCount) {
+  const { id, sender, timestamp, links, unverified_links } = delivery;
+  const heading = createElement(
+    "div",
     { className: "row" },
-    createButton("Download", () => downloadPayload(delivery.id, bytes)),
-    createButton("Reply", () => addLink(delivery.id, delivery.sender)),
+    createElement(
+      "a",
+      { href: `#${new URLSearchParams({ sender })}`, title: "Show only this sender" },
+      createElement("bdi", { className: "sender" }, sender),
+    ),
+    createElement(
+      "time",
+      { className: "muted", dateTime: timestamp, title: "By the sender's clock" },
+      `Written ${formatTime(timestamp)}`,
+    ),
+    ...listWarnings(delivery).map((label) => createBadge(label, "warning")),
+  );
+  const notes = [
+    links.length > maxQuoteCount &&
+      `The thread shows ${formatCount(links.length - maxQuoteCount, "more cited message")}.`,
+    unverified_links &&
+      `Claims to cite ${formatCount(unverified_links.length, "message")} that this node could not check.`,
+  ];
+  const footer = createElement(
+    "div",
+    { className: "row" },
+    createReplyButton(cacheQuote(delivery)),
+    createElement("a", { className: "action", href: `#message=${id}` }, "Thread"),
+    createButton("Download", () => downloadPayload(delivery)),
+    createElement(
+      "span",
+      { className: "metadata muted fill", title: id },
+      `${getMediaType(delivery)} · ${abbreviateId(id)}`,
+    ),
   );
   return createElement(
     "article",
     {},
-    createElement("div", { className: "row" }, sender, time, ...badges),
-    createElement("p", { className: "muted" }, ...citations),
-    renderPayload(bytes, delivery.content_type),
-    createElement("div", { className: "row" }, metadata, actions),
+    heading,
+    ...links.slice(0, maxQuoteCount).map(renderCitation),
+    ...notes.flatMap((note) => (note ? [createElement("p", { className: "muted" }, note)] : [])),
+    renderPayload(delivery),
+    footer,
   );
 }
 
-/**
- * Images are decoded only on request, because 64 KiB can expand to gigabytes of pixels.
- * @param {Uint8Array<ArrayBuffer>} bytes
- * @param {string} contentType
- */
-function renderPayload(bytes, contentType) {
-  const container = createElement("div", {});
-  const renderText = (/** @type {string} */ text) => createElement("p", { className: "payload", dir: "auto" }, text);
-  const text = decodeText(bytes);
-  if (text !== undefined) {
-    container.append(renderText(text.slice(0, PREVIEW_LENGTH)));
-    if (text.length > PREVIEW_LENGTH) {
-      container.append(createButton("Show the full text", () => container.replaceChildren(renderText(text))));
-    }
-  } else if (IMAGE_TYPES.includes(contentType)) {
-    const showImage = () => {
-      const src = URL.createObjectURL(new Blob([bytes], { type: contentType }));
-      const revokeUrl = () => URL.revokeObjectURL(src);
-      container.replaceChildren(
-        createElement("img", { src, alt: "Payload image", onload: revokeUrl, onerror: revokeUrl }),
-      );
-    };
-    container.append(createButton("Show the image", showImage));
-  } else {
-    container.append(createElement("p", { className: "muted" }, "Binary payload"));
-  }
-  return container;
+/** @param {Gap} gap */
+export function renderGap(gap) {
+  const count = BigInt(gap.last_seq) - BigInt(gap.first_seq) + 1n;
+  return createElement(
+    "p",
+    { className: "error" },
+    `Missing: ${formatCount(count, "message")} from `,
+    createElement("bdi", {}, gap.sender),
+    ". This node was away for longer than its peers retain history.",
+  );
 }
 
-/**
- * @param {string} id
- * @param {Uint8Array<ArrayBuffer>} bytes
- */
-function downloadPayload(id, bytes) {
-  const href = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
-  createElement("a", { href, download: `${id}.bin` }).click();
-  URL.revokeObjectURL(href);
-}
-
-/** @param {string} encoded */
-function decodeBase64(encoded) {
-  const binary = atob(encoded);
-  return new Uint8Array(binary.length).map((_, index) => binary.charCodeAt(index));
-}
-
-/**
- * Returns undefined for binary data.
- * @param {Uint8Array} bytes
- */
-function decodeText(bytes) {
-  try {
-    return bytes.includes(0) ? undefined : new TextDecoder("utf-8", { fatal: true }).decode(bytes);
-  } catch {
-    return undefined;
-  }
+/** @param {Delivery} delivery */
+function listWarnings({ timestamp, delivered_at, late }) {
+  const delay = Date.parse(delivered_at) - Date.parse(timestamp);
+  const warnings = [];
+  if (delay > MAX_DELAY_MS) warnings.push(`Delayed by ${formatDuration(delay)}: may be outdated`);
+  if (delay < -MAX_DELAY_MS) warnings.push(`Clock error: arrived ${formatTime(delivered_at)}`);
+  if (late) warnings.push("Out of order: this sender has newer messages");
+  return warnings;
 }

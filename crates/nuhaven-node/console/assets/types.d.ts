@@ -1,38 +1,60 @@
 // The fields of the API's JSON documents that the console reads. See nuhaven-client/src/types.rs.
 
-export interface Delivery {
+export interface Content {
+  content_type: string;
+  size: number;
+  /** Base64. */
+  payload: string;
+}
+
+export interface Delivery extends Content {
+  cursor: string;
   id: string;
   sender: string;
   links: string[];
   delivered_at: string;
   timestamp: string;
-  content_type: string;
-  size: number;
-  payload: string;
   late?: boolean;
   duplicate_of?: string;
   unverified_links?: string[];
 }
 
 export interface Gap {
+  cursor: string;
   sender: string;
-  sender_id: number;
   first_seq: string;
   last_seq: string;
 }
 
-export type StreamLine =
-  Delivery | { gap: Gap } | { heartbeat: object } | { error: { status: number; detail: string } };
+export interface Problem {
+  status: number;
+  code: string;
+  detail: string;
+}
+
+export type StreamLine = Delivery | { gap: Gap } | { heartbeat: object } | { error: Problem };
 
 export interface Receipt {
   id: string;
-  state: "saved" | "pending";
+  outbox_id: string;
+  sender: string;
+  state: "saved" | "pending" | "queued" | "failed";
+  seq?: string;
+  error?: Problem;
+}
+
+export interface OutboxEntry extends Receipt, Content {
+  links: string[];
+  timestamp: string;
 }
 
 export interface Status {
   name: string;
   version: string;
   state: "recovering" | "ready" | "cut_off";
+  mode: "recovering" | "voting" | "following" | "disconnected";
+  problems: { kind: string; detail: string }[];
+  is_throttled: boolean;
   lag_ms: number;
   backlog_messages: number;
   roster_version: number;
@@ -53,6 +75,6 @@ export interface Peer {
 export interface Evidence {
   sender: string;
   seq: string;
-  first: { id: string };
-  second: { id: string };
+  first: { id: string; timestamp: string };
+  second: { id: string; timestamp: string };
 }

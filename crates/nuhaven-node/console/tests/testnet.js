@@ -1,53 +1,215 @@
-// A real testnet for the browser tests.
+// Real node processes for the browser tests, connected through a UDP relay that can drop datagrams.
 
-import { spawn } from "node:child_process";
+/** @import { ChildProcess } from "node:child_process" */
+/** @import { Delivery } from "../assets/types.js" */
+
+import { execFile, spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { createInterface } from "node:readline";
+import { basename, dirname, join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
-/** @typedef {{ name: string, api: string, token: string, pid: number }} TestnetNode */
-
+/** Limits every wait for a condition. No test depends on a shorter time. */
+export const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 60000);
 const TARGET_DIRECTORY = process.env.CARGO_TARGET_DIR ?? join(import.meta.dirname, "../../../../target");
 const BINARY = process.env.NUHAVEN_BINARY ?? join(TARGET_DIRECTORY, "debug/nuhaven");
+const LOOPBACK = "127.0.0.1";
 
-export async function startTestnet() {
-  const directory = await mkdtemp(join(tmpdir(), "nuhaven-console-"));
-  const options = ["--json", "--dir", directory, "--base-port", String(await reservePortBlock())];
-  const child = spawn(BINARY, ["testnet", ...options], { stdio: ["ignore", "pipe", "inherit"] });
-  const exit = once(child, "exit");
-  process.on("exit", () => child.kill());
-  const stopTestnet = async () => {
-    child.kill();
-    await exit;
-    await rm(directory, { recursive: true });
-  };
-  for await (const line of createInterface(child.stdout)) {
-    /** @type {[TestnetNode, TestnetNode, ...TestnetNode[]]} */
-    const nodes = JSON.parse(line).nodes;
-    return { nodes, stopTestnet };
+const runCommand = promisify(execFile);
+const temporaryDirectory = mkdtempSync(join(tmpdir(), "nuhaven-console-"));
+/** @type {ChildProcess[]} */
+const children = [];
+process.on("exit", () => {
+  for (const child of children) child.kill("SIGKILL");
+  rmSync(temporaryDirectory, { recursive: true, maxRetries: 5 });
+});
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+
+export class NodeProcess {
+  /** @type {ChildProcess | undefined} */
+  #child;
+  #hasFailedWrites = false;
+
+  /** @param {string} directory */
+  constructor(directory) {
+    this.directory = directory;
+    this.name = basename(directory);
+    this.configFile = join(directory, "nuhaven.toml");
+    this.api = `http://${/^\[api\].*?^listen = "(.*?)"/ms.exec(readFileSync(this.configFile, "utf8"))?.[1]}`;
+    this.token = this.readToken("publish");
   }
-  throw new Error("the testnet exited before it was ready");
+
+  /** @param {"read" | "publish"} scope */
+  readToken(scope) {
+    return readFileSync(join(this.directory, `${scope}.token`), "utf8").trim();
+  }
+
+  /** Starts a process unless an intact one is running. */
+  async startProcess(expectedState = "ready") {
+    if (this.#hasFailedWrites) await this.killProcess();
+    // With SIGXFSZ ignored, `failWrites` causes write errors instead of terminating the process.
+    const script = `trap '' XFSZ; exec "$0" run --config "$1"`;
+    if (!this.#child) {
+      this.#child = spawn("sh", ["-c", script, BINARY, this.configFile], { stdio: "ignore" });
+      this.#child.unref();
+      children.push(this.#child);
+    }
+    await waitUntil(async () => (await this.fetchJson("/v1/status").catch(() => ({}))).state === expectedState);
+  }
+
+  async killProcess() {
+    if (!this.#child) return;
+    this.#child.ref();
+    this.#child.kill("SIGKILL");
+    await once(this.#child, "exit");
+    this.#child = undefined;
+    this.#hasFailedWrites = false;
+  }
+
+  async failWrites() {
+    this.#hasFailedWrites = true;
+    await runCommand("prlimit", [`--pid=${this.#child?.pid}`, "--fsize=0"]);
+  }
+
+  deleteData() {
+    rmSync(join(this.directory, "data"), { recursive: true });
+  }
+
+  /**
+   * @param {string} path
+   * @param {RequestInit} [options]
+   */
+  async fetchText(path, options) {
+    const headers = { Authorization: `Bearer ${this.token}`, ...options?.headers };
+    const response = await fetch(this.api + path, { ...options, headers });
+    if (!response.ok) throw new Error(await response.text());
+    return response.text();
+  }
+
+  /** @param {string} path */
+  async fetchJson(path) {
+    return JSON.parse(await this.fetchText(path));
+  }
+
+  /**
+   * Returns the message id.
+   * @param {BodyInit} body
+   * @param {{ contentType?: string, links?: string[], timeoutMs?: number }} options
+   * @returns {Promise<string>}
+   */
+  async publishMessage(body, { contentType = "text/plain", links = [], timeoutMs = TIMEOUT_MS } = {}) {
+    const query = new URLSearchParams([["timeout_ms", String(timeoutMs)], ...links.map((id) => ["link", id])]);
+    const options = { method: "POST", body, headers: { "Content-Type": contentType } };
+    return JSON.parse(await this.fetchText(`/v1/messages?${query}`, options)).id;
+  }
+
+  /**
+   * Returns the ids of `count` saved messages.
+   * @param {number} count
+   * @param {{ messagesPerSecond?: number, links?: string[] }} options
+   */
+  async publishMessages(count, { messagesPerSecond = 500, links } = {}) {
+    const ids = [];
+    // Each batch is saved before the next, so that a slow machine does not fill the outbox.
+    while (ids.length < count) {
+      const publishAtOffset = async (/** @type {unknown} */ _, /** @type {number} */ index) => {
+        await sleep((1000 * index) / messagesPerSecond);
+        return this.publishMessage(`River gauge ${ids.length + index} reads normal.`, { links });
+      };
+      ids.push(...(await Promise.all(Array.from({ length: Math.min(count - ids.length, 400) }, publishAtOffset))));
+    }
+    return ids;
+  }
+
+  /**
+   * Returns the deliveries whose payload is `text`.
+   * @param {string} text
+   * @returns {Promise<Delivery[]>}
+   */
+  async findDeliveries(text) {
+    const lines = (await this.fetchText("/v1/deliveries")).split("\n").filter(Boolean);
+    return lines
+      .map((line) => JSON.parse(line))
+      .filter(({ payload }) => payload === Buffer.from(text).toString("base64"));
+  }
 }
 
-/**
- * @param {TestnetNode} node
- * @param {string} path
- * @param {RequestInit} [options]
- */
-export async function fetchJson(node, path, options) {
-  const headers = { Authorization: `Bearer ${node.token}`, ...options?.headers };
-  const response = await fetch(node.api + path, { ...options, headers });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+/** Starts four nodes, of which three are a quorum. */
+export async function startTestnet() {
+  const [directory, basePort] = [join(temporaryDirectory, "testnet"), await reservePortBlock()];
+  await runCommand(BINARY, ["testnet", "--init-only", "--nodes=4", `--dir=${directory}`, `--base-port=${basePort}`]);
+  const loadNode = (/** @type {number} */ index) => new NodeProcess(join(directory, `node-000${index}`));
+  const nodes = /** @type {const} */ ([loadNode(0), loadNode(1), loadNode(2), loadNode(3)]);
+  /** @type {Map<NodeProcess, number>} Larger datagrams to and from the node are dropped. */
+  const maxDatagramSizes = new Map();
+  // The relay binds each node's roster port, and the node binds another one.
+  const links = nodes.map((node, index) => {
+    const [rosterPort, nodePort] = [basePort + 2 * index, basePort + 10 + index];
+    writeFileSync(node.configFile, readFileSync(node.configFile, "utf8").replace(`:${rosterPort}"`, `:${nodePort}"`));
+    return {
+      node,
+      nodePort,
+      socket: createSocket({ type: "udp4", recvBufferSize: 1 << 22 })
+        .bind(rosterPort, LOOPBACK)
+        .unref(),
+    };
+  });
+  for (const target of links) {
+    target.socket.on("message", (datagram, { port }) => {
+      const source = links.find(({ nodePort }) => nodePort === port);
+      if (source && [source, target].every(({ node }) => datagram.length <= (maxDatagramSizes.get(node) ?? Infinity))) {
+        source.socket.send(datagram, target.nodePort, LOOPBACK);
+      }
+    });
+  }
+  const repairTestnet = async () => {
+    maxDatagramSizes.clear();
+    await Promise.all(nodes.map((node) => node.startProcess()));
+  };
+  await repairTestnet();
+  return { nodes, maxDatagramSizes, repairTestnet };
+}
+
+/** Lets node-0004 equivocate in a harness run, restarts the honest nodes from their logs, and returns one of them. */
+export async function startNodeWithEvidence() {
+  const [parent, traceFile] = [join(temporaryDirectory, "harness"), join(temporaryDirectory, "trace.jsonl")];
+  const events = [
+    { at_ms: 0, op: "byzantine", nodes: [4], behavior: "equivocate-even" },
+    { at_ms: 3000, op: "publish", key: "last", node: 0, size: 100 },
+  ];
+  writeFileSync(traceFile, events.map((event) => JSON.stringify(event)).join("\n"));
+  const options = [
+    "--nodes=5",
+    `--trace=${traceFile}`,
+    "--keep",
+    `--dir=${parent}`,
+    `--base-port=${(await reservePortBlock()) + 1}`,
+  ];
+  await runCommand(join(dirname(BINARY), "nuhaven-harness"), ["run", ...options]);
+  const loadNode = (/** @type {number} */ index) =>
+    new NodeProcess(join(parent, ...readdirSync(parent), `node-000${index}`));
+  const node = loadNode(0);
+  await Promise.all([node, ...[1, 2, 3].map(loadNode)].map((node) => node.startProcess()));
+  return node;
+}
+
+/** @param {() => Promise<boolean>} checkCondition */
+export async function waitUntil(checkCondition) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!(await checkCondition())) {
+    if (Date.now() > deadline) throw new Error(`the condition is false after ${TIMEOUT_MS} ms: ${checkCondition}`);
+    await sleep(50);
+  }
 }
 
 /** As in the Rust tests, a TCP listener on its first port reserves a block of 20 ports. */
 async function reservePortBlock() {
   for (let port = 10000; port < 30000; port += 20) {
-    const server = createServer().listen(port, "127.0.0.1").unref();
+    const server = createServer().listen(port, LOOPBACK).unref();
     if (await once(server, "listening").catch(() => false)) return port;
   }
   throw new Error("no free port block");

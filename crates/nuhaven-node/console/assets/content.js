@@ -1,0 +1,112 @@
+// Content types, charsets and file extensions of payloads.
+
+/** @import { Content } from "./types.js" */
+
+/** Only these extensions are given to downloads, so that a sender cannot choose an executable one. */
+const MEDIA_TYPES_BY_EXTENSION = new Map(
+  Object.entries({
+    avif: "image/avif",
+    cap: "application/cap+xml",
+    csv: "text/csv",
+    docx: "application/vnd.openxmlformats-officedocument.wordprocessingml.document",
+    geojson: "application/geo+json",
+    gif: "image/gif",
+    gml: "application/gml+xml",
+    gpkg: "application/geopackage+sqlite3",
+    gpx: "application/gpx+xml",
+    gz: "application/gzip",
+    heic: "image/heic",
+    ics: "text/calendar",
+    jpg: "image/jpeg",
+    json: "application/json",
+    kml: "application/vnd.google-earth.kml+xml",
+    kmz: "application/vnd.google-earth.kmz",
+    m4a: "audio/mp4",
+    md: "text/markdown",
+    mp3: "audio/mpeg",
+    mp4: "video/mp4",
+    ods: "application/vnd.oasis.opendocument.spreadsheet",
+    odt: "application/vnd.oasis.opendocument.text",
+    ogg: "audio/ogg",
+    pdf: "application/pdf",
+    png: "image/png",
+    svg: "image/svg+xml",
+    tif: "image/tiff",
+    tsv: "text/tab-separated-values",
+    vcf: "text/vcard",
+    wav: "audio/wav",
+    webp: "image/webp",
+    xlsx: "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet",
+    xml: "application/xml",
+    zip: "application/zip",
+  }),
+);
+const IMAGE_TYPE = /^image\/(avif|gif|jpeg|png|svg\+xml|webp)$/;
+const STRUCTURED_TEXT_TYPE = /[/+](json|xml)$/;
+
+/** @param {File} file */
+export function getFileType(file) {
+  const extension = file.name.split(".").at(-1)?.toLowerCase() ?? "";
+  return MEDIA_TYPES_BY_EXTENSION.get(extension) ?? (file.type || "application/octet-stream");
+}
+
+/** @param {Content} content */
+export function getFileExtension(content) {
+  const mediaType = getMediaType(content);
+  return (
+    [...MEDIA_TYPES_BY_EXTENSION].find(([, type]) => type === mediaType)?.[0] ??
+    STRUCTURED_TEXT_TYPE.exec(mediaType)?.[1] ??
+    (mediaType.startsWith("text/") ? "txt" : "bin")
+  );
+}
+
+/**
+ * Returns the content type in lower case, without parameters.
+ * @param {Content} content
+ */
+export function getMediaType(content) {
+  return content.content_type.replace(/;.*/, "").trim().toLowerCase();
+}
+
+/** @param {Content} content */
+export function isImage(content) {
+  return IMAGE_TYPE.test(getMediaType(content));
+}
+
+/** @param {Content} content */
+export function decodeBytes(content) {
+  const binary = atob(content.payload);
+  const bytes = new Uint8Array(binary.length);
+  for (let index = 0; index < bytes.length; index++) bytes[index] = binary.charCodeAt(index);
+  return bytes;
+}
+
+/** @param {Uint8Array} bytes */
+export function encodeBase64(bytes) {
+  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+}
+
+/**
+ * @param {string} text
+ * @returns {Content}
+ */
+export function encodeText(text) {
+  const bytes = new TextEncoder().encode(text);
+  return { content_type: "text/plain; charset=utf-8", size: bytes.length, payload: encodeBase64(bytes) };
+}
+
+/**
+ * Decodes the payload in its declared charset, by default UTF-8. Returns undefined for binary data or an unknown charset.
+ * @param {Content} content
+ */
+export function decodeText(content) {
+  const mediaType = getMediaType(content);
+  const charset = /;\s*charset="?([^";]+)/i.exec(content.content_type)?.[1];
+  const isTextType = mediaType.startsWith("text/") || STRUCTURED_TEXT_TYPE.test(mediaType);
+  try {
+    const text = new TextDecoder(charset, { fatal: !isTextType }).decode(decodeBytes(content));
+    return text.includes("\0") ? undefined : text;
+  } catch {
+    return undefined;
+  }
+}

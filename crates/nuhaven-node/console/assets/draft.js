@@ -1,0 +1,28 @@
+// The unpublished update. The tab's session storage holds it, so that it survives a reload.
+
+/** @import { Quote } from "./quote.js" */
+/** @import { Content } from "./types.js" */
+/**
+ * @typedef {object} Draft
+ * @property {string} text
+ * @property {Content & { name: string }} [file]
+ * @property {Quote[]} quotes The cited messages.
+ * @property {string} idempotencyKey Changes only when the node confirms that it has a message with this key.
+ * @property {boolean} isOutcomeUnknown Whether a request with this key may have published a message.
+ */
+
+const STORAGE_KEY = "nuhaven-draft";
+
+/** @type {Draft} */
+export const draft = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null") ?? { text: "", quotes: [] };
+// A duplicated tab copies the session storage, and must not share an unused key.
+if (!draft.isOutcomeUnknown) replaceIdempotencyKey();
+
+export function saveDraft() {
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(draft));
+}
+
+export function replaceIdempotencyKey() {
+  draft.idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  draft.isOutcomeUnknown = false;
+}

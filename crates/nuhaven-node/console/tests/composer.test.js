@@ -1,0 +1,173 @@
+// Drafts, publishing and the outbox.
+
+/** @import { Page } from "playwright-core" */
+
+import assert from "node:assert/strict";
+import {
+  checkLayout,
+  getButton,
+  localNode,
+  maxDatagramSizes,
+  remoteNode,
+  repairTestnet,
+  submitText,
+  testPage,
+} from "./browser.js";
+
+/** Browsers take `.cap` for a packet capture. */
+const ALERT_FILE = { name: "alert.CAP", mimeType: "application/vnd.tcpdump.pcap", buffer: Buffer.from("<alert/>") };
+
+/**
+ * @param {Page} page
+ * @param {string} state
+ * @param {string} text
+ */
+function getOutboxRow(page, state, text) {
+  return page
+    .locator("#outbox li", { has: page.locator(".badge", { hasText: state }) })
+    .filter({ has: page.locator(".payload", { hasText: text }) });
+}
+
+testPage("publishes both the text and the file that was attached after it", async (page) => {
+  const text = "Evacuate the area in this alert.";
+  await page.locator("#text").fill(text);
+  await page.locator("#file").setInputFiles(ALERT_FILE);
+  await page.locator("#publish").click();
+  await page.locator("#publish-result", { hasText: /Saved|outbox/ }).waitFor();
+  await localNode.publishMessage("Delivered after the earlier messages of this sender");
+  const [[file], captions] = [await localNode.findDeliveries("<alert/>"), await localNode.findDeliveries(text)];
+  assert.deepEqual(
+    captions.map(({ links }) => links),
+    [[file?.id]],
+  );
+  assert.equal(file?.content_type, "application/cap+xml");
+  assert.equal(await page.locator("#text").inputValue(), "");
+  assert.equal(await page.locator("#links .quote").count(), 0);
+});
+
+testPage("keeps the draft's text, file and quote across a reload", async (page) => {
+  const id = await remoteNode.publishMessage("Who has the bed list?");
+  await getButton(page.locator(`#message-${id}`), "Reply").click();
+  await page.locator("#text").fill("Here it is.");
+  await page.locator("#file").setInputFiles({ ...ALERT_FILE, buffer: Buffer.alloc(65537) });
+  await page.getByText("65537 bytes exceed the limit of 65536").waitFor();
+  assert.ok(await page.locator("#publish").isDisabled());
+  await page.locator("#file").setInputFiles({ name: "beds.csv", mimeType: "text/csv", buffer: Buffer.from("ward,12") });
+  await getButton(page, "Remove beds.csv").waitFor();
+  await page.reload();
+  await page.locator("#state", { hasText: "Ready" }).waitFor();
+  assert.equal(await page.locator("#text").inputValue(), "Here it is.");
+  await page.locator("#composer").getByText("Who has the bed list?").waitFor();
+  await checkLayout(page, "draft");
+  await page.locator("#publish").click();
+  await getOutboxRow(page, "Saved", "Here it is.").waitFor();
+  const [[file], [caption]] = [
+    await localNode.findDeliveries("ward,12"),
+    await localNode.findDeliveries("Here it is."),
+  ];
+  assert.deepEqual([file?.links, caption?.links.toSorted()], [[id], [id, file?.id].sort()]);
+});
+
+testPage("reports an unknown outcome after a failed write, and publishes the retry once", async (page) => {
+  const text = "Written during a disk failure";
+  await page.locator("#text").fill(text);
+  await localNode.publishMessage("Saved after all earlier writes");
+  await localNode.failWrites();
+  // The second response proves only that the second request published nothing.
+  for (const expectedStatus of [500, 503]) {
+    const [response] = await Promise.all([page.waitForResponse(/v1\/messages\?/), page.locator("#publish").click()]);
+    assert.equal(response.status(), expectedStatus);
+    assert.doesNotMatch(await page.locator("#publish-result.error").innerText(), /Not published/);
+    await page.getByText("may already be published").waitFor();
+  }
+  await page.locator("#banner", { hasText: "Storage failure" }).waitFor();
+  await checkLayout(page, "unknown-outcome");
+  await localNode.killProcess();
+  await localNode.startProcess();
+  await page.locator("#publish").click();
+  await getOutboxRow(page, "Saved", text).waitFor();
+  assert.equal((await localNode.findDeliveries(text)).length, 1);
+  assert.ok(await page.locator("#outcome-warning").isHidden());
+});
+
+testPage("does not publish twice after a lost response, a reload or an edit", async (page) => {
+  const submitWithLostResponse = async (/** @type {string} */ text) => {
+    await page.route(/v1\/messages\?/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await submitText(page, text);
+    await page.locator("#publish-result.error").waitFor();
+    await page.reload();
+    await page.getByText("may already be published").waitFor();
+  };
+  await submitWithLostResponse("Send 5 ambulances");
+  await page.locator("#publish").click();
+  await getOutboxRow(page, "Saved", "Send 5 ambulances").waitFor();
+  assert.equal((await localNode.findDeliveries("Send 5 ambulances")).length, 1);
+
+  await submitWithLostResponse("Send 2 boats");
+  await submitText(page, "Send 3 boats");
+  await page.getByText("The version before your edit was published").waitFor();
+  assert.deepEqual(await localNode.findDeliveries("Send 3 boats"), []);
+  await page.locator("#publish").click();
+  await getOutboxRow(page, "Saved", "Send 3 boats").waitFor();
+});
+
+testPage("keeps a pending update visible across keystrokes and a reload, until it is saved", async (page) => {
+  const text = "Ward 3 has lost power.";
+  maxDatagramSizes.set(localNode, 0);
+  await submitText(page, text);
+  await page.getByText("Pending").waitFor();
+  await page.locator("#text").fill("N");
+  assert.ok(await page.getByText("Pending").isVisible());
+  await page.reload();
+  await getOutboxRow(page, "Pending", text).waitFor();
+  await page.locator("#banner", { hasText: "Cut off" }).waitFor();
+  assert.match(await page.title(), /CUT OFF/);
+  await checkLayout(page, "cut-off");
+  await repairTestnet();
+  await getOutboxRow(page, "Saved", text).waitFor();
+  await page.locator("#banner").waitFor({ state: "hidden" });
+  assert.equal((await localNode.findDeliveries(text)).length, 1);
+});
+
+testPage("queues, cites and discards updates on a node that restarted while cut off", async (page) => {
+  const [report, correction, mistake] = ["Crew 7 found 4 people.", "Correction: 5 people.", "Sent by mistake."];
+  maxDatagramSizes.set(localNode, 0);
+  await localNode.killProcess();
+  await localNode.startProcess("recovering");
+  await submitText(page, report);
+  await getButton(getOutboxRow(page, "Queued", report), "Reply").click();
+  await submitText(page, correction);
+  await getOutboxRow(page, "Queued", correction).locator(".quote", { hasText: report }).waitFor();
+  await submitText(page, mistake);
+  await getButton(getOutboxRow(page, "Queued", mistake), "Reply").click();
+  await submitText(page, "Cites a discarded update.");
+  await localNode.fetchText("/v1/messages?queue=true&timeout_ms=0", {
+    method: "POST",
+    body: "From another application",
+  });
+  await getOutboxRow(page, "Queued", "From another application").waitFor();
+  await page.getByText("5 updates not confirmed").waitFor();
+  await page.locator("#banner", { hasText: "Recovering" }).waitFor();
+  await checkLayout(page, "queued");
+  await getButton(getOutboxRow(page, "Queued", mistake), "Discard").click();
+  await getOutboxRow(page, "Queued", mistake).waitFor({ state: "detached" });
+  await repairTestnet();
+  await getOutboxRow(page, "Saved", correction).waitFor();
+  await page.locator("#feed li", { hasText: correction }).locator(".quote", { hasText: report }).waitFor();
+  assert.match(await getOutboxRow(page, "Failed", "Cites a discarded update.").innerText(), /will never be sent: \S/);
+  await checkLayout(page, "failed");
+  assert.deepEqual(await localNode.findDeliveries(mistake), []);
+});
+
+testPage("keeps the text of a queued update that the node lost with its disk", async (page) => {
+  const text = "Crew 7 needs fuel.";
+  maxDatagramSizes.set(localNode, 0);
+  await localNode.killProcess();
+  await localNode.startProcess("recovering");
+  await submitText(page, text);
+  await getOutboxRow(page, "Queued", text).waitFor();
+  await localNode.killProcess();
+  localNode.deleteData();
+  await repairTestnet();
+  await getOutboxRow(page, "Unknown", text).waitFor();
+});
