@@ -1,38 +1,89 @@
 //! Causal order, duplicates and reordering: properties of one delivery log.
 
 use std::collections::HashSet;
+use std::fmt;
 
-use nuhaven_proto::types::MessageId;
+use nuhaven_proto::types::{MessageId, Seq};
 
 use super::gaps::GapIndex;
 use super::{Promise, Violations, map_publications};
 use crate::history::{History, Log, Marks, Version};
-use crate::scenario::Scenario;
+use crate::scenario::{Operation, Scenario};
 
-struct OrderChecker<'a> {
+/// What the checks of all logs share.
+struct Context<'a> {
     scenario: &'a Scenario,
     versions: &'a [Version],
     publications: Vec<Option<u32>>,
     /// For each version, the catalog index of each of [`list_dependencies`].
     dependencies: Vec<Vec<Option<u32>>>,
+    /// For each publication, the lowest `seq` of its copies.
+    first_seqs: Vec<Seq>,
+    /// For each member, whether it is honest and has never lost data.
+    is_intact: Vec<bool>,
     confirmed_ids: HashSet<MessageId>,
     is_pruning: bool,
 }
 
+/// The state of one log before the delivery at `position`.
+struct LogChecker<'a> {
+    context: &'a Context<'a>,
+    node: usize,
+    log: &'a Log,
+    position: usize,
+    gaps: GapIndex,
+    is_delivered: Vec<bool>,
+    /// For each publication, the id of the copy that this log has first.
+    first_copies: Vec<Option<MessageId>>,
+    /// By sender: the highest `seq` of a message, and of a message or an alias.
+    highest_seqs: Vec<(Option<Seq>, Option<Seq>)>,
+    violations: &'a mut Violations,
+}
+
 pub(super) fn check_order(scenario: &Scenario, history: &History, violations: &mut Violations) {
-    let versions = history.catalog.versions();
-    let resolve = |version| list_dependencies(version).map(|id| history.catalog.find_index(id)).collect();
-    let checker = OrderChecker {
-        scenario,
-        versions,
-        publications: map_publications(scenario, history),
-        dependencies: versions.iter().map(resolve).collect(),
-        confirmed_ids: list_confirmed_ids(scenario, history),
-        is_pruning: scenario.arguments.retention_bytes.is_some(),
-    };
+    let context = Context::new(scenario, history);
     for node in &history.nodes {
         for log in node.logs() {
-            checker.check_log(node.node, log, violations);
+            let checker = LogChecker {
+                context: &context,
+                node: node.node,
+                log,
+                position: 0,
+                gaps: GapIndex::new(log),
+                is_delivered: vec![false; context.versions.len()],
+                first_copies: vec![None; scenario.publications.len()],
+                highest_seqs: vec![(None, None); scenario.node_count()],
+                violations,
+            };
+            checker.check_log();
+        }
+    }
+}
+
+impl<'a> Context<'a> {
+    fn new(scenario: &'a Scenario, history: &'a History) -> Self {
+        let (versions, publications) = (history.catalog.versions(), map_publications(scenario, history));
+        let mut first_seqs = vec![Seq(u64::MAX); scenario.publications.len()];
+        for (version, publication) in versions.iter().zip(&publications) {
+            if let Some(first_seq) = publication.map(|publication| &mut first_seqs[publication as usize]) {
+                *first_seq = version.slot.seq.min(*first_seq);
+            }
+        }
+        let mut is_intact: Vec<_> = (0..scenario.node_count()).map(|node| scenario.is_honest(node)).collect();
+        let disk_losses =
+            scenario.faults.iter().filter(|fault| matches!(fault.operation, Operation::Wipe | Operation::Rollback));
+        let observed = history.nodes.iter().filter(|node| node.has_lost_data()).map(|node| &node.node);
+        disk_losses.flat_map(|fault| &fault.nodes).chain(observed).for_each(|node| is_intact[*node] = false);
+        let resolve = |version| list_dependencies(version).map(|id| history.catalog.find_index(id)).collect();
+        Self {
+            scenario,
+            versions,
+            publications,
+            dependencies: versions.iter().map(resolve).collect(),
+            first_seqs,
+            is_intact,
+            confirmed_ids: list_confirmed_ids(scenario, history),
+            is_pruning: scenario.arguments.retention_bytes.is_some(),
         }
     }
 }
@@ -55,80 +106,110 @@ fn list_confirmed_ids(scenario: &Scenario, history: &History) -> HashSet<Message
 }
 
 fn list_dependencies(version: &Version) -> impl Iterator<Item = &MessageId> {
-    version.prev.iter().chain(&version.links)
+    version.links.iter().chain(&version.prev)
 }
 
-impl OrderChecker<'_> {
-    fn check_log(&self, node: usize, log: &Log, violations: &mut Violations) {
-        let gaps = GapIndex::new(log);
-        let first_gap_position = log.gaps.first().map_or(usize::MAX, |(position, _)| *position);
-        let mut is_delivered = vec![false; self.versions.len()];
-        let mut first_copies = vec![None; self.scenario.publications.len()];
-        let mut highest_seqs = vec![None; self.scenario.node_count()];
-        let no_marks = Marks::default();
+impl LogChecker<'_> {
+    fn check_log(mut self) {
+        let (log, no_marks) = (self.log, Marks::default());
         for (position, delivery) in log.deliveries.iter().enumerate() {
-            let index = delivery.version as usize;
-            let version @ Version { id, slot, .. } = &self.versions[index];
-            let marks = log.marks.get(&position).unwrap_or(&no_marks);
-            let mut report = |promise, problem: std::fmt::Arguments| {
-                violations.add(promise, format_args!("node {node} delivered {id} in slot {slot:?} {problem}"));
-            };
-            if is_delivered[index] {
-                report(Promise::NoDuplicates, format_args!("twice"));
+            let (index, marks) = (delivery.version as usize, log.marks.get(&position).unwrap_or(&no_marks));
+            self.position = position;
+            if self.is_delivered[index] {
+                self.add_violation(Promise::NoDuplicates, "twice");
                 continue;
             }
-            if gaps.find_position(*slot).is_some() {
-                report(Promise::NoReordering, format_args!("and also reports that slot inside a gap"));
+            if self.gaps.find_position(self.context.versions[index].slot).is_some() {
+                self.add_violation(Promise::NoReordering, "and also reports that slot inside a gap");
             }
+            self.check_dependencies(index, marks);
+            self.check_sender_order(index, marks);
+            self.check_repeat(index, marks);
+            self.is_delivered[index] = true;
+        }
+    }
 
-            for (dependency_id, dependency) in list_dependencies(version).zip(&self.dependencies[index]) {
-                let is_satisfied = match dependency.map(|dependency| dependency as usize) {
-                    Some(dependency) if is_delivered[dependency] => true,
-                    Some(dependency) => {
-                        gaps.find_position(self.versions[dependency].slot).is_some_and(|gap| gap <= position)
-                    }
-                    None => first_gap_position <= position,
-                };
-                // Only a Byzantine sender can pair a pruned slot with an id that was never delivered in it.
-                let is_unverifiable = || {
-                    self.is_pruning
-                        && marks.unverified_links.contains(dependency_id)
-                        && !self.scenario.is_honest(slot.sender.index())
-                };
-                if !is_satisfied && !is_unverifiable() {
-                    report(Promise::CausalOrder, format_args!("before its dependency {dependency_id}"));
-                }
-            }
-            is_delivered[index] = true;
-
-            if let Some(highest_seq) = highest_seqs.get_mut(slot.sender.index()) {
-                if Some(slot.seq) >= *highest_seq {
-                    *highest_seq = Some(slot.seq);
-                    if marks.is_late && position < first_gap_position {
-                        report(Promise::NoReordering, format_args!("in order, but marked it late"));
-                    }
-                } else if !marks.is_late && marks.duplicate_of.is_none() {
-                    report(Promise::NoReordering, format_args!("after a newer message of its sender, not marked late"));
-                } else if self.confirmed_ids.contains(id) && position < first_gap_position {
-                    report(Promise::NoReordering, format_args!("late, although it was confirmed as saved"));
-                }
-            }
-
-            if let Some(publication) = self.publications[index] {
-                let first_copy = *first_copies[publication as usize].get_or_insert(delivery.version);
-                let expected = (first_copy != delivery.version).then(|| self.versions[first_copy as usize].id);
-                let is_earlier_copy = |id| {
-                    let mut earlier = log.deliveries[..position].iter().map(|delivery| delivery.version as usize);
-                    earlier.any(|other| self.versions[other].id == id && self.publications[other] == Some(publication))
-                };
-                // A node that has pruned the first copy can name only a later one.
-                if marks.duplicate_of != expected
-                    && !(self.is_pruning && marks.duplicate_of.is_none_or(is_earlier_copy))
-                {
-                    let actual = marks.duplicate_of;
-                    report(Promise::NoDuplicates, format_args!("with duplicate_of {actual:?}, expected {expected:?}"));
-                }
+    fn check_dependencies(&mut self, index: usize, marks: &Marks) {
+        let (context, version) = (self.context, &self.context.versions[index]);
+        for (rank, (id, dependency)) in list_dependencies(version).zip(&context.dependencies[index]).enumerate() {
+            let gap_position = match dependency.map(|dependency| dependency as usize) {
+                Some(dependency) if self.is_delivered[dependency] => continue,
+                Some(dependency) => self.gaps.find_position(context.versions[dependency].slot),
+                None => self.log.gaps.first().map(|(position, _)| *position),
+            };
+            let is_in_earlier_gap = gap_position.is_some_and(|gap_position| gap_position <= self.position);
+            let is_link = rank < version.links.len();
+            // Only a Byzantine sender can pair a pruned slot with an id that was never delivered in it.
+            let may_be_false =
+                is_link && context.is_pruning && !context.scenario.is_honest(version.slot.sender.index());
+            // An alias shows no links.
+            let is_checked_link = is_link && !marks.unverified_links.contains(id) && marks.duplicate_of.is_none();
+            if is_checked_link {
+                self.add_violation(
+                    Promise::CausalOrder,
+                    format_args!("with {id} under links, without delivering it before"),
+                );
+            } else if !is_in_earlier_gap && !may_be_false {
+                self.add_violation(Promise::CausalOrder, format_args!("before its dependency {id}"));
             }
         }
+    }
+
+    fn check_sender_order(&mut self, index: usize, marks: &Marks) {
+        let (context, Version { id, slot, .. }) = (self.context, &self.context.versions[index]);
+        let Some((highest_message, highest_record)) = self.highest_seqs.get_mut(slot.sender.index()) else { return };
+        *highest_record = Some(slot.seq).max(*highest_record);
+        if marks.duplicate_of.is_some() {
+            return;
+        }
+        // Signing a chain again keeps the order of its updates, whichever copy of each a node delivers first.
+        let is_intact = context.is_intact[slot.sender.index()];
+        let publication = context.publications[index].filter(|_| is_intact);
+        let seq = Some(publication.map_or(slot.seq, |publication| context.first_seqs[publication as usize]));
+        let is_after_newer_message = seq < *highest_message;
+        *highest_message = seq.max(*highest_message);
+        let is_after_newer_gap = || {
+            let mut earlier_gaps = self.log.gaps.iter().take_while(|(position, _)| *position <= self.position);
+            earlier_gaps.any(|(_, gap)| gap.last.sender == slot.sender && gap.last.seq > slot.seq)
+        };
+        let problem = match (marks.is_late, is_after_newer_message) {
+            (false, false) => return,
+            (false, true) => "after a newer message of its sender, not marked late",
+            (true, _) if is_intact => "late, although its sender is honest and has an intact disk",
+            (true, _) if *highest_record == Some(slot.seq) && !is_after_newer_gap() => "in order, but marked it late",
+            (true, _) if context.confirmed_ids.contains(id) => "late, although it was confirmed as saved",
+            (true, _) => return,
+        };
+        self.add_violation(Promise::NoReordering, problem);
+    }
+
+    fn check_repeat(&mut self, index: usize, marks: &Marks) {
+        let (context, version) = (self.context, &self.context.versions[index]);
+        let publication = context.publications[index];
+        let first_copy =
+            publication.map(|publication| *self.first_copies[publication as usize].get_or_insert(version.id));
+        let expected = first_copy.filter(|id| *id != version.id);
+        let is_earlier_copy = |id| {
+            let mut earlier =
+                self.log.deliveries[..self.position].iter().rev().map(|delivery| delivery.version as usize);
+            earlier.find(|other| context.versions[*other].id == id).is_some_and(|other| {
+                (context.versions[other].slot.sender, context.publications[other]) == (version.slot.sender, publication)
+            })
+        };
+        let is_valid = match marks.duplicate_of {
+            actual if actual == expected => true,
+            // A node that has pruned the first copy can name only a later one.
+            Some(id) => (context.is_pruning || publication.is_none()) && is_earlier_copy(id),
+            None => context.is_pruning && !context.is_intact[version.slot.sender.index()],
+        };
+        if !is_valid {
+            let actual = marks.duplicate_of;
+            self.add_violation(Promise::NoDuplicates, format_args!("as an alias of {actual:?}, expected {expected:?}"));
+        }
+    }
+
+    fn add_violation(&mut self, promise: Promise, problem: impl fmt::Display) {
+        let Version { id, slot, .. } = &self.context.versions[self.log.deliveries[self.position].version as usize];
+        self.violations.add(promise, format_args!("node {} delivered {id} in slot {slot:?} {problem}", self.node));
     }
 }

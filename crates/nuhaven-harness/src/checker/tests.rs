@@ -20,6 +20,9 @@ const WORKLOAD: &str = r#"{"at_ms": 0, "op": "byzantine", "nodes": [9], "behavio
 "#;
 const KILL: &str = r#"{"at_ms": 50, "op": "kill", "nodes": [5]}"#;
 const RESTART: &str = r#"{"at_ms": 20000, "op": "restart", "nodes": [5]}"#;
+const SENDER_WIPE: &str = r#"{"at_ms": 350, "op": "kill", "nodes": [0]}
+{"at_ms": 350, "op": "wipe", "nodes": [0]}
+{"at_ms": 350, "op": "restart", "nodes": [0]}"#;
 
 /// Nine honest nodes that deliver the workload at 100, 200 and 300 ms.
 struct Fixture {
@@ -278,27 +281,54 @@ fn rejects_delivery_before_link_or_prev() {
 }
 
 #[test]
-fn requires_late_and_duplicate_of_marks_on_lost_copy() {
-    let cases: [(_, _, &[_]); 3] =
-        [(true, true, &[]), (false, false, &[NoDuplicates, NoReordering]), (true, false, &[NoDuplicates])];
-    for (is_late, is_duplicate, expected) in cases {
-        let mut fixture = Fixture::new(&[]);
-        let lost_copy = sign_version(&fixture.scenario, 7, 0, Seq::new(1, 4, 0), Some(0));
-        let duplicate_of = is_duplicate.then_some(fixture.workload[0].id);
-        fixture.deliver_at(0..9, &lost_copy, Marks { is_late, duplicate_of, ..Marks::default() });
-        fixture.assert_violations(expected);
+fn accepts_second_copy_only_as_alias_of_the_first() {
+    for retention_bytes in [None, Some(1 << 20)] {
+        let cases: [(_, &[_]); 3] = [(Some(2), &[]), (Some(0), &[NoDuplicates]), (None, &[NoDuplicates])];
+        for (original, expected) in cases {
+            let mut fixture = Fixture::new(&[]);
+            fixture.scenario.arguments.retention_bytes = retention_bytes;
+            let copy = sign_version(&fixture.scenario, 7, 0, Seq::new(1, 6, 0), Some(2));
+            let duplicate_of = original.map(|index: usize| fixture.workload[index].id);
+            fixture.deliver_at(0..9, &copy, Marks { duplicate_of, ..Marks::default() });
+            fixture.assert_violations(expected);
+        }
     }
+}
+
+/// Makes the last message of the workload come from an older incarnation than the first.
+fn create_fixture_with_fork(faults: &[&str], is_late: bool) -> Fixture {
+    let mut fixture = Fixture::new(faults);
+    let fork = sign_version(&fixture.scenario, 7, 0, Seq::new(1, 4, 1), Some(2));
+    fixture.logs.iter_mut().for_each(|log| log[2] = (400, fork.clone(), Marks { is_late, ..Marks::default() }));
+    fixture
+}
+
+#[test]
+fn accepts_late_message_only_with_mark_and_after_disk_loss() {
+    for nodes_per_host in [9, 3] {
+        let create_fixture = |faults, is_late| Fixture { nodes_per_host, ..create_fixture_with_fork(faults, is_late) };
+        create_fixture(&[SENDER_WIPE], true).assert_violations(&[]);
+        create_fixture(&[SENDER_WIPE], false).assert_violations(&[NoReordering]);
+        create_fixture(&[], true).assert_violations(&[NoReordering]);
+        create_fixture(&[], false).assert_violations(&[NoReordering]);
+    }
+}
+
+#[test]
+fn accepts_copies_of_two_signings_in_the_order_of_their_updates() {
+    let mut fixture = create_fixture_with_fork(&[], false);
+    let original = sign_version(&fixture.scenario, 8, 0, Seq::new(1, 4, 0), Some(0));
+    let marks = Marks { duplicate_of: Some(fixture.workload[0].id), ..Marks::default() };
+    fixture.logs.iter_mut().for_each(|log| log.insert(2, (300, original.clone(), marks.clone())));
+    fixture.assert_violations(&[]);
 }
 
 #[test]
 fn rejects_late_confirmed_message_unless_its_sender_signed_again_during_the_request() {
     let cases: [(_, _, &[_]); 3] = [(0, 50, &[]), (0, 150, &[NoReordering]), (1, 50, &[NoReordering])];
     for (resigning_node, resign_ms, expected) in cases {
-        let mut fixture = Fixture::new(&[]);
-        let late_copy = sign_version(&fixture.scenario, 7, 0, Seq::new(1, 4, 0), Some(0));
-        let duplicate_of = Some(fixture.workload[0].id);
-        fixture.deliver_at(0..9, &late_copy, Marks { is_late: true, duplicate_of, ..Marks::default() });
-        fixture.nodes[0].record_confirmation(Duration::from_millis(100), 0, late_copy.id);
+        let mut fixture = create_fixture_with_fork(&[SENDER_WIPE], true);
+        fixture.nodes[0].record_confirmation(Duration::from_millis(100), 2, fixture.logs[0][2].1.id);
         fixture.nodes[resigning_node].resign_times.push(Duration::from_millis(resign_ms));
         fixture.assert_violations(expected);
     }
@@ -346,6 +376,22 @@ fn rejects_gap_that_a_reachable_node_could_fill() {
         fixture.nodes[2].oldest_retained.push((Duration::from_secs(observed_seconds), oldest_id));
         fixture.assert_violations(expected);
     }
+}
+
+#[test]
+fn rejects_id_under_links_that_the_node_has_not_delivered() {
+    let mut fixture = create_fixture_with_gap();
+    fixture.logs[5][0].2.unverified_links.clear();
+    fixture.assert_violations(&[CausalOrder]);
+
+    let mut fixture = Fixture::new(&[]);
+    fixture.scenario.arguments.retention_bytes = Some(1 << 20);
+    let false_reply = Version { links: vec![fixture.workload[2].id], ..fixture.sign_byzantine(7) };
+    let marks = Marks { unverified_links: false_reply.links.clone(), ..Marks::default() };
+    fixture.logs.iter_mut().for_each(|log| log.insert(0, (50, false_reply.clone(), marks.clone())));
+    fixture.assert_violations(&[]);
+    fixture.logs[3][0].2.unverified_links.clear();
+    fixture.assert_violations(&[CausalOrder]);
 }
 
 #[test]
