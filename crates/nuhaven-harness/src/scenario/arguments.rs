@@ -100,7 +100,7 @@ pub struct ScenarioArguments {
 pub enum Placement {
     /// Any members
     Random,
-    /// The roots of the relay trees, then their branches, one stripe after another
+    /// All relays of some stripes, then 60% of the relays of further stripes
     Relays,
 }
 

@@ -71,11 +71,14 @@ fn byzantine_members_of_a_trace_hold_their_share_of_each_class() {
 }
 
 #[test]
-fn relay_placement_takes_every_root() {
+fn relay_placement_takes_whole_stripes_then_majorities() {
     let scenario = create_scenario("--nodes 1500 --duration 0 --byzantine 0.2 --placement relays --quotas default");
     let topology = nuhaven_proto::topology::Topology::new(create_roster(&scenario).roster());
-    let roots: Vec<_> = (0..topology.stripe_count()).flat_map(|stripe| topology.get_roots(stripe)).collect();
-    assert!(!roots.is_empty() && roots.iter().all(|root| !scenario.is_honest(root.index())));
+    let byzantine_percents = [0, 1, 2, 5].map(|stripe| {
+        let relays = topology.get_relays(stripe);
+        (100 * relays.iter().filter(|relay| !scenario.is_honest(relay.index())).count()).div_ceil(relays.len())
+    });
+    assert_eq!(byzantine_percents, [100, 100, 60, 0]);
 }
 
 #[test]
