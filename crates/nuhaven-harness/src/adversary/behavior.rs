@@ -31,6 +31,10 @@ pub enum Behavior {
     DropSome,
     /// Relay copies of an old message in place of new ones
     DropRepeat,
+    /// Return an injected message to its sender alone
+    DropReturn,
+    /// Make honest parents look faulty, take over their children, then drop
+    DropCapture,
     /// Relay, serve and vote after a growing delay
     DelayAll,
     /// Request payloads and read at 1 KB/s
@@ -63,12 +67,18 @@ pub enum Behavior {
     WithholdPredict,
     /// Publish descendants of a message that nobody gets
     WithholdParent,
-    /// Publish to part of the network, to block vote groups
+    /// Publish to part of the network, so that tips differ
     WithholdPartial,
     /// Publish each message to a single node
     WithholdSingle,
     /// Go offline once an honest node cites a message that some nodes lack
     WithholdCited,
+    /// Open a different chain at every voter
+    WithholdChains,
+    /// Leave a committed backlog undecided, to force nodes into the following mode
+    WithholdCommit,
+    /// Become the preferred pull source, and serve only the coalition's messages
+    WithholdSelect,
     /// Forge honest senders' messages
     LieSignature,
     /// Publish signatures on which Ed25519 verifiers disagree
@@ -77,7 +87,15 @@ pub enum Behavior {
     LieHeader,
     /// Vote for and report false ids
     LieVotes,
-    /// Sign different slots that have the same short name in vote frames
+    /// Step from true tips to false indexes
+    LieIndex,
+    /// Restart the vote stream ten times per second
+    LieRestart,
+    /// Report undeliverable messages as delivered
+    LieReports,
+    /// Claim to have pruned everything
+    LieFloor,
+    /// Sign two concurrent chains with the same indexes
     LieCollision,
     /// Report false frontiers, retention floors and roster versions
     LieFrontier,
@@ -93,6 +111,14 @@ pub enum Behavior {
     FloodQuota,
     /// Publish valid messages far over the quota
     FloodExcess,
+    /// Publish like honest senders, a fifth of the budget in all
+    FloodImitate,
+    /// Publish like honest senders, each at its whole quota
+    FloodHub,
+    /// Publish like honest senders, as fast as the network delivers
+    FloodBorrow,
+    /// Reroute one undeliverable message again and again
+    FloodReroute,
     /// Open an incarnation for every message
     FloodIncarnation,
     /// Subscribe and attach to every member
@@ -101,10 +127,14 @@ pub enum Behavior {
     FloodHandshake,
     /// Pull the largest recent payloads
     FloodPull,
-    /// Request vote snapshots, frontiers and old frames
+    /// Request whole merged frames, old votes and evidence
     FloodSnapshot,
     /// Send full vote frames for unknown messages
     FloodVotes,
+    /// Send merged frames of the largest size
+    FloodMerged,
+    /// Use up every node's shared request allowance
+    FloodAllowance,
     /// Attract pulls and serve only truncated messages
     ServeTruncated,
     /// Attract pulls and serve only half-zeroed payloads
@@ -128,8 +158,23 @@ impl Behavior {
         if attacks.is_empty() { vec![self] } else { attacks }
     }
 
-    /// Returns the attack of each of `member_count` members. `seed` selects the attacks of a small coalition.
-    pub(super) fn assign_attacks(self, member_count: usize, seed: u64) -> Vec<Self> {
+    /// Returns the attack of each member. The floods whose strength depends on the quota get the largest of `quotas`.
+    pub(super) fn assign_attacks(self, quotas: &[u64], seed: u64) -> Vec<Self> {
+        let mut attacks = self.select_attacks(quotas.len(), seed);
+        let mut ranks = Vec::from_iter(0..quotas.len());
+        ranks.sort_by_key(|&rank| std::cmp::Reverse(quotas[rank]));
+        let weighted = [Self::FloodHub, Self::FloodQuota, Self::FloodImitate];
+        for (index, attack) in (0..ranks.len()).zip(weighted.into_iter().cycle()) {
+            let holder = ranks[index..].iter().find(|&&rank| attacks[rank] == attack);
+            if let Some(&holder) = holder.filter(|&&holder| quotas[holder] < quotas[ranks[index]]) {
+                attacks.swap(ranks[index], holder);
+            }
+        }
+        attacks
+    }
+
+    /// `seed` selects the attacks of a small coalition.
+    fn select_attacks(self, member_count: usize, seed: u64) -> Vec<Self> {
         let families: &[Self] = if self == Self::Mixed { &Self::FAMILIES } else { &[self] };
         let families: Vec<_> = families.iter().map(|family| family.list_attacks()).collect();
         let first_rank = usize::from(seed as u16) * member_count;
@@ -171,7 +216,15 @@ mod tests {
             expected.len(),
             Behavior::value_variants().len() - Behavior::FAMILIES.len() - Behavior::STANDALONE_ATTACKS.len()
         );
-        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.assign_attacks(70, 5)), expected);
-        assert_eq!(BTreeSet::from_iter((0..35).flat_map(|seed| Behavior::Mixed.assign_attacks(2, seed))), expected);
+        assert_eq!(BTreeSet::from_iter(Behavior::Mixed.select_attacks(100, 5)), expected);
+        assert_eq!(BTreeSet::from_iter((0..50).flat_map(|seed| Behavior::Mixed.select_attacks(2, seed))), expected);
+    }
+
+    #[test]
+    fn largest_quotas_get_the_weighted_floods() {
+        let mut quotas = [1; 100];
+        (quotas[3], quotas[8]) = (64, 512);
+        let attacks = Behavior::Mixed.assign_attacks(&quotas, 1);
+        assert_eq!([attacks[8], attacks[3]], [Behavior::FloodHub, Behavior::FloodQuota]);
     }
 }

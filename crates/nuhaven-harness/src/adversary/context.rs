@@ -38,6 +38,8 @@ pub struct Context {
     pub roster: Arc<Roster>,
     pub roster_summary: RosterSummary,
     pub coalition: Coalition,
+    /// The colluders that run the same attack, this node included.
+    pub partners: Vec<MemberId>,
     pub counters: AttackCounters,
     pub link: Option<EmulationControl>,
     pub rng: ChaCha8Rng,
@@ -54,6 +56,8 @@ pub struct Context {
     /// The honest members that have asked this node to be their parent.
     pub children: BTreeSet<MemberId>,
     served_messages: BTreeMap<Slot, Message>,
+    /// Oldest first.
+    served_slots: VecDeque<Slot>,
     delayed_packets: BTreeMap<(Duration, u64), Transmit>,
     delayed_total: u64,
     datagram_budget: i64,
@@ -74,6 +78,7 @@ impl Context {
             key,
             roster_summary: get_roster_summary(engine),
             coalition: coalition.clone(),
+            partners: Vec::new(),
             counters,
             link,
             rng: ChaCha8Rng::from_seed(derive_seed(coalition.seed, "adversary", own_id.0.into())),
@@ -85,6 +90,7 @@ impl Context {
             topology: Topology::new(&roster),
             children: BTreeSet::new(),
             served_messages: BTreeMap::new(),
+            served_slots: VecDeque::new(),
             delayed_packets: BTreeMap::new(),
             delayed_total: 0,
             datagram_budget: 0,
@@ -122,9 +128,12 @@ impl Context {
     }
 
     /// Floods concentrate on as many victims as there are colluders, so each receives one node's flood intensity.
+    pub fn list_victims(&self) -> &[MemberId] {
+        &self.honest_members[..self.coalition.members.len().min(self.honest_members.len())]
+    }
+
     pub fn choose_victim(&mut self) -> MemberId {
-        let victim_count = self.coalition.members.len().min(self.honest_members.len());
-        self.honest_members[..victim_count].choose(&mut self.rng).copied().unwrap_or(self.own_id)
+        self.honest_members[..self.list_victims().len()].choose(&mut self.rng).copied().unwrap_or(self.own_id)
     }
 
     pub fn record_message(&mut self, message: Message) {
@@ -205,10 +214,14 @@ impl Context {
     /// Serves pulls for `message`.
     pub fn retain_message(&mut self, message: Message) {
         let slot = message.header().slot();
-        if self.served_messages.len() == MAX_SERVED_MESSAGES {
-            self.served_messages.pop_first();
+        if self.served_messages.insert(slot, message).is_none() {
+            self.served_slots.push_back(slot);
         }
-        self.served_messages.insert(slot, message);
+        if self.served_slots.len() > MAX_SERVED_MESSAGES
+            && let Some(oldest) = self.served_slots.pop_front()
+        {
+            self.served_messages.remove(&oldest);
+        }
     }
 
     /// Sends `message` to random honest roots of its route.

@@ -1,16 +1,19 @@
 //! Floods of well-formed messages and requests.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
-use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
-use nuhaven_proto::types::{MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::message::{MAX_PAYLOAD_SIZE, Message};
+use nuhaven_proto::types::{Class, MessageId, MessageRef, Seq, Slot, Transmit};
 use nuhaven_proto::wire::{
-    FrameRequest, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Probe, StreamKind, StreamPosition, TagSize, Target,
+    Frame, FrameRequest, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Probe, StreamKind, StreamPosition, TagSize, Target,
 };
 use rand::RngExt;
 
-use super::context::Context;
+use super::context::{Context, encode_rerouted};
+use super::lie::derive_false_version;
 use super::node::Attack;
+use super::relay::DropSome;
 use super::votes::{ALL_VOTES, Binding, MAX_BATCH_SIZE, VoteBatch};
 
 /// Upper bound of the size of a header with a `prev` and no links.
@@ -124,19 +127,68 @@ pub fn send_snapshot_request(context: &mut Context) {
 }
 
 /// Votes for the maximum number of nonexistent messages, each in its own chain, in the name of an active honest sender.
-pub fn send_unknown_votes(context: &mut Context) {
-    const RECIPIENT_COUNT: usize = 40;
+pub fn create_unknown_votes(context: &mut Context) -> Arc<VoteBatch> {
     let sender = context.recent_messages.back().map_or(context.own_id, |message| message.header().slot().sender);
     let create_version = |index| {
         let slot = Slot { sender, seq: Seq::new(context.roster.version, context.rng.random(), index) };
         MessageRef { slot, id: MessageId(context.rng.random()) }
     };
     let versions = (0..MAX_BATCH_SIZE as u32).map(create_version).collect();
-    let batch =
-        VoteBatch::new(versions, ALL_VOTES, if context.rng.random() { Binding::Tag } else { Binding::TagAndId });
+    VoteBatch::new(versions, ALL_VOTES, if context.rng.random() { Binding::Tag } else { Binding::TagAndId })
+}
+
+pub fn send_unknown_votes(context: &mut Context) {
+    const RECIPIENT_COUNT: usize = 40;
+    let batch = create_unknown_votes(context);
     for _ in 0..RECIPIENT_COUNT {
         let victim = context.choose_victim();
         context.counters.increment("unknown_vote_frames");
         context.send_votes(victim, &batch);
+    }
+}
+
+/// Sends one stored message that is never delivered with ever new nonces. A large one takes the bandwidth of every
+/// stripe, and a small one the victims' time for signatures, depending on the member's id.
+#[derive(Default)]
+pub struct RerouteFlood {
+    message: Option<Message>,
+}
+
+impl Attack for RerouteFlood {
+    fn run_round(&mut self, context: &mut Context) {
+        let is_large = context.own_id.index().is_multiple_of(2);
+        let message = self.message.get_or_insert_with(|| {
+            let mut draft = context.create_draft(if is_large { MAX_PAYLOAD_SIZE } else { 0 });
+            draft.content.links.push(derive_false_version(draft.slot));
+            context.extend_chain(&draft)
+        });
+        while context.has_budget() {
+            let root = if is_large { context.choose_honest_member() } else { context.choose_victim() };
+            let bytes =
+                encode_rerouted(&context.key, message, context.topology.get_home_route(root), context.rng.random());
+            context.counters.increment("flood_reroutes");
+            context.send_bytes(root, Class::Inject, bytes);
+        }
+    }
+}
+
+/// Sends every node the small packets that are charged the most, and drops some pushes, so that honest nodes must pull.
+pub struct AllowanceFlood;
+
+impl Attack for AllowanceFlood {
+    fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
+        DropSome.filter_transmit(context, transmit);
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        let (subscribers, frame) = (context.votes.list_subscribers(), Frame::default().encode(TagSize::Long));
+        let query = Packet::Query(vec![Slot::default(); MAX_QUERY_SLOTS]).encode();
+        while context.has_budget() {
+            let peer = context.choose_honest_member();
+            let (class, bytes) =
+                if subscribers.binary_search(&peer).is_ok() { (Class::Control, &query) } else { (Class::Vote, &frame) };
+            context.counters.increment("allowance_packets");
+            context.send_bytes(peer, class, bytes.clone());
+        }
     }
 }

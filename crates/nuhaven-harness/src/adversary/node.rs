@@ -11,7 +11,7 @@ use nuhaven_proto::wire::{Packet, RoutedMessage};
 use super::context::{Context, ROUND_INTERVAL};
 use super::equivocate::Equivocations;
 use super::withhold::Damage::{Truncated, Zeroed};
-use super::{Behavior, equivocate, flood, forge, lie, relay, transport, withhold};
+use super::{Behavior, equivocate, flood, forge, imitate, lie, relay, streams, tips, transport, withhold};
 
 /// One attack. By default a node follows the network and answers probes, but casts no vote and relays nothing.
 pub(super) trait Attack: Send {
@@ -28,6 +28,9 @@ pub(super) trait Attack: Send {
     /// Sees every received message of an honest sender.
     fn handle_message(&mut self, _context: &mut Context, _message: &Message) {}
 
+    /// Sees every received message of a colluder.
+    fn handle_colluder_message(&mut self, _context: &mut Context, _message: &Message) {}
+
     /// Returns true if the attack has dealt with `request`, which the engine then does not get.
     fn handle_request(&mut self, _context: &mut Context, _peer: MemberId, _request: &Packet) -> bool {
         false
@@ -43,6 +46,9 @@ pub(super) trait Attack: Send {
 
     /// Runs once per [`ROUND_INTERVAL`] of the workload.
     fn run_round(&mut self, _context: &mut Context) {}
+
+    /// Acts as the client of the engine, once per round.
+    fn publish_messages(&mut self, _context: &mut Context, _engine: &mut Engine) {}
 }
 
 fn create_attack(attack: Behavior) -> Box<dyn Attack> {
@@ -86,6 +92,21 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::FloodSnapshot => Box::new(flood::Flood(flood::send_snapshot_request)),
         Behavior::FloodVotes => Box::new(flood::Flood(flood::send_unknown_votes)),
         Behavior::FloodHandshake => Box::new(transport::HandshakeFlood),
+        Behavior::DropReturn => Box::new(relay::ReturnToSender),
+        Behavior::DropCapture => Box::new(relay::ChildCapture),
+        Behavior::WithholdChains => Box::new(tips::ChainPerVoter::default()),
+        Behavior::WithholdCommit => Box::new(tips::WithheldCommits::default()),
+        Behavior::WithholdSelect => Box::new(withhold::SelectiveService::default()),
+        Behavior::LieIndex => Box::new(streams::FalseIndexes::default()),
+        Behavior::LieRestart => Box::new(streams::StreamRestarts),
+        Behavior::LieReports => Box::new(streams::FalseReports::default()),
+        Behavior::LieFloor => Box::new(streams::FalseFloors),
+        Behavior::FloodImitate => Box::new(imitate::PublisherFlood::new(imitate::Pace::BudgetShare)),
+        Behavior::FloodHub => Box::new(imitate::PublisherFlood::new(imitate::Pace::Quota)),
+        Behavior::FloodBorrow => Box::new(imitate::PublisherFlood::new(imitate::Pace::Unlimited)),
+        Behavior::FloodReroute => Box::new(flood::RerouteFlood::default()),
+        Behavior::FloodMerged => Box::new(streams::MergedFrameFlood),
+        Behavior::FloodAllowance => Box::new(flood::AllowanceFlood),
         Behavior::DropAll => Box::new(relay::DropAll),
         // The remaining equivocators act through `Equivocations`.
         _ => Box::new(relay::RelayOnly),
@@ -103,10 +124,16 @@ pub(super) struct ByzantineNode {
 }
 
 impl ByzantineNode {
-    pub fn new(engine: Engine, context: Context) -> Self {
+    pub fn new(engine: Engine, mut context: Context) -> Self {
         let coalition = &context.coalition;
-        let attacks = coalition.behavior.assign_attacks(coalition.members.len(), coalition.seed);
+        let get_quota = |member: &MemberId| {
+            context.roster.members.get(member.index()).map_or(0, |member| member.quota.bytes_per_second)
+        };
+        let attacks =
+            coalition.behavior.assign_attacks(&Vec::from_iter(coalition.members.iter().map(get_quota)), coalition.seed);
         let rank = coalition.members.binary_search(&context.own_id).expect("the coalition lists this node");
+        let partners = coalition.members.iter().zip(&attacks).filter(|(_, attack)| **attack == attacks[rank]);
+        context.partners = partners.map(|(&member, _)| member).collect();
         Self {
             engine,
             engine_output: Output::default(),
@@ -129,6 +156,7 @@ impl ByzantineNode {
             context.refill_budget();
             self.equivocations.run_round(context);
             self.attack.run_round(context);
+            self.attack.publish_messages(context, &mut self.engine);
         }
     }
 }
@@ -153,7 +181,9 @@ impl Protocol for ByzantineNode {
             }
             Class::Inject | Class::Push | Class::Pull => {
                 let Some(RoutedMessage { message, .. }) = RoutedMessage::decode(bytes.clone()) else { return };
-                if !context.is_colluder(peer) && !context.is_colluder(message.header().slot().sender) {
+                if context.is_colluder(message.header().slot().sender) {
+                    attack.handle_colluder_message(context, &message);
+                } else if !context.is_colluder(peer) {
                     attack.handle_message(context, &message);
                     context.record_message(message);
                 }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuhaven_proto::message::Header;
-use nuhaven_proto::types::{Class, Transmit};
+use nuhaven_proto::types::{Class, MemberId, Transmit};
 
 use super::context::Context;
 use super::node::Attack;
+use super::withhold::send_to_subtrees;
 
 /// The delay of [`DelayAll`] grows to this value, through every timeout of an honest node.
 const MAX_DELAY: Duration = Duration::from_millis(2500);
@@ -91,5 +92,72 @@ impl Attack for DelayAll {
         let progress = context.get_elapsed().div_duration_f64(context.coalition.duration).min(1.0);
         context.counters.increment("delayed_packets");
         context.send_after(MAX_DELAY.mul_f64(progress * progress), transmit);
+    }
+}
+
+/// Forwards nothing that it gets from a sender, except back to that sender, which takes this as a sign of success.
+pub struct ReturnToSender;
+
+impl Attack for ReturnToSender {
+    fn admit_packet(&mut self, context: &mut Context, peer: MemberId, class: Class, bytes: &Bytes) -> bool {
+        let header = (class > Class::Control).then(|| Header::decode(bytes.clone()).ok()).flatten();
+        let Some(sender) = header.map(|header| header.slot().sender) else { return true };
+        // Colluders pass such a message on in the inject class, which no relay uses.
+        if class != Class::Inject && (class, peer) != (Class::Push, sender) {
+            return true;
+        }
+        if context.children.contains(&sender) {
+            context.counters.increment("returned_messages");
+            context.send_bytes(sender, Class::Push, bytes.clone());
+        } else if peer == sender {
+            let candidates =
+                (0..context.topology.stripe_count()).map(|stripe| context.topology.list_candidates(sender, stripe));
+            let parents = candidates.filter_map(|candidates| candidates.first().copied());
+            for parent in parents.filter(|parent| context.partners.contains(parent)).collect::<Vec<_>>() {
+                context.send_bytes(parent, Class::Inject, bytes.clone());
+            }
+        }
+        false
+    }
+
+    fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
+        context.send_as_relay(transmit);
+    }
+}
+
+/// Keeps every fifth of its own messages from some honest roots. Their children pull it and replace those parents, until
+/// they reach a colluder. After two thirds of the workload, all colluders drop at once.
+pub struct ChildCapture;
+
+impl Attack for ChildCapture {
+    fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
+        if context.get_elapsed() < context.coalition.duration * 2 / 3 {
+            context.send_as_relay(transmit);
+        } else {
+            context.send_unless_helpful(transmit);
+        }
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        const MESSAGES_PER_ROUND: usize = 2;
+        for _ in 0..MESSAGES_PER_ROUND {
+            let mut draft = context.create_draft(0);
+            // The misses of the whole coalition fall on one stripe at a time.
+            let route =
+                context.topology.get_route(context.get_round() as usize / 5 % context.topology.stripe_count(), 0);
+            if draft.slot.index() % 5 < 4 {
+                let message = context.extend_chain(&draft);
+                context.publish_message(message);
+                continue;
+            }
+            draft.timestamp_micros = context.topology.adjust_timestamp(draft.timestamp_micros, route);
+            let message = context.extend_chain(&draft);
+            send_to_subtrees(context, &message, 50);
+            for root in context.topology.get_roots(route).to_vec() {
+                if context.is_colluder(root) && root != context.own_id {
+                    context.send_bytes(root, Class::Push, message.bytes().clone());
+                }
+            }
+        }
     }
 }

@@ -148,6 +148,17 @@ impl VoteStreams {
         vec![Transmit { peer, class: Class::Vote, bytes }]
     }
 
+    /// Returns a merged frame of `parts`, and a frame after a skipped number, which makes `peer` request the next.
+    pub fn encode_flood(&mut self, peer: MemberId, parts: &[Arc<VoteBatch>]) -> Vec<Transmit> {
+        let stream = self.get_stream(peer);
+        stream.position.number += 1;
+        let mut transmits = stream.encode_merged_frame(peer, parts);
+        stream.position.number += 2;
+        let bytes = Frame { position: stream.position, ..Frame::default() }.encode_body().into();
+        transmits.push(Transmit { peer, class: Class::Vote, bytes });
+        transmits
+    }
+
     fn get_stream(&mut self, peer: MemberId) -> &mut Stream {
         let position = StreamPosition { stream: self.next_stream_id, ..StreamPosition::default() };
         self.streams.entry(peer).or_insert_with(|| Stream { position, ..Stream::default() })

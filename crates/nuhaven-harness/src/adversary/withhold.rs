@@ -5,10 +5,12 @@ use std::time::Duration;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{Class, MemberId, MessageRef, Transmit, Votes};
 use nuhaven_proto::wire::Packet;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::context::{Context, ROUNDS_PER_SECOND};
 use super::node::Attack;
+use super::relay::DropSome;
 use super::votes::{ALL_VOTES, Binding, VoteBatch};
 
 /// Time between echo frames per sample member: shorter than an honest node's, at a similar CPU cost.
@@ -130,6 +132,45 @@ impl Attack for FirstEcho {
     }
 }
 
+/// Publishes messages that all colluders and few honest nodes hold, so that colluders become the best-ranked pull
+/// sources. They drop a tenth of the pushes, and ignore the pulls for those.
+#[derive(Default)]
+pub struct SelectiveService {
+    pending_echoes: Vec<MessageRef>,
+}
+
+impl Attack for SelectiveService {
+    fn handle_colluder_message(&mut self, context: &mut Context, message: &Message) {
+        self.pending_echoes.extend(context.is_workload_running().then(|| message.header().reference()));
+        context.retain_message(message.clone());
+    }
+
+    fn handle_request(&mut self, context: &mut Context, _peer: MemberId, request: &Packet) -> bool {
+        let Packet::Pull(targets) = request else { return false };
+        if targets.iter().any(|target| !context.is_colluder(target.slot.sender)) {
+            context.counters.increment("withheld_pulls");
+        }
+        true
+    }
+
+    fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
+        DropSome.filter_transmit(context, transmit);
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        const COALITION_MESSAGES_PER_ROUND: usize = 20;
+        if context.rng.random_range(0..context.partners.len()) < COALITION_MESSAGES_PER_ROUND {
+            let (message, own_id) = (context.sign_successor(0), context.own_id);
+            for partner in context.partners.clone().into_iter().filter(|&partner| partner != own_id) {
+                context.send_bytes(partner, Class::Pull, message.bytes().clone());
+            }
+            send_to_subtrees(context, &message, 30);
+            self.handle_colluder_message(context, &message);
+        }
+        context.broadcast_votes(&VoteBatch::new(std::mem::take(&mut self.pending_echoes), Votes::ECHO, Binding::Tag));
+    }
+}
+
 /// Echoes the slots that active senders will use next, so that its echo precedes the message itself.
 #[derive(Default)]
 pub struct PredictedEcho {
@@ -238,7 +279,7 @@ impl Attack for OfflineOnceCited {
 }
 
 /// Pushes `message` to `percent` of the honest roots of its route. A root forwards a push to no other root.
-fn send_to_subtrees(context: &mut Context, message: &Message, percent: usize) {
+pub fn send_to_subtrees(context: &mut Context, message: &Message, percent: usize) {
     let roots = context.list_honest_roots(context.topology.get_message_route(message.header()));
     context.counters.increment("partially_sent_messages");
     for &root in roots.iter().take((roots.len() * percent / 100).max(1)) {
