@@ -101,12 +101,14 @@ impl Traffic {
                 content_type,
                 payload: self.scenario.generate_payload(index as u32),
             };
-            let timestamp_micros = (unix_now + publication.at).as_micros() as u64;
+            let stripe = xxh3_64_with_seed(&index.to_le_bytes(), 0) as usize % self.topology.stripe_count();
+            let route = self.topology.get_route(stripe, sender + stripe);
+            let timestamp_micros =
+                self.topology.adjust_timestamp((unix_now + publication.at).as_micros() as u64, route);
             let draft = Draft { federation: self.roster.federation, slot, prev, timestamp_micros, content };
             let message = draft.sign(&keys[sender])?;
             self.by_slot.insert(slot, index);
             self.by_sender[sender].push(message.header().reference());
-            let route = self.topology.get_message_route(message.header());
             self.messages.push(ScheduledMessage { message, route, published_at: publication.at });
         }
         Ok(())
