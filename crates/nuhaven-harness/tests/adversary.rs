@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use nuhaven_harness::adversary::Behavior;
 use nuhaven_harness::scenario::{Fault, Network, Operation, Scenario, ScenarioArguments};
-use nuhaven_harness::simulator::{Options, simulate_scenario};
+use nuhaven_harness::simulator::{Options, Simulation, simulate_scenario};
+use nuhaven_proto::config::choose_tag_size;
+use nuhaven_proto::topology::Topology;
+use nuhaven_proto::wire::TagSize;
 use serde_json::Value;
 
 /// Simulates 20 nodes, 4 of them Byzantine, for 5 s. One honest node restarts and another is cut off meanwhile.
@@ -91,27 +94,42 @@ define_simulated_tests! {
     withhold_half: half_payloads, malformed_packets, invalid_signatures;
     withhold_slow: early_echo_frames, slow_replies;
     withhold_header: early_echo_frames, slow_replies;
-    withhold_predict: predicted_echo_frames, pull_timeouts;
-    withhold_parent: orphan_messages, throttled_messages;
-    withhold_partial: partially_sent_messages, blocked_groups, byzantine_deliveries;
+    withhold_predict: predicted_echo_frames;
+    withhold_parent: orphan_messages, pull_requests;
+    withhold_partial: partially_sent_messages, pulled_messages, byzantine_deliveries;
     withhold_single: single_recipient_messages, byzantine_deliveries;
     withhold_cited: partially_sent_messages, offline_after_citation;
     lie_signature: forged_messages, corrupted_copies, invalid_signatures;
     lie_malleable: malleable_messages, byzantine_deliveries, invalid_signatures;
     lie_header: false_headers, vote_queries;
-    lie_votes: false_vote_frames, false_delivery_reports, mismatched_groups;
-    lie_collision: name_collisions, mismatched_groups, byzantine_deliveries;
-    lie_frontier: false_frontiers, sync_rounds;
+    lie_votes: false_vote_frames, false_delivery_reports;
+    lie_collision: index_collisions, byzantine_deliveries;
+    lie_frontier: false_frontiers, frame_requests;
     lie_evidence: false_evidence, invalid_signatures;
     lie_replay: replayed_packets, duplicate_messages;
     lie_malformed: mutated_packets, malformed_packets;
     flood_quota: quota_messages, byzantine_deliveries;
-    flood_excess: excess_messages, throttled_messages;
+    flood_excess: excess_messages, byzantine_deliveries;
     flood_incarnation: incarnations, byzantine_deliveries;
     flood_subscribe: subscriptions;
-    flood_pull: flood_pulls, refused_requests;
+    flood_pull: flood_pulls, expired_pulls;
     flood_snapshot: snapshot_requests;
-    flood_votes: unknown_vote_frames, blocked_groups;
+    flood_votes: unknown_vote_frames, refused_requests;
+    drop_return: returned_messages;
+    drop_capture: partially_sent_messages, dropped_payloads, parent_changes;
+    withhold_chains: voter_chains;
+    withhold_commit: partial_commit_frames, byzantine_deliveries;
+    withhold_select: partially_sent_messages, withheld_pulls, byzantine_deliveries;
+    lie_index: false_index_frames;
+    lie_restart: stream_restarts, frame_requests;
+    lie_reports: false_report_frames;
+    lie_floor: false_floors;
+    flood_imitate: imitated_messages, byzantine_deliveries;
+    flood_hub: imitated_messages, byzantine_deliveries;
+    flood_borrow: imitated_messages, byzantine_deliveries;
+    flood_reroute: flood_reroutes, duplicate_messages;
+    flood_merged: flood_merged_frames, frame_requests;
+    flood_allowance: allowance_packets, refused_requests;
     mixed: dropped_payloads, evidence_records;
 }
 
@@ -122,18 +140,45 @@ fn every_attack_above_the_transport_has_a_simulated_test() {
     assert_eq!(untested, [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::FloodHandshake]);
 }
 
-/// The partition alone causes some `pull_timeouts`, so the count is compared with that of a run without the attack.
+/// The restart and the partition cause pulls too, so the count is compared with that of a run without the attack.
 #[test]
-fn predicted_echoes_start_pulls_and_cause_no_group_mismatch() {
-    let [attack, control] = ["withhold-predict", "silent"].map(|name| simulate_behavior(name, Options::default()));
-    let get_timeout_count = |report: &Value| report["engine_counters"]["pull_timeouts"].as_u64().unwrap();
-    let (timeout_count, control_count) = (get_timeout_count(&attack), get_timeout_count(&control));
-    let frame_count = attack["attack_counters"]["predicted_echo_frames"].as_u64().unwrap();
-    assert!(
-        timeout_count > control_count + frame_count,
-        "pull_timeouts is {timeout_count} with {frame_count} predicted frames, and {control_count} without"
+fn predicted_echoes_start_no_pulls() {
+    let [attack, control] = ["withhold-predict", "drop-all"].map(|name| simulate_behavior(name, Options::default()));
+    let get_pull_count = |report: &Value| report["engine_counters"]["pull_requests"].as_u64().unwrap();
+    let (pull_count, control_count) = (get_pull_count(&attack), get_pull_count(&control));
+    assert!(pull_count < 2 * control_count, "pull_requests is {pull_count}, and {control_count} without the attack");
+}
+
+#[test]
+fn false_reports_deliver_nothing() {
+    let report = simulate_behavior("lie-reports", Options::default());
+    assert_eq!(report["history_counters"]["byzantine_deliveries"].as_u64().unwrap_or(0), 0);
+}
+
+/// Above 400 members a stripe has several routes, and so branch relays. Above 200 voters, tags are short.
+#[test]
+fn network_with_branch_relays_and_short_tags_tolerates_attacks() {
+    let arguments = ScenarioArguments {
+        node_count: 420,
+        rate: 50.0,
+        duration: 2.0,
+        byzantine: 0.2,
+        behavior: "drop-all,lie-index,equivocate-threshold,withhold-all".into(),
+        network: Network::Wan,
+        ..ScenarioArguments::default()
+    };
+    let options = Options { monitor: true, ..Options::default() };
+    let simulation = Simulation::new(Scenario::new(&arguments).unwrap(), options).unwrap();
+    let (roster, topology) = (simulation.roster().roster(), Topology::new(simulation.roster().roster()));
+    assert!(topology.route_count() > topology.stripe_count());
+    assert_eq!(choose_tag_size(roster.thresholds.sample_size), TagSize::Short);
+    let report = serde_json::to_value(simulation.finish()).unwrap();
+    assert_attack_is_tolerated(
+        &report,
+        &["dropped_payloads", "false_index_frames", "evidence_records", "monitored_votes"],
     );
-    assert_eq!(attack["engine_counters"]["mismatched_groups"], 0);
+    assert_eq!(report["delivered_everywhere"], report["published"]);
+    assert!(report["latency_ms"]["p99"].as_f64().unwrap() < 2000.0, "{}", report["latency_ms"]);
 }
 
 #[test]

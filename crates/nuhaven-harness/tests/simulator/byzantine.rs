@@ -8,14 +8,17 @@ use bytes::Bytes;
 use nuhaven_harness::simulator::{Packet, Simulation};
 use nuhaven_proto::message::{Content, Draft, Header, Message};
 use nuhaven_proto::params::Thresholds;
-use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
-use nuhaven_proto::wire::{self, Bitmap, Name, VoteFrame, VoteQuery};
+use nuhaven_proto::topology::Topology;
+use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageId, Seq, Slot, Votes};
+use nuhaven_proto::wire::{
+    self, ChainVotes, Frame, MergedFrame, Probe, ProbeReply, Reroute, RoutedMessage, StreamPosition, TagKey,
+};
 use parking_lot::Mutex;
 
 use crate::support::{BYZANTINE, HONEST, Script, SimulationExt};
 
 pub const SENDER: usize = BYZANTINE.start;
-/// Long enough for all three votes, with pulls and snapshots.
+/// Long enough for all three votes, with pulls and queries.
 const SETTLE_TIME: Duration = Duration::from_secs(3);
 const STEP_TIME: Duration = Duration::from_millis(20);
 
@@ -34,15 +37,17 @@ struct State {
 pub struct Attack {
     pub simulation: Simulation,
     state: Arc<Mutex<State>>,
-    /// The messages that [`SENDER`] serves to each node.
+    /// The messages that the Byzantine members serve to each node.
     offers: Vec<(usize, Message)>,
-    /// The entry of each vote stream that was sent.
-    streams: Vec<(usize, usize, MessageRef)>,
+    /// By voter and subscriber; `None` until the subscription. A voter answers the probes of these nodes only.
+    streams: BTreeMap<(usize, usize), Option<(StreamPosition, TagKey)>>,
+    topology: Topology,
     reported_votes: BTreeMap<(MessageId, usize), Votes>,
 }
 
 pub fn is_vote_packet(packet: &Packet) -> bool {
-    packet.class == Class::Vote || matches!(decode_control(packet), Some(wire::Packet::VoteReply(_)))
+    packet.class == Class::Vote
+        || matches!(decode_control(packet), Some(wire::Packet::MergedFrame(_) | wire::Packet::Answers(_)))
 }
 
 pub fn decode_control(packet: &Packet) -> Option<wire::Packet> {
@@ -51,7 +56,6 @@ pub fn decode_control(packet: &Packet) -> Option<wire::Packet> {
 
 fn list_message_ids(packet: &Packet) -> Vec<MessageId> {
     let headers = match decode_control(packet) {
-        Some(wire::Packet::Headers(headers)) => headers,
         Some(wire::Packet::Evidence(first, second)) => vec![first, second],
         _ => vec![packet.bytes.clone()],
     };
@@ -72,7 +76,15 @@ impl Attack {
             list_message_ids(packet).into_iter().all(is_allowed)
                 && !state.drop_rule.as_ref().is_some_and(|rule| rule(packet))
         })));
-        Self { simulation, state, offers: Vec::new(), streams: Vec::new(), reported_votes: BTreeMap::new() }
+        let topology = Topology::new(simulation.roster().roster());
+        Self {
+            simulation,
+            state,
+            topology,
+            offers: Vec::new(),
+            streams: BTreeMap::new(),
+            reported_votes: BTreeMap::new(),
+        }
     }
 
     pub fn thresholds(&self) -> Thresholds {
@@ -99,18 +111,43 @@ impl Attack {
         })
     }
 
+    /// Returns `first` and its successors, `length` messages in all.
+    pub fn sign_chain(&self, first: Message, length: usize) -> Vec<Message> {
+        std::iter::successors(Some(first), |prev| Some(self.sign_successor(prev))).take(length).collect()
+    }
+
     /// Drops the packets to honest nodes that match `rule`, instead of those that matched the previous rule.
     pub fn drop_packets(&self, rule: impl Fn(&Packet) -> bool + Send + 'static) {
         self.state.lock().drop_rule = Some(Box::new(rule));
     }
 
-    /// Makes `nodes` pull `message`, and keeps it from all other nodes.
+    /// Gives `message` to `nodes`, and keeps it from all other nodes.
     pub fn offer_message(&mut self, message: &Message, nodes: impl IntoIterator<Item = usize>) {
         for node in nodes {
             self.state.lock().receivers.entry(message.header().id()).or_default().push(node);
             self.offers.push((node, message.clone()));
-            self.send_query(node, message);
+            self.push_message(message, node);
         }
+    }
+
+    /// Offers a chain that is too long to send at once.
+    pub fn offer_chain(&mut self, chain: &[Message], node: usize) {
+        for messages in chain.chunks(1024) {
+            messages.iter().for_each(|message| self.offer_message(message, [node]));
+            (0..5).for_each(|_| self.run_step());
+        }
+    }
+
+    /// A Byzantine root of the home route of `node` pushes `message` on that route.
+    fn push_message(&mut self, message: &Message, node: usize) {
+        let get_route = |member: usize| self.topology.get_home_route(MemberId(member as u16));
+        let (header, route) = (message.header(), get_route(node));
+        let root = BYZANTINE.rev().find(|&member| get_route(member) == route).unwrap();
+        let reroute = (self.topology.get_message_route(header) != route).then(|| {
+            let key = self.simulation.scenario().derive_key(header.slot().sender.index());
+            Box::new(Reroute::sign(&key, header.id(), route as u16, 0))
+        });
+        self.send_packet(root, node, Class::Push, RoutedMessage { message: message.clone(), reroute }.encode());
     }
 
     /// Stops serving the offered messages, and lets honest nodes pass them on.
@@ -134,29 +171,52 @@ impl Attack {
         &mut self,
         message: &Message,
         votes: Votes,
-        voters: impl IntoIterator<Item = usize>,
+        voters: impl IntoIterator<Item = usize> + Clone,
         nodes: impl IntoIterator<Item = usize> + Clone,
     ) {
         let reference = message.header().reference();
-        let bitmaps = [Votes::ECHO, Votes::READY, Votes::COMMIT]
-            .map(|kind| Bitmap { first_entry: 0, bits: if votes.contains(kind) { &[1] } else { &[] } });
+        let ends = Votes::KINDS.map(|kind| if votes.contains(kind) { reference.slot.end() } else { 0 });
+        self.wait_for_subscriptions(voters.clone(), nodes.clone());
         for voter in voters {
             for node in nodes.clone() {
-                self.streams.push((voter, node, reference));
-                let frame = VoteFrame {
-                    stream: (self.streams.len() as u64).to_le_bytes(),
-                    names: &wire::encode_names([Name::from_slot(reference.slot)]),
-                    group_sizes: &[1],
-                    group_hashes: &wire::hash_group([0; 8], &[reference.id.0]),
-                    bitmaps,
-                    ..VoteFrame::default()
+                let (position, key) = self.streams.get_mut(&(voter, node)).unwrap().as_mut().unwrap();
+                position.number += 1;
+                let frame = Frame {
+                    position: *position,
+                    chains: vec![ChainVotes { tip: reference.slot, ends, is_current: true }],
+                    explicit: vec![(reference, votes)],
+                    tags: vec![key.compute_tag(&reference.id)],
+                    ..Frame::default()
                 };
-                self.send_packet(voter, node, Class::Vote, frame.encode());
+                let bytes = frame.encode(key.size());
+                self.send_packet(voter, node, Class::Vote, bytes);
             }
         }
     }
 
-    /// Runs the network, while the Byzantine members serve their offers and state the ids of their votes.
+    /// A probe makes a node probe a silent voter, and request its frames once it has answered.
+    fn wait_for_subscriptions(
+        &mut self,
+        voters: impl IntoIterator<Item = usize>,
+        nodes: impl IntoIterator<Item = usize> + Clone,
+    ) {
+        let probe =
+            wire::Packet::Probe(Probe { nonce: 0, roster: Default::default(), stream: 0, is_recovering: false });
+        for pair @ (voter, node) in
+            voters.into_iter().flat_map(|voter| nodes.clone().into_iter().map(move |node| (voter, node)))
+        {
+            if self.streams.entry(pair).or_default().is_none() {
+                self.send_packet(voter, node, Class::Control, probe.encode());
+            }
+        }
+        let deadline = self.simulation.now() + SETTLE_TIME;
+        while self.streams.values().any(Option::is_none) {
+            assert!(self.simulation.now() < deadline, "a node has not subscribed within {SETTLE_TIME:?}");
+            self.run_step();
+        }
+    }
+
+    /// Runs the network, while the Byzantine members serve their offers.
     pub fn wait_for_votes(&mut self) {
         let end = self.simulation.now() + SETTLE_TIME;
         while self.simulation.now() < end {
@@ -192,30 +252,41 @@ impl Attack {
         let inbox = std::mem::take(&mut self.state.lock().inbox);
         for (node, member, packet) in inbox {
             match packet {
-                wire::Packet::Pull { .. } => {
-                    for (_, message) in self.offers.clone().into_iter().filter(|(receiver, _)| *receiver == node) {
+                wire::Packet::Pull(targets) => {
+                    let is_requested = |(receiver, message): &&(usize, Message)| {
+                        *receiver == node && targets.iter().any(|target| target.slot == message.header().slot())
+                    };
+                    for (_, message) in self.offers.iter().filter(is_requested).cloned().collect::<Vec<_>>() {
                         self.send_packet(member, node, Class::Pull, message.bytes().clone());
                     }
                 }
-                wire::Packet::EntryRequest { .. } => {
-                    let index = self.streams.iter().rposition(|stream| (stream.0, stream.1) == (member, node)).unwrap();
-                    let (stream, entries) = ((index as u64 + 1).to_le_bytes(), vec![self.streams[index].2]);
-                    let reply = wire::Packet::EntryReply { stream, first_entry: 0, entries };
-                    self.send_packet(member, node, Class::Control, reply.encode());
+                wire::Packet::Probe(Probe { nonce, roster, .. }) if self.streams.contains_key(&(member, node)) => {
+                    let position = self.streams[&(member, node)].as_ref().map(|(position, _)| *position);
+                    let reply = ProbeReply { nonce, roster, position, is_voting: true, ..ProbeReply::default() };
+                    self.send_packet(member, node, Class::Control, wire::Packet::ProbeReply(reply).encode());
                 }
-                wire::Packet::VoteReply(reply) => {
-                    self.reported_votes
-                        .extend(reply.explicit.into_iter().map(|(reference, votes)| ((reference.id, node), votes)));
+                wire::Packet::FrameRequest(request) if self.streams.contains_key(&(member, node)) => {
+                    let (position, key) = (
+                        StreamPosition { number: request.since.number + 1, ..request.since },
+                        TagKey::new(request.tag_seed, request.tag_size),
+                    );
+                    let frame = Frame { position, ..Frame::default() }.encode(key.size());
+                    let merged =
+                        MergedFrame { since_number: request.since.number, part_index: 0, part_count: 1, frame };
+                    self.streams.insert((member, node), Some((position, key)));
+                    self.send_packet(member, node, Class::Control, wire::Packet::MergedFrame(merged).encode());
+                }
+                wire::Packet::Answers(answers) => {
+                    let votes = answers.into_iter().flat_map(|answer| answer.votes);
+                    self.reported_votes.extend(votes.map(|(reference, votes)| ((reference.id, node), votes)));
                 }
                 _ => {}
             }
         }
     }
 
-    /// A query also makes a node that lacks the slot pull it from the querier.
     fn send_query(&mut self, node: usize, message: &Message) {
-        let query = VoteQuery { salt: [0; 8], slots: vec![message.header().slot()], is_explicit: true };
-        self.send_packet(SENDER, node, Class::Control, wire::Packet::VoteQuery(query).encode());
+        self.send_packet(SENDER, node, Class::Control, wire::Packet::Query(vec![message.header().slot()]).encode());
     }
 
     fn send_packet(&mut self, sender: usize, receiver: usize, class: Class, bytes: Bytes) {

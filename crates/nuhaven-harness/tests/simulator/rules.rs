@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::Restart;
 use nuhaven_harness::simulator::{Action, Packet};
+use nuhaven_proto::config::Window;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::roster::Quota;
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Votes};
 
 use crate::byzantine::{Attack, SENDER, is_vote_packet};
-use crate::support::{BYZANTINE, HONEST, Script};
+use crate::support::{BYZANTINE, HONEST, NODE_COUNT, Script};
 
 const HONEST_COUNT: usize = HONEST.end;
 const OTHER_SENDER: MemberId = MemberId(SENDER as u16 + 1);
@@ -134,14 +135,9 @@ fn echo_requires_the_delivered_id_of_prev() {
 #[test]
 fn echo_stops_at_the_end_of_the_window() {
     let (mut attack, first, _) = start_attack();
-    attack.drop_packets(is_vote_packet);
-    let window = Quota::DEFAULT.burst_messages as usize;
-    let chain: Vec<_> =
-        std::iter::successors(Some(first), |prev| Some(attack.sign_successor(prev))).take(window + 1).collect();
-    for messages in chain.chunks(64) {
-        messages.iter().for_each(|message| attack.offer_message(message, [0]));
-        attack.wait_for_votes();
-    }
+    let window = Window::for_member(NODE_COUNT, &Quota::DEFAULT).message_count as usize;
+    let chain = attack.sign_chain(first, window + 1);
+    attack.offer_chain(&chain, 0);
     assert_eq!(attack.count_votes(&chain[window - 1]), [1, 0, 0]);
     assert_eq!(attack.count_votes(&chain[window]), [0; 3]);
 }
@@ -217,7 +213,7 @@ fn feedback_spreads_ready_despite_evidence_and_another_echo() {
     attack.assert_promises();
 }
 
-/// Runs a broadcast in which node 0 gets the frames of `honest_count` nodes, itself included, and no snapshot.
+/// Runs a broadcast in which node 0 gets the frames of `honest_count` nodes, itself included, and no answers.
 fn restrict_votes_to_node_0(attack: &mut Attack, message: &Message, honest_count: usize) {
     attack.drop_packets(move |packet: &Packet| {
         let is_allowed = packet.class == Class::Vote && !(honest_count..HONEST_COUNT).contains(&packet.sender.index());
@@ -268,7 +264,7 @@ fn decision_by_reports_requires_feedback_threshold_reports() {
 fn prev_of_a_decided_message_is_decided_but_a_link_is_not() {
     let (mut attack, message, _) = start_attack();
     restrict_votes_to_node_0(&mut attack, &message, 1);
-    // Without snapshots and repeated frames, node 0 gets votes only for new messages.
+    // Without answers and merged frames, node 0 gets votes only for new messages.
     attack.drop_packets(|packet| match packet.class {
         Class::Control if packet.sender.index() == 0 => packet.receiver.index() < HONEST_COUNT,
         _ => packet.receiver.index() == 0 && packet.class == Class::Control && is_vote_packet(packet),

@@ -1,19 +1,18 @@
-//! Cases that once took most of the totality limit, and the cost of the queries that resolve them.
+//! Cases that could take most of the totality limit, and the cost of the queries that resolve them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use clap::Parser;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{self, Options, Simulation};
-use nuhaven_proto::types::{Class, MessageRef};
+use nuhaven_proto::types::{Class, MessageRef, Slot};
 use nuhaven_proto::wire::Packet;
 use parking_lot::Mutex;
 
-use crate::byzantine::{Attack, decode_control};
+use crate::byzantine::{Attack, decode_control, is_vote_packet};
 use crate::support::{HONEST, Script, SimulationExt};
 
 fn start_simulation(options: &str) -> Simulation {
@@ -35,9 +34,9 @@ fn start_during_a_partition_does_not_lengthen_fetch_timeouts() {
     }
     let request_count = Arc::new(AtomicUsize::new(0));
     let shared_count = request_count.clone();
-    // The first request is lost. Vote replies, which would time each peer, can follow only a served one.
+    // The first request is lost.
     simulation.set_packet_filter(Some(Box::new(move |packet| {
-        !matches!(decode_control(packet), Some(Packet::Pull { .. })) || shared_count.fetch_add(1, Ordering::Relaxed) > 0
+        !matches!(decode_control(packet), Some(Packet::Pull(_))) || shared_count.fetch_add(1, Ordering::Relaxed) > 0
     })));
     assert_totality_within(simulation, 2000.0);
     assert!(request_count.load(Ordering::Relaxed) > 1);
@@ -47,38 +46,35 @@ fn start_during_a_partition_does_not_lengthen_fetch_timeouts() {
 fn stuck_byzantine_slots_do_not_delay_the_query_of_missed_votes() {
     let mut simulation = start_simulation("--nodes 20 --rate 40 --duration 7 --behavior withhold-parent,flood-quota");
     let victim = simulation.scenario().honest_nodes().next().unwrap();
-    // Without comparisons, the victim has only its own stall checks.
     for (at_ms, receives_frames) in [(6000, false), (8000, true)] {
         simulation.run_until_ms(at_ms);
         simulation.set_packet_filter(Some(Box::new(move |packet| {
-            let is_dropped = (packet.class == Class::Vote && !receives_frames)
-                || matches!(decode_control(packet), Some(Packet::FrontierReply(_)));
-            packet.receiver.index() != victim || !is_dropped
+            packet.receiver.index() != victim || receives_frames || !is_vote_packet(packet)
         })));
     }
     assert_totality_within(simulation, 1500.0);
 }
 
 #[test]
-fn throttled_sender_still_gets_the_vote_that_unblocks_its_chain() {
+fn message_far_beyond_the_head_does_not_block_the_echo_of_the_head() {
     let mut attack = Attack::start(Script::new());
     let head = attack.sign_message(1, 1, |_| ());
-    let beyond_window = attack.sign_message(1, 2, |draft| {
-        draft.prev = Some(MessageRef { slot: draft.slot.with_index(999), ..MessageRef::default() });
-        draft.slot = draft.slot.with_index(1000);
+    let later = attack.sign_message(1, 2, |draft| {
+        draft.prev = Some(MessageRef { slot: draft.slot.with_index(99_999), ..MessageRef::default() });
+        draft.slot = draft.slot.with_index(100_000);
     });
-    attack.offer_message(&beyond_window, [0]);
+    attack.offer_message(&later, [0]);
     attack.wait_for_votes();
-    assert_eq!(attack.simulation.get_engine(0).get_status().counters.throttled_messages, 1);
+    assert_eq!(attack.simulation.get_engine(0).get_status().tracked_messages, 1);
     attack.offer_message(&head, [0]);
     assert_eq!(attack.count_votes(&head), [1, 0, 0]);
 }
 
 #[test]
-fn admitted_message_outlives_the_cache_lifetime_while_its_chain_advances() {
+fn admitted_message_is_kept_while_its_chain_advances() {
     let mut attack = Attack::start(Script::new());
     let first = attack.sign_message(1, 1, |_| ());
-    let chain: Vec<_> = std::iter::successors(Some(first), |prev| Some(attack.sign_successor(prev))).take(6).collect();
+    let chain = attack.sign_chain(first, 6);
     // The last message arrives 15 s before its `prev`, and is never served again.
     for index in [5, 0, 1, 2, 3, 4] {
         attack.offer_message(&chain[index], HONEST);
@@ -89,7 +85,7 @@ fn admitted_message_outlives_the_cache_lifetime_while_its_chain_advances() {
 }
 
 #[test]
-fn busy_sources_do_not_shrink_the_fetch_window_of_a_fast_link() {
+fn refusing_sources_do_not_shrink_the_fetch_window_of_a_fast_link() {
     let mut script = Script::new().with_load(0..75_000, 1..HONEST.end);
     for publication in &mut script.publications {
         (publication.at, publication.size, publication.links) = (publication.at / 50, 100, Vec::new());
@@ -101,12 +97,12 @@ fn busy_sources_do_not_shrink_the_fetch_window_of_a_fast_link() {
     let (shared_refusals, request_counts) = (refusals.clone(), Mutex::new(BTreeMap::new()));
     // Sources refuse the first four requests for each message.
     simulation.set_packet_filter(Some(Box::new(move |packet| {
-        let Some(Packet::Pull { targets, .. }) = decode_control(packet) else { return true };
+        let Some(Packet::Pull(targets)) = decode_control(packet) else { return true };
         let mut request_counts = request_counts.lock();
-        let counts =
-            targets.iter().map(|&target| *request_counts.entry(target).and_modify(|count| *count += 1).or_insert(1));
+        let slots: Vec<Slot> = targets.iter().map(|target| target.slot).collect();
+        let counts = slots.iter().map(|&slot| *request_counts.entry(slot).and_modify(|count| *count += 1).or_insert(1));
         let is_refused = counts.max() <= Some(4);
-        let (sender, receiver, bytes) = (packet.receiver, packet.sender, Packet::Unavailable(targets).encode());
+        let (sender, receiver, bytes) = (packet.receiver, packet.sender, Packet::Unavailable(slots).encode());
         shared_refusals.lock().extend(is_refused.then_some(simulator::Packet {
             sender,
             receiver,
@@ -124,17 +120,14 @@ fn busy_sources_do_not_shrink_the_fetch_window_of_a_fast_link() {
 }
 
 #[test]
-fn stuck_sender_causes_one_query_per_five_routine_intervals() {
+fn message_that_one_node_holds_causes_no_query() {
     let mut attack = Attack::start(Script::new());
-    let mut query_counts = Vec::new();
     for incarnation in 1..=60 {
         attack.offer_message(&attack.sign_message(incarnation, incarnation as u8, |_| ()), [0]);
         (0..10).for_each(|_| attack.run_step());
-        query_counts.push(attack.simulation.get_engine(0).get_status().counters.vote_queries);
     }
-    // A routine interval is 6 ms per voter.
-    let max_count = Duration::from_secs(6).div_duration_f64(Duration::from_millis(5 * 6 * 19)).ceil() as u64;
-    assert!((1..=max_count).contains(&(query_counts[59] - query_counts[29])), "{query_counts:?}");
+    assert_ne!(attack.simulation.get_engine(0).get_status().tracked_messages, 0);
+    assert_eq!(attack.simulation.assert_promises().engine_counters.get("vote_queries"), 0);
 }
 
 #[test]
@@ -143,16 +136,16 @@ fn false_ids_and_blocked_descendants_are_rarely_queried() {
     let (scenario, slot_count) = (simulation.scenario().clone(), Arc::new(AtomicUsize::new(0)));
     let (shared_count, observer) = (slot_count.clone(), scenario.honest_nodes().next().unwrap());
     simulation.set_packet_filter(Some(Box::new(move |packet| {
-        if let Some(Packet::VoteQuery(query)) = decode_control(packet)
+        if let Some(Packet::Query(slots)) = decode_control(packet)
             && packet.receiver.index() == observer
             && scenario.is_honest(packet.sender.index())
         {
-            shared_count.fetch_add(query.slots.len(), Ordering::Relaxed);
+            shared_count.fetch_add(slots.len(), Ordering::Relaxed);
         }
         true
     })));
     simulation.run_until_ms(5000);
-    let stuck_count = simulation.get_engine(observer).get_status().tracked_messages - 200;
+    let stuck_count = simulation.get_engine(observer).get_status().tracked_messages;
     simulation.assert_all_delivered();
     let slot_count = slot_count.load(Ordering::Relaxed);
     assert!(stuck_count > 200 && slot_count < 200, "stuck_count is {stuck_count}, slot_count is {slot_count}");
