@@ -84,6 +84,14 @@ export function ignoreNotFound(error) {
   if (!(error instanceof ApiError && error.status === 404)) throw error;
 }
 
+/**
+ * @param {unknown} error
+ * @returns {error is ApiError}
+ */
+export function isCursorError(error) {
+  return error instanceof ApiError && ["unknown_history", "pruned"].includes(error.code);
+}
+
 /** @param {unknown} error */
 export function describeError(error) {
   return error instanceof ApiError ? error.message : "the node does not respond";

@@ -2,7 +2,7 @@
 
 /** @import { Omission, Row } from "./history.js" */
 
-import { ApiError, describeError, sleep } from "./api.js";
+import { describeError, isCursorError, sleep } from "./api.js";
 import { createButton, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { isOmission, mergeOmissions, omitRows, readPage } from "./history.js";
 import { renderGap, renderMessage } from "./message.js";
@@ -38,6 +38,8 @@ export class Feed {
   #bufferedCursor;
   #newCount = 0;
   #errorText = "";
+  /** Displayed until the user next asks for new rows. */
+  #lossText = "";
   #isStopped = false;
 
   /** @param {URLSearchParams} filter */
@@ -69,7 +71,8 @@ export class Feed {
       } catch (error) {
         if (this.#isStopped) return;
         this.#errorText = `Not updating: ${describeError(error)}`;
-        if (error instanceof ApiError && ["unknown_history", "pruned"].includes(error.code)) {
+        if (isCursorError(error)) {
+          if (error.code === "pruned") this.#lossText = "Some messages expired unread";
           this.#displayedCursor = this.#bufferedCursor = undefined;
           this.#bufferedRows = [];
           this.#newCount = 0;
@@ -98,6 +101,7 @@ export class Feed {
     if (this.#newCount > 0) markNewRows();
     if (this.#bufferedCursor) this.#flushBuffer();
     scroller.scrollTop = 0;
+    this.#lossText = "";
     this.#renderToolbar();
   }
 
@@ -188,7 +192,8 @@ export class Feed {
     const count = this.#newCount;
     const isLowerBound = this.#bufferedRows.some(isOmission);
     const mode = isPaused ? "Paused" : isHeld() ? "Held while you read" : "Newest first";
-    setText("feed-summary", this.#errorText || mode, this.#errorText ? "error fill" : "muted fill");
+    const warning = this.#errorText || this.#lossText;
+    setText("feed-summary", warning || mode, warning ? "error fill" : "muted fill");
     setText("pause", isPaused ? "Resume" : "Pause");
     setText("show-new", `Show ${count.toLocaleString()}${isLowerBound ? "+" : ""} new`);
     newButton.hidden = this.#bufferedRows.length === 0;

@@ -2,7 +2,7 @@
 
 /** @import { Delivery } from "./types.js" */
 
-import { describeError, getMessage, getRecords, ignoreNotFound, sleep } from "./api.js";
+import { describeError, getMessage, getRecords, ignoreNotFound, isCursorError, sleep } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 import { renderMessage } from "./message.js";
@@ -44,7 +44,10 @@ export class Thread {
 
   async #runPolling() {
     while (!this.#isStopped) {
-      const errorText = await this.#loadMessages().catch((error) => `Not loaded: ${describeError(error)}`);
+      const errorText = await this.#loadMessages().catch((error) => {
+        if (isCursorError(error)) for (const entry of this.#entries.values()) entry.replyCursor = undefined;
+        return `Not loaded: ${describeError(error)}`;
+      });
       if (this.#isStopped) return;
       this.#renderMessages();
       const summary = `${formatCount(this.#entries.size, "message")}, oldest first`;

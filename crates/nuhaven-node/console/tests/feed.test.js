@@ -129,3 +129,23 @@ testPage("reloads the list without duplicates after the node has lost its disk",
   const displayedIds = await listFeedIds(page);
   assert.equal(new Set(displayedIds).size, displayedIds.length);
 });
+
+testPage("follows a thread after the node has lost its disk", async (page) => {
+  const links = [await remoteNode.publishMessage("Who has a boat?")];
+  await remoteNode.publishMessages(2, { links });
+  await page.goto(`${localNode.api}/#message=${links[0]}`);
+  await page.getByText("3 messages, oldest first").waitFor();
+  await localNode.killProcess();
+  localNode.deleteData();
+  await localNode.startProcess();
+  await remoteNode.publishMessages(1, { links });
+  await page.getByText("4 messages, oldest first").waitFor();
+});
+
+testPage("reports that retention overtook the page, and continues", async (page) => {
+  const json = { status: 410, code: "pruned", detail: "the cursor is pruned" };
+  await page.route(/v1\/deliveries/, (route) => route.fulfill({ status: 410, json }), { times: 1 });
+  await page.getByText("Some messages expired unread").waitFor();
+  await assertDisplayed(page, await remoteNode.publishMessages(3));
+  assert.ok(await page.getByText("Some messages expired unread").isVisible());
+});
