@@ -6,9 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use nuhaven_net::{Datagrams, Socket};
 use nuhaven_proto::types::MemberId;
@@ -109,7 +109,8 @@ impl EmulationControl {
         self.lock_state().read_limit = bytes_per_second;
     }
 
-    /// Drops the endpoint's outgoing datagrams that are larger than `size`.
+    /// Drops the datagrams above `size` from the endpoint's bursts. Path MTU probes travel in shorter groups and pass,
+    /// so the endpoint keeps sending that size.
     pub fn set_max_sent_size(&self, size: usize) {
         self.lock_state().max_sent_size = Some(size);
     }
@@ -149,8 +150,6 @@ pub struct EmulatedSocket {
     arrival_count: u64,
     /// When the kernel received the last datagram that was read.
     received_at: Duration,
-    /// The monotonic and the Unix time of the last read.
-    read_time: (Duration, Duration),
 }
 
 impl EmulatedSocket {
@@ -176,7 +175,6 @@ impl EmulatedSocket {
             incoming: BTreeMap::new(),
             arrival_count: 0,
             received_at: Duration::ZERO,
-            read_time: Default::default(),
         }
     }
 
@@ -214,8 +212,12 @@ impl Socket for EmulatedSocket {
         let max_sent_size = state.max_sent_size;
         drop(state);
         let Some(max_size) = max_sent_size else { return self.send_over_uplink(now, batch) };
-        let singles = batch.iter().flat_map(|all| all.iter().map(|bytes| Datagrams::from_single(all.address, bytes)));
-        self.send_over_uplink(now, &singles.filter(|single| single.bytes.len() <= max_size).collect::<Vec<_>>());
+        let mut singles = Vec::new();
+        for all in batch {
+            let kept = all.iter().filter(|bytes| bytes.len() <= max_size || all.iter().len() <= 2);
+            singles.extend(kept.map(|bytes| Datagrams { bytes, ..*all }));
+        }
+        self.send_over_uplink(now, &singles);
     }
 
     fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
@@ -223,10 +225,6 @@ impl Socket for EmulatedSocket {
         self.paths.partition.clone_from(&state.partition);
         let rate = state.read_limit.or(self.profile.downlink_bytes_per_second);
         drop(state);
-        // `now` stays the same while an endpoint reads several batches.
-        if self.read_time.0 != now {
-            self.read_time = (now, UNIX_EPOCH.elapsed().unwrap_or_default());
-        }
         let loss_probability = self.profile.loss_probability;
         let mut handle_datagrams = |datagrams: Datagrams<'_>, received_at: Duration| {
             if self.paths.is_partitioned(datagrams.address) {
@@ -245,23 +243,27 @@ impl Socket for EmulatedSocket {
             self.arrival_count += 1;
             self.incoming.insert((release_time, self.arrival_count), delayed);
         };
-        let (descriptor, unix_now) = (self.inner.readable_fd().map(|fd| fd.as_raw_fd()), self.read_time.1);
         let has_more = self.inner.receive(now, &mut |batch| {
-            if batch.is_empty() {
-                return;
+            for datagrams in batch {
+                self.received_at = self.received_at.max(datagrams.arrival_time.unwrap_or(now));
+                handle_datagrams(*datagrams, self.received_at);
             }
-            let age =
-                descriptor.and_then(read_receive_time).map_or(Duration::ZERO, |time| unix_now.saturating_sub(time));
-            self.received_at = self.received_at.max(now.saturating_sub(age));
-            batch.iter().for_each(|datagrams| handle_datagrams(*datagrams, self.received_at));
         });
         let due: Vec<_> = self.incoming.extract_if(..=(now, self.arrival_count), |_, _| true).collect();
-        handler(&due.iter().map(|(_, delayed)| delayed.as_datagrams()).collect::<Vec<_>>());
+        handler(
+            &due.iter()
+                .map(|((time, _), delayed)| Datagrams { arrival_time: Some(*time), ..delayed.as_datagrams() })
+                .collect::<Vec<_>>(),
+        );
         has_more
     }
 
     fn local_address(&self) -> SocketAddr {
         self.inner.local_address()
+    }
+
+    fn is_unroutable(&self, now: Duration, address: SocketAddr) -> bool {
+        self.inner.is_unroutable(now, address)
     }
 
     fn receive_buffer_size(&self) -> usize {
@@ -289,15 +291,6 @@ impl Socket for EmulatedSocket {
             incoming.into_iter().chain(self.outgoing.front().map(|(release_time, _)| *release_time)).min()?;
         Some(Duration::from_nanos_u128(deadline.as_nanos().next_multiple_of(TIMER_RESOLUTION.as_nanos())))
     }
-}
-
-/// Returns the Unix time at which the kernel received the last datagram that was read from the socket `descriptor`.
-fn read_receive_time(descriptor: RawFd) -> Option<Duration> {
-    const SIOCGSTAMPNS: libc::Ioctl = 0x8907;
-    let mut time: [libc::c_long; 2] = [0; 2];
-    // SAFETY: the request writes seconds and nanoseconds to `time`, and has no other effect on this process.
-    let result = unsafe { libc::ioctl(descriptor, SIOCGSTAMPNS, &raw mut time) };
-    (result == 0).then(|| Duration::new(time[0] as u64, time[1] as u32))
 }
 
 struct Paths {
@@ -348,20 +341,20 @@ impl Bottleneck {
 }
 
 struct DelayedDatagrams {
-    address: SocketAddr,
+    metadata: Datagrams<'static>,
     bytes: Vec<u8>,
-    segment_size: usize,
 }
 
 impl DelayedDatagrams {
     fn copy_filtered(datagrams: Datagrams<'_>, mut should_keep: impl FnMut() -> bool) -> Self {
         let mut bytes = Vec::with_capacity(datagrams.bytes.len());
         datagrams.iter().filter(|_| should_keep()).for_each(|segment| bytes.extend_from_slice(segment));
-        Self { address: datagrams.address, bytes, segment_size: datagrams.segment_size }
+        let Datagrams { address, segment_size, local_ip, arrival_time, .. } = datagrams;
+        Self { metadata: Datagrams { address, bytes: &[], segment_size, local_ip, arrival_time }, bytes }
     }
 
     fn as_datagrams(&self) -> Datagrams<'_> {
-        Datagrams { address: self.address, bytes: &self.bytes, segment_size: self.segment_size }
+        Datagrams { bytes: &self.bytes, ..self.metadata }
     }
 }
 
@@ -407,7 +400,7 @@ mod tests {
             let now = Duration::from_millis(millis.into());
             if millis < 2000 {
                 let bytes = millis.to_le_bytes().repeat(2430);
-                socket.send(now, &[Datagrams { address: addresses[1], bytes: &bytes, segment_size: 972 }]);
+                socket.send(now, &[Datagrams { segment_size: 972, ..Datagrams::from_single(addresses[1], &bytes) }]);
             }
             socket.flush(now);
             socket.receive(now, &mut |batch| {

@@ -58,8 +58,10 @@ fn bind_sockets(count: usize) -> Vec<UdpSocket> {
 fn measure_socket(peer_count: usize, size: usize, segment_size: usize) -> [f64; 2] {
     let mut peers = bind_sockets(peer_count + 1);
     let (mut hub, bytes, now) = (peers.remove(0), vec![1; size], Duration::ZERO);
-    let batch: Vec<_> =
-        peers.iter().map(|peer| Datagrams { address: peer.local_address(), bytes: &bytes, segment_size }).collect();
+    let batch: Vec<_> = peers
+        .iter()
+        .map(|peer| Datagrams { segment_size, ..Datagrams::from_single(peer.local_address(), &bytes) })
+        .collect();
     let (mut micros, mut received_bytes) = ([0.0; 2], 0);
     for _ in 0..ROUND_COUNT {
         micros[0] += measure_cpu_micros(|| hub.send(now, &batch));

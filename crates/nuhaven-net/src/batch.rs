@@ -1,10 +1,10 @@
 //! Collects outgoing datagrams in one buffer, grouped for segmentation offload.
 
-use std::{net::SocketAddr, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use smallvec::SmallVec;
 
-use crate::socket::get_header_size;
+use crate::socket::{Route, get_header_size};
 use crate::{Datagrams, Socket};
 
 /// Kernel limits of one segmented send.
@@ -24,14 +24,14 @@ pub struct Batch {
 }
 
 struct Group {
-    address: SocketAddr,
+    route: Route,
     range: Range<usize>,
     segment_size: usize,
 }
 
 impl Group {
-    fn can_append(&self, address: SocketAddr, size: usize) -> bool {
-        self.address == address
+    fn can_append(&self, route: Route, size: usize) -> bool {
+        self.route == route
             && size <= self.segment_size
             && self.range.len().is_multiple_of(self.segment_size)
             && self.range.len() + size <= MAX_GROUP_SIZE.min(MAX_SEGMENT_COUNT * self.segment_size)
@@ -40,23 +40,23 @@ impl Group {
 
 impl Batch {
     /// Adds the datagram that `write_datagram` appends to its argument, unless it is empty.
-    pub fn push_datagram(&mut self, address: SocketAddr, write_datagram: impl FnOnce(&mut Vec<u8>)) {
+    pub fn push_datagram(&mut self, route: Route, write_datagram: impl FnOnce(&mut Vec<u8>)) {
         let start = self.buffer.len();
         write_datagram(&mut self.buffer);
         let range = start..self.buffer.len();
         if range.is_empty() {
             return;
         }
-        self.wire_bytes += (range.len() + get_header_size(address)) as u64;
+        self.wire_bytes += (range.len() + get_header_size(route.address)) as u64;
         self.datagram_count += 1;
         match self.groups.last_mut() {
-            Some(group) if group.can_append(address, range.len()) => group.range.end = range.end,
-            _ => self.groups.push(Group { address, segment_size: range.len(), range }),
+            Some(group) if group.can_append(route, range.len()) => group.range.end = range.end,
+            _ => self.groups.push(Group { route, segment_size: range.len(), range }),
         }
     }
 
-    pub fn push_copy(&mut self, address: SocketAddr, datagram: &[u8]) {
-        self.push_datagram(address, |output| output.extend_from_slice(datagram));
+    pub fn push_copy(&mut self, route: Route, datagram: &[u8]) {
+        self.push_datagram(route, |output| output.extend_from_slice(datagram));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -71,8 +71,11 @@ impl Batch {
         if self.is_empty() {
             return;
         }
-        let to_datagrams =
-            |Group { address, range, segment_size }| Datagrams { address, bytes: &self.buffer[range], segment_size };
+        let to_datagrams = |Group { route, range, segment_size }| Datagrams {
+            segment_size,
+            local_ip: route.local_ip,
+            ..Datagrams::from_single(route.address, &self.buffer[range])
+        };
         socket.send(now, &self.groups.drain(..).map(to_datagrams).collect::<SmallVec<[_; FULL_GROUP_COUNT]>>());
         self.buffer.clear();
     }

@@ -2,7 +2,7 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// Size of the largest IP packet to send. Peers may use different values.
+    /// Size of the largest IP packet to send. A session sends smaller ones if its path drops this size.
     pub mtu: usize,
     /// Pacing rate, including IP and UDP headers. `None` disables pacing.
     pub uplink_bytes_per_second: Option<u64>,

@@ -1,6 +1,6 @@
 //! Handshakes with one peer: retries, address selection and rate limits.
 
-use std::{net::SocketAddr, time::Duration};
+use std::time::Duration;
 
 use nuhaven_proto::roster::Member;
 use nuhaven_proto::types::MemberId;
@@ -8,17 +8,23 @@ use nuhaven_proto::types::MemberId;
 use crate::cipher::{Cipher, Decrypted};
 use crate::context::Context;
 use crate::handshake::{HANDSHAKE_SIZE, Initiator, PeerKey};
+use crate::rate_limit::RateLimit;
+use crate::resolver::Resolver;
 use crate::session::Session;
+use crate::socket::Route;
+use crate::{Socket, UnreachableCause, rejection, wire};
 
 /// Timeouts of consecutive attempts. The last one repeats.
 const RETRY_TIMEOUTS_MILLIS: [u64; 3] = [250, 500, 1000];
-/// An attempt goes to this many of the peer's addresses, in rotation.
+/// An attempt uses this many of the peer's addresses, and of this node's, in rotation.
 const MAX_PARALLEL_ADDRESSES: usize = 3;
 /// Each responder runs `RESPONSE_BURST` key exchanges at once, and then one per `RESPONSE_INTERVAL`.
 const RESPONSE_BURST: u32 = 4;
 const RESPONSE_INTERVAL: Duration = Duration::from_secs(3);
 /// Limits a handshake's round-trip sample, which a busy peer inflates.
 const MAX_INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(700);
+/// A mismatch of keys or wire versions explains the failed attempts of this long after it was seen.
+const MISMATCH_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Connector {
@@ -29,8 +35,11 @@ pub struct Connector {
     attempt_count: usize,
     last_attempt_time: Duration,
     pub next_attempt_time: Duration,
-    /// An unauthenticated address that the next attempt also goes to.
-    pub address_hint: Option<SocketAddr>,
+    /// An unauthenticated route that the next attempt also takes.
+    pub route_hint: Option<Route>,
+    resolver: Resolver,
+    /// The time and the peer's wire version of the last handshake that either side could not accept.
+    mismatch: Option<(Duration, u8)>,
     /// The highest timestamp received, plus one if that initiation was answered.
     min_fresh_timestamp: u64,
     /// Index 1 serves initiations from `min_fresh_timestamp`. Index 0 serves the rest: replays, which therefore cannot
@@ -40,8 +49,7 @@ pub struct Connector {
 
 #[derive(Default)]
 struct Responder {
-    /// The time at which the rate limit's whole burst is available again.
-    refill_time: Duration,
+    rate_limit: RateLimit,
     pending: Option<Box<PendingSession>>,
 }
 
@@ -62,13 +70,9 @@ impl Connector {
         });
     }
 
-    pub fn send_initiation(&mut self, context: &mut Context, member: &Member) {
+    pub fn send_initiation(&mut self, context: &mut Context, id: MemberId, member: &Member) {
         let timeout = RETRY_TIMEOUTS_MILLIS[self.attempt_count.min(RETRY_TIMEOUTS_MILLIS.len() - 1)];
-        let mut addresses = context.resolver.resolve_names(context.now, &member.addresses);
-        let rotation = self.attempt_count * MAX_PARALLEL_ADDRESSES % addresses.len().max(1);
-        addresses.rotate_left(rotation);
-        addresses.truncate(MAX_PARALLEL_ADDRESSES);
-        addresses.extend(self.address_hint.take().filter(|hint| !addresses.contains(hint)));
+        let routes = self.select_routes(context, member);
         self.attempt_count += 1;
         self.last_attempt_time = context.now;
         self.next_attempt_time = context.now + Duration::from_millis(timeout);
@@ -78,7 +82,8 @@ impl Connector {
                 self.peer_key().and_then(|key| Initiator::new(&mut context.identity, key, context.now)).map(Box::new);
         }
         if let Some(initiator) = &self.initiator {
-            addresses.into_iter().for_each(|address| context.batch.push_copy(address, &initiator.datagram));
+            context.initiations.insert(*initiator.get_mac(), id);
+            routes.into_iter().for_each(|route| context.batch.push_copy(route, &initiator.datagram));
         }
     }
 
@@ -86,30 +91,34 @@ impl Connector {
     pub fn handle_initiation(
         &mut self,
         context: &mut Context,
-        source: SocketAddr,
+        route: Route,
         datagram: &[u8; HANDSHAKE_SIZE],
     ) -> Option<()> {
         let peer_key = self.peer_key.as_ref()?.as_ref()?;
-        let initiation = peer_key.verify_datagram(datagram)?;
+        let (version, _) = wire::parse_type(datagram)?;
+        let initiation = peer_key.verify_datagram(datagram);
+        if initiation.is_some() {
+            self.mismatch = (version != wire::VERSION).then_some((context.now, version));
+        }
+        let Some(initiation) = initiation.filter(|_| version == wire::VERSION) else {
+            rejection::send_rejection(context, route, datagram);
+            return None;
+        };
         let timestamp = initiation.timestamp;
         let mut pending_sessions = self.responders.iter_mut().filter_map(|responder| responder.pending.as_mut());
         if let Some(pending) = pending_sessions.find(|pending| pending.timestamp == timestamp) {
             pending.response_time = context.now;
-            context.batch.push_copy(source, &pending.response);
+            context.batch.push_copy(route, &pending.response);
             return Some(());
         }
         let is_fresh = timestamp >= self.min_fresh_timestamp;
         // A refused initiation counts too. After a restart, replays in ascending order would otherwise all be fresh.
         self.min_fresh_timestamp = self.min_fresh_timestamp.max(timestamp);
         let responder = &mut self.responders[usize::from(is_fresh)];
-        let refill_time = responder.refill_time.max(context.now) + RESPONSE_INTERVAL;
-        if refill_time > context.now + RESPONSE_INTERVAL * RESPONSE_BURST {
-            return None;
-        }
-        responder.refill_time = refill_time;
+        responder.rate_limit.try_take_token(context.now, RESPONSE_INTERVAL, RESPONSE_BURST).then_some(())?;
         context.key_exchange_count += 1;
         let (response, cipher) = peer_key.create_response(&mut context.identity, &initiation)?;
-        context.batch.push_copy(source, &response);
+        context.batch.push_copy(route, &response);
         responder.pending = Some(Box::new(PendingSession { timestamp, response, response_time: context.now, cipher }));
         if is_fresh {
             self.min_fresh_timestamp = timestamp.saturating_add(1);
@@ -122,28 +131,83 @@ impl Connector {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        source: SocketAddr,
+        route: Route,
         datagram: &[u8; HANDSHAKE_SIZE],
     ) -> Option<Box<Session>> {
         let response = self.peer_key()?.verify_datagram(datagram)?;
-        let initiator = self.initiator.take_if(|initiator| initiator.timestamp == response.timestamp)?;
+        self.initiator.as_ref().filter(|initiator| initiator.timestamp == response.timestamp)?;
+        let initiator = self.take_initiator(context)?;
         context.key_exchange_count += 1;
         let cipher = initiator.complete_handshake(&context.identity, &response)?;
-        Some(self.create_session(context, cipher, source, self.last_attempt_time))
+        Some(self.create_session(context, cipher, route, self.last_attempt_time))
     }
 
     /// Establishes the pending session that authenticates `datagram`, and decrypts the datagram into `plaintext`.
     pub fn confirm_session(
         &mut self,
         context: &mut Context,
-        source: SocketAddr,
+        route: Route,
         datagram: &[u8],
         plaintext: &mut [u8],
     ) -> Option<(Box<Session>, Decrypted)> {
         let (decrypted, pending) = self.responders.iter_mut().find_map(|Responder { pending, .. }| {
             Some((pending.as_mut()?.cipher.decrypt_datagram(datagram, plaintext)?, pending.take()?))
         })?;
-        Some((self.create_session(context, pending.cipher, source, pending.response_time), decrypted))
+        Some((self.create_session(context, pending.cipher, route, pending.response_time), decrypted))
+    }
+
+    /// Ends the handshake that this node has started.
+    pub fn take_initiator(&mut self, context: &mut Context) -> Option<Box<Initiator>> {
+        let initiator = self.initiator.take()?;
+        context.initiations.remove(initiator.get_mac());
+        Some(initiator)
+    }
+
+    pub fn handle_rejection(&mut self, now: Duration, version: u8) {
+        self.mismatch = Some((now, version));
+    }
+
+    /// Returns what is known to prevent a handshake.
+    pub fn find_failure_cause(
+        &self,
+        now: Duration,
+        context: &Context,
+        socket: &dyn Socket,
+    ) -> Option<UnreachableCause> {
+        match self.mismatch.filter(|(time, _)| self.last_attempt_time < *time + MISMATCH_DURATION) {
+            Some((_, wire::VERSION)) => return Some(UnreachableCause::KeyMismatch),
+            Some((_, version)) => return Some(UnreachableCause::WireVersion { version }),
+            None => {}
+        }
+        let addresses = self.resolver.list_addresses();
+        if addresses.iter().any(|address| context.can_send_to(*address) && !socket.is_unroutable(now, *address)) {
+            return None;
+        }
+        self.resolver.find_failure().or_else(|| {
+            Some(UnreachableCause::AddressFamily { address: *addresses.first()?, local_ip: context.local_ip })
+        })
+    }
+
+    /// Combines the peer's addresses with the default source address and with this node's other ones.
+    fn select_routes(&mut self, context: &mut Context, member: &Member) -> Vec<Route> {
+        self.resolver.update_names(context.now, &member.addresses);
+        context.source_resolver.update_names(context.now, &context.source_names);
+        let [addresses, sources] = [&self.resolver, &context.source_resolver].map(|resolver| {
+            let mut addresses = resolver.list_addresses();
+            addresses.retain(|address| context.can_send_to(*address));
+            let rotation = self.attempt_count * MAX_PARALLEL_ADDRESSES % addresses.len().max(1);
+            addresses.rotate_left(rotation);
+            addresses.truncate(MAX_PARALLEL_ADDRESSES);
+            addresses
+        });
+        let mut routes = Vec::new();
+        for &address in &addresses {
+            let sources = sources.iter().filter(|source| source.is_ipv4() == address.is_ipv4());
+            let local_ips = std::iter::once(None).chain(sources.map(|source| Some(source.ip())));
+            routes.extend(local_ips.map(|local_ip| Route { address, local_ip }));
+        }
+        routes.extend(self.route_hint.take().filter(|hint| !addresses.contains(&hint.address)));
+        routes
     }
 
     fn peer_key(&self) -> Option<&PeerKey> {
@@ -154,13 +218,14 @@ impl Connector {
         &mut self,
         context: &mut Context,
         mut cipher: Cipher,
-        address: SocketAddr,
+        route: Route,
         send_time: Duration,
     ) -> Box<Session> {
         context.counters.handshakes += 1;
-        self.initiator = None;
+        self.take_initiator(context);
+        self.mismatch = None;
         self.attempt_count = 0;
         cipher.limit_key_usage(context.rekey_bytes);
-        Session::new(cipher, address, context.now.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME))
+        Session::new(context, cipher, route, context.now.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME))
     }
 }

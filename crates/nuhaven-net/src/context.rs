@@ -1,9 +1,15 @@
 //! The endpoint state that all peers share.
 
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use nuhaven_proto::roster::Roster;
+use nuhaven_proto::types::MemberId;
+
 use crate::batch::Batch;
-use crate::handshake::Identity;
+use crate::handshake::{Identity, MAC_SIZE};
+use crate::rate_limit::RateLimit;
 use crate::resolver::Resolver;
 use crate::{Config, Counters};
 
@@ -12,11 +18,19 @@ const PARITY_DURATION: Duration = Duration::from_secs(60);
 
 pub struct Context {
     pub now: Duration,
+    /// The time at which the datagram that is being handled reached this host.
+    pub arrival_time: Duration,
     pub identity: Identity,
     pub mtu: usize,
     pub rekey_bytes: u64,
     pub batch: Batch,
-    pub resolver: Resolver,
+    pub local_ip: IpAddr,
+    /// This node's roster addresses, if its socket may have several to send from.
+    pub source_names: Vec<String>,
+    pub source_resolver: Resolver,
+    /// The peer of each unanswered initiation, by its MAC.
+    pub initiations: BTreeMap<[u8; MAC_SIZE], MemberId>,
+    pub rejection_limit: RateLimit,
     pub counters: Counters,
     pub memory: MemoryUsage,
     /// Queued bytes that wait only for the scheduler.
@@ -43,14 +57,19 @@ impl MemoryUsage {
 }
 
 impl Context {
-    pub fn new(identity: Identity, config: Config, resolver: Resolver) -> Self {
+    pub fn new(identity: Identity, config: Config, local_ip: IpAddr) -> Self {
         Self {
             now: Duration::ZERO,
             identity,
             mtu: config.mtu,
             rekey_bytes: config.rekey_bytes,
             batch: Batch::default(),
-            resolver,
+            arrival_time: Duration::ZERO,
+            local_ip,
+            source_names: Vec::new(),
+            source_resolver: Resolver::default(),
+            initiations: BTreeMap::new(),
+            rejection_limit: RateLimit::default(),
             counters: Counters::default(),
             memory: MemoryUsage::default(),
             uplink_backlog: 0,
@@ -58,6 +77,18 @@ impl Context {
             parity_until: Duration::ZERO,
             paced_until: Duration::ZERO,
         }
+    }
+
+    pub fn update_source_names(&mut self, roster: &Roster) {
+        let names = roster.members.get(self.identity.id.index()).map_or(&[][..], |member| &member.addresses);
+        let is_single_address = matches!(names, [name] if name.parse::<SocketAddr>().is_ok());
+        self.source_names =
+            if is_single_address || !self.local_ip.is_unspecified() { Vec::new() } else { names.to_vec() };
+    }
+
+    /// Returns whether the socket has the address family of `address`.
+    pub fn can_send_to(&self, address: SocketAddr) -> bool {
+        self.local_ip == Ipv6Addr::UNSPECIFIED || address.is_ipv4() == self.local_ip.is_ipv4()
     }
 
     pub fn record_loss(&mut self) {
@@ -72,5 +103,5 @@ pub fn find_earliest(deadlines: impl IntoIterator<Item = Option<Duration>>) -> O
 #[cfg(test)]
 pub fn create_test_context() -> Context {
     let (identity, _) = crate::handshake::tests::create_side(0);
-    Context::new(identity, Config { mtu: 1500, ..Config::default() }, Resolver::new([127, 0, 0, 1].into()))
+    Context::new(identity, Config { mtu: 1500, ..Config::default() }, [127, 0, 0, 1].into())
 }

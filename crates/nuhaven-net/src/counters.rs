@@ -32,7 +32,7 @@ pub struct Counters {
     pub retransmitted_datagrams: u64,
     /// Lost datagrams that were reconstructed from parity.
     pub recovered_datagrams: u64,
-    /// Packets dropped because of a queue, reassembly or age limit, or because the peer is not an active member.
+    /// Packets dropped at a memory limit, for a peer that does not answer or is no active member, or as stale votes.
     pub dropped_packets: u64,
     /// Received datagrams that were malformed, unauthenticated, replayed or over a rate limit.
     pub rejected_datagrams: u64,
@@ -51,6 +51,8 @@ pub struct Counters {
 pub struct PeerInfo {
     pub address: SocketAddr,
     pub round_trip_time: Duration,
+    /// Size of the largest IP packet that is sent to the peer.
+    pub path_mtu: usize,
     /// Monotonic time of the last authenticated datagram.
     pub last_received: Duration,
 }

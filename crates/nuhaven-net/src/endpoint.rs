@@ -13,10 +13,10 @@ use crate::context::{Context, find_earliest};
 use crate::entropy::Entropy;
 use crate::handshake::Identity;
 use crate::peer::Peer;
+use crate::queue::LaneSet;
 use crate::reassembly::EVICTION_THRESHOLD_BYTES;
-use crate::resolver::Resolver;
 use crate::scheduler::Scheduler;
-use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, Waker, wire};
+use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, UnreachableCause, Waker, rejection, wire};
 
 /// `receive` reads no further batch from the socket after any of these limits. The last one also bounds `flush`.
 const MAX_DATAGRAMS_PER_CALL: u64 = 2048;
@@ -66,9 +66,10 @@ impl Endpoint {
         config: Config,
     ) -> Result<Self, ConfigError> {
         config.validate()?;
-        let resolver = Resolver::new(socket.local_address().ip());
+        let mut context = Context::new(identity, config, socket.local_address().ip());
+        context.update_source_names(&roster);
         let table = PeerTable {
-            context: Context::new(identity, config, resolver),
+            context,
             roster,
             peers: Vec::new(),
             scheduler: Scheduler::new(config.uplink_bytes_per_second),
@@ -80,6 +81,7 @@ impl Endpoint {
     /// Replaces the roster, and closes the sessions of replaced keys. Those of revoked members carry only control
     /// packets, and close after `REVOCATION_GRACE_PERIOD`.
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.table.context.update_source_names(&roster);
         for (index, entry) in self.table.peers.iter_mut().enumerate() {
             let member = roster.members.get(index);
             if let Some(peer) =
@@ -136,7 +138,7 @@ impl Endpoint {
         table.run_timers();
         while let Some(turn) = table.scheduler.start_turn(&table.context) {
             table.update_peer(turn.peer, |peer, context| {
-                peer.scheduled_classes = peer.scheduled_classes.without(turn.class);
+                peer.scheduled_lanes = peer.scheduled_lanes.without(turn.lane);
                 peer.send_turn(context, turn);
             });
             table.scheduler.finish_turn(&table.context, turn);
@@ -207,11 +209,23 @@ impl Endpoint {
     pub fn get_peer_info(&self, peer: MemberId) -> Option<PeerInfo> {
         self.table.peers.get(peer.index())?.as_ref()?.get_info()
     }
+
+    /// Lists the peers that this node has recently tried to reach and cannot, in ascending order.
+    pub fn list_unreachable_peers(&self, now: Duration) -> Vec<(MemberId, UnreachableCause)> {
+        let find_cause = |(id, peer): (u16, &Option<Box<Peer>>)| {
+            Some((MemberId(id), peer.as_ref()?.find_unreachable_cause(now, &self.table.context, self.socket.as_ref())?))
+        };
+        (0..=u16::MAX).zip(&self.table.peers).filter_map(find_cause).collect()
+    }
 }
 
 impl SendQueues for Endpoint {
     fn get_queued_bytes(&self, peer: MemberId) -> usize {
-        self.table.peers.get(peer.index()).and_then(Option::as_ref).map_or(0, |peer| peer.count_message_bytes())
+        self.table
+            .peers
+            .get(peer.index())
+            .and_then(Option::as_ref)
+            .map_or(0, |peer| peer.count_unsent_bytes(LaneSet::MESSAGES))
     }
 
     fn get_uplink_backlog(&self) -> usize {
@@ -239,11 +253,10 @@ impl PeerTable {
         }
         let peer = self.peers[id.index()].as_mut()?;
         let result = update(peer, &mut self.context);
-        peer.update_backlog(&mut self.context);
-        for class in peer.get_sendable_classes().iter() {
-            if !peer.scheduled_classes.contains(class) {
-                peer.scheduled_classes = peer.scheduled_classes.with(class);
-                self.scheduler.push_peer(class, id);
+        for lane in peer.poll_sendable_lanes(&mut self.context).iter() {
+            if !peer.scheduled_lanes.contains(lane) {
+                peer.scheduled_lanes = peer.scheduled_lanes.with(lane);
+                self.scheduler.push_peer(lane, id);
             }
         }
         // A later deadline leaves the entry as it is. The entry then fires early and is scheduled again.
@@ -302,15 +315,23 @@ impl PeerTable {
         handler: &mut impl FnMut(MemberId, Class, Bytes),
     ) {
         plaintext.resize(plaintext.len().max(datagrams.segment_size), 0);
+        let (route, now) = (datagrams.route(), self.context.now);
+        self.context.arrival_time = datagrams.arrival_time.unwrap_or(now);
         // Datagrams that the kernel coalesced come from one socket. Any that names another sender fails authentication.
         let accepted_count = wire::parse_sender(datagrams.bytes).and_then(|id| {
             self.update_peer(id, |peer, context| {
                 let handler = &mut |class, packet| handler(id, class, packet);
-                let handle_datagram =
-                    |datagram| peer.handle_datagram(context, datagrams.address, datagram, plaintext, handler);
+                let handle_datagram = |datagram| peer.handle_datagram(context, route, datagram, plaintext, handler);
                 datagrams.iter().filter_map(handle_datagram).count()
             })
         });
+        for datagram in datagrams.iter().take_while(|_| accepted_count.unwrap_or(0) == 0) {
+            if let Some((id, version)) = rejection::parse_rejection(&self.context, datagram) {
+                self.update_peer(id, |peer, _| peer.connector.handle_rejection(now, version));
+            } else if accepted_count.is_none() {
+                rejection::send_rejection(&mut self.context, route, datagram);
+            }
+        }
         let counters = &mut self.context.counters;
         counters.received.datagrams += datagrams.iter().len() as u64;
         counters.received.wire_bytes += datagrams.wire_size() as u64;

@@ -14,7 +14,7 @@ use crate::x25519::{HandshakeKeys, KeyPair, StaticKeys};
 const NOISE_PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
 /// An ephemeral key and the tag of an empty payload.
 const NOISE_MESSAGE_SIZE: usize = 48;
-const MAC_SIZE: usize = 16;
+pub const MAC_SIZE: usize = 16;
 const TIMESTAMP_SIZE: usize = 8;
 const NOISE_OFFSET: usize = wire::HEADER_SIZE + TIMESTAMP_SIZE;
 /// Size of both datagrams, so a response does not amplify an initiation.
@@ -62,6 +62,7 @@ impl PeerKey {
     pub fn new(identity: &Identity, id: MemberId, public_key: [u8; 32]) -> Option<Self> {
         let static_keys = StaticKeys::new(&identity.key_pair, public_key)?;
         let key_material = [&static_keys.shared_secret[..], &identity.federation.0].concat();
+        // The context string is the same in every wire version.
         let mac_key = blake3::derive_key("nuhaven 1 handshake mac", &key_material);
         Some(Self { id, static_keys, mac_key })
     }
@@ -145,6 +146,10 @@ impl Initiator {
         Some(Self { datagram, timestamp, state })
     }
 
+    pub fn get_mac(&self) -> &[u8; MAC_SIZE] {
+        self.datagram.last_chunk().expect("an initiation ends with its MAC")
+    }
+
     pub fn complete_handshake(mut self, identity: &Identity, response: &HandshakeMessage<'_>) -> Option<Cipher> {
         self.state.read_message(response.noise_message, &mut []).ok()?;
         Some(Cipher::new(identity.id, &mut self.state))
@@ -180,7 +185,7 @@ pub mod tests {
     fn handshake_agrees_with_the_default_back_end_of_snow() {
         let (mut identity, peer_key) = create_side(0);
         let mut initiator = Initiator::new(&mut identity, &peer_key, Duration::ZERO).unwrap();
-        let prologue = [&b"nuhaven\x01"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
+        let prologue = [&b"nuhaven\x02"[..], &[0; 16], &[0, 0, 1, 0], &initiator.timestamp.to_le_bytes()].concat();
         let (secret, public_key) =
             (NodeKey::from_seed([1; 32]).transport_secret(), NodeKey::from_seed([0; 32]).public_keys().transport);
         let builder = snow::Builder::new(NOISE_PROTOCOL.parse().unwrap()).prologue(&prologue).unwrap();

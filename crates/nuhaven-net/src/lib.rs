@@ -4,32 +4,42 @@
 //! and [`Endpoint::wait`]. Every `now` is `Now::monotonic`.
 //!
 //! The endpoint owns a `scheduler` and one `peer` per member in use. A peer has send queues (`queue`), a `connector`
-//! that runs handshakes, an address `validator`, and up to three sessions. A `session` is a `cipher`, the `sender` and
-//! `receiver` halves of loss repair, and `reassembly` buffers. Only `udp`, `waker` and `resolver` perform I/O.
+//! that runs handshakes, and up to three sessions. A `session` has a `channel` (`cipher`, route, `path_mtu` and
+//! `liveness`), the `sender` and `receiver` halves of loss repair with `congestion` control, and `reassembly` buffers.
+//! Only `udp`, `waker` and `resolver` perform I/O.
 
 mod batch;
+mod channel;
 mod cipher;
 mod config;
+mod congestion;
 mod connector;
 mod context;
+mod control_message;
 mod counters;
+mod delay;
 mod endpoint;
 mod entropy;
+mod gaps;
 mod handshake;
+mod liveness;
 mod parity;
+mod path_mtu;
 mod peer;
 mod queue;
+mod rate_limit;
 mod reassembly;
 mod receiver;
+mod rejection;
 mod resolver;
 mod scheduler;
 mod sender;
 mod session;
 mod socket;
 mod udp;
+mod unreachable;
 mod validator;
 mod waker;
-mod window;
 mod wire;
 mod x25519;
 
@@ -39,4 +49,5 @@ pub use endpoint::Endpoint;
 pub use handshake::create_initiation;
 pub use socket::{Datagrams, Socket};
 pub use udp::UdpSocket;
+pub use unreachable::UnreachableCause;
 pub use waker::Waker;

@@ -1,51 +1,60 @@
 //! Everything that the endpoint holds for one member.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{cmp::Reverse, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_proto::prefetch::prefetch_value;
 use nuhaven_proto::roster::Member;
 use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
 
-use crate::PeerInfo;
 use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
 use crate::connector::Connector;
 use crate::context::{Context, find_earliest};
-use crate::queue::{ClassSet, SendQueues, get_max_age};
+use crate::liveness::PEER_TIMEOUT;
+use crate::queue::{Lane, LaneSet, PeerQueues};
 use crate::reassembly::Reassembly;
 use crate::scheduler::Turn;
 use crate::session::Session;
-use crate::validator::AddressValidator;
-use crate::wire;
+use crate::socket::Route;
+use crate::{PeerInfo, Socket, UnreachableCause, wire};
 
-/// A datagram that no session authenticates causes a probe if the peer has been silent for this long.
-const UNKNOWN_SESSION_PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// Sending causes a probe if the peer has been silent for this long and may be reachable at another address.
-const FAILOVER_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// A vote that has waited this long is superseded by later ones.
+const MAX_VOTE_AGE: Duration = Duration::from_secs(1);
+/// A datagram that no session authenticates causes handshake attempts for this long, if there is no session.
+const UNKNOWN_SESSION_DEMAND: Duration = Duration::from_millis(250);
+/// A peer is reported as unreachable after this long without an answer.
+const UNREACHABLE_DELAY: Duration = Duration::from_secs(2);
+/// It is no longer reported when this node has not tried to reach it for this long.
+const UNREACHABLE_DURATION: Duration = Duration::from_secs(30);
 
 pub struct Peer {
     id: MemberId,
     member: Arc<Member>,
     /// New packets use the first session. The others still receive and repair: after a simultaneous open, the peer
-    /// may send on the second, which must outlive the next rekeying.
+    /// may send on the second, which must outlive the next rekeying. Each has its own route and liveness, since it
+    /// may belong to another process with the member's key.
     sessions: [Option<Box<Session>>; 3],
-    connector: Connector,
-    validator: AddressValidator,
-    queues: SendQueues,
-    /// Handshake attempts stop after this time.
+    pub connector: Box<Connector>,
+    /// The last address at which the peer answered a challenge.
+    validated_address: Option<SocketAddr>,
+    /// Since when the sessions before the first one were unanswered. A handshake at an unvalidated address is no answer.
+    unvalidated_since: Option<Duration>,
+    queues: PeerQueues,
+    /// The start of the period that ends at `demand_until`.
+    demand_since: Duration,
+    /// Handshake attempts stop after this time, unless packets are queued.
     demand_until: Duration,
+    /// The start of an earlier wait for an answer, if that timed out and nothing has arrived since.
+    failed_since: Option<Duration>,
     last_received: Duration,
-    last_probe_time: Duration,
-    /// False if the session's address is the only one that the roster can yield.
-    has_alternative_address: bool,
     /// Set once the member is revoked. Until then its existing sessions carry control packets, and no handshake runs.
     pub close_time: Option<Duration>,
-    /// The classes under which the scheduler lists this peer.
-    pub scheduled_classes: ClassSet,
+    /// The lanes under which the scheduler lists this peer.
+    pub scheduled_lanes: LaneSet,
     /// The deadline of this peer's entry in the endpoint's timers.
     pub scheduled_deadline: Option<Duration>,
     /// This peer's part of the endpoint's `uplink_backlog`.
-    pub backlog_bytes: usize,
+    backlog_bytes: usize,
 }
 
 impl Peer {
@@ -54,15 +63,16 @@ impl Peer {
             id,
             member,
             sessions: [None, None, None],
-            connector: Connector::default(),
-            validator: AddressValidator::default(),
-            queues: SendQueues::default(),
+            connector: Box::default(),
+            validated_address: None,
+            unvalidated_since: None,
+            queues: PeerQueues::default(),
+            demand_since: Duration::ZERO,
             demand_until: Duration::ZERO,
+            failed_since: None,
             last_received: Duration::ZERO,
-            last_probe_time: Duration::ZERO,
-            has_alternative_address: false,
             close_time: None,
-            scheduled_classes: ClassSet::default(),
+            scheduled_lanes: LaneSet::default(),
             scheduled_deadline: None,
             backlog_bytes: 0,
         }
@@ -75,11 +85,11 @@ impl Peer {
         }
         if member.is_revoked && self.close_time.is_none() {
             self.close_time = Some(context.now + REVOCATION_GRACE_PERIOD);
-            self.connector = Connector::default();
-            self.queues.drop_expired(context, Duration::MAX);
+            std::mem::take(&mut self.connector).take_initiator(context);
+            self.queues.drop_packets(context, LaneSet::ALL, Duration::MAX);
         }
         self.member = member.clone();
-        self.update_address_state();
+        self.update_alternative_routes(context);
         true
     }
 
@@ -87,29 +97,30 @@ impl Peer {
     pub fn close(mut self, context: &mut Context) {
         context.counters.session_count -= u64::from(self.sessions[0].is_some());
         context.uplink_backlog -= self.backlog_bytes;
-        self.queues.drop_expired(context, Duration::MAX);
-        self.sessions.iter_mut().flatten().for_each(|session| session.drop_expired(context, Duration::MAX));
+        self.connector.take_initiator(context);
+        self.queues.drop_packets(context, LaneSet::ALL, Duration::MAX);
+        self.sessions.iter_mut().flatten().for_each(|session| session.release_buffers(context));
     }
 
     pub fn iter_reassemblies(&mut self) -> impl Iterator<Item = &mut Reassembly> {
         self.sessions.iter_mut().flatten().map(|session| &mut session.reassembly)
     }
 
-    /// The time since which the oldest packet or record has been in a send queue or a retransmit buffer.
+    /// The time since which the oldest packet has been in a send queue or a retransmit buffer.
     pub fn get_oldest_send_time(&self) -> Option<Duration> {
-        let records = self.sessions.iter().flatten().map(|session| session.sender.get_oldest_time());
-        find_earliest(records.chain([self.queues.get_oldest_time()]))
+        let times = self.sessions.iter().flatten().map(|session| session.sender.as_ref()?.get_oldest_time());
+        find_earliest(times.chain([self.queues.get_oldest_time(LaneSet::ALL)]))
     }
 
     pub fn count_send_bytes(&self) -> usize {
-        let retransmit_bytes: usize = self.sessions.iter().flatten().map(|session| session.sender.memory_bytes).sum();
-        retransmit_bytes + self.queues.count_memory_bytes()
+        let senders = self.sessions.iter().flatten().filter_map(|session| session.sender.as_ref());
+        senders.map(|sender| sender.memory_bytes).sum::<usize>() + self.queues.count_bytes(LaneSet::ALL)
     }
 
     /// Drops what entered a send queue or a retransmit buffer by `time`.
     pub fn evict_send_buffers(&mut self, context: &mut Context, time: Duration) {
-        self.queues.evict_packets(context, time);
-        self.sessions.iter_mut().flatten().for_each(|session| session.sender.evict_records(context, time));
+        self.queues.drop_packets(context, LaneSet::ALL, time);
+        self.sessions.iter_mut().flatten().for_each(|session| session.drop_sent_packets(context, time));
     }
 
     pub fn prefetch_sessions(&self) {
@@ -117,12 +128,38 @@ impl Peer {
     }
 
     pub fn get_info(&self) -> Option<PeerInfo> {
-        let session = self.sessions[0].as_ref()?;
+        let channel = &self.sessions[0].as_ref()?.channel;
         Some(PeerInfo {
-            address: session.address,
-            round_trip_time: session.round_trip_time(),
+            address: channel.route.address,
+            round_trip_time: channel.liveness.round_trip_time,
+            path_mtu: channel.path_mtu.mtu,
             last_received: self.last_received,
         })
+    }
+
+    pub fn find_unreachable_cause(
+        &self,
+        now: Duration,
+        context: &Context,
+        socket: &dyn Socket,
+    ) -> Option<UnreachableCause> {
+        if self.close_time.is_some() || self.demand_until.is_zero() || now > self.demand_until + UNREACHABLE_DURATION {
+            return None;
+        }
+        let since = self.failed_since.or(self.get_unanswered_since());
+        let Some(since) = since.filter(|since| now >= *since + UNREACHABLE_DELAY) else {
+            return self.sessions[0]
+                .as_ref()?
+                .channel
+                .path_mtu
+                .is_below_minimum
+                .then_some(UnreachableCause::PacketSize);
+        };
+        // Datagrams that were in flight when the peer failed arrive within `UNREACHABLE_DELAY / 2`.
+        let is_receiving =
+            self.last_received > (since + UNREACHABLE_DELAY / 2).max(now.saturating_sub(PEER_TIMEOUT * 2));
+        let default_cause = if is_receiving { UnreachableCause::OneWay } else { UnreachableCause::NoAnswer };
+        Some(self.connector.find_failure_cause(now, context, socket).unwrap_or(default_cause))
     }
 
     pub fn push_packet(&mut self, context: &mut Context, class: Class, packet: Bytes) {
@@ -130,90 +167,76 @@ impl Peer {
             context.counters.dropped_packets += 1;
             return;
         }
-        self.demand_until = self.demand_until.max(context.now + get_max_age(class));
-        self.queues.push_packet(context, class, packet);
+        self.extend_demand(context.now, PEER_TIMEOUT);
+        let lane = Lane::from_packet(class, packet.len());
+        self.queues.push_packet(context, lane, packet);
         // A returning peer pulls what it has missed, and queued copies would take its downlink.
-        if matches!(class, Class::Inject | Class::Push)
-            && self.sessions[0].as_ref().is_some_and(|session| session.is_unresponsive(context.now))
-        {
-            self.queues.drop_expired_in_class(context, class, Duration::MAX);
-        }
-        if self.has_alternative_address {
-            self.probe_if_silent(context, FAILOVER_PROBE_INTERVAL);
+        if lane == Lane::Push && self.is_unresponsive() && context.now >= self.last_received + UNREACHABLE_DELAY {
+            self.queues.drop_packets(context, LaneSet::default().with(lane), Duration::MAX);
         }
     }
 
-    pub fn get_sendable_classes(&self) -> ClassSet {
-        let Some(session) = self.sessions[0].as_ref().filter(|_| !self.validator.is_pending()) else {
-            return ClassSet::default();
-        };
-        let retransmissions = self.sessions.iter().flatten().filter_map(|session| session.next_retransmission_class());
-        retransmissions.fold(session.get_sendable_classes(&self.queues), ClassSet::with)
+    /// The lanes that can send now. Also updates `context.uplink_backlog`.
+    pub fn poll_sendable_lanes(&mut self, context: &mut Context) -> LaneSet {
+        let [Some(session), old_sessions @ ..] = &self.sessions else { return LaneSet::default() };
+        let lanes = session.get_sendable_lanes(&self.queues, LaneSet::ALL);
+        let sequenced_bytes = self.count_unsent_bytes(lanes.intersection(LaneSet::SEQUENCED));
+        let backlog_bytes = self.queues.count_bytes(lanes.intersection(LaneSet::UNSEQUENCED))
+            + sequenced_bytes.min(session.get_free_window());
+        context.uplink_backlog = context.uplink_backlog + backlog_bytes - self.backlog_bytes;
+        self.backlog_bytes = backlog_bytes;
+        let old_sessions = old_sessions.iter().flatten();
+        old_sessions
+            .map(|session| session.get_sendable_lanes(&self.queues, LaneSet::default()))
+            .fold(lanes, LaneSet::union)
     }
 
-    pub fn count_message_bytes(&self) -> usize {
-        self.queues.count_bytes(ClassSet::MESSAGES)
-    }
-
-    pub fn update_backlog(&mut self, context: &mut Context) {
-        let session = self.sessions[0].as_ref().filter(|_| !self.validator.is_pending());
-        context.uplink_backlog -= self.backlog_bytes;
-        self.backlog_bytes = session.map_or(0, |session| session.count_sendable_bytes(&self.queues));
-        context.uplink_backlog += self.backlog_bytes;
+    /// The bytes of `lanes` that have never been sent.
+    pub fn count_unsent_bytes(&self, lanes: LaneSet) -> usize {
+        let sender = self.sessions[0].as_ref().and_then(|session| session.sender.as_ref());
+        self.queues.count_bytes(lanes) + sender.map_or(0, |sender| sender.count_unsent_bytes(lanes))
     }
 
     pub fn send_turn(&mut self, context: &mut Context, turn: Turn) {
-        if self.validator.is_pending() {
-            return;
+        let [Some(session), old_sessions @ ..] = &mut self.sessions else { return };
+        if turn.lanes == LaneSet::UNSEQUENCED {
+            return session.send_unsequenced(context, &mut self.queues, turn);
         }
-        self.sessions.iter_mut().flatten().for_each(|session| session.send_retransmissions(context, turn));
-        if let Some(session) = &mut self.sessions[0] {
-            session.send_queued(context, &mut self.queues, turn);
-        }
+        let mut repair_turn = turn;
+        repair_turn.lanes = LaneSet::default();
+        old_sessions
+            .iter_mut()
+            .flatten()
+            .for_each(|session| session.send_sequenced(context, &mut self.queues, repair_turn));
+        session.send_sequenced(context, &mut self.queues, turn);
     }
 
     /// Handles a datagram that names this peer as its sender. Returns `None` if it is rejected.
     pub fn handle_datagram(
         &mut self,
         context: &mut Context,
-        source: SocketAddr,
+        route: Route,
         datagram: &[u8],
         plaintext: &mut [u8],
         handler: &mut impl FnMut(Class, Bytes),
     ) -> Option<()> {
-        match *datagram.first()? {
-            wire::INITIATION if self.close_time.is_none() => {
+        match wire::parse_type(datagram)? {
+            (wire::VERSION, wire::DATA) if datagram.len() > CIPHER_OVERHEAD => {
+                self.handle_data(context, route, datagram, plaintext, handler)?;
+            }
+            (_, wire::INITIATION) if self.close_time.is_none() => {
                 let datagram = datagram.try_into().ok()?;
                 self.connector.prepare_key(context, self.id, &self.member);
-                return self.connector.handle_initiation(context, source, datagram);
+                self.connector.handle_initiation(context, route, datagram)?;
             }
-            wire::RESPONSE => {
-                let mut session = self.connector.handle_response(context, source, datagram.try_into().ok()?)?;
-                if self.queues.next_deadline().is_none_or(|expiry| expiry <= context.now) {
+            (wire::VERSION, wire::RESPONSE) => {
+                let mut session = self.connector.handle_response(context, route, datagram.try_into().ok()?)?;
+                self.drop_expired_packets(context);
+                if self.queues.filter_non_empty(LaneSet::ALL).is_empty() {
                     // The responder uses the session only after its first datagram.
-                    session.send_probe(context);
+                    session.send_probe(context, true);
                 }
                 self.install_session(context, session);
-            }
-            wire::DATA if datagram.len() > CIPHER_OVERHEAD => {
-                let Some((index, decrypted)) = self.decrypt_datagram(context, source, datagram, plaintext) else {
-                    self.handle_unknown_session(context, source);
-                    return None;
-                };
-                let session = self.sessions[index].as_mut()?;
-                let handler = &mut |class, packet| {
-                    if self.close_time.is_none() || class == Class::Control {
-                        handler(class, packet);
-                    }
-                };
-                let plaintext = &plaintext[..decrypted.plaintext_size];
-                let request_nonce = session.handle_plaintext(context, decrypted.nonce, plaintext, handler);
-                if let Some(request_nonce) = request_nonce.filter(|_| index == 0) {
-                    self.validator.handle_report(context, session, request_nonce);
-                }
-                if decrypted.is_newest && session.address != source {
-                    self.set_address(context, source);
-                }
             }
             _ => return None,
         }
@@ -223,95 +246,183 @@ impl Peer {
 
     pub fn next_deadline(&self) -> Option<Duration> {
         let sessions = self.sessions.iter().flatten().map(|session| session.next_deadline());
-        let retries = [self.get_handshake_deadline(), self.get_challenge_deadline()];
-        find_earliest(sessions.chain(retries).chain([self.queues.next_deadline(), self.close_time]))
+        let vote_expiry = self.queues.get_oldest_time(LaneSet::VOTE).map(|time| time + MAX_VOTE_AGE);
+        find_earliest(sessions.chain([
+            self.get_handshake_deadline(),
+            vote_expiry,
+            self.get_queue_expiry(),
+            self.close_time,
+        ]))
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        self.queues.drop_expired(context, context.now);
         self.sessions.iter_mut().flatten().for_each(|session| session.handle_timeout(context));
-        if self.get_challenge_deadline().is_some_and(|deadline| deadline <= context.now)
-            && let Some(session) = &mut self.sessions[0]
-        {
-            self.validator.send_challenge(context, session);
-        }
+        self.drop_expired_packets(context);
         if self.get_handshake_deadline().is_some_and(|deadline| deadline <= context.now) {
             if let Some(session) = &self.sessions[0] {
-                self.connector.address_hint.get_or_insert(session.address);
+                self.connector.route_hint.get_or_insert(session.channel.route);
             }
             self.connector.prepare_key(context, self.id, &self.member);
-            self.connector.send_initiation(context, &self.member);
+            self.connector.send_initiation(context, self.id, &self.member);
         }
     }
 
-    fn get_challenge_deadline(&self) -> Option<Duration> {
-        self.validator.get_retry_time().filter(|deadline| *deadline < self.demand_until)
+    fn is_validated(&self) -> bool {
+        self.sessions[0].as_ref().is_some_and(|session| session.is_validated())
+    }
+
+    fn is_unresponsive(&self) -> bool {
+        self.sessions[0].as_ref().is_some_and(|session| session.channel.liveness.is_unresponsive())
+    }
+
+    fn extend_demand(&mut self, now: Duration, duration: Duration) {
+        if now >= self.demand_until {
+            if self.demand_until.is_zero() || now > self.demand_until + UNREACHABLE_DURATION {
+                self.failed_since = None;
+            } else if self.sessions[0].is_none() || self.is_unresponsive() {
+                self.failed_since = self.failed_since.or(self.get_unanswered_since());
+            }
+            self.demand_since = now;
+            self.sessions[0].iter_mut().for_each(|session| session.channel.liveness.reset_timeout(now));
+        }
+        self.demand_until = self.demand_until.max(now + duration);
+    }
+
+    /// The time since which this node has waited for a session, or for a report on it.
+    fn get_unanswered_since(&self) -> Option<Duration> {
+        let Some(session) = &self.sessions[0] else { return Some(self.demand_since) };
+        self.unvalidated_since.or(session.channel.liveness.unanswered_since)
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.sessions[0].as_ref().map_or(PEER_TIMEOUT, |session| session.channel.liveness.get_peer_timeout())
+    }
+
+    /// The time at which the oldest packet has waited a whole timeout without any answer from the peer.
+    fn get_queue_expiry(&self) -> Option<Duration> {
+        Some(self.queues.get_oldest_time(LaneSet::ALL)?.max(self.get_unanswered_since()?) + self.get_timeout())
+    }
+
+    fn drop_expired_packets(&mut self, context: &mut Context) {
+        if let Some(time) = context.now.checked_sub(MAX_VOTE_AGE) {
+            self.queues.drop_packets(context, LaneSet::VOTE, time);
+        }
+        if self.get_queue_expiry().is_some_and(|expiry| expiry <= context.now) {
+            self.queues.drop_packets(context, LaneSet::ALL, context.now - self.get_timeout());
+        }
     }
 
     fn get_handshake_deadline(&self) -> Option<Duration> {
         let start = self.sessions[0].as_ref().map_or(Some(Duration::ZERO), |session| session.get_replacement_time())?;
-        Some(start.max(self.connector.next_attempt_time))
-            .filter(|deadline| *deadline < self.demand_until && self.close_time.is_none())
+        let deadline = start.max(self.connector.next_attempt_time);
+        let has_demand = deadline < self.demand_until || !self.queues.filter_non_empty(LaneSet::ALL).is_empty();
+        (has_demand && self.close_time.is_none()).then_some(deadline)
+    }
+
+    fn handle_data(
+        &mut self,
+        context: &mut Context,
+        route: Route,
+        datagram: &[u8],
+        plaintext: &mut [u8],
+        handler: &mut impl FnMut(Class, Bytes),
+    ) -> Option<()> {
+        let Some((index, decrypted)) = self.decrypt_datagram(context, route, datagram, plaintext) else {
+            // The peer may hold a session that this node lost in a restart. The datagram may also be forged, so it
+            // closes nothing.
+            self.connector.route_hint = Some(route);
+            self.check_session(context);
+            return None;
+        };
+        let session = self.sessions[index].as_mut()?;
+        let handler = &mut |class, packet| {
+            if self.close_time.is_none() || class == Class::Control {
+                handler(class, packet);
+            }
+        };
+        let was_validated = session.is_validated();
+        let is_probe = session.handle_plaintext(context, &decrypted, plaintext, handler);
+        if !was_validated && session.is_validated() {
+            self.validated_address = Some(session.channel.route.address);
+        }
+        if decrypted.is_newest && session.channel.route != route {
+            self.set_route(context, index, route);
+        }
+        self.failed_since = None;
+        self.unvalidated_since = self.unvalidated_since.filter(|_| !self.is_validated());
+        // A process that cannot decrypt the first session's datagrams probes the session that it has.
+        if is_probe && index > 0 || self.is_unresponsive() {
+            self.check_session(context);
+        }
+        Some(())
     }
 
     /// Returns the index of the session that authenticates `datagram`.
     fn decrypt_datagram(
         &mut self,
         context: &mut Context,
-        source: SocketAddr,
+        route: Route,
         datagram: &[u8],
         plaintext: &mut [u8],
     ) -> Option<(usize, Decrypted)> {
         for (index, session) in self.sessions.iter_mut().flatten().enumerate() {
-            if let Some(decrypted) = session.cipher.decrypt_datagram(datagram, plaintext) {
+            if let Some(decrypted) = session.channel.cipher.decrypt_datagram(datagram, plaintext) {
                 return Some((index, decrypted));
             }
         }
-        let (session, decrypted) = self.connector.confirm_session(context, source, datagram, plaintext)?;
+        let (session, decrypted) = self.connector.confirm_session(context, route, datagram, plaintext)?;
         self.install_session(context, session);
         Some((0, decrypted))
     }
 
-    /// The peer may hold a session that this node lost in a restart. The datagram may also be forged, so it closes
-    /// nothing: it starts a handshake if there is no session, or if the session's probe stays unanswered.
-    fn handle_unknown_session(&mut self, context: &mut Context, source: SocketAddr) {
-        let has_session = self.sessions[0].is_some();
-        let demand = if has_session { get_max_age(Class::Control) } else { UNKNOWN_SESSION_PROBE_INTERVAL };
-        self.demand_until = self.demand_until.max(context.now + demand);
-        self.connector.address_hint = Some(source);
-        self.probe_if_silent(context, UNKNOWN_SESSION_PROBE_INTERVAL);
-    }
-
-    fn probe_if_silent(&mut self, context: &mut Context, interval: Duration) {
+    /// Starts a handshake if there is no session, or if the first session leaves a probe unanswered.
+    fn check_session(&mut self, context: &mut Context) {
+        self.extend_demand(
+            context.now,
+            if self.sessions[0].is_some() { self.get_timeout() } else { UNKNOWN_SESSION_DEMAND },
+        );
         if let Some(session) = &mut self.sessions[0]
-            && self.last_received.max(self.last_probe_time) + interval <= context.now
+            && session.channel.liveness.is_probe_allowed(context.now)
         {
-            self.last_probe_time = context.now;
-            session.send_probe(context);
+            session.send_probe(context, true);
         }
     }
 
     fn install_session(&mut self, context: &mut Context, session: Box<Session>) {
-        let address = session.address;
+        let route = session.channel.route;
         context.counters.session_count += u64::from(self.sessions[0].is_none());
+        self.failed_since = None;
+        let unanswered_since = self.get_unanswered_since().filter(|_| self.sessions[0].is_some());
+        // The session that the peer has left unused for longest is closed.
+        self.sessions[1..].sort_by_key(|session| Reverse(session.as_ref().map(|session| session.last_received)));
         self.sessions.rotate_right(1);
         if let Some(mut oldest) = self.sessions[0].replace(session) {
-            oldest.drop_expired(context, Duration::MAX);
+            oldest.release_buffers(context);
         }
-        self.queues.reset_offsets();
-        self.set_address(context, address);
+        self.set_route(context, 0, route);
+        self.unvalidated_since = unanswered_since.filter(|_| !self.is_validated());
+        // If only the route has failed, the previous session delivers the rest of its packets on the new one.
+        if self.sessions[1].as_ref().is_some_and(|session| {
+            session.channel.route != route && session.sender.as_ref().is_some_and(|sender| sender.memory_bytes > 0)
+        }) {
+            self.set_route(context, 1, route);
+        }
     }
 
-    fn set_address(&mut self, context: &mut Context, address: SocketAddr) {
-        self.sessions.iter_mut().flatten().for_each(|session| session.address = address);
+    /// A DNS name exempts no address from validation, because the member controls its records.
+    fn set_route(&mut self, context: &mut Context, session_index: usize, route: Route) {
+        let is_listed = self.member.addresses.iter().any(|name| name.parse() == Ok(route.address));
+        if let Some(session) = &mut self.sessions[session_index] {
+            session.set_route(context, route, is_listed || self.validated_address == Some(route.address));
+        }
+        self.update_alternative_routes(context);
+    }
+
+    fn update_alternative_routes(&mut self, context: &Context) {
         if let Some(session) = &mut self.sessions[0] {
-            self.validator.check_address(context, session, &self.member);
+            let is_other_address = |name: &String| name.parse() != Ok(session.channel.route.address);
+            session.has_alternative_route =
+                !context.source_names.is_empty() || self.member.addresses.iter().any(is_other_address);
         }
-        self.update_address_state();
-    }
-
-    fn update_address_state(&mut self) {
-        let address = self.sessions[0].as_ref().map(|session| session.address);
-        self.has_alternative_address = self.member.addresses.iter().any(|name| name.parse().ok() != address);
     }
 }

@@ -1,29 +1,20 @@
-//! One peer's bounded send queues, and their division into frames.
+//! One peer's bounded send queues.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use nuhaven_proto::types::Class;
-use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::wire::{CLASSES, FRAGMENT_HEADER_SIZE, OutgoingFrame, WHOLE_HEADER_SIZE};
 
-/// Limits by class.
-const MAX_PEER_BYTES: [usize; 5] = [256 << 10, 2 << 20, 8 << 20, 8 << 20, 4 << 20];
-/// Memory that is charged for a packet or a frame on top of its bytes.
+/// Limits by lane.
+const MAX_PEER_BYTES: [usize; LANES.len()] = [256 << 10, 1 << 20, 2 << 20, 8 << 20, 8 << 20, 4 << 20];
+/// Memory that is charged for a packet on top of its bytes.
 pub const ENTRY_OVERHEAD: usize = 64;
-/// The largest `Control` packet that is sent without repair. It fits in one datagram at the minimum MTU.
-const MAX_UNSEQUENCED_CONTROL_SIZE: usize = 1150;
+/// The largest `Control` packet that is sent without repair. It fits in one datagram at the default MTU.
+const MAX_SMALL_CONTROL_SIZE: usize = 1150;
 /// Capacity that an empty deque keeps.
 pub const IDLE_CAPACITY: usize = 16;
-
-pub type Frames = SmallVec<[OutgoingFrame; 1]>;
-
-/// How long a packet may wait in a queue.
-pub fn get_max_age(class: Class) -> Duration {
-    Duration::from_secs(if class == Class::Vote { 1 } else { 3 })
-}
 
 /// Frees unused capacity above `min_capacity`, which no limit counts.
 pub fn shrink_capacity<T>(deque: &mut VecDeque<T>, min_capacity: usize) {
@@ -32,170 +23,147 @@ pub fn shrink_capacity<T>(deque: &mut VecDeque<T>, min_capacity: usize) {
     }
 }
 
+/// A send queue, in descending priority. Each class has one, except that small control packets have their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Vote,
+    SmallControl,
+    LargeControl,
+    Inject,
+    Push,
+    Pull,
+}
+
+pub const LANES: [Lane; 6] = [Lane::Vote, Lane::SmallControl, Lane::LargeControl, Lane::Inject, Lane::Push, Lane::Pull];
+
+impl Lane {
+    pub fn from_packet(class: Class, size: usize) -> Self {
+        match class {
+            Class::Vote => Self::Vote,
+            Class::Control if size <= MAX_SMALL_CONTROL_SIZE => Self::SmallControl,
+            Class::Control => Self::LargeControl,
+            Class::Inject => Self::Inject,
+            Class::Push => Self::Push,
+            Class::Pull => Self::Pull,
+        }
+    }
+
+    pub fn to_class(self) -> Class {
+        [Class::Vote, Class::Control, Class::Control, Class::Inject, Class::Push, Class::Pull][self as usize]
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ClassSet(u8);
+pub struct LaneSet(u8);
 
-impl ClassSet {
-    pub const ALL: Self = Self(0x1f);
-    /// `Inject`, `Push` and `Pull`.
-    pub const MESSAGES: Self = Self(0x1c);
+impl LaneSet {
+    pub const ALL: Self = Self::UNSEQUENCED.union(Self::SEQUENCED);
+    pub const VOTE: Self = Self(0).with(Lane::Vote);
+    /// The lanes that are sent once, outside the congestion window.
+    pub const UNSEQUENCED: Self = Self::VOTE.with(Lane::SmallControl);
+    pub const SEQUENCED: Self = Self::MESSAGES.with(Lane::LargeControl);
+    pub const MESSAGES: Self = Self(0).with(Lane::Inject).with(Lane::Push).with(Lane::Pull);
 
-    pub fn with(self, class: Class) -> Self {
-        Self(self.0 | 1 << class as u8)
+    pub const fn with(self, lane: Lane) -> Self {
+        Self(self.0 | 1 << lane as u8)
     }
 
-    pub fn without(self, class: Class) -> Self {
-        Self(self.0 & !(1 << class as u8))
+    pub fn without(self, lane: Lane) -> Self {
+        Self(self.0 & !(1 << lane as u8))
     }
 
-    pub fn contains(self, class: Class) -> bool {
-        self.with(class) == self
+    pub const fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 
-    pub fn iter(mut self) -> impl Iterator<Item = Class> {
+    pub fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub fn contains(self, lane: Lane) -> bool {
+        self.with(lane) == self
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(mut self) -> impl Iterator<Item = Lane> {
         std::iter::from_fn(move || {
-            let class = *CLASSES.get(self.0.trailing_zeros() as usize)?;
-            self = self.without(class);
-            Some(class)
+            let lane = *LANES.get(self.0.trailing_zeros() as usize)?;
+            self = self.without(lane);
+            Some(lane)
         })
     }
 }
 
 #[derive(Default)]
-pub struct SendQueues {
-    non_empty: ClassSet,
-    next_packet_id: u32,
-    queues: [Queue; 5],
+pub struct PeerQueues {
+    non_empty: LaneSet,
+    queues: [Queue; LANES.len()],
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Packets and the times at which they expire.
+    /// Packets and the times at which they were queued.
     packets: VecDeque<(Bytes, Duration)>,
     byte_count: usize,
-    /// Id and sent size of the first packet, while it is partly sent.
-    packet_id: u32,
-    offset: usize,
 }
 
-impl SendQueues {
-    pub fn push_packet(&mut self, context: &mut Context, class: Class, packet: Bytes) {
-        let index = class as usize;
-        let queue = &mut self.queues[index];
+impl PeerQueues {
+    pub fn push_packet(&mut self, context: &mut Context, lane: Lane, packet: Bytes) {
+        let queue = &mut self.queues[lane as usize];
         let size = packet.len() + ENTRY_OVERHEAD;
-        if queue.byte_count + size > MAX_PEER_BYTES[index] {
+        if queue.byte_count + size > MAX_PEER_BYTES[lane as usize] {
             context.counters.dropped_packets += 1;
             return;
         }
-        queue.packets.push_back((packet, context.now + get_max_age(class)));
+        queue.packets.push_back((packet, context.now));
         queue.byte_count += size;
         context.memory.queued += size;
-        self.non_empty = self.non_empty.with(class);
+        self.non_empty = self.non_empty.with(lane);
     }
 
-    /// The members of `classes` that have a packet, in descending priority.
-    pub fn iter_non_empty(&self, classes: ClassSet) -> impl Iterator<Item = Class> + use<> {
-        ClassSet(self.non_empty.0 & classes.0).iter()
+    /// The members of `lanes` that have a packet.
+    pub fn filter_non_empty(&self, lanes: LaneSet) -> LaneSet {
+        self.non_empty.intersection(lanes)
     }
 
-    pub fn count_bytes(&self, classes: ClassSet) -> usize {
-        let queues = self.iter_non_empty(classes).map(|class| &self.queues[class as usize]);
-        queues.map(|queue| queue.byte_count - queue.offset).sum()
+    pub fn count_bytes(&self, lanes: LaneSet) -> usize {
+        self.filter_non_empty(lanes).iter().map(|lane| self.queues[lane as usize].byte_count).sum()
     }
 
-    pub fn count_memory_bytes(&self) -> usize {
-        self.queues.iter().map(|queue| queue.byte_count).sum()
+    /// Takes the packet of `lanes` with the highest priority for sending, unless it is larger than `max_size`.
+    pub fn take_packet(&mut self, context: &mut Context, lanes: LaneSet, max_size: usize) -> Option<(Lane, Bytes)> {
+        let lane = self.filter_non_empty(lanes).iter().next()?;
+        let size = Some(self.queues[lane as usize].packets[0].0.len()).filter(|size| *size <= max_size)?;
+        context.counters.sent.record_packet(lane.to_class(), size);
+        Some((lane, self.pop_packet(context, lane)))
     }
 
-    /// Whether the first packet of a non-empty queue must travel in sequenced datagrams.
-    pub fn needs_repair(&self, class: Class) -> bool {
-        match class {
-            Class::Vote => false,
-            Class::Control => self.queues[class as usize].packets[0].0.len() > MAX_UNSEQUENCED_CONTROL_SIZE,
-            Class::Inject | Class::Push | Class::Pull => true,
-        }
+    /// The time at which the oldest packet of `lanes` was queued.
+    pub fn get_oldest_time(&self, lanes: LaneSet) -> Option<Duration> {
+        self.filter_non_empty(lanes).iter().map(|lane| self.queues[lane as usize].packets[0].1).min()
     }
 
-    /// Takes frames of at most `capacity` encoded bytes. A sequenced datagram is filled completely, since
-    /// segmentation offload needs equal sizes. An unsequenced one splits only a packet that fits in no datagram.
-    pub fn take_frames(
-        &mut self,
-        context: &mut Context,
-        classes: ClassSet,
-        capacity: usize,
-        is_sequenced: bool,
-    ) -> Frames {
-        let mut frames = Frames::new();
-        let mut free_size = capacity;
-        while let Some(class) = self.iter_non_empty(classes).find(|class| is_sequenced || !self.needs_repair(*class)) {
-            let queue = &mut self.queues[class as usize];
-            let (start, packet_size) = (queue.offset, queue.packets[0].0.len());
-            let whole_size = WHOLE_HEADER_SIZE + packet_size;
-            if start == 0 && whole_size <= free_size {
-                queue.offset = packet_size;
-            } else if free_size > FRAGMENT_HEADER_SIZE && (is_sequenced || start > 0 || whole_size > capacity) {
-                queue.offset = packet_size.min(start + free_size - FRAGMENT_HEADER_SIZE);
-                if start == 0 {
-                    self.next_packet_id = self.next_packet_id.wrapping_add(1);
-                    queue.packet_id = self.next_packet_id;
-                }
-            } else {
-                break;
+    /// Drops the packets of `lanes` that were queued by `time`.
+    pub fn drop_packets(&mut self, context: &mut Context, lanes: LaneSet, time: Duration) {
+        for lane in self.filter_non_empty(lanes).iter() {
+            while self.queues[lane as usize].packets.front().is_some_and(|(_, queue_time)| *queue_time <= time) {
+                self.pop_packet(context, lane);
+                context.counters.dropped_packets += 1;
             }
-            let (packet_id, range) = (queue.packet_id, start..queue.offset);
-            let packet = if range.end == packet_size {
-                context.counters.sent.record_packet(class, packet_size);
-                self.pop_packet(context, class)
-            } else {
-                queue.packets[0].0.clone()
-            };
-            let frame = OutgoingFrame { class, packet_id, packet, range };
-            free_size -= frame.encoded_size();
-            frames.push(frame);
-        }
-        frames
-    }
-
-    /// Restarts partly sent packets, because fragments of different sessions are never combined.
-    pub fn reset_offsets(&mut self) {
-        self.queues.iter_mut().for_each(|queue| queue.offset = 0);
-    }
-
-    pub fn next_deadline(&self) -> Option<Duration> {
-        self.non_empty.iter().map(|class| self.queues[class as usize].packets[0].1).min()
-    }
-
-    /// The time at which the oldest packet was queued.
-    pub fn get_oldest_time(&self) -> Option<Duration> {
-        self.non_empty.iter().map(|class| self.queues[class as usize].packets[0].1 - get_max_age(class)).min()
-    }
-
-    /// Drops the packets that were queued by `time`.
-    pub fn evict_packets(&mut self, context: &mut Context, time: Duration) {
-        self.non_empty.iter().for_each(|class| self.drop_expired_in_class(context, class, time + get_max_age(class)));
-    }
-
-    /// Drops the packets that expire by `time`.
-    pub fn drop_expired(&mut self, context: &mut Context, time: Duration) {
-        self.non_empty.iter().for_each(|class| self.drop_expired_in_class(context, class, time));
-    }
-
-    pub fn drop_expired_in_class(&mut self, context: &mut Context, class: Class, time: Duration) {
-        while self.queues[class as usize].packets.front().is_some_and(|(_, expiry)| *expiry <= time) {
-            self.pop_packet(context, class);
-            context.counters.dropped_packets += 1;
         }
     }
 
-    fn pop_packet(&mut self, context: &mut Context, class: Class) -> Bytes {
-        let queue = &mut self.queues[class as usize];
+    fn pop_packet(&mut self, context: &mut Context, lane: Lane) -> Bytes {
+        let queue = &mut self.queues[lane as usize];
         let (packet, _) = queue.packets.pop_front().expect("the queue is not empty");
-        queue.offset = 0;
         queue.byte_count -= packet.len() + ENTRY_OVERHEAD;
         context.memory.queued -= packet.len() + ENTRY_OVERHEAD;
         shrink_capacity(&mut queue.packets, IDLE_CAPACITY);
         if queue.packets.is_empty() {
-            self.non_empty = self.non_empty.without(class);
+            self.non_empty = self.non_empty.without(lane);
         }
         packet
     }

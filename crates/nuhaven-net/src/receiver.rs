@@ -1,102 +1,99 @@
 //! The receiving half of loss repair: duplicate detection, gap tracking and reports.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
-use crate::wire::{Prefix, Report};
+use crate::context::{Context, find_earliest};
+use crate::gaps::GapList;
+use crate::wire::{EPOCH_MASK, Prefix, Report, Timestamp};
 
-const MAX_GAP_COUNT: usize = 256;
-/// A report with this many ranges fits in one datagram at the minimum MTU.
-pub const MAX_REPORTED_RANGE_COUNT: usize = 128;
-/// A gap is abandoned after this many requests.
-pub const MAX_REPAIR_ATTEMPTS: u8 = 8;
-/// Added to each retry timeout, times the attempt count, for the time that both event loops take to respond.
-const RETRY_MARGIN: Duration = Duration::from_millis(15);
+/// A report with this many ranges fits in one datagram at the minimum path MTU.
+pub const MAX_GAP_COUNT: usize = 100;
+/// A loss is reported a second time after this delay, so that a lost report costs no round trip.
+const REPEAT_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Receiver {
-    /// Every sequence number below this one is received, abandoned or in `gaps`.
-    next_sequence: u32,
-    /// Ascending and disjoint.
-    gaps: VecDeque<Gap>,
-    round_trip_time: Duration,
+    /// Missing sequence numbers, with the time from which they count as lost.
+    missing: GapList<Duration>,
+    /// `missing` has no information below this sequence number.
+    floor: u32,
+    /// The `next` of the last report.
+    reported_end: u32,
     request_nonce: u32,
-    is_report_requested: bool,
-    /// No report is due before this time.
-    deadline: Option<Duration>,
-}
-
-#[derive(Clone)]
-struct Gap {
-    range: Range<u32>,
-    deadline: Duration,
-    attempt_count: u8,
+    epoch: u8,
+    max_size: u16,
+    pub recovered_count: u8,
+    min_delay: Option<Timestamp>,
+    /// The time at which a requested or repeated report is due.
+    report_time: Option<Duration>,
 }
 
 impl Receiver {
-    /// Records that all sequence numbers below `end` were sent.
-    pub fn advance_to(&mut self, now: Duration, prefix: Prefix, end: u32) {
-        self.round_trip_time = prefix.round_trip_time;
-        if end > self.next_sequence {
-            // A gap that jitter caused closes within a small fraction of the round-trip time.
-            let deadline = now + self.round_trip_time / 16 + Duration::from_millis(1);
-            self.gaps.push_back(Gap { range: self.next_sequence..end, deadline, attempt_count: 0 });
-            self.limit_gap_count();
-            self.next_sequence = end;
-            self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    /// Records the size of any plaintext. `is_newest` is true if its nonce is the highest so far.
+    pub fn record_size(&mut self, size: usize, flags: u8, is_newest: bool) {
+        if flags & EPOCH_MASK == self.epoch {
+            self.max_size = self.max_size.max(size as u16);
+        } else if is_newest {
+            (self.epoch, self.max_size) = (flags & EPOCH_MASK, size as u16);
         }
+    }
+
+    /// Records that all sequence numbers below `end` were sent.
+    pub fn advance_to(&mut self, context: &Context, prefix: Prefix, end: u32) {
+        self.missing.extend_to(end, get_loss_time(context, prefix));
+        self.record_prefix(context, prefix);
     }
 
     /// Returns false if `prefix.sequence` was already accepted or abandoned.
-    pub fn accept_sequence(&mut self, now: Duration, prefix: Prefix) -> bool {
-        let sequence = prefix.sequence;
-        if sequence >= self.next_sequence {
-            self.advance_to(now, prefix, sequence);
-            self.next_sequence += 1;
-            return true;
-        }
-        let index = self.gaps.partition_point(|gap| gap.range.end <= sequence);
-        let Some(gap) = self.gaps.get_mut(index).filter(|gap| gap.range.contains(&sequence)) else { return false };
-        let lower = Gap { range: gap.range.start..sequence, ..*gap };
-        gap.range.start = sequence + 1;
-        if gap.range.is_empty() {
-            self.gaps.remove(index);
-        }
-        if !lower.range.is_empty() {
-            self.gaps.insert(index, lower);
-            self.limit_gap_count();
-        }
-        true
+    pub fn accept_sequence(&mut self, context: &Context, prefix: Prefix) -> bool {
+        let is_new = self.missing.accept_number(prefix.sequence, get_loss_time(context, prefix));
+        self.record_prefix(context, prefix);
+        is_new
     }
 
+    /// Schedules a report for the time at which every datagram so far has arrived or counts as lost.
     pub fn request_report(&mut self, now: Duration, nonce: u32) {
-        self.request_nonce = nonce;
-        self.is_report_requested = true;
-        self.deadline = Some(now);
+        self.request_nonce = self.request_nonce.max(nonce);
+        let time = self.missing.gaps.back().map_or(now, |(_, loss_time)| *loss_time);
+        self.report_time = find_earliest([self.report_time, Some(time)]);
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
-        self.deadline
+        let gaps = &self.missing.gaps;
+        let unreported = gaps.get(gaps.partition_point(|(range, _)| range.end <= self.reported_end));
+        find_earliest([self.report_time, unreported.map(|(_, loss_time)| *loss_time)])
     }
 
-    /// Returns a report and its missing ranges if one was requested or a gap has reached its deadline.
-    pub fn poll_report(&mut self, now: Duration) -> Option<(Report, Vec<Range<u32>>)> {
-        self.deadline.filter(|deadline| *deadline <= now)?;
-        self.gaps.retain(|gap| gap.deadline > now || gap.attempt_count < MAX_REPAIR_ATTEMPTS);
-        let mut missing = Vec::new();
-        for gap in self.gaps.iter_mut().filter(|gap| gap.deadline <= now).take(MAX_REPORTED_RANGE_COUNT) {
-            gap.attempt_count += 1;
-            gap.deadline = now + self.round_trip_time * 9 / 8 + RETRY_MARGIN * gap.attempt_count.into();
-            missing.push(gap.range.clone());
-        }
-        self.deadline = self.gaps.iter().map(|gap| gap.deadline).min();
-        let floor = self.gaps.front().map_or(self.next_sequence, |gap| gap.range.start);
-        let report = Report { floor, next: self.next_sequence, request_nonce: self.request_nonce };
-        (std::mem::take(&mut self.is_report_requested) || !missing.is_empty()).then_some((report, missing))
+    /// Returns a report and its lost ranges if one is due.
+    pub fn poll_report(&mut self, now: Duration) -> Option<(Report, impl Iterator<Item = Range<u32>>)> {
+        self.next_deadline().filter(|deadline| *deadline <= now)?;
+        let gaps = &self.missing.gaps;
+        let lost_count = gaps.iter().take_while(|(_, loss_time)| *loss_time <= now).count();
+        let lost_ranges = gaps.range(..lost_count).map(|(range, _)| range.clone());
+        let has_new_loss = lost_ranges.clone().next_back().is_some_and(|range| range.end > self.reported_end);
+        self.report_time = has_new_loss.then_some(now + REPEAT_DELAY);
+        self.reported_end = gaps.get(lost_count).map_or(self.missing.end, |(range, _)| range.start);
+        let report = Report {
+            floor: self.floor,
+            next: self.reported_end,
+            request_nonce: self.request_nonce,
+            max_size: self.max_size,
+            recovered_count: self.recovered_count,
+            min_delay: self.min_delay.take(),
+            timestamp: Timestamp::from_time(now),
+        };
+        Some((report, lost_ranges))
     }
 
-    fn limit_gap_count(&mut self) {
-        if self.gaps.len() > MAX_GAP_COUNT {
-            self.gaps.pop_front();
-        }
+    fn record_prefix(&mut self, context: &Context, prefix: Prefix) {
+        let delay = Timestamp::from_time(context.arrival_time) - prefix.timestamp;
+        self.min_delay = Some(self.min_delay.map_or(delay, |min_delay| min_delay.min(delay)));
+        self.floor = self.floor.max(prefix.floor).max(self.missing.limit_count(MAX_GAP_COUNT));
+        self.missing.abandon_below(self.floor);
     }
+}
+
+/// A gap that jitter caused closes within a small fraction of the round-trip time.
+fn get_loss_time(context: &Context, prefix: Prefix) -> Duration {
+    context.arrival_time + prefix.round_trip_time / 16 + Duration::from_millis(1)
 }

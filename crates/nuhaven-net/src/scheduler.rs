@@ -1,15 +1,15 @@
-//! Divides the uplink: a token bucket, weighted fair queuing among classes, and round robin among peers.
+//! Divides the uplink: a token bucket, weighted fair queuing among lanes, and round robin among peers.
 
 use std::{collections::VecDeque, time::Duration};
 
-use nuhaven_proto::types::{Class, MemberId};
+use nuhaven_proto::types::MemberId;
 
 use crate::context::Context;
-use crate::queue::ClassSet;
-use crate::wire::CLASSES;
+use crate::queue::{LANES, Lane, LaneSet};
 
-/// Virtual time per byte, by class. On a saturated uplink, the classes get shares of 16 : 8 : 8 : 8 : 4.
-const CLASS_COSTS: [u64; 5] = [1, 2, 2, 2, 4];
+/// Virtual time per byte, by lane. On a saturated uplink, the lanes get shares of 32 : 32 : 2 : 2 : 2 : 1. With strict
+/// priority, an uplink that is too slow for the votes would carry no message at all.
+const LANE_COSTS: [u64; LANES.len()] = [1, 1, 16, 16, 16, 32];
 /// The token bucket holds this much transmission time.
 const BURST_SECONDS: f64 = 0.02;
 /// A turn is at most this much transmission time, and at most `MAX_QUANTUM` bytes.
@@ -19,16 +19,16 @@ const MAX_QUANTUM: usize = 128 << 10;
 const MAX_FLUSH_BYTES: f64 = (4 << 20) as f64;
 
 pub struct Scheduler {
-    /// Peers with something to send, by class.
-    ready_peers: [VecDeque<MemberId>; 5],
-    virtual_times: [u64; 5],
-    /// Virtual time of the class that had the last turn.
+    /// Peers with something to send, by lane.
+    ready_peers: [VecDeque<MemberId>; LANES.len()],
+    virtual_times: [u64; LANES.len()],
+    /// Virtual time of the lane that had the last turn.
     current_virtual_time: u64,
     bytes_per_second: Option<f64>,
     /// Negative after a turn that exceeded the balance.
     tokens: f64,
     refill_time: Duration,
-    /// True if the last flush ran out of tokens. A turn then sends one class, and otherwise packs all of them.
+    /// True if the last flush ran out of tokens. A turn then sends one sequenced lane, and otherwise packs all of them.
     is_saturated: bool,
 }
 
@@ -36,17 +36,21 @@ pub struct Scheduler {
 #[derive(Clone, Copy)]
 pub struct Turn {
     pub peer: MemberId,
-    /// The class that is charged.
-    pub class: Class,
-    /// The classes that may be sent.
-    pub classes: ClassSet,
+    /// The lane that is charged.
+    pub lane: Lane,
+    /// The lanes that may be sent.
+    pub lanes: LaneSet,
     pub quantum: usize,
     start_wire_bytes: u64,
 }
 
 impl Turn {
     pub fn has_budget(&self, context: &Context) -> bool {
-        context.batch.wire_bytes - self.start_wire_bytes < self.quantum as u64
+        self.get_budget(context) > 0
+    }
+
+    pub fn get_budget(&self, context: &Context) -> usize {
+        self.quantum.saturating_sub((context.batch.wire_bytes - self.start_wire_bytes) as usize)
     }
 }
 
@@ -54,7 +58,7 @@ impl Scheduler {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         Self {
             ready_peers: Default::default(),
-            virtual_times: [0; 5],
+            virtual_times: [0; LANES.len()],
             current_virtual_time: 0,
             bytes_per_second: bytes_per_second.map(|rate| rate as f64),
             tokens: MAX_FLUSH_BYTES,
@@ -63,8 +67,8 @@ impl Scheduler {
         }
     }
 
-    pub fn push_peer(&mut self, class: Class, peer: MemberId) {
-        let index = class as usize;
+    pub fn push_peer(&mut self, lane: Lane, peer: MemberId) {
+        let index = lane as usize;
         self.virtual_times[index] = self.virtual_times[index].max(self.current_virtual_time);
         self.ready_peers[index].push_back(peer);
     }
@@ -72,6 +76,10 @@ impl Scheduler {
     /// Called at the start of each flush.
     pub fn refill_tokens(&mut self, now: Duration) {
         self.is_saturated = self.tokens <= 0.0;
+        if !self.is_saturated {
+            // No lane has waited, so the turns start in the order of priority.
+            self.virtual_times = [self.current_virtual_time; LANES.len()];
+        }
         let elapsed = now.saturating_sub(self.refill_time).as_secs_f64();
         let refill = |rate: f64| (self.tokens + elapsed * rate).min(BURST_SECONDS * rate);
         self.tokens = self.bytes_per_second.map_or(f64::INFINITY, refill).min(MAX_FLUSH_BYTES);
@@ -79,14 +87,17 @@ impl Scheduler {
     }
 
     pub fn start_turn(&mut self, context: &Context) -> Option<Turn> {
-        let ready_classes = CLASSES.into_iter().filter(|class| !self.ready_peers[*class as usize].is_empty());
-        let class =
-            ready_classes.min_by_key(|class| self.virtual_times[*class as usize]).filter(|_| self.tokens > 0.0)?;
-        self.current_virtual_time = self.virtual_times[class as usize];
+        let ready_lanes = LANES.into_iter().filter(|lane| !self.ready_peers[*lane as usize].is_empty());
+        let lane = ready_lanes.min_by_key(|lane| self.virtual_times[*lane as usize]).filter(|_| self.tokens > 0.0)?;
+        self.current_virtual_time = self.virtual_times[lane as usize];
         Some(Turn {
-            peer: self.ready_peers[class as usize].pop_front()?,
-            class,
-            classes: if self.is_saturated { ClassSet::default().with(class) } else { ClassSet::ALL },
+            peer: self.ready_peers[lane as usize].pop_front()?,
+            lane,
+            lanes: match lane {
+                Lane::Vote | Lane::SmallControl => LaneSet::UNSEQUENCED,
+                _ if self.is_saturated => LaneSet::default().with(lane),
+                _ => LaneSet::SEQUENCED,
+            },
             quantum: self.bytes_per_second.map_or(MAX_QUANTUM, |rate| MAX_QUANTUM.min((rate * TURN_SECONDS) as usize)),
             start_wire_bytes: context.batch.wire_bytes,
         })
@@ -95,7 +106,7 @@ impl Scheduler {
     pub fn finish_turn(&mut self, context: &Context, turn: Turn) {
         let byte_count = context.batch.wire_bytes - turn.start_wire_bytes;
         self.tokens -= byte_count as f64;
-        self.virtual_times[turn.class as usize] += byte_count * CLASS_COSTS[turn.class as usize];
+        self.virtual_times[turn.lane as usize] += byte_count * LANE_COSTS[turn.lane as usize];
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {

@@ -1,296 +1,369 @@
-//! The sending half of loss repair: the retransmit buffer, report requests, probes and the round-trip time.
+//! The sending half of loss repair. It keeps each packet until reports have covered all of its bytes.
+//!
+//! A sequence number is used once. The fragments of a lost datagram travel in new ones, which may be smaller.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{BinaryHeap, VecDeque};
+use std::{cmp::Reverse, time::Duration};
 
-use nuhaven_proto::types::Class;
+use bytes::Bytes;
+use smallvec::SmallVec;
 
+use crate::congestion::{CongestionWindow, Feedback, INITIAL_WINDOW, MAX_WINDOW};
 use crate::context::{Context, find_earliest};
-use crate::queue::{ENTRY_OVERHEAD, Frames, IDLE_CAPACITY, shrink_capacity};
-use crate::receiver::{MAX_REPAIR_ATTEMPTS, MAX_REPORTED_RANGE_COUNT};
-use crate::window::{Feedback, INITIAL_WINDOW, MAX_WINDOW, Window};
-use crate::wire::{MissingRanges, OutgoingFrame, Prefix, REPORT_REQUEST_FLAG, Report};
+use crate::delay::DelaySample;
+use crate::queue::{ENTRY_OVERHEAD, IDLE_CAPACITY, Lane, LaneSet, PeerQueues, shrink_capacity};
+use crate::reassembly;
+use crate::receiver::MAX_GAP_COUNT;
+use crate::wire::{FRAGMENT_HEADER_SIZE, Frame, LostRanges, Report};
 
-/// A report is requested after this time, or after half a window of bytes.
+/// The last datagram of a burst requests a report if none was requested for this long.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Idle time after a sequenced datagram until a probe lets the receiver detect its loss.
 const TAIL_PROBE_DELAY: Duration = Duration::from_millis(20);
 const MAX_STREAM_GAP: Duration = Duration::from_millis(120);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RECORD_AGE: Duration = Duration::from_secs(3);
-/// Above this size, a session drops the records that a report has covered.
-const MAX_BUFFERED_BYTES: usize = 2 * MAX_WINDOW;
+/// Limits the packets from the oldest unacknowledged one on, and the datagrams in flight. It fits in a `u16`.
+const MAX_ENTRY_COUNT: usize = 16_384;
 /// Retransmissions spend credit, and each new byte earns half a byte. This bounds what false reports can cost.
-const MAX_RETRANSMIT_CREDIT: usize = 1 << 20;
-/// Bounds the work of one report.
-const MAX_MISSING_COUNT: usize = 1024;
+const MAX_RETRANSMIT_CREDIT: isize = MAX_WINDOW as isize;
+/// A session without credit waits until this rate has paid for its retransmission.
+const CREDIT_BYTES_PER_SECOND: f64 = 16_000.0;
 
 pub struct Sender {
-    /// The records of sequence numbers `first_sequence..`.
+    /// The packets of ids `first_packet_id..`.
+    packets: VecDeque<SentPacket>,
+    first_packet_id: u32,
+    /// The oldest packet is repaired first, so that packets complete one by one under heavy loss.
+    lost_fragments: BinaryHeap<Reverse<Fragment>>,
+    /// The part of the last packet that has not been sent.
+    unsent_fragment: Option<Fragment>,
+    /// The datagrams in flight, of sequence numbers `first_sequence..`.
     records: VecDeque<Record>,
-    first_sequence: u32,
-    /// Records from this sequence number on are in flight: no report has covered them.
-    first_in_flight: u32,
-    buffered_bytes: usize,
-    /// The sum of the records' `memory_size`.
-    pub memory_bytes: usize,
+    pub first_sequence: u32,
     in_flight_bytes: usize,
-    /// By class, the packet id and the sequence number of the last frame that did not end its packet.
-    last_fragments: [Option<(u32, u32)>; 5],
-    /// Sequence numbers to send again, each with the class that it is scheduled under.
-    retransmissions: VecDeque<(u32, Class)>,
-    retransmit_credit: usize,
-    window: Window,
-    round_trip_time: Duration,
-    /// Nonces and send times of the last report requests.
-    requests: [(u32, Duration); 4],
+    pub memory_bytes: usize,
+    pub window: CongestionWindow,
+    retransmit_credit: isize,
+    /// The time at which `CREDIT_BYTES_PER_SECOND` has paid for the retransmissions without credit.
+    credit_time: Duration,
+    /// Set while pacing or a lack of credit holds datagrams back.
+    resume_time: Option<Duration>,
+    recovered_count: u8,
     next_request_time: Duration,
     bytes_since_request: usize,
-    probe_deadline: Option<Duration>,
-    probe_count: u32,
-    last_record_time: Duration,
+    /// A report was requested for the sequence numbers below this one.
+    requested_end: u32,
+    tail_probe_time: Option<Duration>,
+    last_burst_time: Duration,
     /// The time between the last two bursts of a steady stream, whose next burst exposes a loss without a probe.
     stream_gap: Duration,
-    /// Time of the first report request since the last authenticated datagram.
-    pub unanswered_since: Option<Duration>,
+}
+
+struct SentPacket {
+    /// `None` once all bytes are acknowledged.
+    bytes: Option<Bytes>,
+    lane: Lane,
+    unacknowledged_size: u32,
+    start_time: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Fragment {
+    packet_id: u32,
+    offset: u32,
+    size: u32,
+}
+
+impl Fragment {
+    /// Returns the first `max_size` bytes, and the rest if there is any.
+    fn split_at(self, max_size: usize) -> (Self, Option<Self>) {
+        let size = self.size.min(max_size as u32);
+        let rest = Self { offset: self.offset + size, size: self.size - size, ..self };
+        (Self { size, ..self }, (rest.size > 0).then_some(rest))
+    }
 }
 
 struct Record {
-    frames: Frames,
-    size: usize,
-    /// The memory that removing this record frees.
-    memory_size: usize,
-    expiry: Duration,
-    attempt_count: u8,
-    is_queued: bool,
+    fragments: SmallVec<[Fragment; 3]>,
+    wire_size: usize,
+}
+
+impl Default for Sender {
+    fn default() -> Self {
+        Self {
+            packets: VecDeque::new(),
+            first_packet_id: 0,
+            lost_fragments: BinaryHeap::new(),
+            unsent_fragment: None,
+            records: VecDeque::new(),
+            first_sequence: 0,
+            in_flight_bytes: 0,
+            memory_bytes: 0,
+            window: CongestionWindow::default(),
+            retransmit_credit: 2 * INITIAL_WINDOW as isize,
+            credit_time: Duration::ZERO,
+            resume_time: None,
+            recovered_count: 0,
+            next_request_time: Duration::ZERO,
+            bytes_since_request: 0,
+            requested_end: 0,
+            tail_probe_time: None,
+            last_burst_time: Duration::ZERO,
+            stream_gap: Duration::ZERO,
+        }
+    }
 }
 
 impl Sender {
-    pub fn new(round_trip_time: Duration) -> Self {
-        Self {
-            records: VecDeque::new(),
-            first_sequence: 0,
-            first_in_flight: 0,
-            buffered_bytes: 0,
-            memory_bytes: 0,
-            in_flight_bytes: 0,
-            last_fragments: [None; 5],
-            retransmissions: VecDeque::new(),
-            retransmit_credit: INITIAL_WINDOW,
-            window: Window::default(),
-            round_trip_time,
-            requests: Default::default(),
-            next_request_time: Duration::ZERO,
-            bytes_since_request: 0,
-            probe_deadline: None,
-            probe_count: 0,
-            last_record_time: Duration::ZERO,
-            stream_gap: Duration::ZERO,
-            unanswered_since: None,
-        }
-    }
-
-    pub fn round_trip_time(&self) -> Duration {
-        self.round_trip_time
-    }
-
-    /// The prefix of the next new datagram.
-    pub fn next_prefix(&self) -> Prefix {
-        Prefix { sequence: self.next_sequence(), round_trip_time: self.round_trip_time, group: 0 }
-    }
-
-    pub fn is_window_open(&self) -> bool {
-        self.window.resume_time.is_none() && self.in_flight_bytes < self.window.size()
-    }
-
-    pub fn get_free_window(&self) -> usize {
-        self.window.size().saturating_sub(self.in_flight_bytes)
-    }
-
-    /// Makes the next sequenced datagram or probe request a report.
-    pub fn force_request(&mut self) {
-        self.next_request_time = Duration::ZERO;
-    }
-
-    /// Returns `REPORT_REQUEST_FLAG` if the datagram with `nonce` is to request a report, and 0 otherwise.
-    pub fn poll_request_flag(&mut self, context: &Context, nonce: u32) -> u8 {
-        if context.now < self.next_request_time && self.bytes_since_request < self.window.size() / 2 {
-            return 0;
-        }
-        // An entry is kept until it is answered or overdue, so a long round trip is sampled too.
-        let is_free =
-            |(nonce, send_time): &&mut (u32, Duration)| *nonce == 0 || *send_time + MAX_RECORD_AGE < context.now;
-        if let Some(request) = self.requests.iter_mut().find(is_free) {
-            *request = (nonce, context.now);
-        }
-        self.next_request_time = context.now + REPORT_INTERVAL + self.stream_gap * 6;
-        self.bytes_since_request = 0;
-        self.unanswered_since.get_or_insert(context.now);
-        REPORT_REQUEST_FLAG
-    }
-
-    /// Buffers the frames of the next sequence number.
-    pub fn push_record(&mut self, context: &mut Context, frames: Frames) {
-        let size = frames.iter().map(|frame| frame.range.len() + ENTRY_OVERHEAD).sum();
-        let expiry = context.now + MAX_RECORD_AGE;
-        let memory_size = frames.iter().map(|frame| self.charge_frame(context, frame)).sum();
-        self.records.push_back(Record { frames, size, memory_size, expiry, attempt_count: 0, is_queued: false });
-        context.memory.retransmit += memory_size;
-        self.memory_bytes += memory_size;
-        self.buffered_bytes += size;
-        self.in_flight_bytes += size;
-        self.bytes_since_request += size;
-        self.retransmit_credit = MAX_RETRANSMIT_CREDIT.min(self.retransmit_credit + size / 2);
-        let gap = context.now - std::mem::replace(&mut self.last_record_time, context.now);
-        if gap >= TAIL_PROBE_DELAY / 2 {
-            self.stream_gap = if gap <= MAX_STREAM_GAP { gap } else { Duration::ZERO };
-        }
-        self.probe_deadline = Some(context.now + TAIL_PROBE_DELAY + self.stream_gap * 2);
-        self.probe_count = 0;
-        self.window.pace_bytes(context.now, self.round_trip_time, size);
-        context.paced_until = context.paced_until.max(self.window.resume_time.unwrap_or_default());
-        while self.first_sequence < self.first_in_flight && self.buffered_bytes > MAX_BUFFERED_BYTES {
-            self.pop_record(context);
-        }
-    }
-
-    /// Panics unless `sequence` is buffered.
-    pub fn get_frames(&self, sequence: u32) -> &Frames {
-        &self.records[(sequence - self.first_sequence) as usize].frames
-    }
-
-    pub fn next_retransmission_class(&self) -> Option<Class> {
-        self.retransmissions.front().map(|(_, class)| *class)
-    }
-
-    /// Returns the prefix of a buffered datagram to send again.
-    pub fn pop_retransmission(&mut self) -> Option<Prefix> {
-        let (sequence, _) = self.retransmissions.pop_front()?;
-        self.records[sequence.checked_sub(self.first_sequence)? as usize].is_queued = false;
-        Some(Prefix { sequence, ..self.next_prefix() })
-    }
-
-    pub fn handle_report(&mut self, context: &mut Context, report: Report, missing: MissingRanges<'_>) {
-        self.sample_round_trip_time(context.now, report.request_nonce);
-        let next = report.next.clamp(self.first_in_flight, self.next_sequence());
-        let indexes = (self.first_in_flight - self.first_sequence) as usize..(next - self.first_sequence) as usize;
-        let feedback = Feedback {
-            reported_count: next - self.first_in_flight,
-            reported_bytes: self.records.range(indexes).map(|record| record.size).sum(),
-            lost_count: self.queue_retransmissions(context, missing, next),
-            in_flight: self.in_flight_bytes,
-        };
-        self.window.handle_feedback(context.now, self.round_trip_time, &feedback);
-        self.in_flight_bytes -= feedback.reported_bytes;
-        self.first_in_flight = next;
-        while self.first_sequence < report.floor.min(next) {
-            self.pop_record(context);
-        }
-    }
-
-    pub fn next_deadline(&self) -> Option<Duration> {
-        let expiry = self.records.front().map(|record| record.expiry);
-        find_earliest([expiry, self.probe_deadline, self.window.resume_time])
-    }
-
-    /// Ends a pacing delay that has elapsed. Returns true if a probe is to be sent now.
-    pub fn handle_timeout(&mut self, now: Duration) -> bool {
-        self.window.resume_time.take_if(|time| *time <= now);
-        let is_due = self.probe_deadline.take_if(|deadline| *deadline <= now).is_some() && self.in_flight_bytes > 0;
-        if is_due {
-            self.probe_count += 1;
-            let interval = (self.round_trip_time * 5 / 4).max(REPORT_INTERVAL) * self.probe_count;
-            self.probe_deadline = Some(now + interval.min(MAX_PROBE_INTERVAL));
-        }
-        is_due
-    }
-
-    /// Drops the records that expire by `time`.
-    pub fn drop_expired(&mut self, context: &mut Context, time: Duration) {
-        while self.records.front().is_some_and(|record| record.expiry <= time) {
-            self.pop_record(context);
-        }
-        shrink_capacity(&mut self.records, IDLE_CAPACITY / 4);
-        if self.records.is_empty() {
-            self.retransmissions = VecDeque::new();
-        }
-    }
-
-    /// The time at which the oldest record was first sent.
-    pub fn get_oldest_time(&self) -> Option<Duration> {
-        self.records.front().map(|record| record.expiry - MAX_RECORD_AGE)
-    }
-
-    /// Drops the records that were first sent by `time`.
-    pub fn evict_records(&mut self, context: &mut Context, time: Duration) {
-        self.drop_expired(context, time + MAX_RECORD_AGE);
-    }
-
-    /// Returns the memory size of a frame of the next record. A fragment keeps its whole packet allocated, so the
-    /// packet's size moves from the record of the previous fragment to this one.
-    fn charge_frame(&mut self, context: &mut Context, frame: &OutgoingFrame) -> usize {
-        let fragment = (frame.range.end < frame.packet.len()).then_some((frame.packet_id, self.next_sequence()));
-        if let Some((packet_id, sequence)) = std::mem::replace(&mut self.last_fragments[frame.class as usize], fragment)
-            && frame.range.start > 0
-            && frame.packet_id == packet_id
-            && let Some(record) = self.records.get_mut(sequence.wrapping_sub(self.first_sequence) as usize)
-        {
-            record.memory_size -= frame.packet.len();
-            context.memory.retransmit -= frame.packet.len();
-            self.memory_bytes -= frame.packet.len();
-        }
-        frame.packet.len() + size_of::<Record>()
-    }
-
-    fn next_sequence(&self) -> u32 {
+    pub fn next_sequence(&self) -> u32 {
         self.first_sequence + self.records.len() as u32
     }
 
-    fn sample_round_trip_time(&mut self, now: Duration, answered_nonce: u32) {
-        for (nonce, send_time) in self.requests.iter_mut().filter(|(nonce, _)| (1..=answered_nonce).contains(nonce)) {
-            if std::mem::take(nonce) == answered_nonce {
-                let sample = now.saturating_sub(*send_time).min(MAX_PROBE_INTERVAL);
-                // The estimate falls at once and rises slowly, because a busy peer inflates single samples.
-                self.round_trip_time = sample.min((self.round_trip_time * 3 + sample) / 4);
-            }
+    /// The bytes that may be sent now.
+    pub fn get_free_window(&self) -> usize {
+        let is_blocked = self.resume_time.is_some() || self.records.len() >= MAX_ENTRY_COUNT;
+        if is_blocked { 0 } else { self.window.size().saturating_sub(self.in_flight_bytes) }
+    }
+
+    /// Returns whether a further packet fits in this buffer and, with its metadata, in the receiver's.
+    pub fn can_start_packet(&self) -> bool {
+        self.packets.len() < MAX_ENTRY_COUNT && self.memory_bytes < reassembly::MAX_SESSION_BYTES / 8 * 7
+    }
+
+    /// The lane of the next lost or unsent fragment.
+    pub fn get_pending_lane(&self) -> Option<Lane> {
+        let fragment = self.lost_fragments.peek().map(|lost| &lost.0).or(self.unsent_fragment.as_ref())?;
+        Some(self.get_packet(fragment).lane)
+    }
+
+    /// The size of the rest of a partly sent packet of `lanes`.
+    pub fn count_unsent_bytes(&self, lanes: LaneSet) -> usize {
+        let fragment = self.unsent_fragment.filter(|fragment| lanes.contains(self.get_packet(fragment).lane));
+        fragment.map_or(0, |fragment| fragment.size as usize)
+    }
+
+    /// Returns whether [`Self::push_record`] may be called.
+    pub fn can_send(&self, queues: &PeerQueues, lanes: LaneSet) -> bool {
+        let has_fragment = self.unsent_fragment.is_some() || !self.lost_fragments.is_empty();
+        self.get_free_window() > 0
+            && (has_fragment || self.can_start_packet() && !queues.filter_non_empty(lanes).is_empty())
+    }
+
+    /// Called before the records of one turn.
+    pub fn start_burst(&mut self, now: Duration, round_trip_time: Duration) {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.last_burst_time, now));
+        if gap >= TAIL_PROBE_DELAY / 2 {
+            self.stream_gap = if gap <= MAX_STREAM_GAP { gap } else { Duration::ZERO };
+        }
+        self.tail_probe_time = Some(now + TAIL_PROBE_DELAY + self.stream_gap * 2);
+        self.window.update_pacing(now, round_trip_time);
+    }
+
+    /// Fills the next datagram with up to `capacity` bytes of frames: lost fragments first, then packets of `lanes`.
+    /// The datagram adds `overhead` bytes to them.
+    pub fn push_record(
+        &mut self,
+        context: &mut Context,
+        queues: &mut PeerQueues,
+        lanes: LaneSet,
+        capacity: usize,
+        overhead: usize,
+    ) {
+        let (mut fragments, mut free_size) = (SmallVec::new(), capacity);
+        while let Some(max_size @ 1..) = free_size.checked_sub(FRAGMENT_HEADER_SIZE) {
+            let fragment = match self.lost_fragments.peek() {
+                // A fragment is split again only after the path MTU has fallen, which bounds the receiver's ranges.
+                Some(Reverse(lost)) if lost.size as usize > max_size && !fragments.is_empty() => None,
+                Some(_) => self.take_lost_fragment(context.now, max_size),
+                None => self.take_new_fragment(context, queues, lanes, max_size),
+            };
+            let Some(fragment) = fragment else { break };
+            free_size -= FRAGMENT_HEADER_SIZE + fragment.size as usize;
+            fragments.push(fragment);
+        }
+        let wire_size = overhead + capacity - free_size;
+        self.records.push_back(Record { fragments, wire_size });
+        self.in_flight_bytes += wire_size;
+        self.bytes_since_request += wire_size;
+        self.window.charge_bytes(wire_size);
+        self.update_resume_time(context);
+    }
+
+    /// Appends the frames of the last record.
+    pub fn write_frames(&self, output: &mut Vec<u8>) {
+        for fragment in self.records.back().iter().flat_map(|record| &record.fragments) {
+            let SentPacket { bytes, lane, .. } = self.get_packet(fragment);
+            let (packet, offset) = (bytes.as_ref().expect("the fragment is unacknowledged"), fragment.offset as usize);
+            let bytes = &packet[offset..][..fragment.size as usize];
+            Frame { class: lane.to_class(), packet_id: fragment.packet_id, packet_size: packet.len(), offset, bytes }
+                .write_to(output);
         }
     }
 
-    /// Queues the missing datagrams below `end`, and returns how many were reported for the first time.
-    fn queue_retransmissions(&mut self, context: &mut Context, missing: MissingRanges<'_>, end: u32) -> u32 {
-        let first_sequence = self.first_sequence;
-        let ranges = missing.take(MAX_REPORTED_RANGE_COUNT);
-        let sequences = ranges.flat_map(|range| range.start.max(first_sequence)..range.end.min(end));
-        let (mut lost_count, mut queued_bytes) = (0, 0);
-        for sequence in sequences.take(MAX_MISSING_COUNT) {
-            let record = &mut self.records[(sequence - first_sequence) as usize];
-            if record.is_queued || record.attempt_count >= MAX_REPAIR_ATTEMPTS {
-                continue;
-            }
-            lost_count += u32::from(record.attempt_count == 0);
-            record.attempt_count += 1;
-            if queued_bytes < self.window.size() && record.size <= self.retransmit_credit {
-                record.is_queued = true;
-                queued_bytes += record.size;
-                self.retransmit_credit -= record.size;
-                self.retransmissions
-                    .push_back((sequence, record.frames.last().map_or(Class::Pull, |frame| frame.class)));
+    /// Returns whether the datagram of the last record is to request a report.
+    pub fn needs_report(&self, now: Duration, is_burst_end: bool) -> bool {
+        self.bytes_since_request >= self.window.get_report_bytes() || is_burst_end && now >= self.next_request_time
+    }
+
+    pub fn record_request(&mut self, now: Duration) {
+        self.next_request_time = now + REPORT_INTERVAL + self.stream_gap * 6;
+        self.bytes_since_request = 0;
+        self.requested_end = self.next_sequence();
+    }
+
+    /// Returns whether datagrams were sent after the last report request.
+    pub fn has_unrequested_records(&self) -> bool {
+        self.requested_end < self.next_sequence()
+    }
+
+    /// Returns whether reports have yet to cover datagrams that were sent before the last request.
+    pub fn is_awaiting_report(&self) -> bool {
+        self.first_sequence < self.requested_end
+    }
+
+    pub fn handle_report(
+        &mut self,
+        context: &mut Context,
+        report: Report,
+        lost_ranges: LostRanges<'_>,
+        delay: Option<DelaySample>,
+        round_trip_time: Duration,
+    ) {
+        let end = report.next.clamp(self.first_sequence, self.next_sequence());
+        let mut feedback = Feedback {
+            first_sequence: self.first_sequence,
+            reported_count: end - self.first_sequence,
+            in_flight_bytes: self.in_flight_bytes,
+            next_sequence: self.next_sequence(),
+            delay,
+            ..Feedback::default()
+        };
+        if feedback.reported_count > 0 {
+            let previous_count = std::mem::replace(&mut self.recovered_count, report.recovered_count);
+            feedback.lost_count = report.recovered_count.wrapping_sub(previous_count).into();
+            feedback.lost_run_count = feedback.lost_count;
+        }
+        let (mut lost_ranges, mut was_lost) = (lost_ranges.take(MAX_GAP_COUNT).peekable(), false);
+        for sequence in self.first_sequence..end {
+            let record = self.records.pop_front().expect("`end` is at most `next_sequence`");
+            while lost_ranges.next_if(|range| range.end <= sequence).is_some() {}
+            let is_lost = sequence < report.floor || lost_ranges.peek().is_some_and(|range| range.start <= sequence);
+            feedback.lost_run_count += u32::from(is_lost && !was_lost);
+            was_lost = is_lost;
+            // Eviction may have removed a fragment's packet.
+            let first_packet_id = self.first_packet_id;
+            let fragments = record.fragments.into_iter().filter(|fragment| fragment.packet_id >= first_packet_id);
+            if is_lost {
+                feedback.lost_count += 1;
+                feedback.lost_bytes += record.wire_size;
                 context.counters.retransmitted_datagrams += 1;
-                context.record_loss();
+                self.lost_fragments.extend(fragments.map(Reverse));
+            } else {
+                feedback.delivered_bytes += record.wire_size;
+                fragments.for_each(|fragment| self.acknowledge_fragment(context, fragment));
             }
         }
-        lost_count
+        self.first_sequence = end;
+        self.in_flight_bytes -= feedback.delivered_bytes + feedback.lost_bytes;
+        self.pop_packets(context, |packet| packet.bytes.is_none());
+        if feedback.lost_count > 0 {
+            context.record_loss();
+        }
+        self.window.handle_feedback(context.now, round_trip_time, &feedback);
+        self.window.update_pacing(context.now, round_trip_time);
+        self.update_resume_time(context);
     }
 
-    fn pop_record(&mut self, context: &mut Context) {
-        let record = self.records.pop_front().expect("the buffer is not empty");
-        if self.first_sequence == self.first_in_flight {
-            self.first_in_flight += 1;
-            self.in_flight_bytes -= record.size;
-            self.window.handle_timeout();
+    pub fn next_deadline(&self) -> Option<Duration> {
+        find_earliest([self.tail_probe_time, self.resume_time])
+    }
+
+    /// Ends a delay that has elapsed. Returns true if a tail probe is to be sent now.
+    pub fn handle_timeout(&mut self, now: Duration) -> bool {
+        self.resume_time.take_if(|time| *time <= now);
+        self.tail_probe_time.take_if(|time| *time <= now).is_some() && !self.records.is_empty()
+    }
+
+    /// The time at which the oldest packet was first sent.
+    pub fn get_oldest_time(&self) -> Option<Duration> {
+        self.packets.front().map(|packet| packet.start_time)
+    }
+
+    /// Drops the packets that were first sent by `time`.
+    pub fn drop_packets(&mut self, context: &mut Context, time: Duration) {
+        self.pop_packets(context, |packet| packet.start_time <= time || packet.bytes.is_none());
+        self.lost_fragments.retain(|Reverse(fragment)| fragment.packet_id >= self.first_packet_id);
+        self.unsent_fragment.take_if(|fragment| fragment.packet_id < self.first_packet_id);
+        if self.packets.is_empty() {
+            self.first_sequence = self.next_sequence();
+            (self.records, self.lost_fragments, self.in_flight_bytes) = Default::default();
         }
-        self.first_sequence += 1;
-        self.buffered_bytes -= record.size;
-        context.memory.retransmit -= record.memory_size;
-        self.memory_bytes -= record.memory_size;
+    }
+
+    fn get_packet(&self, fragment: &Fragment) -> &SentPacket {
+        &self.packets[(fragment.packet_id - self.first_packet_id) as usize]
+    }
+
+    fn take_lost_fragment(&mut self, now: Duration, max_size: usize) -> Option<Fragment> {
+        let (fragment, rest) = self.lost_fragments.pop()?.0.split_at(max_size);
+        self.lost_fragments.extend(rest.map(Reverse));
+        self.retransmit_credit -= (fragment.size as usize + ENTRY_OVERHEAD) as isize;
+        if self.retransmit_credit < 0 {
+            let seconds = -std::mem::take(&mut self.retransmit_credit) as f64 / CREDIT_BYTES_PER_SECOND;
+            self.credit_time = self.credit_time.max(now) + Duration::from_secs_f64(seconds);
+        }
+        Some(fragment)
+    }
+
+    fn take_new_fragment(
+        &mut self,
+        context: &mut Context,
+        queues: &mut PeerQueues,
+        lanes: LaneSet,
+        max_size: usize,
+    ) -> Option<Fragment> {
+        if self.unsent_fragment.is_none() && self.can_start_packet() {
+            let (lane, bytes) = queues.take_packet(context, lanes, usize::MAX)?;
+            let (packet_id, size) = (self.first_packet_id + self.packets.len() as u32, bytes.len() as u32);
+            self.memory_bytes += bytes.len() + ENTRY_OVERHEAD;
+            context.memory.retransmit += bytes.len() + ENTRY_OVERHEAD;
+            let start_time = context.now;
+            self.packets.push_back(SentPacket { bytes: Some(bytes), lane, unacknowledged_size: size, start_time });
+            self.unsent_fragment = Some(Fragment { packet_id, offset: 0, size });
+        }
+        let (fragment, rest) = self.unsent_fragment?.split_at(max_size);
+        self.unsent_fragment = rest;
+        self.retransmit_credit = MAX_RETRANSMIT_CREDIT.min(self.retransmit_credit + fragment.size as isize / 2);
+        Some(fragment)
+    }
+
+    fn acknowledge_fragment(&mut self, context: &mut Context, fragment: Fragment) {
+        let packet = &mut self.packets[(fragment.packet_id - self.first_packet_id) as usize];
+        packet.unacknowledged_size -= fragment.size;
+        if let Some(bytes) = packet.bytes.take_if(|_| packet.unacknowledged_size == 0) {
+            self.release_memory(context, bytes.len());
+        }
+    }
+
+    /// Removes the oldest packets for as long as `should_remove` returns true.
+    fn pop_packets(&mut self, context: &mut Context, should_remove: impl Fn(&SentPacket) -> bool) {
+        while let Some(packet) = self.packets.pop_front_if(|packet| should_remove(packet)) {
+            self.first_packet_id += 1;
+            context.counters.dropped_packets += u64::from(packet.bytes.is_some());
+            self.release_memory(context, ENTRY_OVERHEAD + packet.bytes.map_or(0, |bytes| bytes.len()));
+        }
+        shrink_capacity(&mut self.packets, IDLE_CAPACITY / 4);
+        shrink_capacity(&mut self.records, IDLE_CAPACITY / 4);
+        self.lost_fragments.shrink_to(4 * self.lost_fragments.len());
+    }
+
+    fn release_memory(&mut self, context: &mut Context, size: usize) {
+        self.memory_bytes -= size;
+        context.memory.retransmit -= size;
+    }
+
+    fn update_resume_time(&mut self, context: &mut Context) {
+        let pacing_time = self.window.get_resume_time();
+        context.paced_until = context.paced_until.max(pacing_time.unwrap_or_default());
+        self.resume_time = pacing_time.max(Some(self.credit_time)).filter(|time| *time > context.now);
     }
 }

@@ -1,6 +1,14 @@
 //! The datagram I/O interface below an endpoint.
 
-use std::{net::SocketAddr, os::fd::BorrowedFd, time::Duration};
+use std::net::{IpAddr, SocketAddr};
+use std::{os::fd::BorrowedFd, time::Duration};
+
+/// The two ends between which datagrams travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub address: SocketAddr,
+    pub local_ip: Option<IpAddr>,
+}
 
 /// Consecutive datagrams to or from one address, as segmentation offload passes them.
 #[derive(Clone, Copy, Debug)]
@@ -9,11 +17,20 @@ pub struct Datagrams<'a> {
     pub bytes: &'a [u8],
     /// Size of each datagram in `bytes`. The last one may be shorter.
     pub segment_size: usize,
+    /// This host's address, if the socket is bound to a wildcard. With `None`, the routing table selects the source.
+    pub local_ip: Option<IpAddr>,
+    /// The monotonic time at which received datagrams reached this host, if it is known. It keeps the time for which
+    /// a busy process leaves its socket unread out of the delay that congestion control measures.
+    pub arrival_time: Option<Duration>,
 }
 
 impl<'a> Datagrams<'a> {
     pub fn from_single(address: SocketAddr, bytes: &'a [u8]) -> Self {
-        Self { address, bytes, segment_size: bytes.len() }
+        Self { address, bytes, segment_size: bytes.len(), local_ip: None, arrival_time: None }
+    }
+
+    pub(crate) fn route(&self) -> Route {
+        Route { address: self.address, local_ip: self.local_ip }
     }
 
     pub fn iter(&self) -> std::slice::Chunks<'a, u8> {
@@ -42,6 +59,11 @@ pub trait Socket: Send {
     /// The memory for unread datagrams, including the kernel's overhead. 0 if it is unknown.
     fn receive_buffer_size(&self) -> usize {
         0
+    }
+
+    /// Returns whether a recent send to `address` failed because this host has no route to it.
+    fn is_unroutable(&self, _now: Duration, _address: SocketAddr) -> bool {
+        false
     }
 
     /// Sends delayed datagrams that are due. Called at the end of every `Endpoint::flush`.

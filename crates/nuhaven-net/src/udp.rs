@@ -1,12 +1,15 @@
 //! The Linux UDP socket: `sendmmsg` and `recvmmsg` with segmentation offload in both directions.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::{io, mem, ptr, time::Duration};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::{io, mem, ptr};
 
 use smallvec::SmallVec;
 use socket2::{Domain, SockAddr, SockAddrStorage, Type};
 
+use crate::control_message::ControlBuffer;
 use crate::{Datagrams, Socket};
 
 /// Messages per system call.
@@ -17,6 +20,8 @@ const SLOT_SIZE: usize = 65 * 1024;
 /// Requested kernel buffer size. The kernel limits it to `net.core.rmem_max` and `net.core.wmem_max`.
 const KERNEL_BUFFER_SIZE: usize = 8 << 20;
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_UNROUTABLE_COUNT: usize = 16_384;
+const UNROUTABLE_DURATION: Duration = Duration::from_secs(35);
 
 pub struct UdpSocket {
     socket: std::net::UdpSocket,
@@ -25,23 +30,21 @@ pub struct UdpSocket {
     receive_buffer: Vec<u8>,
     kernel_buffer_size: usize,
     next_error_log: Duration,
-}
-
-/// A control message with a segment size: a `u16` for `UDP_SEGMENT`, a `c_int` for `UDP_GRO`.
-#[repr(C)]
-struct ControlMessage<T> {
-    header: libc::cmsghdr,
-    segment_size: T,
+    /// The time of the last send to each address that failed for lack of a route.
+    unroutable_addresses: HashMap<SocketAddr, Duration>,
+    /// The instant at which the caller's monotonic time was zero, or the lowest upper bound of it so far. A caller
+    /// that is descheduled between reading its clock and the socket therefore shifts no arrival time.
+    origin: Option<Instant>,
 }
 
 /// The arrays that one `sendmmsg` or `recvmmsg` call refers to.
-struct Messages<T> {
+struct Messages {
     headers: [libc::mmsghdr; BATCH_SIZE],
     vectors: [libc::iovec; BATCH_SIZE],
-    controls: [ControlMessage<T>; BATCH_SIZE],
+    controls: [ControlBuffer; BATCH_SIZE],
 }
 
-impl<T> Messages<T> {
+impl Messages {
     /// Points header `index` at its vector and control message. `self` must not move before the system call.
     fn prepare_header(&mut self, index: usize, bytes: *mut u8, size: usize) -> &mut libc::msghdr {
         self.vectors[index] = libc::iovec { iov_base: bytes.cast(), iov_len: size };
@@ -49,7 +52,7 @@ impl<T> Messages<T> {
         header.msg_iov = &raw mut self.vectors[index];
         header.msg_iovlen = 1;
         header.msg_control = (&raw mut self.controls[index]).cast();
-        header.msg_controllen = size_of::<ControlMessage<T>>() as _;
+        header.msg_controllen = size_of::<ControlBuffer>() as _;
         header
     }
 }
@@ -71,38 +74,65 @@ impl UdpSocket {
         let options = socket2::SockRef::from(&socket);
         options.set_recv_buffer_size(KERNEL_BUFFER_SIZE)?;
         options.set_send_buffer_size(KERNEL_BUFFER_SIZE)?;
-        let enabled: libc::c_int = 1;
-        // SAFETY: the pointer and size describe `enabled`. If the call fails, datagrams arrive one by one.
-        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_UDP, libc::UDP_GRO, (&raw const enabled).cast(), 4) };
+        let local_address = socket.local_addr()?;
+        // If this fails, datagrams arrive one by one.
+        let _ = enable_option(&socket, libc::SOL_UDP, libc::UDP_GRO);
+        enable_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS)?;
+        match local_address {
+            _ if !local_address.ip().is_unspecified() => {}
+            SocketAddr::V4(_) => enable_option(&socket, libc::SOL_IP, libc::IP_PKTINFO)?,
+            SocketAddr::V6(_) => enable_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO)?,
+        }
         Ok(Self {
-            local_address: socket.local_addr()?,
+            local_address,
             kernel_buffer_size: options.recv_buffer_size()?,
             socket,
             receive_buffer: vec![0; BATCH_SIZE * SLOT_SIZE],
             next_error_log: Duration::ZERO,
+            unroutable_addresses: HashMap::new(),
+            origin: None,
         })
+    }
+
+    /// Sends `datagrams` in a form that avoids `error`, or records the error.
+    fn handle_send_error(&mut self, now: Duration, datagrams: Datagrams<'_>, error: &io::Error) {
+        let code = error.raw_os_error().unwrap_or(0);
+        if datagrams.iter().len() > 1 && matches!(code, libc::EIO | libc::EINVAL | libc::EMSGSIZE) {
+            // The route has no segmentation offload (IPsec), or its MTU is below the segment size.
+            let singles: Vec<_> = datagrams.iter().map(|bytes| Datagrams { bytes, ..datagrams }).collect();
+            return self.send(now, &singles);
+        }
+        let is_unroutable = matches!(code, libc::ENETUNREACH | libc::EADDRNOTAVAIL | libc::EINVAL);
+        if is_unroutable && datagrams.local_ip.is_some() {
+            // The host does not have the source address: it was removed, or belongs to a NAT.
+            return self.send(now, &[Datagrams { local_ip: None, ..datagrams }]);
+        }
+        if is_unroutable {
+            if self.unroutable_addresses.len() >= MAX_UNROUTABLE_COUNT {
+                self.unroutable_addresses.clear();
+            }
+            self.unroutable_addresses.insert(datagrams.address, now);
+        }
+        if now >= self.next_error_log {
+            self.next_error_log = now + ERROR_LOG_INTERVAL;
+            tracing::warn!(address = %datagrams.address, %error, "UDP send failed");
+        }
     }
 
     /// Sends a non-empty prefix of `batch` and returns its length. An error refers to `batch[0]`.
     fn send_prefix(&self, batch: &[Datagrams<'_>]) -> io::Result<usize> {
         let batch = &batch[..batch.len().min(BATCH_SIZE)];
         // SAFETY: all fields are integers or raw pointers, for which zero is valid.
-        let mut messages: Messages<u16> = unsafe { mem::zeroed() };
+        let mut messages: Messages = unsafe { mem::zeroed() };
         let mut addresses = [const { None }; BATCH_SIZE];
         for (index, (datagrams, address)) in batch.iter().zip(&mut addresses).enumerate() {
             // Linux accepts an IPv4 destination on a dual-stack socket.
             let address: &SockAddr = address.insert(datagrams.address.into());
-            let control = &mut messages.controls[index];
-            control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
-            control.header.cmsg_level = libc::SOL_UDP;
-            control.header.cmsg_type = libc::UDP_SEGMENT;
-            control.segment_size = datagrams.segment_size as u16;
+            let control_size = messages.controls[index].write_options(datagrams);
             let header = messages.prepare_header(index, datagrams.bytes.as_ptr().cast_mut(), datagrams.bytes.len());
             header.msg_name = address.as_ptr().cast_mut().cast();
             header.msg_namelen = address.len();
-            if datagrams.bytes.len() <= datagrams.segment_size {
-                header.msg_controllen = 0;
-            }
+            header.msg_controllen = control_size as _;
         }
         let headers = messages.headers.as_mut_ptr();
         // SAFETY: the first `batch.len()` headers point into `messages`, `addresses` and `batch`, which outlive the
@@ -116,25 +146,16 @@ impl Socket for UdpSocket {
     fn send(&mut self, now: Duration, mut batch: &[Datagrams<'_>]) {
         while let Some(first) = batch.first() {
             let count = self.send_prefix(batch).unwrap_or_else(|error| {
-                let is_offload_error = matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
-                if is_offload_error && first.iter().len() > 1 {
-                    // The route has no segmentation offload (IPsec), or its MTU is below the segment size.
-                    let singles: Vec<_> =
-                        first.iter().map(|bytes| Datagrams::from_single(first.address, bytes)).collect();
-                    self.send(now, &singles);
-                } else if now >= self.next_error_log {
-                    self.next_error_log = now + ERROR_LOG_INTERVAL;
-                    tracing::warn!(address = %first.address, %error, "UDP send failed");
-                }
+                self.handle_send_error(now, *first, &error);
                 1
             });
             batch = &batch[count..];
         }
     }
 
-    fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
+    fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
         // SAFETY: all fields are integers or raw pointers, for which zero is valid.
-        let mut messages: Messages<libc::c_int> = unsafe { mem::zeroed() };
+        let mut messages: Messages = unsafe { mem::zeroed() };
         let mut addresses: [_; BATCH_SIZE] = std::array::from_fn(|_| SockAddrStorage::zeroed());
         for (index, (slot, address)) in self.receive_buffer.chunks_mut(SLOT_SIZE).zip(&mut addresses).enumerate() {
             let header = messages.prepare_header(index, slot.as_mut_ptr(), SLOT_SIZE);
@@ -145,6 +166,12 @@ impl Socket for UdpSocket {
         // SAFETY: the headers point into `messages`, `addresses` and `receive_buffer`, which outlive the call.
         let count = unsafe { libc::recvmmsg(self.socket.as_raw_fd(), headers, BATCH_SIZE as _, 0, ptr::null_mut()) };
         let count = usize::try_from(count).unwrap_or(0);
+        if count == 0 {
+            return false;
+        }
+        let (unix_now, instant) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
+        self.origin = self.origin.into_iter().chain(instant.checked_sub(now)).min();
+        let read_time = self.origin.map_or(now, |origin| instant - origin);
         let mut batch = SmallVec::<[_; BATCH_SIZE]>::new();
         for (index, storage) in addresses.into_iter().enumerate().take(count) {
             let libc::mmsghdr { msg_hdr: header, msg_len: size } = messages.headers[index];
@@ -152,10 +179,14 @@ impl Socket for UdpSocket {
             let Some(mut address) = unsafe { SockAddr::new(storage, header.msg_namelen) }.as_socket() else { continue };
             address.set_ip(address.ip().to_canonical());
             let bytes = &self.receive_buffer[index * SLOT_SIZE..][..size as usize];
-            // `UDP_GRO` is the only control message that is enabled.
-            let is_coalesced = header.msg_controllen > 0;
-            let segment_size = if is_coalesced { messages.controls[index].segment_size as usize } else { bytes.len() };
-            batch.push(Datagrams { address, bytes, segment_size });
+            let metadata = messages.controls[index].parse_metadata(header.msg_controllen as _);
+            batch.push(Datagrams {
+                address,
+                bytes,
+                segment_size: metadata.segment_size.unwrap_or(bytes.len()),
+                local_ip: metadata.local_ip,
+                arrival_time: metadata.unix_time.map(|time| read_time.saturating_sub(unix_now.saturating_sub(time))),
+            });
         }
         handler(&batch);
         count == BATCH_SIZE
@@ -165,6 +196,10 @@ impl Socket for UdpSocket {
         self.local_address
     }
 
+    fn is_unroutable(&self, now: Duration, address: SocketAddr) -> bool {
+        self.unroutable_addresses.get(&address).is_some_and(|time| now < *time + UNROUTABLE_DURATION)
+    }
+
     fn receive_buffer_size(&self) -> usize {
         self.kernel_buffer_size
     }
@@ -172,4 +207,13 @@ impl Socket for UdpSocket {
     fn readable_fd(&self) -> Option<BorrowedFd<'_>> {
         Some(self.socket.as_fd())
     }
+}
+
+fn enable_option(socket: &std::net::UdpSocket, level: libc::c_int, name: libc::c_int) -> io::Result<()> {
+    let enabled: libc::c_int = 1;
+    // SAFETY: the pointer and size describe `enabled`.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const enabled).cast(), size_of_val(&enabled) as _)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -1,35 +1,44 @@
 //! Datagram formats. Integers are little-endian.
 //!
 //! ```text
-//! datagram   = type:u8 sender:u16 (handshake | data)      type = version << 4 | kind
+//! datagram   = type:u8 sender:u16 (handshake | rejection | data)      type = version << 4 | kind
 //! handshake  = timestamp:u64 noise_message:[u8; 48] mac:[u8; 16]
+//! rejection  = mac:[u8; 16]                               the MAC of an initiation that the sender cannot accept
 //! data       = session_tag:u8 nonce:u32 AES-GCM(plaintext), with the preceding 8 bytes as associated data
 //! plaintext  = 0 frame*                                   unsequenced
-//!            | 1 sequence:u32 rtt:u8 group:u8 frame*      sequenced; group is 0, or 1 + index in the parity group
-//!            | 2 first:u32 rtt:u8 count:u8 xor            parity of the frames of `count` sequenced datagrams
-//!            | 3 next:u32 rtt:u8 0                        probe
-//!            | 4 floor:u32 next:u32 nonce:u32 (start:u32 end:u32)*   report
-//! frame      = (8 + class):u8 size:u16 bytes              whole packet
+//!            | 1 prefix frame*                            sequenced; group is 0, or 1 + index in the parity group
+//!            | 2 prefix xor                               parity of the frames of `group` datagrams from `sequence`
+//!            | 3 prefix padding                           probe; sequence is that of the next sequenced datagram
+//!            | 4 report (distance:u16 count:u16)*         each lost range starts at `next - distance`
+//! prefix     = sequence:u32 unreported_count:u16 timestamp:u32 round_trip_time:u8 group:u8
+//! report     = floor:u32 next:u32 request_nonce:u32 max_size:u16 recovered_count:u8
+//!              has_delay:u8 min_delay:u32 timestamp:u32
+//! frame      = (8 + class):u8 size:u16 bytes              whole packet without an id
 //!            | (16 + class):u8 size:u16 (packet_id:30 packet_size:17 offset:17):u64 bytes
 //!            | 0 padding
 //! ```
 //!
-//! Bit 7 of a plaintext's first byte requests a report.
+//! In a plaintext's first byte, bit 7 requests a report, and bits 3 to 6 are the epoch of `path_mtu`.
+//!
+//! Every wire version keeps the initiation's size and MAC and the rejection's layout, so that nodes of different
+//! versions can name the mismatch.
 
 use std::{ops::Range, time::Duration};
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId};
 
-pub const VERSION: u8 = 1;
-pub const INITIATION: u8 = VERSION << 4;
-pub const RESPONSE: u8 = VERSION << 4 | 1;
-pub const DATA: u8 = VERSION << 4 | 2;
+pub const VERSION: u8 = 2;
+pub const INITIATION: u8 = 0;
+pub const RESPONSE: u8 = 1;
+pub const DATA: u8 = 2;
+pub const REJECTION: u8 = 3;
 
 /// Size of a datagram's type and sender.
 pub const HEADER_SIZE: usize = 3;
-/// Size of a sequenced plaintext without its frames.
-pub const SEQUENCED_PREFIX_SIZE: usize = 7;
+/// Size of a plaintext's kind and flags.
+pub const KIND_SIZE: usize = 1;
+pub const PREFIX_SIZE: usize = 12;
 pub const WHOLE_HEADER_SIZE: usize = 3;
 pub const FRAGMENT_HEADER_SIZE: usize = 11;
 pub const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull];
@@ -40,16 +49,23 @@ pub const PARITY: u8 = 2;
 pub const PROBE: u8 = 3;
 pub const REPORT: u8 = 4;
 pub const REPORT_REQUEST_FLAG: u8 = 0x80;
+pub const EPOCH_SHIFT: u32 = 3;
+pub const EPOCH_MASK: u8 = 15 << EPOCH_SHIFT;
 
 const WHOLE_FRAME: u8 = 8;
 const FRAGMENT_FRAME: u8 = 16;
 const SIZE_BITS: u32 = 17;
-const ROUND_TRIP_UNIT: Duration = Duration::from_millis(4);
+const ROUND_TRIP_UNIT_MILLIS: u64 = 4;
 const _: () = assert!(MAX_PACKET_SIZE < 1 << SIZE_BITS);
 
-pub fn write_header(output: &mut Vec<u8>, datagram_type: u8, sender: MemberId) {
-    output.put_u8(datagram_type);
+pub fn write_header(output: &mut Vec<u8>, kind: u8, sender: MemberId) {
+    output.put_u8(VERSION << 4 | kind);
     output.put_u16_le(sender.0);
+}
+
+/// Returns the datagram's wire version and kind.
+pub fn parse_type(datagram: &[u8]) -> Option<(u8, u8)> {
+    datagram.first().map(|byte| (byte >> 4, byte & 15))
 }
 
 /// Returns the datagram's claimed sender.
@@ -57,62 +73,123 @@ pub fn parse_sender(datagram: &[u8]) -> Option<MemberId> {
     datagram.get(1..)?.try_get_u16_le().ok().map(MemberId)
 }
 
+/// Microseconds modulo 2^32: a reading of one node's monotonic clock, or the difference between two nodes' readings.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Timestamp(pub u32);
+
+impl Timestamp {
+    pub fn from_time(time: Duration) -> Self {
+        Self(time.as_micros() as u32)
+    }
+
+    /// Returns `self - earlier`, or zero if that is negative.
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        Duration::from_micros(((self - earlier).0 as i32).max(0) as u64)
+    }
+
+    pub fn min(self, other: Self) -> Self {
+        if self.duration_since(other).is_zero() { self } else { other }
+    }
+}
+
+impl std::ops::Sub for Timestamp {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.wrapping_sub(other.0))
+    }
+}
+
 /// The start of a sequenced, parity or probe plaintext.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Prefix {
     pub sequence: u32,
-    /// The sender's estimate, from which the receiver derives its repair timeouts.
+    /// The sender needs no report about sequence numbers below this one.
+    pub floor: u32,
+    pub timestamp: Timestamp,
+    /// The sender's estimate, from which the receiver derives how long it waits for a reordered datagram.
     pub round_trip_time: Duration,
     pub group: u8,
 }
 
 impl Prefix {
-    pub fn write_to(self, output: &mut Vec<u8>, first_byte: u8) {
-        output.put_u8(first_byte);
+    pub fn write_to(self, output: &mut Vec<u8>) {
         output.put_u32_le(self.sequence);
-        output.put_u8((self.round_trip_time.as_millis() / ROUND_TRIP_UNIT.as_millis()).min(255) as u8);
+        output.put_u16_le((self.sequence - self.floor) as u16);
+        output.put_u32_le(self.timestamp.0);
+        output.put_u8((self.round_trip_time.as_millis() as u64 / ROUND_TRIP_UNIT_MILLIS).min(255) as u8);
         output.put_u8(self.group);
     }
 
     fn parse(input: &mut &[u8]) -> Option<Self> {
         // A session is closed long before this limit, which keeps sequence arithmetic free of overflow.
         let sequence = input.try_get_u32_le().ok().filter(|sequence| *sequence < 1 << 31)?;
-        let round_trip_time = ROUND_TRIP_UNIT * u32::from(input.try_get_u8().ok()?);
-        Some(Self { sequence, round_trip_time, group: input.try_get_u8().ok()? })
+        Some(Self {
+            sequence,
+            floor: sequence.checked_sub(input.try_get_u16_le().ok()?.into())?,
+            timestamp: Timestamp(input.try_get_u32_le().ok()?),
+            round_trip_time: Duration::from_millis(ROUND_TRIP_UNIT_MILLIS * u64::from(input.try_get_u8().ok()?)),
+            group: input.try_get_u8().ok()?,
+        })
     }
 }
 
-/// A receiver's state.
-#[derive(Clone, Copy, Debug)]
+/// A receiver's state. It has every datagram of `floor..next` that is in none of the report's lost ranges.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Report {
-    /// No sequence number below this one is needed again.
     pub floor: u32,
-    /// One more than the highest sequence number that is known to have been sent.
     pub next: u32,
-    /// Nonce of the last datagram that requested a report.
+    /// The highest nonce of a datagram that requested a report.
     pub request_nonce: u32,
+    /// Size of the largest plaintext of the sender's current epoch.
+    pub max_size: u16,
+    /// Datagrams that were reconstructed from parity, modulo 256.
+    pub recovered_count: u8,
+    /// The lowest arrival time minus [`Prefix::timestamp`] since the previous report.
+    pub min_delay: Option<Timestamp>,
+    pub timestamp: Timestamp,
 }
 
 impl Report {
-    pub fn write_to(self, output: &mut Vec<u8>, missing: impl Iterator<Item = Range<u32>>) {
-        output.put_u8(REPORT);
-        let bounds = missing.flat_map(|range| [range.start, range.end]);
-        [self.floor, self.next, self.request_nonce]
-            .into_iter()
-            .chain(bounds)
-            .for_each(|value| output.put_u32_le(value));
+    /// `lost_ranges` are ascending, and start at most `u16::MAX` below `self.next`.
+    pub fn write_to(self, output: &mut Vec<u8>, lost_ranges: impl Iterator<Item = Range<u32>>) {
+        [self.floor, self.next, self.request_nonce].into_iter().for_each(|value| output.put_u32_le(value));
+        output.put_u16_le(self.max_size);
+        output.extend([self.recovered_count, self.min_delay.is_some().into()]);
+        output.put_u32_le(self.min_delay.unwrap_or_default().0);
+        output.put_u32_le(self.timestamp.0);
+        for range in lost_ranges {
+            output.put_u16_le((self.next - range.start) as u16);
+            output.put_u16_le(range.len() as u16);
+        }
+    }
+
+    fn parse(input: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            floor: input.try_get_u32_le().ok()?,
+            next: input.try_get_u32_le().ok()?,
+            request_nonce: input.try_get_u32_le().ok()?,
+            max_size: input.try_get_u16_le().ok()?,
+            recovered_count: input.try_get_u8().ok()?,
+            min_delay: (input.try_get_u8().ok()? != 0).then_some(Timestamp(input.try_get_u32_le().ok()?)),
+            timestamp: Timestamp(input.try_get_u32_le().ok()?),
+        })
     }
 }
 
-/// Iterates over the ranges of sequence numbers that a report asks for.
+/// Iterates over the ranges of sequence numbers that a report declares lost.
 #[derive(Debug)]
-pub struct MissingRanges<'a>(&'a [u8]);
+pub struct LostRanges<'a> {
+    input: &'a [u8],
+    next_sequence: u32,
+}
 
-impl Iterator for MissingRanges<'_> {
+impl Iterator for LostRanges<'_> {
     type Item = Range<u32>;
 
     fn next(&mut self) -> Option<Range<u32>> {
-        Some(self.0.try_get_u32_le().ok()?..self.0.try_get_u32_le().ok()?)
+        let start = self.next_sequence.checked_sub(self.input.try_get_u16_le().ok()?.into())?;
+        Some(start..start.checked_add(self.input.try_get_u16_le().ok()?.into())?)
     }
 }
 
@@ -122,65 +199,54 @@ pub enum Plaintext<'a> {
     Sequenced(Prefix, &'a [u8]),
     Parity(Prefix, &'a [u8]),
     Probe(Prefix),
-    Report(Report, MissingRanges<'a>),
+    Report(Report, LostRanges<'a>),
 }
 
 impl<'a> Plaintext<'a> {
-    /// Also returns whether the plaintext requests a report.
-    pub fn parse(mut input: &'a [u8]) -> Option<(Self, bool)> {
+    /// Also returns the flags of the first byte.
+    pub fn parse(mut input: &'a [u8]) -> Option<(Self, u8)> {
         let first_byte = input.try_get_u8().ok()?;
-        let plaintext = match first_byte & !REPORT_REQUEST_FLAG {
+        let flags = first_byte & (REPORT_REQUEST_FLAG | EPOCH_MASK);
+        let plaintext = match first_byte ^ flags {
             UNSEQUENCED => Self::Unsequenced(input),
             SEQUENCED => Self::Sequenced(Prefix::parse(&mut input)?, input),
             PARITY => Self::Parity(Prefix::parse(&mut input)?, input),
             PROBE => Self::Probe(Prefix::parse(&mut input)?),
             REPORT => {
-                let [floor, next, request_nonce] = [(); 3].map(|()| input.try_get_u32_le().ok());
-                Self::Report(Report { floor: floor?, next: next?, request_nonce: request_nonce? }, MissingRanges(input))
+                let report = Report::parse(&mut input)?;
+                Self::Report(report, LostRanges { input, next_sequence: report.next })
             }
             _ => return None,
         };
-        Some((plaintext, first_byte & REPORT_REQUEST_FLAG != 0))
+        Some((plaintext, flags))
     }
 }
 
-/// A range of a packet to send.
-#[derive(Debug)]
-pub struct OutgoingFrame {
-    pub class: Class,
-    pub packet_id: u32,
-    pub packet: Bytes,
-    pub range: Range<usize>,
-}
-
-impl OutgoingFrame {
-    pub fn encoded_size(&self) -> usize {
-        self.range.len() + if self.is_whole() { WHOLE_HEADER_SIZE } else { FRAGMENT_HEADER_SIZE }
-    }
-
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        output.put_u8(self.class as u8 + if self.is_whole() { WHOLE_FRAME } else { FRAGMENT_FRAME });
-        output.put_u16_le(self.range.len() as u16);
-        if !self.is_whole() {
-            let id_and_size = u64::from(self.packet_id) << SIZE_BITS | self.packet.len() as u64;
-            output.put_u64_le(id_and_size << SIZE_BITS | self.range.start as u64);
-        }
-        output.extend_from_slice(&self.packet[self.range.clone()]);
-    }
-
-    fn is_whole(&self) -> bool {
-        self.range.len() == self.packet.len()
-    }
-}
-
-/// A received range of a packet. `offset + bytes.len() <= packet_size <= MAX_PACKET_SIZE`.
+/// A range of a packet. `offset + bytes.len() <= packet_size <= MAX_PACKET_SIZE`.
 #[derive(Debug)]
 pub struct Frame<'a> {
     pub class: Class,
+    /// Sequenced and unsequenced datagrams number their packets separately.
     pub packet_id: u32,
     pub packet_size: usize,
     pub offset: usize,
     pub bytes: &'a [u8],
+}
+
+impl Frame<'_> {
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        output.put_u8(FRAGMENT_FRAME + self.class as u8);
+        output.put_u16_le(self.bytes.len() as u16);
+        let id_and_size = u64::from(self.packet_id) << SIZE_BITS | self.packet_size as u64;
+        output.put_u64_le(id_and_size << SIZE_BITS | self.offset as u64);
+        output.extend_from_slice(self.bytes);
+    }
+}
+
+pub fn write_whole_frame(output: &mut Vec<u8>, class: Class, packet: &[u8]) {
+    output.put_u8(WHOLE_FRAME + class as u8);
+    output.put_u16_le(packet.len() as u16);
+    output.extend_from_slice(packet);
 }
 
 /// Iterates over frames up to the end of `input`, padding or the first malformed frame.

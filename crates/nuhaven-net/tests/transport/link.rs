@@ -7,7 +7,7 @@ use nuhaven_net::Config;
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmit};
 use rand::RngExt;
 
-use crate::network::{Network, ROUND_TRIP_MILLIS};
+use crate::network::{Network, ROUND_TRIP_MILLIS, get_address};
 
 const CLASSES: [Class; 5] = [Class::Vote, Class::Control, Class::Inject, Class::Push, Class::Pull];
 
@@ -65,7 +65,7 @@ fn packets_arrive_intact_and_at_most_once_under_loss_duplication_reordering_and_
 }
 
 #[test]
-fn votes_and_small_control_packets_cause_no_other_datagram() {
+fn votes_and_small_control_packets_cause_only_one_report_per_path_mtu_check() {
     let mut network = Network::new_connected(2, Config::default());
     network.lock_medium().loss_probability = 0.1;
     network.lock_medium().log.clear();
@@ -74,7 +74,8 @@ fn votes_and_small_control_packets_cause_no_other_datagram() {
         network.send_packet(0, 1, Class::Control, 100);
         network.run_for(125);
     }
-    assert_eq!(network.lock_medium().log.len(), 200);
+    // There are three checks in 25 s. A lost one is repeated.
+    assert!((203..=206).contains(&network.lock_medium().log.len()));
 }
 
 #[test]
@@ -240,4 +241,47 @@ fn uplink_backlog_excludes_bytes_that_wait_for_a_handshake_or_a_window() {
     assert!(queued_bytes > 2_000_000 && backlog < 600_000, "{queued_bytes} bytes queued, backlog {backlog}");
     network.run_for(2500);
     assert_eq!([0, 1].map(|index| get_sizes(&network, index)), [(0, 0); 2]);
+}
+
+#[test]
+fn slow_uplink_drops_no_accepted_packet_and_delays_no_vote_or_small_control_packet() {
+    let mut network = Network::new_connected(2, Config { uplink_bytes_per_second: Some(100_000), ..Config::default() });
+    let expected: Vec<_> = (0..32).map(|index| network.send_packet(0, 1, CLASSES[1 + index % 4], 65_536)).collect();
+    for _ in 0..250 {
+        let urgent = [Class::Vote, Class::Control].map(|class| network.send_packet(0, 1, class, 500));
+        network.run_for(ROUND_TRIP_MILLIS / 2 + 30);
+        assert!(urgent.iter().all(|packet| network.delivered.contains(packet)));
+        network.run_for(55);
+    }
+    assert!(expected.iter().all(|packet| network.delivered.contains(packet)));
+    assert_eq!([0, 1].map(|index| network.get_counters(index).dropped_packets), [0, 0]);
+}
+
+#[test]
+fn closed_window_delays_no_vote_or_small_control_packet() {
+    let mut network = Network::new_connected(2, Config::default());
+    (0..20).for_each(|_| drop(network.send_packet(0, 1, Class::Control, 90_000)));
+    network.lock_medium().is_blocked = Box::new(|datagram| datagram.source == get_address(1));
+    network.run_for(500);
+    assert!(network.get_counters(0).queued_bytes > 1_000_000);
+    let vote = network.send_packet(0, 1, Class::Vote, 2500);
+    network.assert_delivery(0, 1, ROUND_TRIP_MILLIS / 2);
+    assert!(network.delivered.contains(&vote));
+}
+
+#[test]
+fn short_outage_or_long_pause_of_the_sender_loses_no_packet() {
+    for (is_paused, millis) in [(false, 2200), (true, 8000)] {
+        let mut network = Network::new_connected(2, Config::default());
+        let mut expected: Vec<_> = (0..40).map(|_| network.send_packet(0, 1, Class::Pull, 65_536)).collect();
+        network.run_for(10);
+        network.lock_medium().loss_probability = 1.0;
+        let paused = is_paused.then(|| network.endpoints.remove_entry(&0).unwrap());
+        network.run_for(millis);
+        network.endpoints.extend(paused);
+        network.lock_medium().loss_probability = 0.0;
+        network.run_for(3000);
+        expected.retain(|packet| !network.delivered.contains(packet));
+        assert_eq!(expected.len(), 0, "is_paused {is_paused}");
+    }
 }

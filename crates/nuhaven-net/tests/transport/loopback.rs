@@ -3,54 +3,85 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nuhaven_net::{Config, Endpoint, Socket, UdpSocket, Waker};
+use nuhaven_net::{Config, Datagrams, Endpoint, Socket, UdpSocket, Waker};
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, Transmit};
 
 use crate::network::{create_key, create_roster};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-fn create_endpoints(host: &str, mtu: usize) -> [Endpoint; 2] {
-    let address = if host == "[::1]" { "[::1]:0" } else { "127.0.0.1:0" }.parse().unwrap();
-    let sockets = [0, 1].map(|index| (index, UdpSocket::bind(address).unwrap()));
-    let roster = create_roster(sockets.iter().map(|(_, socket)| format!("{host}:{}", socket.local_address().port())));
-    let config = Config { mtu, ..Config::default() };
+/// Each side has the IP address that it binds and its host in the roster.
+fn create_endpoints(sides: [(&str, &str); 2], config: Config) -> [Endpoint; 2] {
+    let sockets =
+        [0, 1].map(|index| (index, UdpSocket::bind(format!("{}:0", sides[index].0).parse().unwrap()).unwrap()));
+    let roster = create_roster(
+        sockets.iter().map(|(index, socket)| format!("{}:{}", sides[*index].1, socket.local_address().port())),
+    );
     sockets.map(|(index, socket)| {
         Endpoint::new(Box::new(socket), &create_key(index), MemberId(index as u16), roster.clone(), config).unwrap()
     })
 }
 
-#[test]
-fn largest_packet_crosses_real_sockets() {
+/// Sends a packet of the largest size from endpoint 0 to endpoint 1.
+#[track_caller]
+fn assert_transfer(endpoints: &mut [Endpoint; 2], start: Instant) {
     let bytes: Bytes = (0..MAX_PACKET_SIZE).map(|index| (index % 251) as u8).collect();
-    for (host, mtu) in [
-        ("127.0.0.1", 1500),
-        ("127.0.0.1", Config::MAX_MTU),
-        ("localhost", Config::MIN_MTU),
-        ("[::1]", Config::MIN_MTU),
-    ] {
-        let mut endpoints = create_endpoints(host, mtu);
-        let (start, waker) = (Instant::now(), Waker::new().unwrap());
-        let mut received = None;
-        while received.is_none() && start.elapsed() < TIMEOUT {
-            let counters = endpoints[0].counters();
-            if counters.queued_bytes + counters.buffered_bytes == 0 {
-                endpoints[0]
-                    .send(start.elapsed(), Transmit { peer: MemberId(1), class: Class::Pull, bytes: bytes.clone() });
-            }
-            for endpoint in &mut endpoints {
-                endpoint.wait(&waker, Duration::from_millis(1), true);
-                endpoint.receive(start.elapsed(), |peer, class, packet| received = Some((peer, class, packet)));
-                endpoint.flush(start.elapsed());
-            }
+    let (waker, mut received) = (Waker::new().unwrap(), None);
+    endpoints[0].send(start.elapsed(), Transmit { peer: MemberId(1), class: Class::Pull, bytes: bytes.clone() });
+    while received.is_none() && start.elapsed() < TIMEOUT {
+        for endpoint in &mut *endpoints {
+            endpoint.wait(&waker, Duration::from_millis(1), true);
+            endpoint.receive(start.elapsed(), |peer, class, packet| received = Some((peer, class, packet)));
+            endpoint.flush(start.elapsed());
         }
-        assert!(received == Some((MemberId(0), Class::Pull, bytes.clone())), "host {host}, mtu {mtu}");
+    }
+    assert!(received == Some((MemberId(0), Class::Pull, bytes)), "no packet at {}", endpoints[1].local_address());
+}
+
+#[test]
+fn largest_packets_cross_ipv4_and_ipv6_sockets_through_a_rekey() {
+    for (sides, mtu) in [
+        ([("127.0.0.1", "127.0.0.1"); 2], 1500),
+        ([("127.0.0.1", "127.0.0.1"); 2], Config::MAX_MTU),
+        ([("127.0.0.1", "localhost"); 2], Config::MIN_MTU),
+        ([("[::1]", "[::1]"); 2], Config::MIN_MTU),
+        ([("[::]", "[::1]"); 2], 1500),
+        ([("[::]", "127.0.0.1"); 2], 1500),
+    ] {
+        let (mut endpoints, start) =
+            (create_endpoints(sides, Config { mtu, rekey_bytes: 1 << 20, ..Config::default() }), Instant::now());
+        while endpoints[1].counters().handshakes < 3 {
+            assert_transfer(&mut endpoints, start);
+        }
+    }
+}
+
+#[test]
+fn wildcard_socket_answers_from_the_address_that_was_contacted() {
+    for wildcard in ["0.0.0.0", "[::]"] {
+        let mut endpoints = create_endpoints([("127.0.0.1", "127.0.0.1"), (wildcard, "127.0.0.2")], Config::default());
+        assert_transfer(&mut endpoints, Instant::now());
+        assert_eq!(endpoints[0].get_peer_info(MemberId(1)).unwrap().address.ip().to_string(), "127.0.0.2");
+    }
+}
+
+#[test]
+fn arrival_time_excludes_the_time_for_which_the_socket_is_unread() {
+    let (mut socket, start) = (UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap(), Instant::now());
+    let (address, pause, mut age) = (socket.local_address(), Duration::from_millis(50), Duration::ZERO);
+    // The kernel enables timestamps asynchronously.
+    while age < pause / 2 {
+        assert!(start.elapsed() < TIMEOUT, "the age of a datagram is {age:?} after {pause:?}");
+        socket.send(start.elapsed(), &[Datagrams::from_single(address, b"x")]);
+        std::thread::sleep(pause);
+        let now = start.elapsed();
+        socket.receive(now, &mut |batch| age = now.saturating_sub(batch[0].arrival_time.unwrap()));
     }
 }
 
 #[test]
 fn no_wake_up_is_lost() {
-    let [endpoint, _] = create_endpoints("127.0.0.1", 1500);
+    let [endpoint, _] = create_endpoints([("127.0.0.1", "127.0.0.1"); 2], Config::default());
     let (start, waker) = (Instant::now(), Waker::new().unwrap());
     for round in 0..200 {
         std::thread::scope(|scope| {

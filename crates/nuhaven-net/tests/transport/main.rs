@@ -1,7 +1,10 @@
 //! Tests of the public interface, on a seeded in-memory network and on loopback sockets.
 
 mod addresses;
+mod congestion;
+mod diagnosis;
 mod link;
 mod loopback;
 mod network;
+mod path_mtu;
 mod sessions;

@@ -1,7 +1,7 @@
 //! Endpoints on an in-memory network with a virtual clock.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -52,12 +52,63 @@ pub struct Medium {
     /// Every datagram that an endpoint has sent.
     pub log: Vec<Datagram>,
     pub random: ChaCha8Rng,
+    pub one_way_delay: Duration,
+    /// Returns true for the datagrams to lose.
+    pub is_blocked: Box<dyn Fn(&Datagram) -> bool + Send>,
+    /// The link over which node 0 receives.
+    pub bottleneck: Option<Bottleneck>,
     in_flight: HashMap<SocketAddr, BTreeMap<Duration, Vec<Datagram>>>,
 }
 
 impl Medium {
     pub fn inject_datagram(&mut self, arrival_time: Duration, datagram: Datagram) {
-        self.in_flight.entry(datagram.destination).or_default().entry(arrival_time).or_default().push(datagram);
+        let wildcard = SocketAddr::from((Ipv4Addr::UNSPECIFIED, datagram.destination.port()));
+        let address = if self.in_flight.contains_key(&wildcard) { wildcard } else { datagram.destination };
+        self.in_flight.entry(address).or_default().entry(arrival_time).or_default().push(datagram);
+    }
+
+    fn transmit_datagram(&mut self, now: Duration, datagram: &Datagram) -> Option<()> {
+        if self.random.random_bool(self.loss_probability)
+            || self.lost_indexes.contains(&self.log.len())
+            || (self.is_blocked)(datagram)
+        {
+            return None;
+        }
+        let start = match self.bottleneck.as_mut().filter(|_| datagram.destination == get_address(0)) {
+            Some(bottleneck) => bottleneck.enqueue_packet(now, datagram.bytes.len() + 28)?,
+            None => now,
+        };
+        for _ in 0..=u8::from(self.random.random_bool(self.duplicate_probability)) {
+            let delay = self.one_way_delay + self.jitter.mul_f64(self.random.random());
+            self.inject_datagram(start + delay, datagram.clone());
+        }
+        Some(())
+    }
+}
+
+/// A link with a tail-drop queue.
+pub struct Bottleneck {
+    bytes_per_second: f64,
+    max_delay: Duration,
+    idle_time: Duration,
+    pub drop_count: usize,
+}
+
+impl Bottleneck {
+    pub fn new(mbit: f64, queue_millis: u64) -> Self {
+        let max_delay = Duration::from_millis(queue_millis);
+        Self { bytes_per_second: mbit * 125_000.0, max_delay, idle_time: Duration::ZERO, drop_count: 0 }
+    }
+
+    /// Returns the time at which the packet leaves the link, or `None` if the queue is full.
+    pub fn enqueue_packet(&mut self, now: Duration, size: usize) -> Option<Duration> {
+        let end = self.idle_time.max(now) + Duration::from_secs_f64(size as f64 / self.bytes_per_second);
+        if end > now + self.max_delay {
+            self.drop_count += 1;
+            return None;
+        }
+        self.idle_time = end;
+        Some(end)
     }
 }
 
@@ -66,16 +117,12 @@ struct MemorySocket(SocketAddr, Arc<Mutex<Medium>>);
 impl Socket for MemorySocket {
     fn send(&mut self, now: Duration, batch: &[Datagrams<'_>]) {
         let medium = &mut *self.1.lock().unwrap();
-        let source = *medium.spoofed_sources.get(&self.0).unwrap_or(&self.0);
-        for (destination, bytes) in batch.iter().flat_map(|group| group.iter().map(|bytes| (group.address, bytes))) {
-            let datagram = Datagram { source, destination, bytes: bytes.to_vec() };
-            if !medium.random.random_bool(medium.loss_probability) && !medium.lost_indexes.contains(&medium.log.len()) {
-                for _ in 0..=u8::from(medium.random.random_bool(medium.duplicate_probability)) {
-                    let delay =
-                        Duration::from_millis(ROUND_TRIP_MILLIS / 2) + medium.jitter.mul_f64(medium.random.random());
-                    medium.inject_datagram(now + delay, datagram.clone());
-                }
-            }
+        for (group, bytes) in batch.iter().flat_map(|group| group.iter().map(move |bytes| (group, bytes))) {
+            let default_ip = if self.0.ip().is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { self.0.ip() };
+            let source = SocketAddr::new(group.local_ip.unwrap_or(default_ip), self.0.port());
+            let source = *medium.spoofed_sources.get(&source).unwrap_or(&source);
+            let datagram = Datagram { source, destination: group.address, bytes: bytes.to_vec() };
+            medium.transmit_datagram(now, &datagram);
             medium.log.push(datagram);
         }
     }
@@ -83,8 +130,16 @@ impl Socket for MemorySocket {
     fn receive(&mut self, now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
         let mut medium = self.1.lock().unwrap();
         let due = medium.in_flight.entry(self.0).or_default().extract_if(..=now, |_, _| true);
-        due.flat_map(|(_, datagrams)| datagrams)
-            .for_each(|datagram| handler(&[Datagrams::from_single(datagram.source, &datagram.bytes)]));
+        for (arrival_time, datagrams) in due {
+            for Datagram { source, destination, bytes } in datagrams {
+                let local_ip = self.0.ip().is_unspecified().then_some(destination.ip());
+                handler(&[Datagrams {
+                    local_ip,
+                    arrival_time: Some(arrival_time),
+                    ..Datagrams::from_single(source, &bytes)
+                }]);
+            }
+        }
         false
     }
 
@@ -120,6 +175,9 @@ impl Network {
             log: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             in_flight: HashMap::new(),
+            one_way_delay: Duration::from_millis(ROUND_TRIP_MILLIS / 2),
+            is_blocked: Box::new(|_| false),
+            bottleneck: None,
         };
         let mut network = Self {
             now: START_TIME,
@@ -151,7 +209,7 @@ impl Network {
     }
 
     pub fn start_node(&mut self, index: usize, key: &NodeKey, address: SocketAddr) {
-        self.lock_medium().in_flight.remove(&address);
+        self.lock_medium().in_flight.insert(address, BTreeMap::new());
         let socket = Box::new(MemorySocket(address, self.medium.clone()));
         let seed = self.lock_medium().random.random();
         let endpoint =
