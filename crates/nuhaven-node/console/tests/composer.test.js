@@ -151,8 +151,11 @@ testPage("queues, cites and discards updates on a node that restarted while cut 
   await checkLayout(page, "queued");
   await getButton(getOutboxRow(page, "Queued", mistake), "Discard").click();
   await getOutboxRow(page, "Queued", mistake).waitFor({ state: "detached" });
+  const repairTime = Date.now();
   await repairTestnet();
   await getOutboxRow(page, "Saved", correction).waitFor();
+  const [delivery] = await localNode.findDeliveries(correction);
+  assert.ok(delivery && Date.parse(delivery.timestamp) < repairTime, "the timestamp is not the time of writing");
   await page.locator("#feed li", { hasText: correction }).locator(".quote", { hasText: report }).waitFor();
   assert.match(await getOutboxRow(page, "Failed", "Cites a discarded update.").innerText(), /will never be sent: \S/);
   await checkLayout(page, "failed");
@@ -170,4 +173,16 @@ testPage("keeps the text of a queued update that the node lost with its disk", a
   localNode.deleteData();
   await repairTestnet();
   await getOutboxRow(page, "Unknown", text).waitFor();
+});
+
+testPage("publishes a file with text while cut off, and lists another application's pending update", async (page) => {
+  const text = "This list replaces the one of this morning.";
+  maxDatagramSizes.set(localNode, 0);
+  await localNode.publishMessage("Pending for another application", { timeoutMs: 0 });
+  await page.locator("#file").setInputFiles({ name: "beds.csv", mimeType: "text/csv", buffer: Buffer.from("ward,7") });
+  await submitText(page, text);
+  await getOutboxRow(page, "Pending", text).waitFor();
+  await getOutboxRow(page, "Pending", "Pending for another application").waitFor();
+  await repairTestnet();
+  await page.locator("#feed li", { hasText: text }).locator(".quote", { hasText: "ward,7" }).waitFor();
 });
