@@ -1,15 +1,14 @@
 //! A bounded resource that neither a stalled client nor a single token can keep from the others.
 
 use std::collections::BTreeMap;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use super::auth::Caller;
 use super::{ApiError, ApiResult};
+use crate::server::MIN_STALL_TIME;
 
-/// A holder whose socket has transferred nothing for this long may be evicted. It exceeds the heartbeat interval.
-const MIN_STALL_TIME: Duration = Duration::from_secs(5);
 /// The memory for checkpoints, and for request and response bodies, above [`MAX_UNLEASED_SIZE`] each.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// The connection limit bounds the total of buffers up to this size, which holds the largest delivery record.

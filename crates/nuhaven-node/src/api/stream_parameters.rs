@@ -83,13 +83,19 @@ impl FilterParameters {
     }
 
     pub fn into_filter(self, roster: &Roster) -> ApiResult<Option<Arc<Filter>>> {
-        let filter = Filter {
+        let mut filter = Filter {
             senders: self.sender.iter().map(|name| find_sender(roster, name)).collect::<ApiResult<_>>()?,
             content_types: self.content_type.iter().map(|text| parse_media_type(text)).collect::<ApiResult<_>>()?,
             since_micros: self.since.map(|text| parse_time("since", &text)).transpose()?,
             until_micros: self.until.map(|text| parse_time("until", &text)).transpose()?,
             cited_ids: Vec::new(),
         };
+        // A record shows an empty content type as `application/octet-stream`.
+        let is_default_type =
+            |text: &String| matches!(&*text.to_ascii_lowercase(), "application/octet-stream" | "application/*");
+        if filter.content_types.iter().any(is_default_type) {
+            filter.content_types.push(String::new());
+        }
         Ok((!filter.is_empty()).then(|| Arc::new(filter)))
     }
 }

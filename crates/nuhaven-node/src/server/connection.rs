@@ -9,12 +9,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
 /// A connection whose client accepts no response bytes for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
-const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// A connection that has transferred nothing for this long is stalled. It exceeds the heartbeat interval.
+pub const MIN_STALL_TIME: Duration = Duration::from_secs(5);
 /// The time that a request has to complete before its connection may be evicted.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
 
@@ -22,6 +24,7 @@ const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
 pub struct Connection {
     activity: Mutex<Activity>,
     close_request: Notify,
+    write_resumed: Notify,
 }
 
 struct Activity {
@@ -42,7 +45,7 @@ impl Connection {
             last_request: now,
             last_transfer: now,
         };
-        Arc::new(Self { activity: Mutex::new(activity), close_request: Notify::new() })
+        Arc::new(Self { activity: Mutex::new(activity), close_request: Notify::new(), write_resumed: Notify::new() })
     }
 
     pub fn record_authenticated_request(&self) {
@@ -76,12 +79,26 @@ impl Connection {
         self.close_request.notify_one();
     }
 
-    /// Completes after [`Self::close`], or after [`WRITE_TIMEOUT`].
-    pub async fn wait_for_close(&self) {
+    /// Completes after [`Self::close`], after [`WRITE_TIMEOUT`], or when the client has stopped reading and none of
+    /// `stall_permits` is available.
+    pub async fn wait_for_close(&self, stall_permits: &Semaphore) {
+        let mut permit = None;
         while timeout(WRITE_CHECK_INTERVAL, self.close_request.notified()).await.is_err() {
-            if self.get_stall_time() >= WRITE_TIMEOUT && self.activity.lock().is_write_blocked {
+            let stall_time = self.get_stall_time();
+            if stall_time < MIN_STALL_TIME || !self.activity.lock().is_write_blocked {
+                permit = None;
+                continue;
+            }
+            permit = permit.or_else(|| stall_permits.try_acquire().ok());
+            if permit.is_none() || stall_time >= WRITE_TIMEOUT {
                 return;
             }
+        }
+    }
+
+    pub async fn wait_until_writable(&self) {
+        while self.activity.lock().is_write_blocked {
+            self.write_resumed.notified().await;
         }
     }
 }
@@ -128,6 +145,9 @@ impl AsyncWrite for TrackedSocket {
     ) -> Poll<io::Result<usize>> {
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
         let mut activity = self.connection.activity.lock();
+        if activity.is_write_blocked && result.is_ready() {
+            self.connection.write_resumed.notify_one();
+        }
         activity.is_write_blocked = result.is_pending();
         if result.is_ready() {
             activity.last_transfer = Instant::now();

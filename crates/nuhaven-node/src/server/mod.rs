@@ -9,7 +9,7 @@ use std::{pin::pin, time::Duration};
 use anyhow::{Context, Result};
 use axum::Router;
 use connection::TrackedSocket;
-pub use connection::{Connection, Protection};
+pub use connection::{Connection, MIN_STALL_TIME, Protection};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -29,6 +29,8 @@ const MAX_BUFFER_SIZE: usize = 64 << 10;
 /// Bounds the kernel memory of a client that does not read.
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
+/// Connections whose clients have stopped reading. Each holds a chunk of a stream and a kernel buffer.
+const MAX_STALLED_CONNECTIONS: usize = 256;
 const LISTEN_BACKLOG: i32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The lifetime of a connection that presents no valid token.
@@ -130,6 +132,7 @@ async fn accept_connections(
     shutdown: Shutdown,
 ) -> Result<()> {
     let connections = Connections::default();
+    let stall_permits = Arc::new(Semaphore::new(MAX_STALLED_CONNECTIONS));
     for number in 0.. {
         let socket = match accept_socket(&listener).await {
             Ok(socket) => socket,
@@ -144,6 +147,7 @@ async fn accept_connections(
         connections.lock().insert(number, connection.clone());
         let socket = TrackedSocket { socket, connection: connection.clone() };
         let (tls, router, shutdown, connections) = (tls.clone(), router.clone(), shutdown.clone(), connections.clone());
+        let stall_permits = stall_permits.clone();
         tokio::spawn(async move {
             let serve = async {
                 let Some(tls) = tls else { return serve_connection(socket, &connection, router, shutdown).await };
@@ -154,7 +158,7 @@ async fn accept_connections(
             tokio::select! {
                 biased;
                 () = serve => {}
-                () = connection.wait_for_close() => {}
+                () = connection.wait_for_close(&stall_permits) => {}
             }
             connections.lock().remove(&number);
             drop(permit);

@@ -167,6 +167,7 @@ impl DeliveryStream {
 
     /// Returns the next part of the body, or `None` at its end.
     async fn read_next(&mut self) -> ApiResult<Option<Bytes>> {
+        self.caller.connection.wait_until_writable().await;
         let mut output = Bytes::new();
         while output.is_empty() {
             let position = self.cursor.position();

@@ -152,19 +152,3 @@ impl SeenSet {
         Ok(Action::Send)
     }
 }
-
-/// Conservative lookups by slot. Methods of `Reader` with these names take precedence.
-#[allow(dead_code)]
-trait SlotLookup {
-    fn contains_slot(&self, slot: Slot) -> bool;
-
-    fn find_position(&self, _: Slot) -> Result<Option<u64>, ReadError> {
-        Ok(None)
-    }
-}
-
-impl SlotLookup for Reader {
-    fn contains_slot(&self, slot: Slot) -> bool {
-        self.get_end_frontier().1.iter().any(|last| last.chain() == slot.chain() && *last >= slot)
-    }
-}

@@ -55,6 +55,7 @@ fn pages_in_both_directions_equal_the_filtered_log() {
     check_filter("content_type=application/geo+json&content_type=image/*", &|record| {
         ["application/geo+json", "image/png"].contains(&record.content_type.as_str())
     });
+    check_filter("content_type=application/octet-stream", &|record| record.content_type == "application/octet-stream");
     check_filter("sender=node-0001&since=1970-01-01T01:00:10+01:00&until=1970-01-01T00:00:20Z", &|record| {
         record.sender_id == 1 && record.timestamp.starts_with("1970-01-01T00:00:1")
     });

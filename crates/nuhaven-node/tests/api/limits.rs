@@ -89,11 +89,21 @@ fn token_that_holds_every_stream_yields_to_another_token() {
 
 #[test]
 fn subscriber_that_does_not_read_yields_to_a_new_one() {
-    let network = Network::start(2, |node| node.config.api.max_connections = 8);
+    let mut network = Network::start(2, |node| node.config.api.max_connections = 8);
     let node = &network.nodes[0];
     let ids: Vec<_> = (0..150).map(|index| node.publish([index; 65_536])).collect();
     let stalled = [(); 4].map(|()| send_request_head(node, 0, "GET /v1/deliveries?follow=true", 0));
     assert_eq!(stalled.each_ref().map(read_status), [200; 4]);
     node.wait_for_status("/v1/deliveries?limit=0", 200);
     assert_eq!(node.get("/v1/deliveries?payload=false").read_ids(), ids);
+
+    // Without competition for streams, only the number of stalled connections is limited.
+    network.nodes[0].stop();
+    network.nodes[0].config.api.max_connections = 600;
+    network.nodes[0].start();
+    let node = &network.nodes[0];
+    let stalled = [(); 260].map(|()| send_request_head(node, 0, "GET /v1/deliveries?follow=true", 0));
+    assert_eq!(stalled.each_ref().map(read_status), [200; 260]);
+    let read_metrics = || node.get("/metrics").expect_status(200).text().unwrap();
+    wait_until("256 streams", || read_metrics().lines().any(|line| line.ends_with("open_streams 256")));
 }
