@@ -1,13 +1,13 @@
 //! Vote frames.
 #![no_main]
 
-use nuhaven_proto::wire::{VoteFrame, encode_names};
+use nuhaven_proto::wire::{Frame, TagSize};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let (mut expected_names, mut names) = (Vec::new(), Vec::new());
-    if let Some(frame) = VoteFrame::decode(data, &mut expected_names) {
-        let encoded = VoteFrame { names: &encode_names(expected_names.iter().copied()), ..frame }.encode();
-        assert!(VoteFrame::decode(&encoded, &mut names).is_some());
-        assert_eq!(names, expected_names);
+    for tag_size in [TagSize::Short, TagSize::Long] {
+        if let Some(frame) = Frame::decode(data, tag_size) {
+            assert_eq!(Frame::peek_position(data), Some(frame.position));
+            assert_eq!(Frame::decode(&frame.encode(tag_size), tag_size), Some(frame));
+        }
     }
 });

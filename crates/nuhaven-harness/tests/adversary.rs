@@ -3,12 +3,14 @@
 use std::process::Command;
 use std::time::Duration;
 
+use clap::Parser;
 use nuhaven_harness::adversary::Behavior;
 use nuhaven_harness::scenario::{Fault, Network, Operation, Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Options, Simulation, simulate_scenario};
 use nuhaven_proto::config::choose_tag_size;
 use nuhaven_proto::topology::Topology;
-use nuhaven_proto::wire::TagSize;
+use nuhaven_proto::types::Class;
+use nuhaven_proto::wire::{Packet, TagSize};
 use serde_json::Value;
 
 /// Simulates 20 nodes, 4 of them Byzantine, for 5 s. One honest node restarts and another is cut off meanwhile.
@@ -140,13 +142,23 @@ fn every_attack_above_the_transport_has_a_simulated_test() {
     assert_eq!(untested, [Behavior::WithholdFragment, Behavior::LieDatagram, Behavior::FloodHandshake]);
 }
 
-/// The restart and the partition cause pulls too, so the count is compared with that of a run without the attack.
 #[test]
-fn predicted_echoes_start_no_pulls() {
-    let [attack, control] = ["withhold-predict", "drop-all"].map(|name| simulate_behavior(name, Options::default()));
-    let get_pull_count = |report: &Value| report["engine_counters"]["pull_requests"].as_u64().unwrap();
-    let (pull_count, control_count) = (get_pull_count(&attack), get_pull_count(&control));
-    assert!(pull_count < 2 * control_count, "pull_requests is {pull_count}, and {control_count} without the attack");
+fn predicted_echoes_start_no_pull_of_a_nonexistent_message() {
+    let command =
+        "simulate --nodes 20 --rate 60 --duration 3 --byzantine 0.2 --behavior withhold-predict --network wan";
+    let scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
+    let (publication_counts, mut simulation) =
+        (scenario.count_publications(), Simulation::new(scenario, Options::default()).unwrap());
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        if let (Class::Control, Some(Packet::Pull(targets))) = (packet.class, Packet::decode(&packet.bytes)) {
+            assert!(targets.iter().all(|target| target.slot.index() < publication_counts[target.slot.sender.index()]));
+        }
+        true
+    })));
+    assert_attack_is_tolerated(
+        &serde_json::to_value(simulation.finish()).unwrap(),
+        &["predicted_echo_frames", "pull_requests"],
+    );
 }
 
 #[test]

@@ -68,17 +68,21 @@ impl Node {
     /// Like [`Self::start`], for a node that subscribes to the votes of its whole sample.
     fn start_voting() -> (Self, Message) {
         let (mut node, message) = Self::start();
-        node.run_steps(200);
+        node.run_steps(500);
         assert!(node.voters.iter().all(|voter| node.requests[voter].since.kind == StreamKind::Votes));
         (node, message)
     }
 
     fn sign_message(&self, prev: Option<&Message>, payload: u8) -> Message {
+        self.sign_edited(prev, |draft| draft.content.payload = vec![payload].into())
+    }
+
+    fn sign_edited(&self, prev: Option<&Message>, edit: impl FnOnce(&mut Draft)) -> Message {
         let (roster, prev) = (self.engine.rosters().current().roster(), prev.map(|prev| prev.header().reference()));
         let slot = Slot { sender: SENDER, seq: Seq::new(1, 1, prev.map_or(0, |prev| prev.slot.end())) };
         let timestamp_micros = Topology::new(roster).get_home_route(self.engine.member_id()) as u64;
         let mut draft = Draft { federation: roster.federation, slot, prev, timestamp_micros, ..Draft::default() };
-        draft.content.payload = vec![payload].into();
+        edit(&mut draft);
         draft.sign(&self.scenario.derive_key(SENDER.index())).unwrap()
     }
 
@@ -119,7 +123,7 @@ impl Node {
             self.engine.handle_packet(self.now, voter, Class::Vote, frame.encode_body().into());
         }
         self.requests.clear();
-        self.run_steps(200);
+        self.run_steps(500);
     }
 
     fn run_steps(&mut self, step_count: usize) -> usize {
@@ -213,4 +217,18 @@ fn index_does_not_count_for_the_branch_of_an_earlier_stream() {
     node.restart_streams();
     assert_eq!(node.send_ends(0.., &other_tip, DELIVERED), 0);
     assert_eq!(node.send_frame(0.., &create_explicit_commit(&message), &message), 1);
+}
+
+#[test]
+fn prev_of_a_decided_message_is_decided_but_a_link_is_not() {
+    let (mut node, message) = Node::start_voting();
+    let reply = node.sign_edited(None, |draft| {
+        (draft.slot.seq, draft.content.links) = (Seq::new(1, 2, 0), vec![message.header().reference()])
+    });
+    let successor = node
+        .sign_edited(Some(&message), |draft| (draft.slot.seq, draft.content.key_hash.0) = (Seq::new(1, 3, 0), [1; 16]));
+    for (decided, expected) in [(reply, 0), (successor, 3)] {
+        node.push_message(&decided);
+        assert_eq!(node.send_ends(0.., &decided, DELIVERED), expected);
+    }
 }

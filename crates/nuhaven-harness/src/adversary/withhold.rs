@@ -10,7 +10,6 @@ use rand::seq::IndexedRandom;
 
 use super::context::{Context, ROUNDS_PER_SECOND};
 use super::node::Attack;
-use super::relay::DropSome;
 use super::votes::{ALL_VOTES, Binding, VoteBatch};
 
 /// Time between echo frames per sample member: shorter than an honest node's, at a similar CPU cost.
@@ -133,7 +132,7 @@ impl Attack for FirstEcho {
 }
 
 /// Publishes messages that all colluders and few honest nodes hold, so that colluders become the best-ranked pull
-/// sources. They drop a tenth of the pushes, and ignore the pulls for those.
+/// sources. They then drop all pushes, and ignore the pulls for those.
 #[derive(Default)]
 pub struct SelectiveService {
     pending_echoes: Vec<MessageRef>,
@@ -154,7 +153,11 @@ impl Attack for SelectiveService {
     }
 
     fn filter_transmit(&mut self, context: &mut Context, transmit: Transmit) {
-        DropSome.filter_transmit(context, transmit);
+        if context.get_elapsed() < context.coalition.duration / 2 {
+            context.send_as_relay(transmit);
+        } else {
+            context.send_unless_helpful(transmit);
+        }
     }
 
     fn run_round(&mut self, context: &mut Context) {

@@ -84,7 +84,8 @@ pub struct Monitor {
     own_chains: Vec<Slot>,
     /// The durable votes of earlier processes. A log need not keep them once their slot is delivered.
     former_votes: FxHashMap<MessageRef, Votes>,
-    /// The keys of the honest subscribers.
+    /// An honest subscriber's key changes with its node key, and takes effect with the next merged frame.
+    requested_keys: FxHashMap<MemberId, TagKey>,
     tag_keys: FxHashMap<MemberId, TagKey>,
     /// Indexed by [`wire::StreamKind`].
     streams: [StreamState; 2],
@@ -163,12 +164,12 @@ impl Monitor {
         self.unsynced.drain(..count).for_each(|(_, change)| self.durable.apply_change(&change));
     }
 
-    /// Call it for packets of honest peers, whose tag keys never change.
+    /// Call it for packets of honest peers.
     pub fn handle_packet(&mut self, packet: &Packet) {
         if packet.class == Class::Control
             && let Some(wire::Packet::FrameRequest(request)) = wire::Packet::decode(&packet.bytes)
         {
-            self.tag_keys.insert(packet.sender, TagKey::new(request.tag_seed, request.tag_size));
+            self.requested_keys.insert(packet.sender, TagKey::new(request.tag_seed, request.tag_size));
         }
     }
 
@@ -198,6 +199,9 @@ impl Monitor {
     }
 
     fn check_frame(&mut self, peer: MemberId, bytes: &[u8], is_merged: bool) {
+        if is_merged {
+            self.tag_keys.extend(self.requested_keys.remove_entry(&peer));
+        }
         let Some(key) = self.tag_keys.get(&peer).cloned() else { return };
         let position = Frame::peek_position(bytes).unwrap_or_default();
         let mut stream = std::mem::take(&mut self.streams[position.kind as usize]);

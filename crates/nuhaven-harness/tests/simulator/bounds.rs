@@ -45,6 +45,9 @@ fn assert_only_the_echoed_message_is_kept(abandon: impl FnOnce(&mut Attack)) {
     abandon(&mut attack);
     attack.wait_for_votes();
     attack.simulation.run_for(Duration::from_secs(30));
+    // A discard becomes durable with the next sync.
+    attack.offer_message(&attack.sign_message(1, 1, |draft| draft.slot.sender.0 += 1), HONEST);
+    attack.wait_for_votes();
     restart_node_0(&mut attack);
     assert_eq!(count_tracked_messages(&mut attack), 1);
     // The vote monitor reports an echo of the second version.

@@ -132,9 +132,9 @@ impl Attack {
 
     /// Offers a chain that is too long to send at once.
     pub fn offer_chain(&mut self, chain: &[Message], node: usize) {
-        for messages in chain.chunks(1024) {
+        for messages in chain.chunks(256) {
             messages.iter().for_each(|message| self.offer_message(message, [node]));
-            (0..5).for_each(|_| self.run_step());
+            (0..3).for_each(|_| self.run_step());
         }
     }
 

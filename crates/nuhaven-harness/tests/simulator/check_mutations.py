@@ -1,17 +1,22 @@
 #!/usr/bin/env python3
-"""Remove one safety rule at a time from a temporary copy of the sources, and require the simulator's tests to fail."""
+"""Disable one safety rule at a time, and require a test that passes without the mutation to fail.
 
+A temporary copy of the sources holds all mutations, each selected by an environment variable, so one build suffices.
+"""
+
+import json
 import os
 import re
 import shutil
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[4]
-ENGINE_DIRECTORY = Path("crates/nuhaven-proto/src/engine")
+SOURCE_DIRECTORY = Path("crates/nuhaven-proto/src")
 
 
 @dataclass(frozen=True)
@@ -19,66 +24,176 @@ class Mutation:
     name: str
     file_name: str
     original: str
+    """An expression that occurs once in the file, apart from its tests."""
     replacement: str
+    test: str
+    """The test target and the test's path in it."""
 
 
 MUTATIONS = [
     Mutation(
         "no fsync before a vote",
-        "commit.rs",
-        "let batch = Batch { ends_frame, committed_at: now, ..std::mem::take(&mut commits.open) };",
-        # Only the votes skip the wait; deliveries and own messages still wait for their batch.
-        "let votes = std::mem::take(&mut commits.open.votes); commits.has_unframed_votes |= !votes.is_empty();"
-        "commits.in_flight.push_front((0, Batch { ends_frame, votes, committed_at: now, ..Batch::default() }));"
-        "let batch = Batch { committed_at: now, ..std::mem::take(&mut commits.open) };",
+        "durability.rs",
+        "batch.number <= self.last_durable",
+        "true",
+        "simulator::rules::echo_waits_for_prev",
     ),
-    Mutation("no feedback rule", "rules.rs", "counts[READY] >= thresholds.feedback_threshold", "false"),
-    Mutation("no id binding", "binding.rs", "hashes.next() == Some(group.hash)", "hashes.next().is_some()"),
-    Mutation("no link id check", "checks.rs", "check.has_mismatch |= delivered_id.is_some();", ""),
-    Mutation("no wait for links", "rules.rs", ".find(|&slot| !self.frontier.contains(slot))", ".find(|_| false)"),
+    Mutation(
+        "no feedback rule",
+        "broadcast/rules.rs",
+        "counts.readies >= thresholds.feedback_threshold",
+        "false",
+        "simulator::rules::feedback_spreads_ready_despite_evidence_and_another_echo",
+    ),
+    Mutation(
+        "echo threshold one too low",
+        "broadcast/rules.rs",
+        "thresholds.echo_threshold",
+        "thresholds.echo_threshold - 1",
+        "simulator::rules::ready_requires_echo_threshold_distinct_echoes",
+    ),
+    Mutation(
+        "ready threshold one too low",
+        "broadcast/rules.rs",
+        "thresholds.ready_threshold",
+        "thresholds.ready_threshold - 1",
+        "simulator::rules::commit_requires_ready_threshold_readies",
+    ),
+    Mutation(
+        "commit threshold one too low",
+        "broadcast/rules.rs",
+        "thresholds.commit_threshold",
+        "thresholds.commit_threshold - 1",
+        "simulator::rules::decision_by_votes_requires_commit_threshold_commits",
+    ),
+    Mutation(
+        "no wait for links",
+        "broadcast/links.rs",
+        "!frontier.contains(link.slot)",
+        "false",
+        "simulator::rules::echo_waits_for_every_link",
+    ),
+    Mutation(
+        "no link id check",
+        "broadcast/links.rs",
+        "id.is_some_and(|id| id != link.id)",
+        "false",
+        "simulator::rules::echo_requires_the_delivered_id_of_a_link",
+    ),
+    Mutation(
+        "no echo window",
+        "broadcast/admission.rs",
+        "self.has_window_room(slot, signing_key)",
+        "true",
+        "simulator::bounds::full_window_survives_a_restart_and_stops_only_the_echo",
+    ),
+    Mutation(
+        "no id binding",
+        "wire/tag.rs",
+        "id.0.as_chunks().0",
+        "&[[0; 8]; 4][..]",
+        "simulator::rules::votes_count_only_for_the_id_that_they_are_bound_to",
+    ),
+    Mutation(
+        "unbound indexes count",
+        "votes/binder.rs",
+        "table.is_on_branch(version, voter)",
+        "true",
+        "binding::index_below_an_unknown_tip_counts_only_once_that_tip_is_bound",
+    ),
+    Mutation(
+        "branches survive a stream restart",
+        "votes/binder.rs",
+        "table.clear_branches(voter)",
+        "",
+        "binding::index_does_not_count_for_the_branch_of_an_earlier_stream",
+    ),
+    Mutation(
+        "unlimited attempts to match a tag",
+        "votes/binder.rs",
+        "self.may_test_tag(table, voter, tip)",
+        "true",
+        "binding::voter_gets_one_attempt_to_match_a_tag",
+    ),
+    Mutation(
+        "follower's threshold one too low",
+        "broadcast/rules.rs",
+        "quorums.committee_threshold",
+        "quorums.committee_threshold - 1",
+        "binding::follower_requires_the_committee_threshold_and_the_tag_margin",
+    ),
+    Mutation(
+        "follower's threshold for the whole sample",
+        "broadcast/tally.rs",
+        "voter.is_in_committee",
+        "true",
+        "binding::reports_from_outside_the_committee_require_the_feedback_threshold",
+    ),
+    Mutation(
+        "tag margin one too low",
+        "broadcast/tally.rs",
+        "get_counter(index).saturating_sub(margin)",
+        "get_counter(index).saturating_sub(margin.saturating_sub(1))",
+        "binding::tagged_commits_require_the_tag_margin",
+    ),
 ]
 
 
-def list_failed_tests(source_directory: Path) -> list[str]:
-    """Run the simulator's tests. Exit if they do not compile or do not run to the end."""
-    result = subprocess.run(
-        ["cargo", "test", "--locked", "--package", "nuhaven-harness", "--test", "simulator"],
-        cwd=source_directory,
-        env={**os.environ, "CARGO_TARGET_DIR": str(REPOSITORY / "target/mutations")},
-        capture_output=True,
-        text=True,
-        check=False,
-    )
-    if "test result:" not in result.stdout:
-        sys.exit(f"{result.stderr}\ncargo test exited with status {result.returncode} and no test result")
-    return sorted(re.findall(r"^test (\S+) \.\.\. FAILED$", result.stdout, re.MULTILINE))
+def insert_mutation(workspace: Path, mutation: Mutation) -> None:
+    path = workspace / SOURCE_DIRECTORY / mutation.file_name
+    source, separator, tests = path.read_text().partition("#[cfg(test)]\nmod tests {")
+    if (match_count := source.count(mutation.original)) != 1:
+        sys.exit(f"{mutation.file_name} has {match_count} matches of {mutation.original!r}, expected 1")
+    condition = f'*crate::MUTATION == "{mutation.name}"'
+    expression = f"(if {condition} {{ {mutation.replacement} }} else {{ {mutation.original} }})"
+    path.write_text(source.replace(mutation.original, expression) + separator + tests)
 
 
-def check_mutations(source_directory: Path) -> None:
+def build_tests(workspace: Path) -> dict[str, str]:
+    """Return the executable of each test target."""
     for mutation in MUTATIONS:
-        match_count = (source_directory / ENGINE_DIRECTORY / mutation.file_name).read_text().count(mutation.original)
-        if match_count != 1:
-            sys.exit(f"{mutation.file_name} has {match_count} matches of {mutation.original!r}, expected 1")
-    if failed_tests := list_failed_tests(source_directory):
-        sys.exit(f"tests fail without a mutation: {', '.join(failed_tests)}")
-    for mutation in MUTATIONS:
-        path = source_directory / ENGINE_DIRECTORY / mutation.file_name
-        source = path.read_text()
-        path.write_text(source.replace(mutation.original, mutation.replacement))
-        failed_tests = list_failed_tests(source_directory)
-        path.write_text(source)
-        if not failed_tests:
-            sys.exit(f"no test fails with the mutation {mutation.name!r}")
-        print(f"{mutation.name}: {len(failed_tests)} failed tests: {', '.join(failed_tests)}", flush=True)
+        insert_mutation(workspace, mutation)
+    with (workspace / SOURCE_DIRECTORY / "lib.rs").open("a") as file:
+        file.write("static MUTATION: std::sync::LazyLock<String> =")
+        file.write('std::sync::LazyLock::new(|| std::env::var("MUTATION").unwrap_or_default());')
+    # The profile setting gives the mutated crates their own artifacts, while the built dependencies are reused.
+    command = "cargo test --locked --no-run --workspace --message-format json-render-diagnostics".split()
+    command += ["--config", "profile.dev.package.nuhaven-proto.debug=false"]
+    command += [f"--test={target}" for target in {mutation.test.split("::")[0] for mutation in MUTATIONS}]
+    environment = {"CARGO_TARGET_DIR": str(REPOSITORY / "target"), **os.environ, "CARGO_INCREMENTAL": "0"}
+    result = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        sys.exit(f"{result.stderr}\ncargo exited with status {result.returncode}")
+    artifacts = [json.loads(line) for line in result.stdout.splitlines()]
+    return {artifact["target"]["name"]: artifact["executable"] for artifact in artifacts if artifact.get("executable")}
 
 
-def main() -> None:
-    with tempfile.TemporaryDirectory() as directory:
-        ignore = shutil.ignore_patterns(".git", "target", "node_modules")
-        # shutil.copy sets new modification times, so cargo never reuses a build of an earlier mutation.
+def run_test(executables: dict[str, str], test: str, mutation_name: str) -> str:
+    """Return "ok", "FAILED", or "missing" if the test does not exist."""
+    target, path = test.split("::", 1)
+    command, environment = [executables[target], "--exact", path], {**os.environ, "MUTATION": mutation_name}
+    output = subprocess.run(command, env=environment, capture_output=True, text=True, check=False).stdout
+    match = re.search(rf"^test {path} \.\.\. (\w+)$", output, re.MULTILINE)
+    return match[1] if match else "missing"
+
+
+def check_mutation(executables: dict[str, str], mutation: Mutation) -> bool:
+    results = [run_test(executables, mutation.test, name) for name in ("", mutation.name)]
+    is_caught = results == ["ok", "FAILED"]
+    outcome = "caught by" if is_caught else f"NOT CAUGHT, the results without and with it are {results} in"
+    print(f"{mutation.name}: {outcome} {mutation.test}", flush=True)
+    return is_caught
+
+
+def main() -> int:
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(4) as executor:
+        ignore = shutil.ignore_patterns(".git", "target", "node_modules", "corpus")
+        # shutil.copy sets new modification times, so cargo never reuses a build of other sources.
         shutil.copytree(REPOSITORY, directory, ignore=ignore, copy_function=shutil.copy, dirs_exist_ok=True)
-        check_mutations(Path(directory))
+        executables = build_tests(Path(directory))
+        results = list(executor.map(lambda mutation: check_mutation(executables, mutation), MUTATIONS))
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -1,4 +1,4 @@
-//! One scripted test per broadcast rule.
+//! One scripted test per broadcast rule. `tests/binding.rs` has those that need a large sample.
 
 use std::time::Duration;
 
@@ -258,24 +258,6 @@ fn decision_by_reports_requires_feedback_threshold_reports() {
         });
         assert_eq!(attack.count_deliveries(&message), expected);
     }
-}
-
-#[test]
-fn prev_of_a_decided_message_is_decided_but_a_link_is_not() {
-    let (mut attack, message, _) = start_attack();
-    restrict_votes_to_node_0(&mut attack, &message, 1);
-    // Without answers and merged frames, node 0 gets votes only for new messages.
-    attack.drop_packets(|packet| match packet.class {
-        Class::Control if packet.sender.index() == 0 => packet.receiver.index() < HONEST_COUNT,
-        _ => packet.receiver.index() == 0 && packet.class == Class::Control && is_vote_packet(packet),
-    });
-    let reply = sign_reply(&attack, 1, message.header().reference());
-    attack.offer_message(&reply, HONEST);
-    assert_eq!(attack.count_deliveries(&reply), HONEST_COUNT - 1);
-    let successor = attack.sign_successor(&message);
-    deliver_message(&mut attack, &successor);
-    assert_eq!(attack.simulation.list_deliveries(0).len(), 3);
-    assert_eq!(attack.simulation.list_deliveries(0)[0].id, message.header().id());
 }
 
 #[test]

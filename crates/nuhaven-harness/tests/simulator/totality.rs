@@ -12,7 +12,7 @@ use nuhaven_proto::types::{Class, MessageRef, Slot};
 use nuhaven_proto::wire::Packet;
 use parking_lot::Mutex;
 
-use crate::byzantine::{Attack, decode_control, is_vote_packet};
+use crate::byzantine::{Attack, decode_control};
 use crate::support::{HONEST, Script, SimulationExt};
 
 fn start_simulation(options: &str) -> Simulation {
@@ -49,7 +49,7 @@ fn stuck_byzantine_slots_do_not_delay_the_query_of_missed_votes() {
     for (at_ms, receives_frames) in [(6000, false), (8000, true)] {
         simulation.run_until_ms(at_ms);
         simulation.set_packet_filter(Some(Box::new(move |packet| {
-            packet.receiver.index() != victim || receives_frames || !is_vote_packet(packet)
+            packet.receiver.index() != victim || receives_frames || packet.class != Class::Vote
         })));
     }
     assert_totality_within(simulation, 1500.0);
