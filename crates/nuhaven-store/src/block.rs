@@ -16,13 +16,11 @@
 //! | 13 | 8 | file offset of the block |
 //! | 21 | 4 + 4 | metadata size; data size, with the padding |
 //! | 29 | 4 | CRC-32 of the metadata |
-//! | 33 | 2 + 2 | number of 512-byte units in which the data has only zeros, modulo 65,536; padding size |
-//! | 37 | 4 + 1 | CRC-32 of the preceding fields and of [`BlockFile::tag`]; `0xff` |
+//! | 33 | 2 + 2 | [`Fingerprint::zero_unit_count`] of the data; padding size |
+//! | 37 | 4 + 4 | [`Fingerprint::sample_hashes`] of the data |
+//! | 45 | 4 + 1 | CRC-32 of the preceding fields and of [`BlockFile::tag`]; `0xff` |
 //!
-//! Format 1 has no tag, and its field at offset 33 is one count of the zero units in the whole block.
-//!
-//! A sector that a power loss left unwritten usually reads as zeros. The count therefore distinguishes a torn last
-//! block from a complete one that was damaged later.
+//! Format 1 has no sample hashes and no tag, and its field at offset 33 counts the zero units of the whole block.
 
 use std::ops::Range;
 
@@ -30,12 +28,13 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::de::DeserializeOwned;
 
 use crate::file_system::sectors::{MAX_SECTOR_SIZE, Patch, create_filler, read_readable_sectors};
+use crate::fingerprint::Fingerprint;
 use crate::{FileId, FileSystem, StoreError};
 
-pub const FRAME_SIZE: u64 = 42;
+pub const FRAME_SIZE: u64 = 50;
+const FORMAT_1_FRAME_SIZE: u64 = 42;
 pub const FORMAT_VERSION: u8 = 2;
 const MAGIC: &[u8; 4] = b"NUHL";
-const ZERO_UNIT_SIZE: u64 = 512;
 /// Lets one system call read both copies of a block's metadata and the next block's frame.
 const READ_AHEAD_SIZE: u64 = 16 << 10;
 const SEARCH_WINDOW_SIZE: u64 = 256 << 10;
@@ -74,10 +73,10 @@ impl BlockFile {
             metadata_size: metadata_size as u32,
             padded_size: padded_size as u32,
             metadata_checksum: crc32fast::hash(&metadata),
-            zero_unit_count: count_zero_units(offset + FRAME_SIZE, &chunks),
+            fingerprint: Fingerprint::compute(offset + FRAME_SIZE, &chunks),
             padding_size: (padded_size - data_size) as u16,
         };
-        chunks[0] = Bytes::copy_from_slice(&frame.encode(self.tag));
+        chunks[0] = frame.encode(self.tag);
         chunks.extend([metadata.clone(), create_filler(frame.padding_size.into()), metadata, chunks[0].clone()]);
         file_system.write_chunks(self.file, offset, &chunks)?;
         file_system.sync_file(self.file)?;
@@ -185,9 +184,10 @@ impl<'a> BlockReader<'a> {
             }
         }
         // Read errors may be transient, so they must not make a synced block pass as torn.
-        let hidden_copy_count = self.unreadable_sectors.iter().filter(|offset| **offset >= self.get_sector_start());
-        if hidden_copy_count.count() >= if self.source.file != FileId::Journal && self.min_version == 1 { 1 } else { 2 }
-        {
+        // One sector can hide both copies only in format 1.
+        let max_count = usize::from(self.min_version > 1 || self.source.file == FileId::Journal);
+        let min_offset = self.remaining.start - self.remaining.start % self.file_system.get_sector_size();
+        if self.unreadable_sectors.iter().filter(|offset| **offset >= min_offset).count() > max_count {
             return Err(self.to_error());
         }
         self.check_file_type().map(|()| None)
@@ -195,13 +195,13 @@ impl<'a> BlockReader<'a> {
 
     /// Compares both copies of the frame and the metadata of `block` with their correct contents.
     pub fn find_patches(&mut self, block: &Block) -> Result<Vec<Patch>, StoreError> {
-        let (file, frame) = (self.source.file, Bytes::copy_from_slice(&block.frame.encode(self.source.tag)));
+        let (file, frame) = (self.source.file, block.frame.encode(self.source.tag));
         let [first_offset, second_offset] = block.frame.locate_metadata();
         // The first frame is last, because it is not in the window.
         let copies = [
             (first_offset, &block.metadata),
             (second_offset, &block.metadata),
-            (block.range().end - FRAME_SIZE, &frame),
+            (block.range().end - block.frame.size(), &frame),
             (block.range().start, &frame),
         ];
         let mut patches = Vec::new();
@@ -214,16 +214,12 @@ impl<'a> BlockReader<'a> {
         Ok(patches)
     }
 
-    fn get_sector_start(&self) -> u64 {
-        self.remaining.start - self.remaining.start % self.file_system.get_sector_size()
-    }
-
     fn has_unwritten_data(&mut self, frame: Frame) -> Result<bool, StoreError> {
         let range = match frame.version {
             1 => frame.offset..frame.end_offset(),
             _ => frame.offset + FRAME_SIZE..frame.locate_metadata()[0],
         };
-        Ok(count_zero_units(range.start, &[self.read_range(range)?]) > frame.zero_unit_count)
+        Ok(Fingerprint::compute(range.start, &[self.read_range(range)?]).has_unwritten_sector(frame.fingerprint))
     }
 
     /// Returns `None` if both copies of the metadata are damaged.
@@ -255,14 +251,14 @@ impl<'a> BlockReader<'a> {
     /// two offsets is a stale copy in an unwritten sector.
     fn find_frame(&mut self, min_offset: u64) -> Result<Option<Frame>, StoreError> {
         let (mut window_offset, mut window_size) = (min_offset, FRAME_SIZE);
-        while window_offset + FRAME_SIZE <= self.remaining.end {
+        while window_offset + FORMAT_1_FRAME_SIZE <= self.remaining.end {
             let window = self.read_range(window_offset..self.remaining.end.min(window_offset + window_size))?;
-            for (offset, bytes) in (window_offset..).zip(window.windows(FRAME_SIZE as usize)) {
+            for (offset, bytes) in (window_offset..).zip((0..window.len()).map(|index| &window[index..])) {
                 if let Some(frame) = Frame::decode(bytes, self.source.tag)
                     && self.salt.is_none_or(|salt| salt == frame.salt)
                     && frame.version >= self.min_version
                     && (min_offset..=offset).contains(&frame.offset)
-                    && [frame.offset, frame.end_offset() - FRAME_SIZE].contains(&offset)
+                    && [frame.offset, frame.end_offset() - frame.size()].contains(&offset)
                 {
                     return Ok(Some(frame));
                 }
@@ -316,75 +312,70 @@ struct Frame {
     metadata_size: u32,
     padded_size: u32,
     metadata_checksum: u32,
-    zero_unit_count: u16,
+    fingerprint: Fingerprint,
     padding_size: u16,
 }
 
 impl Frame {
+    fn size(&self) -> u64 {
+        if self.version == 1 { FORMAT_1_FRAME_SIZE } else { FRAME_SIZE }
+    }
+
     fn end_offset(&self) -> u64 {
-        self.offset + 2 * (FRAME_SIZE + u64::from(self.metadata_size)) + u64::from(self.padded_size)
+        self.offset + 2 * (self.size() + u64::from(self.metadata_size)) + u64::from(self.padded_size)
     }
 
     /// Returns the file offsets of both copies.
     fn locate_metadata(&self) -> [u64; 2] {
         let data_size = if self.version == 1 { 0 } else { self.padded_size.saturating_sub(self.padding_size.into()) };
         [
-            self.offset + FRAME_SIZE + u64::from(data_size),
-            self.end_offset() - FRAME_SIZE - u64::from(self.metadata_size),
+            self.offset + self.size() + u64::from(data_size),
+            self.end_offset() - self.size() - u64::from(self.metadata_size),
         ]
     }
 
-    fn encode(&self, tag: u64) -> [u8; FRAME_SIZE as usize] {
-        let mut bytes = [0xff; FRAME_SIZE as usize];
-        let (body, mut trailer) = bytes.split_at_mut(FRAME_SIZE as usize - 5);
-        let mut fields = &mut *body;
-        fields.put_slice(MAGIC);
-        fields.put_u8(self.version);
-        fields.put_u64_le(self.salt);
-        fields.put_u64_le(self.offset);
+    fn encode(&self, tag: u64) -> Bytes {
+        let mut buffer = Vec::with_capacity(FRAME_SIZE as usize);
+        buffer.put_slice(MAGIC);
+        buffer.put_u8(self.version);
+        buffer.put_u64_le(self.salt);
+        buffer.put_u64_le(self.offset);
         for field in [self.metadata_size, self.padded_size, self.metadata_checksum] {
-            fields.put_u32_le(field);
+            buffer.put_u32_le(field);
         }
-        fields.put_u16_le(self.zero_unit_count);
-        fields.put_u16_le(self.padding_size);
+        buffer.put_u16_le(self.fingerprint.zero_unit_count);
+        buffer.put_u16_le(self.padding_size);
+        self.fingerprint.sample_hashes.into_iter().flatten().for_each(|hash| buffer.put_u32_le(hash));
         let mut hasher = crc32fast::Hasher::new();
-        hasher.update(body);
+        hasher.update(&buffer);
         if self.version > 1 {
             hasher.update(&tag.to_le_bytes());
         }
-        trailer.put_u32_le(hasher.finalize());
-        bytes
+        buffer.put_u32_le(hasher.finalize());
+        buffer.put_u8(0xff);
+        buffer.into()
     }
 
-    /// `bytes` must have [`FRAME_SIZE`] bytes.
+    /// Decodes a prefix of `bytes`.
     fn decode(bytes: &[u8], tag: u64) -> Option<Self> {
-        let mut fields = bytes.strip_prefix(MAGIC)?;
-        let frame = Self {
+        let mut fields = bytes.strip_prefix(MAGIC).filter(|_| bytes.len() as u64 >= FORMAT_1_FRAME_SIZE)?;
+        let mut frame = Self {
             version: fields.get_u8(),
             salt: fields.get_u64_le(),
             offset: fields.get_u64_le(),
             metadata_size: fields.get_u32_le(),
             padded_size: fields.get_u32_le(),
             metadata_checksum: fields.get_u32_le(),
-            zero_unit_count: fields.get_u16_le(),
+            fingerprint: Fingerprint { zero_unit_count: fields.get_u16_le(), sample_hashes: None },
             padding_size: fields.get_u16_le(),
         };
-        (frame.version <= FORMAT_VERSION && frame.encode(tag) == bytes).then_some(frame)
-    }
-}
-
-/// Counts the aligned units of [`ZERO_UNIT_SIZE`] in which `chunks`, written at file offset `start`, have only zeros.
-fn count_zero_units(start: u64, chunks: &[Bytes]) -> u16 {
-    let (mut chunk_offset, mut search_offset, mut nonzero_count) = (start, start, 0);
-    for chunk in chunks {
-        while let Some(rest) = chunk.get((search_offset - chunk_offset) as usize..)
-            && let Some(index) = rest.iter().position(|byte| *byte != 0)
-        {
-            nonzero_count += 1;
-            search_offset = (search_offset + index as u64 + 1).next_multiple_of(ZERO_UNIT_SIZE);
+        match frame.version {
+            1 => {}
+            FORMAT_VERSION => {
+                frame.fingerprint.sample_hashes = Some([fields.get_u32_le(), fields.try_get_u32_le().ok()?])
+            }
+            _ => return None,
         }
-        chunk_offset += chunk.len() as u64;
-        search_offset = search_offset.max(chunk_offset);
+        bytes.starts_with(&frame.encode(tag)).then_some(frame)
     }
-    (chunk_offset.div_ceil(ZERO_UNIT_SIZE) - start / ZERO_UNIT_SIZE - nonzero_count) as u16
 }

@@ -15,6 +15,7 @@ mod checkpoint;
 mod cursor;
 mod file_system;
 mod filter;
+mod fingerprint;
 mod flusher;
 mod index;
 mod lookup_queue;

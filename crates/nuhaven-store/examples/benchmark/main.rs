@@ -87,6 +87,18 @@ fn main() -> Result<()> {
     drop(reader);
 
     measure_time("restart, warm page cache", 1, || Ok(open_store(2).map(drop)?))?;
+    if !arguments.skip_reads {
+        let postings_files = remove_postings(directory.path())?;
+        evict_page_cache(directory.path())?;
+        let (_writer, mut flusher, ..) = open_store(2)?;
+        measure_time("rebuild of the search index, cold", references.len(), || {
+            // The oldest segment is rebuilt last.
+            while postings_files.iter().min().is_some_and(|path| !path.exists()) {
+                (0..100).try_for_each(|_| flusher.run_maintenance(Now::default()))?;
+            }
+            Ok(())
+        })?;
+    }
     evict_page_cache(directory.path())?;
     let (mut writer, _flusher, reader, recovered) = measure_time("restart, cold page cache", 1, || Ok(open_store(3)?))?;
     ensure!(recovered.votes.len() == arguments.open_count + arguments.abandoned_count);
@@ -123,6 +135,13 @@ fn main() -> Result<()> {
         evict_page_cache(directory.path())?;
     }
     Ok(())
+}
+
+fn remove_postings(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = std::fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "postings"));
+    paths.iter().try_for_each(std::fs::remove_file)?;
+    Ok(paths)
 }
 
 /// Has no effect on systems other than Linux.

@@ -8,7 +8,7 @@ use crate::index::recent::RECENT_SEGMENT_COUNT;
 use crate::index::run::{MERGE_FILE, Merge, Run, RunWriter};
 use crate::index::{MemoryIndex, postings::Postings, table, terms::list_header_terms};
 use crate::record::StoredEntry;
-use crate::shared::{Loaded, MAX_READ_MESSAGE_COUNT};
+use crate::shared::Loaded;
 use crate::state::Segment;
 use crate::{FileId, StoreError};
 
@@ -17,6 +17,8 @@ const MERGE_INPUT_COUNT: usize = 4;
 const MERGE_STEP_ITEM_COUNT: u64 = 128 * 1024;
 /// A step for this many new entries keeps up with three items per entry that are each merged six times.
 const ENTRIES_PER_MERGE_STEP: u64 = MERGE_STEP_ITEM_COUNT / 18;
+/// Each entry may take one read, for which the next sync waits.
+const POSTINGS_STEP_ENTRY_COUNT: u64 = 28;
 
 impl Flusher {
     pub(super) fn write_table(
@@ -56,7 +58,7 @@ impl Flusher {
     pub(super) fn advance_postings_build(&mut self) -> Result<(), StoreError> {
         let Some((segment, mut postings)) = self.postings_build.take() else { return Ok(()) };
         let start = segment.first_position + postings.entry_count;
-        if let Some(entries) = self.shared.read_stored_entries(start..start + MAX_READ_MESSAGE_COUNT as u64)? {
+        if let Some(entries) = self.shared.read_stored_entries(start..start + POSTINGS_STEP_ENTRY_COUNT)? {
             let mut messages = self.shared.load_entry_messages(&entries, false).into_iter();
             for entry in &entries {
                 let terms = entry.as_delivery().map(|delivery| {

@@ -44,7 +44,7 @@ pub struct Flusher {
     /// While it is set, closing a segment writes no index, because the disk may be full, and because a segment of
     /// format 1 has no postings in memory.
     is_starting: bool,
-    /// True until a later sync follows a block with messages. Zeros in those messages would look like a torn write.
+    /// True until a later sync follows a block with messages. A lost sector in those would look like a torn write.
     may_pass_as_torn: bool,
     /// The durable batch at the last maintenance pass.
     maintained_batch: u64,
@@ -73,13 +73,16 @@ pub struct Flusher {
 impl Flusher {
     pub(crate) fn new(shared: Arc<Shared>, mut config: Config) -> Result<Self, StoreError> {
         config.segment_size = config.segment_size.min(config.max_bytes / MIN_SEGMENT_COUNT);
-        let written_micros = shared.state.read().log.extension.clock_micros;
+        let state = shared.state.read();
+        let written_micros = state.log.extension.clock_micros;
+        let may_pass_as_torn = state.tail.journal_offset == 0 && state.active_segment().size > state.checkpoint_size;
+        drop(state);
         let mut flusher = Self {
             shared,
             spare_operations: VecDeque::new(),
             spare_builder: append::SyncBuilder::default(),
             is_starting: true,
-            may_pass_as_torn: false,
+            may_pass_as_torn,
             maintained_batch: 0,
             clock: clock::Clock { written_micros },
             snapshot_writer: None,

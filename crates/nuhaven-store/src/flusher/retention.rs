@@ -201,7 +201,9 @@ impl Flusher {
     }
 
     fn get_reserve_target(&self, state: &State) -> u64 {
-        let min_size = 2 * (self.estimate_closing_size(state) + self.estimate_relocation_size(state));
+        let max_copied_size = self.config.segment_size / (MAX_COPY_RATIO + 1) * MAX_COPY_RATIO;
+        let min_size =
+            2 * (self.estimate_closing_size(state) + self.estimate_relocation_size(state).min(max_copied_size));
         let size = if state.reserve_size < min_size { min_size + min_size / 4 } else { state.reserve_size };
         size.min(self.config.max_bytes / RESERVE_DIVISOR)
     }

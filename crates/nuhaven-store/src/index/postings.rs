@@ -46,7 +46,7 @@ impl Postings {
         let mut candidates = create_full_set(self.entry_count);
         for clause in clauses {
             let mut matches = FixedBitSet::with_capacity(candidates.len());
-            clause.ranges.iter().for_each(|range| insert_matches(&mut matches, self.postings.iter().copied(), range));
+            insert_matches(&mut matches, self.postings.iter().copied(), &clause.ranges);
             candidates &= matches;
         }
         candidates
@@ -121,10 +121,13 @@ pub fn read_candidates(
         let is_cheaper = |excluded: &&Vec<_>| directory.count_pages(excluded) < directory.count_pages(ranges);
         let excluded_ranges = excluded_ranges.as_ref().filter(is_cheaper);
         let mut matches = FixedBitSet::with_capacity(candidates.len());
-        for range in excluded_ranges.unwrap_or(ranges) {
-            let numbers = directory.find_pages(range);
-            for body in if numbers.is_empty() { Vec::new() } else { source.read_pages(file_system, numbers)? } {
-                insert_matches(&mut matches, body.as_chunks().0.iter().copied().map(u64::from_le_bytes), range);
+        let (ranges, mut unread_number) = (excluded_ranges.unwrap_or(ranges), 0);
+        for Range { start, end } in ranges.iter().map(|range| directory.find_pages(range)) {
+            if start.max(unread_number) < end {
+                for body in source.read_pages(file_system, start.max(unread_number)..end)? {
+                    insert_matches(&mut matches, body.as_chunks().0.iter().copied().map(u64::from_le_bytes), ranges);
+                }
+                unread_number = end;
             }
         }
         if excluded_ranges.is_some() {
@@ -144,8 +147,11 @@ fn create_full_set(entry_count: u64) -> FixedBitSet {
     set
 }
 
-fn insert_matches(matches: &mut FixedBitSet, postings: impl Iterator<Item = u64>, range: &TermRange) {
-    for posting in postings.filter(|posting| range.contains(&(posting >> INDEX_BITS))) {
+fn insert_matches(matches: &mut FixedBitSet, postings: impl Iterator<Item = u64>, ranges: &[TermRange]) {
+    let has_term = |term| {
+        ranges.get(ranges.partition_point(|range| *range.end() < term)).is_some_and(|range| *range.start() <= term)
+    };
+    for posting in postings.filter(|posting| has_term(posting >> INDEX_BITS)) {
         matches.grow_and_insert((posting & INDEX_MASK) as usize);
     }
 }

@@ -80,7 +80,7 @@ pub fn iter_entry_terms(entry: &StoredEntry) -> impl Iterator<Item = Term> + use
     std::iter::once(Kind::Sender.to_term(entry.last_slot().sender.0.into())).chain(rare_term)
 }
 
-/// A condition of a search: an entry must have a term in one of `ranges`.
+/// A condition of a search: an entry must have a term in one of `ranges`, which are sorted and disjoint.
 pub struct Clause {
     pub ranges: Vec<TermRange>,
     /// The equivalent condition that an entry has no term in any of these, which may be cheaper to evaluate.
@@ -126,7 +126,10 @@ impl Clause {
     }
 
     fn new(ranges: impl IntoIterator<Item = TermRange>, accepted_kinds: &[Kind]) -> Self {
-        let ranges = ranges.into_iter().chain(accepted_kinds.iter().map(|kind| kind.to_range(0)));
-        Self { ranges: ranges.collect(), excluded_ranges: None }
+        let mut ranges: Vec<_> = ranges.into_iter().chain(accepted_kinds.iter().map(|kind| kind.to_range(0))).collect();
+        // Two ranges overlap only if one contains the other.
+        ranges.sort_unstable_by_key(|range| (*range.start(), std::cmp::Reverse(*range.end())));
+        ranges.dedup_by(|range, previous| previous.contains(range.start()));
+        Self { ranges, excluded_ranges: None }
     }
 }

@@ -24,8 +24,8 @@ fn list_blocks(contents: &[u8]) -> Vec<(Range<usize>, Range<usize>, Range<usize>
     while contents[start..].starts_with(b"NUHL") {
         let [metadata_size, padded_size, padding_size] =
             [(21, 4), (25, 4), (35, 2)].map(|(offset, size)| (&contents[start + offset..]).get_uint_le(size) as usize);
-        let padding_end = start + 42 + metadata_size + padded_size;
-        let (padding_start, end) = (padding_end - padding_size, padding_end + metadata_size + 42);
+        let padding_end = start + 50 + metadata_size + padded_size;
+        let (padding_start, end) = (padding_end - padding_size, padding_end + metadata_size + 50);
         blocks.push((start..end, padding_start - metadata_size..padding_start, padding_start..padding_end));
         start = end;
     }
@@ -210,8 +210,8 @@ fn arbitrary_metadata_with_valid_checksums_causes_no_panic() {
             }
             let (metadata_checksum, frame) = (crc32fast::hash(metadata), &mut bytes[block]);
             frame[29..33].copy_from_slice(&metadata_checksum.to_le_bytes());
-            let frame_checksum = crc32fast::hash(&[&frame[..37], &tag.to_le_bytes()].concat());
-            frame[37..41].copy_from_slice(&frame_checksum.to_le_bytes());
+            let frame_checksum = crc32fast::hash(&[&frame[..45], &tag.to_le_bytes()].concat());
+            frame[45..49].copy_from_slice(&frame_checksum.to_le_bytes());
         }
         disk.write_chunks(file, 0, &[bytes.into()]).unwrap();
         _ = verify(disk.clone());

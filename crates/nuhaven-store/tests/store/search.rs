@@ -102,7 +102,7 @@ fn searches_equal_a_scan_with_intact_damaged_missing_and_rebuilt_postings() {
         }
         let mut store = open_store();
         check_random_searches(&store, rng, &references);
-        (0..expected_postings.len() + 4).for_each(|_| store.flusher.run_maintenance(store.now).unwrap());
+        (0..references.len()).for_each(|_| store.flusher.run_maintenance(store.now).unwrap());
         assert!(expected_postings.len() >= 2 && read_postings() == expected_postings);
     }
 }

@@ -120,6 +120,20 @@ fn torn_block_with_an_intact_frame_and_stale_metadata_is_truncated() {
 }
 
 #[test]
+fn stale_sector_in_a_torn_block_damages_no_message_from_the_journal() {
+    let (original, confirmed) = (create_disk(), create_chain(0, 1..6, 3000));
+    let mut store = open_store(&original, 1);
+    store.deliver_messages(&confirmed);
+    let (file, start) = find_last_segment(&original);
+    store.deliver_messages(&create_chain(1, 1..2, 40_000));
+    for offset in (start..find_last_segment(&original).1).step_by(512) {
+        let disk = original.take_snapshot();
+        disk.write_chunks(file, offset, &[vec![0xa7; 512].into()]).unwrap();
+        assert!(open_store(&disk, 2).read_all_entries().unwrap().len() >= confirmed.len());
+    }
+}
+
+#[test]
 fn read_errors_in_both_copies_of_the_last_sync_stop_the_start_and_lose_nothing() {
     let disk = create_disk();
     open_store(&disk, 1).deliver_messages(&create_chain(0, 0..1, 20));

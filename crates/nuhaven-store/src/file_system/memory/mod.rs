@@ -19,6 +19,8 @@ use crate::{FileId, FileSystem};
 
 /// Small, so that tests with small segments have several blocks in each.
 const DEFAULT_SECTOR_SIZE: u64 = 512;
+/// Stands for the earlier contents of a sector that a file system has assigned to a file and not written.
+const STALE_BYTE: u8 = 0xa7;
 
 /// Clones share one disk. It stores and returns chunks by reference, so simulated nodes share payloads.
 #[derive(Clone, Default)]
@@ -324,17 +326,18 @@ impl Inode {
         self.undo_log.clear();
     }
 
-    /// Reverts or zeroes some overwritten sectors, keeps none, some or all of the appended bytes, and zeroes some of
+    /// Reverts or destroys some overwritten sectors, keeps none, some or all of the appended bytes, and destroys some of
     /// their sectors, including the synced bytes in them.
     fn lose_power(&mut self, rng: &mut ChaCha8Rng, sector_size: u64) {
-        let create_zeros = |part: &Range<u64>| Chunk::from(vec![0; (part.end - part.start) as usize]);
+        let stale_byte = if rng.random() { 0 } else { STALE_BYTE };
+        let create_garbage = |part: &Range<u64>| Chunk::from(vec![stale_byte; (part.end - part.start) as usize]);
         let loss_probability = [0.0, 0.3, 1.0][rng.random_range(0..3)];
         for (offset, bytes) in self.undo_log.drain(..).rev() {
             let earlier = Chunk::Plain(bytes);
             for part in split_sectors(offset..offset + earlier.size(), sector_size) {
                 if rng.random_bool(loss_probability) {
                     let reverted = Chunk::Plain(earlier.read_overlap(offset, part.clone()));
-                    self.content.write_chunk(part.start, if rng.random() { reverted } else { create_zeros(&part) });
+                    self.content.write_chunk(part.start, if rng.random() { reverted } else { create_garbage(&part) });
                 }
             }
         }
@@ -345,7 +348,7 @@ impl Inode {
             let loss_probability = [0.0, 0.05, 0.5][rng.random_range(0..3)];
             for part in split_sectors(offset - offset % sector_size..size, sector_size) {
                 if rng.random_bool(loss_probability) {
-                    self.content.write_chunk(part.start, create_zeros(&part));
+                    self.content.write_chunk(part.start, create_garbage(&part));
                 }
             }
         }
