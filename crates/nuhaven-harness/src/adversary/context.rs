@@ -342,7 +342,8 @@ pub fn to_round(elapsed: Duration) -> u64 {
 
 /// Only a relay of `route` checks that `key` is the sender's.
 pub fn encode_rerouted(key: &NodeKey, message: &Message, route: Route, nonce: u32) -> Bytes {
-    let reroute = Reroute::sign(key, message.header().id(), route as u16, nonce);
+    let reroute =
+        Reroute::sign(key, message.header().slot().seq.roster_version(), message.header().id(), route as u16, nonce);
     RoutedMessage { message: message.clone(), reroute: Some(Box::new(reroute)) }.encode()
 }
 

@@ -137,7 +137,7 @@ impl Engine {
             }
             let routed = RoutedMessage { message, reroute: None };
             let route = self.relay.find_better_route(self.now.monotonic, &routed, &mut self.rng);
-            let reroute = route.map(|route| (route, self.rng.random()));
+            let reroute = route.filter(|_| self.get_send_error().is_none()).map(|route| (route, self.rng.random()));
             if !self.has_spread(reference) {
                 room = room.saturating_sub(self.inject_message(routed.message, reroute));
             }
@@ -152,8 +152,9 @@ impl Engine {
     /// Returns the bytes sent.
     fn inject_message(&mut self, message: Message, reroute: Option<(Route, u32)>) -> usize {
         let (now, id) = (self.now.monotonic, message.header().id());
-        let reroute =
-            reroute.map(|(route, nonce)| Box::new(Reroute::sign(self.publisher.key(), id, route as u16, nonce)));
+        let reroute = reroute.map(|(route, nonce)| {
+            Box::new(Reroute::sign(self.publisher.key(), self.rosters.current_version(), id, route as u16, nonce))
+        });
         let (routed, transmits) = (RoutedMessage { message, reroute }, &mut self.output.transmits);
         let first_transmit = transmits.len();
         self.relay.inject_message(now, &routed, |root| self.liveness.has_answered(now, root), transmits);

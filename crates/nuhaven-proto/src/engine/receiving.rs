@@ -43,13 +43,11 @@ impl Engine {
             Class::Pull => Duty::Refuse,
             _ => self.relay.screen_push(now, peer, class, &routed),
         };
-        let Some(signing_key) = self.rosters.get_signing_key(reference.slot) else {
-            return self.roster_sync.handle_advertisement(
-                now,
-                peer,
-                reference.slot.seq.roster_version(),
-                &self.rosters,
-            );
+        let version =
+            routed.reroute.as_ref().map_or(reference.slot.seq.roster_version(), |reroute| reroute.roster_version);
+        let Some(signing_key) = self.rosters.get(version).and_then(|_| self.rosters.get_signing_key(reference.slot))
+        else {
+            return self.roster_sync.handle_advertisement(now, peer, version, &self.rosters);
         };
         let admission = if duty == Duty::Refuse {
             Admission::Refused
@@ -100,9 +98,7 @@ impl Engine {
             let Arrival { peer, class, signing_key, routed } = &arrival;
             let is_relayed =
                 *class != Class::Pull && (self.relay.is_relay_of(routed) || self.relay.may_withdraw(routed));
-            let reroute = routed.reroute.as_ref().filter(|_| is_relayed);
-            if !is_valid || reroute.is_some_and(|reroute| !reroute.is_valid(*signing_key, routed.message.header().id()))
-            {
+            if !is_valid || (is_relayed && self.has_forged_reroute(routed)) {
                 self.counters.invalid_signatures += 1;
                 self.payloads.ban_peer(self.now.monotonic, *peer);
                 self.relay.remove_parent(*peer);
@@ -125,6 +121,16 @@ impl Engine {
         // The descendants of a withheld message cause no requests.
         stored_slots.retain(|&slot| !self.broadcast.is_withheld(slot, 2 * self.limits.stall_timeout));
         stored_slots.into_iter().for_each(|slot| self.broadcast.report_hole(slot));
+    }
+
+    fn has_forged_reroute(&self, RoutedMessage { message, reroute }: &RoutedMessage) -> bool {
+        reroute.as_ref().is_some_and(|reroute| {
+            let sender = self
+                .rosters
+                .get(reroute.roster_version)
+                .and_then(|roster| roster.get_active(message.header().slot().sender));
+            sender.is_none_or(|sender| !reroute.is_valid(sender.keys.signing, message.header().id()))
+        })
     }
 
     fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref routed }: &Arrival) -> Admission {

@@ -1,4 +1,4 @@
-//! A message on the wire: its encoding, optionally followed by a [`Reroute`] of 70 bytes.
+//! A message on the wire: its encoding, optionally followed by a [`Reroute`] of 72 bytes.
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -6,12 +6,14 @@ use crate::keys::NodeKey;
 use crate::message::Message;
 use crate::types::MessageId;
 
-const REROUTE_SIZE: usize = 2 + 4 + 64;
+const REROUTE_SIZE: usize = 2 + 2 + 4 + 64;
 
 /// The sender's instruction to relay a message again, on `route`. Without the signature, a hostile relay could copy
 /// honest messages into every stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reroute {
+    /// The roster that lists the signing key. After a key rotation it is newer than that of the message.
+    pub roster_version: u16,
     pub route: u16,
     /// Distinguishes attempts on one route.
     pub nonce: u32,
@@ -19,8 +21,8 @@ pub struct Reroute {
 }
 
 impl Reroute {
-    pub fn sign(key: &NodeKey, id: MessageId, route: u16, nonce: u32) -> Self {
-        Self { route, nonce, signature: key.sign(&compute_digest(id, route, nonce)) }
+    pub fn sign(key: &NodeKey, roster_version: u16, id: MessageId, route: u16, nonce: u32) -> Self {
+        Self { roster_version, route, nonce, signature: key.sign(&compute_digest(id, route, nonce)) }
     }
 
     pub fn is_valid(&self, signing_key: [u8; 32], id: MessageId) -> bool {
@@ -45,6 +47,7 @@ impl RoutedMessage {
         let Some(reroute) = &self.reroute else { return self.message.bytes().clone() };
         let mut buffer = Vec::with_capacity(self.message.bytes().len() + REROUTE_SIZE);
         buffer.put_slice(self.message.bytes());
+        buffer.put_u16_le(reroute.roster_version);
         buffer.put_u16_le(reroute.route);
         buffer.put_u32_le(reroute.nonce);
         buffer.put_slice(&reroute.signature);
@@ -56,8 +59,10 @@ impl RoutedMessage {
         if suffix.is_empty() {
             return Some(Self { message, reroute: None });
         }
+        let roster_version =
+            suffix.try_get_u16_le().ok().filter(|&version| version >= message.header().slot().seq.roster_version())?;
         let (route, nonce) = (suffix.try_get_u16_le().ok()?, suffix.try_get_u32_le().ok()?);
         let signature = suffix[..].try_into().ok()?;
-        Some(Self { message, reroute: Some(Box::new(Reroute { route, nonce, signature })) })
+        Some(Self { message, reroute: Some(Box::new(Reroute { roster_version, route, nonce, signature })) })
     }
 }
