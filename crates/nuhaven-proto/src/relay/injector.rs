@@ -172,7 +172,7 @@ impl Injector {
             self.pending.pop_first();
             self.blocking_since = now;
         }
-        let Some((&first_seq, first)) = self.pending.first_key_value() else { return Vec::new() };
+        let Some((_, first)) = self.pending.first_key_value() else { return Vec::new() };
         // Four hops take about two round trips.
         let timeout = MIN_TIMEOUT + self.return_times.compute().map_or(2 * round_trip_time, |median| median * 3 / 2);
         let get_timeout = |injection: &Injection| {
@@ -181,8 +181,11 @@ impl Injector {
         // Hostile relays can return a message to its sender alone.
         let is_blocked = now >= first.sent_at.max(self.blocking_since) + get_timeout(first) + 2 * limits.vote_interval;
         let suspect_route = is_blocked.then_some(first.route);
+        // A message of a replaced key gets no echo until a node has all up to the first one of the current key.
+        let last_version = self.pending.keys().next_back().map(|seq| seq.roster_version());
+        let last_blocking_seq = self.pending.keys().copied().find(|seq| Some(seq.roster_version()) == last_version);
         let is_overdue = |injection: &&Injection| {
-            (is_blocked && injection.reference.slot.seq == first_seq)
+            (is_blocked && Some(injection.reference.slot.seq) <= last_blocking_seq)
                 || (now >= injection.sent_at + get_timeout(injection)
                     && (!injection.has_returned || suspect_route == Some(injection.route)))
         };
