@@ -332,6 +332,8 @@ impl Broadcast {
     fn may_repeat(&self, header: &Header) -> bool {
         let chains = self.frontier.get_chains(header.slot().sender);
         let earlier_chains = &chains[..chains.len().saturating_sub(1)];
-        (header.slot().index() == 0 && !chains.is_empty()) || earlier_chains.iter().any(|chain| chain.is_tip)
+        (header.slot().index() == 0 && !chains.is_empty())
+            || self.is_superseded(header.slot())
+            || earlier_chains.iter().any(|chain| chain.is_tip)
     }
 }

@@ -62,6 +62,8 @@ impl Engine {
         self.output.events.push(Event::RosterChanged(roster.clone()));
         self.limits = Limits::new(&self.settings, &roster);
         self.apply_limits();
+        // Only a stall under this roster shows that an older one has too few members left.
+        self.timers.degraded_at = self.now.monotonic;
         self.binder.remove_obsolete(&self.broadcast, self.broadcast.samples());
         self.binder.mark_all_changed();
         self.relay.set_roster(&roster, self.limits);
