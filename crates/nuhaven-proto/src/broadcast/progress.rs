@@ -43,6 +43,8 @@ pub struct Backlog {
 /// A chain that does not advance.
 #[derive(Clone, Copy, Debug)]
 pub struct Stall {
+    /// The chain's head or, if a message is missing, the first slot that is not both decided and stored. Chains that wait
+    /// for each other are thereby searched at the same time.
     pub head: Slot,
     /// The last slot of the run of headers from the head, or without one the last known slot. `None` if it is decided.
     pub undecided_tip: Option<Slot>,
@@ -73,9 +75,10 @@ impl Chain {
         Some(Target { slot, id })
     }
 
-    /// A member that retains part of a pruned run has the end of it, so only that and the head are requested.
+    /// A member that retains part of a pruned run has the end of it, so only that and its start are requested.
     fn is_inside_pruned_run(&self, index: u32) -> bool {
-        index > self.next_index && index + 1 < self.floor && {
+        let follows_stored = || self.versions.range(self.find_slot(index - 1)).any(|version| version.is_stored());
+        index > self.next_index && index + 1 < self.floor && !follows_stored() && {
             let mut later = self.versions.range(self.find_slot(index).end..);
             later.find(|version| version.is_signed).is_none_or(|version| version.index > index + MAX_HOLE_SIZE)
         }
@@ -178,15 +181,21 @@ impl Broadcast {
     }
 
     fn describe_stall(&self, chain: &Chain) -> Stall {
-        let heads = chain.find_slot(chain.next_index);
-        let head_versions = chain.versions.range(heads.clone());
         // A dormant chain counts only the votes for its head.
-        let is_head_signed = head_versions.clone().any(|version| version.is_signed);
+        let is_head_signed = chain.versions.range(chain.find_slot(chain.next_index)).any(|version| version.is_signed);
         let signed_end = if chain.is_dormant && chain.ends.committed <= chain.next_index {
             chain.next_index + u32::from(is_head_signed)
         } else {
             chain.get_signed_end()
         };
+        let has_missing = signed_end < chain.scanned_end.max(chain.floor);
+        let complete = chain
+            .versions
+            .iter()
+            .take_while(|_| has_missing)
+            .filter(|version| version.is_decided && version.is_stored());
+        let head_index = complete.fold(chain.next_index, |end, version| end + u32::from(version.index == end));
+        let heads = chain.find_slot(head_index);
         let quorums = self.get_quorums(chain);
         let needs_all_votes = |position| {
             let (facts, version) = (self.collect_vote_facts(chain, position), &chain.versions[position]);
@@ -199,13 +208,15 @@ impl Broadcast {
         let is_undecided =
             |&index: &u32| !chain.versions.range(chain.find_slot(index)).any(|version| version.is_decided);
         Stall {
-            head: chain.head(),
+            head: chain.first.with_index(head_index),
             undecided_tip: tip_index.filter(is_undecided).map(|index| chain.first.with_index(index)),
-            first_missing: (signed_end < chain.scanned_end.max(chain.floor))
-                .then(|| chain.first.with_index(signed_end)),
+            first_missing: has_missing.then(|| chain.first.with_index(signed_end)),
             is_pruned: signed_end < chain.floor,
             ends: chain.ends,
-            is_head_complete: head_versions.clone().any(|version| version.is_decided && version.is_stored()),
+            is_head_complete: chain
+                .versions
+                .range(heads.clone())
+                .any(|version| version.is_decided && version.is_stored()),
             voter_count: chain
                 .versions
                 .iter()

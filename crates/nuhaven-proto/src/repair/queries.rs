@@ -53,8 +53,9 @@ struct Inquiry {
 }
 
 struct Search {
-    /// The first floor that an honest member reported.
+    /// The first and the latest floor that an honest member reported.
     first_end: u32,
+    last_end: u32,
     progress_at: Duration,
     last_id: Option<(u32, MessageId)>,
 }
@@ -84,7 +85,10 @@ impl Queries {
         let inquiry = self.inquiries.entry(head.chain()).or_default();
         if inquiry.head != head {
             let delay = if stall.needs_all_votes || tip.is_none() { Duration::ZERO } else { 2 * QUERY_INTERVAL };
-            *inquiry = Inquiry { head, sample_due_at: now + delay, ..Inquiry::default() };
+            // Stored messages can divide a pruned run, and one search covers all parts.
+            let search = inquiry.search.take().filter(|search| head.index() < search.last_end);
+            let search = search.map(|search| Search { first_end: search.last_end, ..search });
+            *inquiry = Inquiry { head, search, sample_due_at: now + delay, ..Inquiry::default() };
         }
         let (is_committed, is_delivered) = (stall.ends.committed > head.index(), stall.ends.delivered > head.index());
         if std::mem::replace(&mut inquiry.tip, tip) != tip && is_delivered {
@@ -185,8 +189,13 @@ impl Queries {
             else {
                 continue;
             };
-            let search =
-                inquiry.search.get_or_insert(Search { first_end: last.end(), progress_at: now, last_id: None });
+            let search = inquiry.search.get_or_insert(Search {
+                first_end: last.end(),
+                last_end: 0,
+                progress_at: now,
+                last_id: None,
+            });
+            search.last_end = search.last_end.max(last.end());
             let mut id_counts = BTreeMap::<_, u16>::new();
             for (floor, count) in &inquiry.floors {
                 *id_counts.entry(floor.last_id.map(|id| (floor.last_index, id))).or_default() += count;
@@ -235,7 +244,10 @@ impl Queries {
     }
 
     pub fn remove_finished(&mut self, is_delivered: impl Fn(Slot) -> bool) {
-        self.inquiries.retain(|_, inquiry| !is_delivered(inquiry.head));
+        self.inquiries.retain(|_, inquiry| {
+            let last_index = inquiry.search.as_ref().map_or(inquiry.head.index(), |search| search.last_end - 1);
+            !is_delivered(inquiry.head.with_index(last_index))
+        });
     }
 }
 
