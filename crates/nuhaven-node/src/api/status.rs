@@ -74,7 +74,8 @@ pub async fn check_liveness(State(api): State<Arc<Api>>) -> ApiResult<&'static s
     ),
 )]
 pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
-    let Json(Status { state, lag_ms, backlog_messages, sample, storage, .. }) = get_status(State(api), NoQuery).await?;
+    let Json(Status { state, lag_ms, backlog_messages, sample, storage, problems, .. }) =
+        get_status(State(api), NoQuery).await?;
     if let Some(error) = storage.error {
         return Err(ApiError::from_storage_error(&error));
     }
@@ -86,7 +87,8 @@ pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static 
         "the node is in state {state} with a lag of {lag_ms} ms: {responsive} of {size} sample members respond \
          ({required} required), and the backlog is {backlog_messages} messages"
     );
-    Err(ApiError::new(503, state, detail))
+    let details: Vec<_> = [detail].into_iter().chain(problems.into_iter().map(|problem| problem.detail)).collect();
+    Err(ApiError::new(503, state, details.join("; ")))
 }
 
 /// Get Prometheus metrics
