@@ -160,11 +160,13 @@ impl<'a> TimingChecker<'a> {
             return;
         }
 
+        // A disk loss can end a log during the search that precedes a gap.
+        let may_lack_gaps = closed_at < self.history.end && self.scenario.arguments.retention_bytes.is_some();
         let is_gap_descendant = find_gap_descendants(&self.history.catalog, &gaps);
         for (index, version) in versions.iter().enumerate() {
             let (first_time, time) = (self.first_times[index], times[index]);
             let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits)
-                .saturating_add(GAP_TIMEOUT * u32::from(is_gap_descendant[index]));
+                .saturating_add(GAP_TIMEOUT * u32::from(is_gap_descendant[index] || (time == NEVER && may_lack_gaps)));
             let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
             if used_ms > summary.max_totality_ms {
                 summary.max_totality_ms = used_ms;
