@@ -17,8 +17,8 @@ import { startNodeWithEvidence } from "./testnet.js";
 testPage("warns while the node lags, without moving the list", async (page) => {
   const message = page.locator(`#message-${await remoteNode.publishMessage("Route 9 is open.")}`);
   const expectedBox = await message.boundingBox();
-  // Votes reach the node, but this payload does not.
-  maxDatagramSizes.set(localNode, 1000);
+  // Votes fit in this size, but the smallest fragments that the transport can make of this payload do not.
+  maxDatagramSizes.set(localNode, 400);
   const id = await remoteNode.publishMessage("Route 9 is closed. ".repeat(100));
   await page.locator("#banner", { hasText: /Behind.*lagged for \d+ s.*1 update\b/ }).waitFor();
   assert.match(await page.title(), /BEHIND/);
