@@ -7,40 +7,63 @@ use rustix::process::Signal;
 use crate::support::{Testnet, wait_until};
 
 #[test]
-fn next_version_ends_a_fork_and_the_node_gets_the_missed_messages() {
+fn next_version_spreads_to_the_forked_node() {
+    check_fork_ends(|testnet| apply_edit(testnet, 1, "majority", "budget --messages-per-second 3000"));
+}
+
+#[test]
+fn forked_node_accepts_the_roster_of_its_peers() {
+    check_fork_ends(|testnet| drop(testnet.spawn_client(0, "roster apply majority").expect_success()));
+}
+
+/// Gives node 0 a version 2 with an extra member, and the other nodes one with another budget.
+fn check_fork_ends(end_fork: impl FnOnce(&Testnet)) {
     let testnet = Testnet::start(5);
-    let apply_budget = |index, file: &str, rate: u32| {
-        testnet.spawn_command(&format!("roster budget {file} --messages-per-second {rate}")).expect_success();
-        // With a new copy of the key, as on another machine, `roster sign` has no record of the other branch.
-        fs::copy(testnet.resolve_path("testnet/testnet-authority.key"), testnet.resolve_path(&format!("{rate}.key")))
+    // Each branch has its own copy of the key, so `roster sign` has no record of the other.
+    for file in ["minority", "majority"] {
+        fs::copy(testnet.resolve_path("testnet/roster.bin"), testnet.resolve_path(file)).unwrap();
+        fs::copy(testnet.resolve_path("testnet/testnet-authority.key"), testnet.resolve_path(&format!("{file}.key")))
             .unwrap();
-        testnet.spawn_command(&format!("roster sign {file} --key {rate}.key")).expect_success();
-        testnet.spawn_client(index, &format!("roster apply {file}")).expect_success();
-    };
-    let wait_for_status = |index, expected: &str| {
-        wait_until(&format!("the status of node {index} has {expected:?}"), || {
-            let mut process = testnet.spawn_client(index, "status");
-            process.wait_for_exit().success() && process.read_stdout().contains(expected)
-        });
-    };
-    fs::copy(testnet.resolve_path("testnet/roster.bin"), testnet.resolve_path("fork.bin")).unwrap();
+    }
+    let key = testnet.spawn_command("init --json --dir extra").expect_success().read_fields("public_key").remove(0);
     (1..5).for_each(|index| testnet.signal_node(index, Signal::STOP));
-    apply_budget(0, "fork.bin", 1_000);
+    apply_edit(
+        &testnet,
+        0,
+        "minority",
+        &format!("add --name extra --public-key {key} --address 127.0.0.1:{}", testnet.ports.base_port + 10),
+    );
     testnet.kill_node(0);
     (1..5).for_each(|index| testnet.signal_node(index, Signal::CONT));
-    apply_budget(1, "testnet/roster.bin", 2_000);
-    (1..5).for_each(|index| wait_for_status(index, "version 2,"));
+    apply_edit(&testnet, 1, "majority", "budget --messages-per-second 2000");
+    (1..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
 
     let node = testnet.spawn_client(0, "run");
-    wait_for_status(0, "version 2,");
-    let first_id = testnet.publish_message(1, b"during the fork");
-    apply_budget(1, "testnet/roster.bin", 3_000);
-    wait_for_status(0, "version 3,");
-    let second_id = testnet.publish_message(1, b"after the fork");
-    assert_eq!(testnet.wait_for_deliveries(0, 2).read_fields("id"), [first_id.clone(), second_id]);
+    wait_for_status(&testnet, 0, |text| text.contains("roster_fork: "));
+    let mut ids = vec![testnet.publish_message(1, b"during the fork")];
+    assert_ne!(testnet.spawn_client(0, "status --json").expect_json()["state"], "ready");
+    end_fork(&testnet);
+    wait_for_status(&testnet, 0, |text| text.contains(", 5 members") && !text.contains("roster_fork"));
+    ids.push(testnet.publish_message(1, b"after the fork"));
+    assert_eq!(testnet.wait_for_deliveries(0, 2).read_fields("id"), ids);
+    ids.push(testnet.publish_message(0, b"from the forked node"));
 
     drop(node);
     let _node = testnet.spawn_client(0, "run");
-    testnet.publish_message(0, b"after a restart");
-    testnet.spawn_client(0, &format!("verify {first_id}")).expect_success();
+    ids.push(testnet.publish_message(0, b"after a restart"));
+    testnet.spawn_client(0, &format!("verify {}", ids.join(" "))).expect_success();
+}
+
+fn apply_edit(testnet: &Testnet, index: usize, file: &str, edit: &str) {
+    testnet.spawn_command(&format!("roster {edit} {file}")).expect_success();
+    testnet.spawn_command(&format!("roster sign {file} --key {file}.key")).expect_success();
+    testnet.spawn_client(index, &format!("roster apply {file}")).expect_success();
+}
+
+#[track_caller]
+fn wait_for_status(testnet: &Testnet, index: usize, is_expected: impl Fn(&str) -> bool) {
+    wait_until(&format!("node {index} has the expected status"), || {
+        let mut process = testnet.spawn_client(index, "status");
+        process.wait_for_exit().success() && is_expected(&process.read_stdout())
+    });
 }
