@@ -11,5 +11,14 @@
 
 A pipe has no event for becoming empty. Shrunk to one page, it is writable exactly when it is empty, so `epoll` serves.
 
-The expected cost was two context switches per record. Measured with 100,020 records of 1 KB into `wc -l`, on a machine at a load of 39
-on 32 cores: 1.05 and 1.06 s, against 1.16 and 0.72 s before. An idle machine, whose cores must wake up, was not measured.
+The cost is a wake-up per record. Replay of 100,000 records of 1 KB into `wc -l`, on a machine at a load of 30 to 40 on 32 cores:
+
+| Variant | Seconds |
+|---|---|
+| No acknowledgement | 0.5 to 0.8 (three runs) |
+| Sleep in `epoll` after each record | 4.0 to 7.1 (five runs, alternating with the next row) |
+| Yield for up to 50 µs first (chosen) | 2.1 to 2.7 |
+
+The first two runs of the sleeping variant took 1.05 s and suggested that it was free; later runs did not confirm that. The chosen one
+replays 20 times the peak rate. Output to a file, or without a checkpoint, does not wait. It is buffered, which took three runs from
+0.56 to 0.78 s to 0.53 to 0.71 s: within the noise at that size, and 91 to 121 ms against 72 to 80 ms at 10,000 records.

@@ -3,7 +3,8 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileTypeExt;
-use std::{process::Stdio, time::Duration};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use nuhaven_client::types::StreamLine;
@@ -15,6 +16,8 @@ use crate::output::{StdoutClosed, check_write, duplicate_stdout, format_json};
 use crate::record::{format_record, print_record};
 
 const PIPE_RESIZE_INTERVAL: Duration = Duration::from_millis(10);
+/// A fast reader empties the pipe sooner than this process could sleep and wake up.
+const SPIN_TIMEOUT: Duration = Duration::from_micros(50);
 
 pub enum Consumer {
     /// Takes a record when it is written.
@@ -72,9 +75,13 @@ impl Pipe {
         for page in bytes.chunks(self.capacity) {
             // A failed write must leave nothing in the output buffer, which each checkpoint save flushes.
             check_write(self.descriptor.get_ref().write_all(page))?;
-            let mut is_closed = false;
+            let (start, mut is_closed) = (Instant::now(), false);
             while ioctl_fionread(&self.descriptor)? > 0 {
                 ensure!(!is_closed, StdoutClosed);
+                if start.elapsed() < SPIN_TIMEOUT {
+                    std::thread::yield_now();
+                    continue;
+                }
                 let mut guard = self.descriptor.writable().await?;
                 is_closed = guard.ready().is_write_closed();
                 guard.clear_ready();
