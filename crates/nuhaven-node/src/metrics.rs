@@ -52,6 +52,14 @@ pub fn encode_metrics(api: &Api, snapshot: &Snapshot, status: &Status) -> String
     }
     register_transport(registry.sub_registry_with_prefix("transport"), &snapshot.transport);
     register_storage(registry.sub_registry_with_prefix("storage"), api);
+    register_counters(
+        registry,
+        &[(
+            "dropped_log_lines",
+            "Log lines dropped while standard error was blocked",
+            crate::logger::count_dropped_lines(),
+        )],
+    );
     let HttpMetrics { responses, publish_duration } = &api.metrics;
     registry.register("http_responses", "HTTP responses", responses.clone());
     registry.register("publish_duration_seconds", "Time until a publish is answered", publish_duration.clone());

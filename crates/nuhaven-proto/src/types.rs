@@ -235,6 +235,11 @@ pub trait SendQueues {
 
     /// Bytes of all classes that wait only for this node's uplink, not for a peer's window or handshake.
     fn get_uplink_backlog(&self) -> usize;
+
+    /// Returns the uplink's backlog once the transport has got `transmits` too.
+    fn add_to_backlog(&self, transmits: &[Transmit]) -> usize {
+        self.get_uplink_backlog() + transmits.iter().map(|transmit| transmit.bytes.len()).sum::<usize>()
+    }
 }
 
 /// The queues of a transport that sends everything at once.

@@ -13,6 +13,7 @@ use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
 use super::huge_pages::HugePageSwitch;
+use super::problems::{self, ProblemLog};
 use super::waiters::{PublishOutcome, Waiters};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
 use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
@@ -20,6 +21,7 @@ use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
 /// Keeps a burst of client requests from delaying peer traffic.
 const MAX_JOBS_PER_ITERATION: usize = 256;
 const HEARTBEAT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RECEIVE_TIME: Duration = Duration::from_millis(250);
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct EventLoop {
@@ -33,6 +35,7 @@ pub struct EventLoop {
     waiters: Waiters,
     read_interval: ReadInterval,
     huge_pages: HugePageSwitch,
+    problem_log: ProblemLog,
     next_heartbeat_refresh: Duration,
 }
 
@@ -66,6 +69,7 @@ impl EventLoop {
             waiters: Waiters::default(),
             read_interval: ReadInterval::default(),
             huge_pages: HugePageSwitch::default(),
+            problem_log: ProblemLog::default(),
             next_heartbeat_refresh: Duration::ZERO,
         }
     }
@@ -125,11 +129,8 @@ impl EventLoop {
     }
 
     fn list_problems(&self, status: &engine::Status) -> Vec<NodeProblem> {
-        status
-            .problems
-            .iter()
-            .map(|problem| NodeProblem { kind: problem.kind().to_owned(), detail: problem.to_string() })
-            .collect()
+        let list_unreachable_peers = || self.endpoint.list_unreachable_peers(self.now.monotonic);
+        problems::list_problems(status, &self.shared.roster.borrow(), list_unreachable_peers)
     }
 
     pub(super) fn run(mut self, mut jobs: mpsc::Receiver<Job>, lookups: Receiver<FinishedLookup>) {
@@ -178,9 +179,17 @@ impl EventLoop {
         }
     }
 
+    /// Empties the socket, so that a node without enough CPU runs larger batches and sees how far behind it is.
     fn receive_packets(&mut self) -> bool {
-        let Self { protocol, endpoint, now, .. } = self;
-        endpoint.receive(now.monotonic, |peer, class, bytes| protocol.handle_packet(*now, peer, class, bytes))
+        let Self { protocol, endpoint, now, clock, .. } = self;
+        let deadline = now.monotonic + MAX_RECEIVE_TIME;
+        while endpoint.receive(now.monotonic, |peer, class, bytes| protocol.handle_packet(*now, peer, class, bytes)) {
+            *now = clock.now();
+            if now.monotonic >= deadline {
+                return true;
+            }
+        }
+        false
     }
 
     fn handle_output(&mut self) {
@@ -223,6 +232,7 @@ impl EventLoop {
         }
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
         let status = self.engine().get_status();
+        self.problem_log.record_changes(self.now.monotonic, self.list_problems(&status), status.is_throttled);
         self.huge_pages.record_backlog(status.backlog_messages);
         let heartbeat = self.create_heartbeat(&status);
         self.shared.heartbeat.send_replace(heartbeat);

@@ -2,6 +2,7 @@
 
 mod event_loop;
 mod huge_pages;
+mod problems;
 mod waiters;
 mod wake_limiter;
 

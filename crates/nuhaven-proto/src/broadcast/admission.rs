@@ -174,7 +174,8 @@ impl Broadcast {
                 if (is_superseded || is_barred) && self.now >= chain.changed_at + DISCARD_TIMEOUT {
                     self.discard_messages(chain, is_superseded && std::mem::take(&mut may_release));
                 }
-                if (chain.is_rate_limited || self.changes.discarded.len() > discarded_count)
+                chain.are_all_changed |= std::mem::take(&mut chain.is_rate_limited);
+                if (chain.are_all_changed || self.changes.discarded.len() > discarded_count)
                     && !std::mem::replace(&mut chain.is_changed, true)
                 {
                     self.changed_chains.push(chain.first);
@@ -183,7 +184,7 @@ impl Broadcast {
             self.chains[sender] = chains;
         }
         let chains = &self.chains;
-        self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == *waiter));
+        self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == waiter.chain()));
         self.samples.remove_unused_samples();
     }
 

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::links::LinkCheck;
 use super::tally::{Ballot, Cell, Tally};
 use crate::config::Window;
@@ -29,6 +31,8 @@ pub struct Version {
     /// This node's votes.
     pub votes: Votes,
     pub is_decided: bool,
+    /// Its index is in [`Chain::changed_indexes`].
+    pub is_changed: bool,
     /// A descendant is signed with the sender's current key.
     pub is_vouched: bool,
     /// Empty once it is decided.
@@ -120,6 +124,9 @@ pub struct Chain {
     pub changed_at: Duration,
     pub released_at: Duration,
     pub is_changed: bool,
+    /// The slots to evaluate, or all of them.
+    pub changed_indexes: SmallVec<[u32; 4]>,
+    pub are_all_changed: bool,
     /// A slot has had several versions.
     pub is_forked: bool,
     /// To save memory, only versions without a known `prev` have a tally.
@@ -166,6 +173,18 @@ impl Chain {
         }
     }
 
+    #[inline]
+    pub fn mark_changed(&mut self, position: usize) {
+        let version = &mut self.versions[position];
+        if !std::mem::replace(&mut version.is_changed, true) {
+            self.changed_indexes.push(version.index);
+        }
+    }
+
+    pub fn mark_slot_changed(&mut self, index: u32) {
+        self.find_slot(index).for_each(|position| self.mark_changed(position));
+    }
+
     /// Returns whether the version continues the delivered prefix.
     pub fn is_next(&self, version: &Version) -> bool {
         version.index == self.next_index
@@ -191,6 +210,7 @@ impl Chain {
         }
         self.versions.insert(position, Version { index, id, ..Version::default() });
         self.link_version(position + 1);
+        self.mark_changed(position);
         for child in self.find_slot(index + 1) {
             if self.versions[child].prev_id == Some(id) {
                 self.copy_to_prev(child, voters);
@@ -204,6 +224,7 @@ impl Chain {
         version.prev_id = header.prev().filter(|_| version.index > 0).map(|prev| prev.id);
         (version.is_signed, version.details) = (true, Some(Details::new(now, header)));
         self.link_version(position);
+        self.mark_changed(position);
         self.copy_to_prev(position, voters);
     }
 
@@ -266,6 +287,7 @@ impl Chain {
             if version.is_decided || !version.tally.add(ballot, cell) {
                 break;
             }
+            self.mark_changed(position);
             (next, is_new) = (self.find_prev(position), true);
         }
         is_new
@@ -291,6 +313,7 @@ impl Chain {
             }
             (version.is_decided, version.tally) = (true, Tally::default());
             self.ends = self.ends.max(Ends::from_delivered(version.index + 1));
+            self.mark_changed(position);
             next = self.find_prev(position);
         }
     }
@@ -299,6 +322,7 @@ impl Chain {
         let mut next = Some(position);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_vouched) {
             self.versions[position].is_vouched = true;
+            self.mark_changed(position);
             next = self.find_prev(position);
         }
     }
@@ -318,6 +342,7 @@ impl Chain {
             self.remove_version(0);
         }
         (self.next_index, self.last_id, self.advanced_at, self.extra_lookahead) = (last_index + 1, last_id, now, 0);
+        self.mark_slot_changed(self.next_index);
     }
 
     /// Frees the tallies and headers that the next delivery does not need.

@@ -50,13 +50,18 @@ impl Broadcast {
         while let Some(first) = self.changed_chains.pop() {
             let index = self.search_chain(first).expect("a changed chain is removed only here");
             let mut chain = self.chains[first.sender].remove(index);
-            (chain.is_changed, chain.changed_at, chain.is_rate_limited) = (false, self.now, false);
-            let quorums = self.get_quorums(&chain);
-            for position in 0..chain.versions.len() {
-                while self.evaluate_version(&mut chain, position, &quorums, permission, history, &mut effects) {}
+            (chain.is_changed, chain.changed_at) = (false, self.now);
+            if std::mem::take(&mut chain.are_all_changed) {
+                (0..chain.versions.len()).for_each(|position| chain.mark_changed(position));
             }
-            for position in 0..chain.versions.len() {
-                self.collect_effects(&mut chain, position, &quorums, &mut effects);
+            let quorums = self.get_quorums(&chain);
+            chain.changed_indexes.sort_unstable_by_key(|&index| std::cmp::Reverse(index));
+            while let Some(changed_index) = chain.changed_indexes.pop() {
+                for position in chain.find_slot(changed_index) {
+                    while self.evaluate_version(&mut chain, position, &quorums, permission, history, &mut effects) {}
+                    self.collect_effects(&mut chain, position, &quorums, &mut effects);
+                    chain.versions[position].is_changed = false;
+                }
             }
             if chain.find_slot(chain.next_index).any(|position| chain.versions[position].is_decided) {
                 self.deliverable_chains.push_back(first);
@@ -112,6 +117,7 @@ impl Broadcast {
         }
         let reference = chain.get_reference(position);
         chain.versions[position].votes |= votes;
+        chain.mark_slot_changed(reference.slot.end());
         self.changes.votes.push((reference, votes));
         if self.unannounced_chains.last() != Some(&chain.first) {
             self.unannounced_chains.push(chain.first);
@@ -191,7 +197,7 @@ impl Broadcast {
             if version.is_decided { is_first || facts.prev.is_delivered } else { facts.is_sender_eligible };
         if let Some(slot) = awaited.filter(|_| is_blocking) {
             *has_waited = true;
-            self.waiters.insert((slot, chain.first));
+            self.waiters.insert((slot, reference.slot));
             effects.extend(version.is_decided.then_some(Effect::Require(slot)));
         }
     }

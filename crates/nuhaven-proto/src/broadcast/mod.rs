@@ -73,7 +73,7 @@ pub struct Broadcast {
     incarnation_buckets: MemberTable<Bucket>,
     changed_chains: Vec<Slot>,
     deliverable_chains: VecDeque<Slot>,
-    /// Pairs of an undelivered slot and a chain that waits for it.
+    /// Pairs of an undelivered slot and a slot that waits for it.
     waiters: BTreeSet<(Slot, Slot)>,
     unannounced_chains: Vec<Slot>,
     /// Chains in which this node's votes may not lie on one branch.
@@ -149,7 +149,7 @@ impl Broadcast {
         }
         if chain.key_state == chain::KeyState::Replaced {
             // A later chain may vouch for it.
-            self.mark_sender_changed(reference.slot.sender);
+            self.mark_chains_changed(reference.slot.sender, |chain| chain.mark_slot_changed(0));
         }
     }
 
@@ -233,9 +233,15 @@ impl Broadcast {
     }
 
     pub fn mark_sender_changed(&mut self, sender: MemberId) {
-        for chain in self.chains[sender].iter_mut().filter(|chain| !chain.is_changed) {
-            chain.is_changed = true;
-            self.changed_chains.push(chain.first);
+        self.mark_chains_changed(sender, |chain| chain.are_all_changed = true);
+    }
+
+    fn mark_chains_changed(&mut self, sender: MemberId, mark_slots: impl Fn(&mut Chain)) {
+        for chain in &mut self.chains[sender] {
+            mark_slots(chain);
+            if !std::mem::replace(&mut chain.is_changed, true) {
+                self.changed_chains.push(chain.first);
+            }
         }
     }
 
@@ -339,12 +345,10 @@ impl Broadcast {
     fn wake_waiters(&mut self, last: Slot) {
         let range = (last.chain(), Slot::default())..=(last, *Slot::range_of(MemberId(u16::MAX)).end());
         while let Some((_, waiter)) = self.waiters.extract_if(range.clone(), |_| true).next() {
-            if let Ok(index) = self.chains[waiter.sender].binary_search_by_key(&waiter, |chain| chain.first) {
-                let chain = &mut self.chains[waiter.sender][index];
-                if !std::mem::replace(&mut chain.is_changed, true) {
-                    self.changed_chains.push(waiter);
-                }
-                self.deliverable_chains.push_back(waiter);
+            if self.search_chain(waiter).is_ok() {
+                let index = self.mark_changed(waiter);
+                self.chains[waiter.sender][index].mark_slot_changed(waiter.index());
+                self.deliverable_chains.push_back(waiter.chain());
             }
         }
     }

@@ -136,13 +136,8 @@ impl Engine {
 
     pub(super) fn update_mode(&mut self) {
         let (now, was_following) = (self.now.monotonic, self.following.is_following());
-        let delivered_count = self.counters.delivered_messages + self.counters.skipped_messages;
-        let unsynced_count: u64 = self
-            .durability
-            .iter_held_outputs()
-            .map(|outputs| outputs.deliveries.len() as u64 + outputs.skipped_count)
-            .sum();
-        let reported_count = delivered_count + unsynced_count + self.broadcast.backlog().committed;
+        let delivered_count = self.announcer.delivered_count;
+        let reported_count = self.subscriptions.get_reported_count(self.broadcast.samples()).max(delivered_count);
         let progress = Progress { pushed_count: self.counters.pushed_messages, reported_count, delivered_count };
         // Most of the committee answers unless most of the network is down, and then this node's votes are needed.
         let may_vote = self.recovery.is_none()

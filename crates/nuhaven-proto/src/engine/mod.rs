@@ -246,6 +246,7 @@ impl Engine {
         }
         // A peer learns the other chains from `prev`, or from the floor of the next chain if that is pruned too.
         let chains: Vec<_> = broadcast.frontier().chains().copied().collect();
+        self.announcer.delivered_count = chains.iter().map(|chain| u64::from(chain.last.end())).sum();
         for (index, chain) in chains.iter().enumerate().filter(|(_, chain)| chain.is_tip) {
             let next = chains.get(index + 1).filter(|next| next.last.sender == chain.last.sender);
             let mut is_pruned = |slot: crate::types::Slot| slot.index() < log.storage.get_retention_floor(slot);
@@ -347,6 +348,8 @@ impl Engine {
     /// The path of every message: verify and store it, count the votes, apply the rules, and sync the log once.
     fn run_batch(&mut self, queues: &dyn SendQueues) {
         self.accept_arrivals();
+        self.forward_messages(queues);
+        self.report_holes();
         self.check_suspects();
         self.apply_voter_inputs(queues);
         self.apply_rules();
@@ -432,8 +435,7 @@ impl Protocol for Engine {
             }
             self.send_requests();
         }
-        let (frontier, transmits) = (self.broadcast.frontier(), &mut self.output.transmits);
-        self.relay.poll_pushes(now, queues, |slot| frontier.contains(slot), transmits);
+        self.forward_messages(queues);
         self.send_responses(queues);
         self.poll_roster_sync();
         std::mem::take(&mut self.relay.packets).iter().for_each(|(peer, packet)| self.send_packet(*peer, packet));

@@ -10,7 +10,7 @@ use crate::payloads::Arrival;
 use crate::relay::Duty;
 use crate::roster::Quota;
 use crate::storage::{Origin, Record};
-use crate::types::{Class, MemberId};
+use crate::types::{Class, MemberId, SendQueues};
 use crate::wire::RoutedMessage;
 
 /// A sender stops at one day of its quota. Its peers allow more, since each has counted from its own start.
@@ -49,11 +49,14 @@ impl Engine {
         else {
             return self.roster_sync.handle_advertisement(now, peer, version, &self.rosters);
         };
-        let admission = if duty == Duty::Refuse {
-            Admission::Refused
-        } else {
-            self.broadcast.check_admission(reference, signing_key)
+        let admission = match (duty, self.broadcast.check_admission(reference, signing_key)) {
+            (Duty::Refuse, _) => Admission::Refused,
+            (Duty::Ignore, Admission::Store | Admission::HeaderOnly) => Admission::Known,
+            (_, admission) => admission,
         };
+        if duty == Duty::Receive && class == Class::Push {
+            self.requester.record_push(now, reference.slot.index() < self.broadcast.get_ends(reference.slot).voted);
+        }
         let should_verify = match admission {
             Admission::Refused => false,
             Admission::Occupied => {
@@ -62,7 +65,7 @@ impl Engine {
             }
             _ if duty == Duty::Forward => {
                 let share = self.get_share(header);
-                self.relay.has_room(share) && self.is_within_quota(header)
+                self.relay.try_admit(peer, share) && self.is_within_quota(header)
             }
             Admission::Known => self.relay.may_withdraw(&routed) && self.try_charge(peer, Allowances::SIGNATURE_COST),
             Admission::Store | Admission::HeaderOnly => self.is_within_quota(header),
@@ -93,34 +96,53 @@ impl Engine {
         if self.payloads.is_empty() {
             return;
         }
-        let mut stored_slots = Vec::new();
         for (arrival, is_valid) in self.payloads.verify_batch(self.now.monotonic) {
-            let Arrival { peer, class, signing_key, routed } = &arrival;
-            let is_relayed =
-                *class != Class::Pull && (self.relay.is_relay_of(routed) || self.relay.may_withdraw(routed));
-            if !is_valid || (is_relayed && self.has_forged_reroute(routed)) {
+            let &Arrival { peer, class, signing_key, ref routed } = &arrival;
+            let is_relayed = class != Class::Pull && self.relay.is_relay_of(routed);
+            let is_withdrawal = class != Class::Pull && self.relay.may_withdraw(routed);
+            if !is_valid || ((is_relayed || is_withdrawal) && self.has_forged_reroute(routed)) {
                 self.counters.invalid_signatures += 1;
-                self.payloads.ban_peer(self.now.monotonic, *peer);
-                self.relay.remove_parent(*peer);
+                self.payloads.ban_peer(self.now.monotonic, peer);
+                self.relay.remove_parent(peer);
                 continue;
             }
+            let admission = self.broadcast.check_admission(routed.message.header().reference(), signing_key);
+            let is_first = admission == Admission::Store && !(is_relayed && self.relay.has_copy(routed));
             let share = self.get_share(routed.message.header());
-            let admission = self.store_arrival(&arrival);
-            if admission == Admission::Store {
-                self.usage.charge_credit(share);
-                stored_slots.push(routed.message.header().slot());
+            let share = Share { has_credit: share.has_credit && is_first, ..share };
+            self.usage.charge_credit(share);
+            self.relay.record_copy(self.now.monotonic, peer, class, routed, is_first);
+            if is_relayed {
+                self.relay.forward_arrival(arrival, share);
+                continue;
             }
-            if is_relayed && matches!(admission, Admission::Store | Admission::Known) {
-                self.relay.forward_message(
-                    *class,
-                    routed,
-                    Share { has_credit: share.has_credit && admission == Admission::Store, ..share },
-                );
+            if is_withdrawal {
+                self.relay.forward_message(class, routed, share);
+            }
+            self.store_arrival(&arrival);
+        }
+    }
+
+    /// Forwards the queued messages whose turn has come, and takes them in.
+    pub(super) fn forward_messages(&mut self, queues: &dyn SendQueues) {
+        if self.relay.has_queued_pushes() {
+            let (frontier, transmits) = (self.broadcast.frontier(), &mut self.output.transmits);
+            let arrivals =
+                self.relay.poll_pushes(self.now.monotonic, queues, |slot| frontier.contains(slot), transmits);
+            arrivals.iter().for_each(|arrival| self.store_arrival(arrival));
+        }
+    }
+
+    /// Reports the slots that the new messages of this batch have skipped.
+    pub(super) fn report_holes(&mut self) {
+        let inserted = std::mem::take(&mut self.broadcast.changes.inserted);
+        for reference in &inserted {
+            // The descendants of a withheld message cause no requests.
+            if !self.broadcast.is_withheld(reference.slot, 2 * self.limits.stall_timeout) {
+                self.broadcast.report_hole(reference.slot);
             }
         }
-        // The descendants of a withheld message cause no requests.
-        stored_slots.retain(|&slot| !self.broadcast.is_withheld(slot, 2 * self.limits.stall_timeout));
-        stored_slots.into_iter().for_each(|slot| self.broadcast.report_hole(slot));
+        self.broadcast.changes.inserted = inserted;
     }
 
     fn has_forged_reroute(&self, RoutedMessage { message, reroute }: &RoutedMessage) -> bool {
@@ -133,7 +155,7 @@ impl Engine {
         })
     }
 
-    fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref routed }: &Arrival) -> Admission {
+    fn store_arrival(&mut self, &Arrival { peer, class, signing_key, ref routed }: &Arrival) {
         let (now, message, reference) = (self.now.monotonic, &routed.message, routed.message.header().reference());
         let (slot, admission) = (reference.slot, self.broadcast.check_admission(reference, signing_key));
         let (log, roster) = (self.durability.log(), self.rosters.get(slot.seq.roster_version()));
@@ -158,7 +180,10 @@ impl Engine {
         if class == Class::Pull && is_new {
             self.queries.record_arrival(now, slot);
         }
-        self.relay.record_copy(now, peer, class, routed, is_new);
+        if is_new || routed.reroute.is_some() {
+            let share = self.get_share(message.header());
+            self.relay.add_usage(share);
+        }
         *match admission {
             Admission::Refused => &mut self.counters.refused_messages,
             _ if !is_new => &mut self.counters.duplicate_messages,
@@ -168,7 +193,6 @@ impl Engine {
         if admission == Admission::Occupied || (is_new && self.broadcast.is_forked(slot)) {
             self.add_suspect(peer, message.header());
         }
-        admission
     }
 
     pub(super) fn maintain_relay(&mut self) {

@@ -174,7 +174,10 @@ impl Engine {
     pub(super) fn release_durable_outputs(&mut self) {
         let now = self.now.monotonic;
         while let Some(mut outputs) = self.durability.poll_durable() {
-            if let Some(announcements) = outputs.take_part(|outputs| outputs.announcements.take()) {
+            let announcements = outputs.take_part(|outputs| outputs.announcements.take());
+            let outputs = outputs.into_inner();
+            self.announcer.delivered_count += outputs.deliveries.len() as u64 + outputs.skipped_count;
+            if let Some(announcements) = announcements {
                 self.announcer.announce(
                     announcements,
                     self.get_permission() == Permission::All,
@@ -184,7 +187,6 @@ impl Engine {
                 self.timers.active_at = now;
                 self.liveness.record_own_frame(now);
             }
-            let outputs = outputs.into_inner();
             outputs.answers.iter().for_each(|(peer, packet)| self.send_reply(*peer, packet));
             self.counters.skipped_messages += outputs.skipped_count;
             for header in outputs.deliveries {

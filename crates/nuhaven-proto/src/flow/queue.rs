@@ -1,11 +1,16 @@
-//! A self-clocked fair queue: the sender with the lowest cost per weight goes first, in the order of its arrivals.
+//! The fair queue: the sender with the lowest usage per weight goes first, in the order of its arrivals.
+//!
+//! Usage is what a sender has offered lately, in all stripes. It includes what waits or was refused, which tells a
+//! flood from a large message, and excludes the message whose turn it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::types::MemberId;
+
+const USAGE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 
 /// A message's claim on a queue.
 #[derive(Clone, Copy, Debug)]
@@ -17,75 +22,113 @@ pub struct Share {
     pub has_credit: bool,
 }
 
-/// The virtual finish time, whose bits order like the non-negative number itself, and the arrival number.
-type Key = (u64, u64);
+struct Lane<T> {
+    items: VecDeque<(Share, T)>,
+    cost: f64,
+}
 
 pub struct FairQueue<T> {
-    items: BTreeMap<Key, (Share, T)>,
-    finish_times: MemberTable<f64>,
-    virtual_time: f64,
-    arrival_count: u64,
+    lanes: BTreeMap<MemberId, Lane<T>>,
+    usages: MemberTable<f64>,
+    decayed_at: Duration,
     total_cost: f64,
     bucket: Bucket,
+    /// The number of stripes. What waits here probably waits in each of them.
+    pub backlog_factor: f64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (items, finish_times, virtual_time, arrival_count, total_cost, bucket) = Default::default();
-        Self { items, finish_times, virtual_time, arrival_count, total_cost, bucket }
+        let (lanes, usages, decayed_at, total_cost, bucket) = Default::default();
+        Self { lanes, usages, decayed_at, total_cost, bucket, backlog_factor: 1.0 }
     }
 }
 
 impl<T> FairQueue<T> {
-    fn get_finish_time(&self, share: Share) -> f64 {
-        if share.has_credit {
-            0.0
-        } else {
-            self.virtual_time.max(self.finish_times[share.sender]) + share.cost / share.weight
-        }
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.lanes.is_empty()
     }
 
     pub fn total_cost(&self) -> f64 {
         self.total_cost
     }
 
+    /// Records a message that this node has taken in, on any route.
+    pub fn add_usage(&mut self, share: Share) {
+        self.usages[share.sender] += share.cost;
+    }
+
+    pub fn add_refusal(&mut self, share: Share) {
+        self.usages[share.sender] += share.cost * self.backlog_factor;
+    }
+
+    pub fn decay_usages(&mut self, now: Duration) {
+        if now >= self.decayed_at + USAGE_TIME_CONSTANT / 16 {
+            let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
+            let divisor = 1.0 + elapsed.div_duration_f64(USAGE_TIME_CONSTANT);
+            self.usages.values_mut().for_each(|usage| *usage = if *usage < 1.0 { 0.0 } else { *usage / divisor });
+        }
+    }
+
+    /// Lower goes first. The bits of a non-negative number order like the number.
+    fn get_rank(&self, first: Share, queued_cost: f64) -> u64 {
+        let usage = self.usages[first.sender] + (queued_cost - first.cost).max(0.0) * self.backlog_factor;
+        if first.has_credit { 0 } else { ((usage + 1.0) / first.weight).to_bits() }
+    }
+
+    fn iter_ranks(&self) -> impl Iterator<Item = (u64, MemberId)> + '_ {
+        self.lanes.iter().map(|(&sender, lane)| (self.get_rank(lane.items[0].0, lane.cost), sender))
+    }
+
     /// Returns whether [`Self::push`] would keep the item.
     pub fn has_room(&self, share: Share, max_cost: f64) -> bool {
-        self.total_cost < max_cost
-            || self.items.last_key_value().is_some_and(|(&(last, _), _)| self.get_finish_time(share).to_bits() < last)
+        self.total_cost < max_cost || {
+            let rank = self.get_rank(share, share.cost + self.lanes.get(&share.sender).map_or(0.0, |lane| lane.cost));
+            self.iter_ranks().any(|(other, sender)| other > rank && sender != share.sender)
+        }
     }
 
     /// Above `max_cost`, drops the items that would be served last. Returns their number.
     pub fn push(&mut self, share: Share, item: T, max_cost: f64) -> u64 {
-        let (finish_time, mut dropped_count) = (self.get_finish_time(share), 0);
+        let mut dropped_count = 0;
         while self.total_cost >= max_cost
-            && let Some(((dropped_time, _), (dropped, _))) = self.items.pop_last()
+            && let Some((_, sender)) = self.iter_ranks().max()
+            && let Some((dropped, _)) = self.remove_item(sender, VecDeque::pop_back)
         {
-            self.total_cost -= dropped.cost;
-            self.finish_times[dropped.sender] = f64::from_bits(dropped_time) - dropped.cost / dropped.weight;
+            self.add_refusal(dropped);
             dropped_count += 1;
         }
-        self.finish_times[share.sender] = self.finish_times[share.sender].max(finish_time);
-        (self.arrival_count, self.total_cost) = (self.arrival_count + 1, self.total_cost + share.cost);
-        self.items.insert((finish_time.to_bits(), self.arrival_count), (share, item));
+        let lane = self.lanes.entry(share.sender).or_insert(Lane { items: VecDeque::new(), cost: 0.0 });
+        lane.items.push_back((share, item));
+        (lane.cost, self.total_cost) = (lane.cost + share.cost, self.total_cost + share.cost);
         dropped_count
     }
 
+    fn remove_item(
+        &mut self,
+        sender: MemberId,
+        pop: impl Fn(&mut VecDeque<(Share, T)>) -> Option<(Share, T)>,
+    ) -> Option<(Share, T)> {
+        let lane = self.lanes.get_mut(&sender)?;
+        let (share, item) = pop(&mut lane.items)?;
+        lane.cost -= share.cost;
+        if lane.items.is_empty() {
+            self.lanes.remove(&sender);
+        }
+        self.total_cost = if self.lanes.is_empty() { 0.0 } else { self.total_cost - share.cost };
+        Some((share, item))
+    }
+
     /// Returns the next item that `rate` allows. Obsolete items are dropped without waiting for it.
-    pub fn pop(&mut self, now: Duration, rate: Rate, mut is_obsolete: impl FnMut(&T) -> bool) -> Option<T> {
+    pub fn pop(&mut self, now: Duration, rate: Rate, is_obsolete: impl Fn(&T) -> bool) -> Option<T> {
         loop {
-            let entry = self.items.first_entry()?;
-            let is_obsolete = is_obsolete(&entry.get().1);
-            if !is_obsolete && !self.bucket.try_take(now, rate, entry.get().0.cost) {
+            let (_, sender) = self.iter_ranks().min()?;
+            let (share, item) = &self.lanes[&sender].items[0];
+            let is_obsolete = is_obsolete(item);
+            if !is_obsolete && !self.bucket.try_take(now, rate, share.cost) {
                 return None;
             }
-            let ((finish_time, _), (share, item)) = entry.remove_entry();
-            self.virtual_time = self.virtual_time.max(f64::from_bits(finish_time));
-            self.total_cost = if self.items.is_empty() { 0.0 } else { self.total_cost - share.cost };
+            let (_, item) = self.remove_item(sender, VecDeque::pop_front)?;
             if !is_obsolete {
                 return Some(item);
             }
@@ -97,28 +140,28 @@ impl<T> FairQueue<T> {
 mod tests {
     use super::*;
 
-    fn create_share(sender: u16, weight: f64, has_credit: bool) -> Share {
-        Share { sender: MemberId(sender), cost: 100.0, weight, has_credit }
+    fn create_share(sender: u16, cost: f64, weight: f64) -> Share {
+        Share { sender: MemberId(sender), cost, weight, has_credit: false }
     }
 
     #[test]
-    fn senders_share_the_rate_by_weight_and_credit_goes_first() {
+    fn credit_goes_first_and_a_flood_after_a_busy_hub_and_a_large_message() {
+        let (flood, hub, large) =
+            (create_share(0, 100.0, 1.0), create_share(1, 100.0, 50.0), create_share(2, 9000.0, 1.0));
+        let small = Share { has_credit: true, ..create_share(3, 100.0, 1.0) };
         let mut queue = FairQueue::default();
-        for (sender, weight) in [(0, 1.0), (1, 3.0)] {
-            (0..100)
-                .for_each(|_| assert_eq!(queue.push(create_share(sender, weight, false), sender, f64::INFINITY), 0));
+        (0..100).for_each(|_| [hub, small].into_iter().for_each(|share| queue.add_usage(share)));
+        for share in [flood; 10].into_iter().chain([hub, large, small]) {
+            assert_eq!(queue.push(share, share.sender.0, f64::INFINITY), 0);
         }
-        queue.push(create_share(2, 0.001, true), 2, f64::INFINITY);
-        let served: Vec<_> =
-            std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 4100.0), |_| false)).collect();
-        let count_served = |sender| served.iter().filter(|&&other| other == sender).count();
-        assert_eq!((served[0], count_served(0), count_served(1)), (2, 10, 30));
+        let served = std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 9400.0), |_| false));
+        assert_eq!(served.collect::<Vec<_>>(), [3, 2, 1, 0, 0]);
     }
 
     #[test]
     fn full_queue_takes_a_light_sender_and_refuses_the_heavy_one() {
         let (mut queue, heavy, light) =
-            (FairQueue::default(), create_share(0, 1.0, false), create_share(1, 1.0, false));
+            (FairQueue::default(), create_share(0, 100.0, 1.0), create_share(1, 100.0, 1.0));
         (0..10).for_each(|_| assert_eq!(queue.push(heavy, (), 1000.0), 0));
         assert!(!queue.has_room(heavy, 1000.0) && queue.has_room(light, 1000.0));
         assert_eq!((queue.push(light, (), 1000.0), queue.total_cost()), (1, 1000.0));

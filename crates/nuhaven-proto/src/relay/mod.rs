@@ -25,6 +25,7 @@ use crate::config::Limits;
 use crate::flow::{Bucket, FairQueue, Rate, Share, Timer};
 use crate::member_table::MemberTable;
 use crate::message::MAX_MESSAGE_SIZE;
+use crate::payloads::Arrival;
 use crate::roster::Roster;
 use crate::types::{Class, MemberId, MessageId, MessageRef, SendQueues, Slot, Transmit};
 use crate::wire::{Packet, RoutedMessage};
@@ -36,8 +37,8 @@ const QUEUE_SECONDS: f64 = 3.0;
 const CHILD_QUEUE_SECONDS: f64 = 0.8;
 /// A parent may push this multiple of its stripe's share.
 const INTAKE_FACTOR: f64 = 1.5;
-/// Messages wait in fair order, not in the transport, while the uplink is this far behind.
-const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(200);
+/// Messages wait in fair order, not in the transport, while the uplink is this far behind, beyond two batches.
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(40);
 const FORWARD_MEMORY: Duration = Duration::from_secs(5);
 
 /// A message and its [`crate::wire::Reroute::nonce`].
@@ -50,6 +51,8 @@ struct Forward {
     route: Route,
     to_roots: bool,
     to_children: bool,
+    /// This node takes the message in only at its turn, so that pulls cannot spread what exceeds the budget.
+    arrival: Option<Arrival>,
 }
 
 /// What this node does with a pushed copy.
@@ -59,6 +62,8 @@ pub enum Duty {
     Refuse,
     Receive,
     Forward,
+    /// The first copy is queued or forwarded.
+    Ignore,
 }
 
 pub struct Relay {
@@ -188,16 +193,29 @@ impl Relay {
             let cost = self.limits.get_cost(routed.message.bytes().len());
             return if self.intake_buckets[peer].try_take(now, rate, cost) { Duty::Receive } else { Duty::Refuse };
         }
-        if self.find_recipients(class, routed) == (false, false) { Duty::Receive } else { Duty::Forward }
+        if self.find_recipients(class, routed) == (false, false) { Duty::Ignore } else { Duty::Forward }
     }
 
     pub fn is_relay_of(&self, routed: &RoutedMessage) -> bool {
         self.topology.get_role(self.member_id, self.get_route(routed)) != Role::Leaf
     }
 
-    /// If false, the message waits on its sender's disk.
-    pub fn has_room(&self, share: Share) -> bool {
-        self.queue.has_room(share, self.get_stripe_bytes(QUEUE_SECONDS))
+    /// If false, the message waits on its sender's disk. It is unverified, so only its sender can be charged for it.
+    pub fn try_admit(&mut self, peer: MemberId, share: Share) -> bool {
+        let has_room = self.queue.has_room(share, self.get_stripe_bytes(QUEUE_SECONDS));
+        if !has_room && peer == share.sender {
+            self.queue.add_refusal(share);
+        }
+        has_room
+    }
+
+    pub fn add_usage(&mut self, share: Share) {
+        self.queue.add_usage(share);
+    }
+
+    /// Returns whether this node has queued or forwarded the attempt.
+    pub fn has_copy(&self, routed: &RoutedMessage) -> bool {
+        self.forwarded.iter().any(|forwarded| forwarded.contains_key(&get_attempt(routed)))
     }
 
     /// Judges the parents by a copy of another member's message.
@@ -223,15 +241,25 @@ impl Relay {
                 .any(|forwarded| forwarded.range((id, None)..=(id, Some(u32::MAX))).next().is_some())
     }
 
-    /// Queues a verified copy for the members that this node has not sent it to.
+    /// Queues a message that this node holds.
     pub fn forward_message(&mut self, class: Class, routed: &RoutedMessage, share: Share) {
+        self.queue_copy(class, routed, share, None);
+    }
+
+    /// Queues a verified copy. [`Self::poll_pushes`] returns it when it is forwarded.
+    pub fn forward_arrival(&mut self, arrival: Arrival, share: Share) {
+        self.queue_copy(arrival.class, &arrival.routed.clone(), share, Some(arrival));
+    }
+
+    fn queue_copy(&mut self, class: Class, routed: &RoutedMessage, share: Share, arrival: Option<Arrival>) {
+        self.queue.backlog_factor = self.topology.stripe_count() as f64;
         let (attempt @ (id, nonce), (to_roots, to_children)) =
             (get_attempt(routed), self.find_recipients(class, routed));
         self.rerouted[0].extend(nonce.map(|nonce| (id, nonce)));
         if to_roots || to_children {
             self.forwarded[0].insert(attempt, to_roots);
             let (slot, route) = (routed.message.header().slot(), self.get_route(routed));
-            let forward = Forward { slot, attempt, bytes: routed.encode(), route, to_roots, to_children };
+            let forward = Forward { slot, attempt, bytes: routed.encode(), route, to_roots, to_children, arrival };
             self.skipped_push_count += self.queue.push(share, forward, self.get_stripe_bytes(QUEUE_SECONDS));
         }
     }
@@ -243,17 +271,21 @@ impl Relay {
         queues: &dyn SendQueues,
         is_delivered: impl Fn(Slot) -> bool,
         transmits: &mut Vec<Transmit>,
-    ) {
+    ) -> Vec<Arrival> {
+        let max_backlog = self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG + 2 * self.limits.batch_interval);
+        let max_backlog = if self.accepts_children { max_backlog } else { usize::MAX };
         let rate = Rate::new(self.get_stripe_rate(), self.get_stripe_bytes(BURST_SECONDS));
         let max_queued_bytes = self.get_stripe_bytes(CHILD_QUEUE_SECONDS) as usize;
-        let mut backlog = queues.get_uplink_backlog();
+        let (mut backlog, mut arrivals) = (queues.add_to_backlog(transmits), Vec::new());
         let is_obsolete = |&Forward { slot, attempt: (id, nonce), .. }: &Forward| {
             let latest = self.rerouted.iter().find_map(|rerouted| rerouted.get(&id));
             is_delivered(slot) || latest.is_some_and(|&latest| Some(latest) != nonce)
         };
-        while backlog < self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
-            && let Some(Forward { bytes, route, to_roots, to_children, .. }) = self.queue.pop(now, rate, is_obsolete)
+        while backlog < max_backlog
+            && let Some(Forward { bytes, route, to_roots, to_children, arrival, .. }) =
+                self.queue.pop(now, rate, is_obsolete)
         {
+            arrivals.extend(arrival);
             let is_root = self.topology.get_home_route(self.member_id) == route;
             let roots =
                 self.topology.get_roots(route % self.topology.route_count()).iter().copied().filter(|_| to_roots);
@@ -269,6 +301,7 @@ impl Relay {
                 transmits.push(Transmit { peer, class: Class::Push, bytes: bytes.clone() });
             }
         }
+        arrivals
     }
 
     /// Returns the time near `unix_micros` that selects a working route.
@@ -358,6 +391,7 @@ impl Relay {
             self.parents.suspend_judgement(now);
         }
         self.children.remove_expired(now);
+        self.queue.decay_usages(now);
         if needs_pushes {
             self.parents.maintain(now, get_round_trip_time, &mut self.packets);
         } else {

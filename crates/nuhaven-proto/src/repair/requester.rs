@@ -10,6 +10,10 @@ use crate::wire::{MAX_PULL_TARGETS, Target};
 
 /// How long a push may still take, by [`Certainty`].
 const PUSH_DELAYS: [Duration; 3] = [Duration::from_millis(300), Duration::from_millis(60), Duration::ZERO];
+/// While most pushes arrive after their votes, this node's own link or CPU is the bottleneck, and a pull would bring a
+/// second copy through it. Pulls then wait this much longer, for as long as such pushes arrive.
+const QUEUED_PUSH_DELAY: Duration = Duration::from_millis(700);
+const LATE_SHARE_GAIN: f64 = 1.0 / 64.0;
 /// The window is what has arrived within a round trip plus this time, so it follows the link's speed.
 const WINDOW_TIME: Duration = Duration::from_millis(200);
 const MIN_WINDOW: f64 = 48.0;
@@ -75,6 +79,8 @@ pub struct Requester {
     /// Arrivals, decaying over a round trip plus [`WINDOW_TIME`].
     window: f64,
     polled_at: Duration,
+    late_push_share: f64,
+    pushed_at: Duration,
     response_times: Median,
     timeout: Duration,
     pub timeout_count: u64,
@@ -94,6 +100,11 @@ impl Requester {
     /// Returns whether the usual peers do not have the message.
     pub fn is_searching(&self, slot: Slot) -> bool {
         self.searched.contains(&slot)
+    }
+
+    pub fn record_push(&mut self, now: Duration, is_late: bool) {
+        self.late_push_share += (f64::from(u8::from(is_late)) - self.late_push_share) * LATE_SHARE_GAIN;
+        self.pushed_at = now;
     }
 
     /// Records a new verified message, however it arrived.
@@ -172,6 +183,8 @@ impl Requester {
         if let Some((_, slot)) = self.retries.pop_front_if(|(due_at, _)| *due_at <= now) {
             return Some((slot, None));
         }
+        let are_pushes_queued = self.late_push_share > 0.5 && now < self.pushed_at + QUEUED_PUSH_DELAY / 4;
+        let now = if are_pushes_queued { now.saturating_sub(QUEUED_PUSH_DELAY) } else { now };
         let get_due_time = |certainty: Certainty| {
             self.queues[certainty as usize].front().map(|&(due_at, _)| due_at).filter(|&due_at| due_at <= now)
         };

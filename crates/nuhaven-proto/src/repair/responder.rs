@@ -18,7 +18,8 @@ const MAX_READS_PER_PEER: usize = 64;
 const MAX_READS: usize = 1024;
 /// Charged when a read starts.
 const READ_COST: u64 = 4096;
-/// It is above the limit of pushes, so a relay with a full uplink still serves.
+/// Pulls use an idle uplink. A busy one serves this share of the budget, up to [`MAX_UPLINK_BACKLOG`].
+const RESERVED_BUDGET_SHARE: f64 = 0.08;
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(300);
 /// Pulls may use the part of the uplink that lets this many members of a sample catch up at link speed, or
 /// [`MIN_BUDGET_SHARE`] of the budget if that is more.
@@ -44,6 +45,7 @@ pub struct Responder {
     last_served_cost: u64,
     read_count: usize,
     bucket: Bucket,
+    reserved_bucket: Bucket,
     /// Slots to report as unavailable.
     pub unavailable: BTreeMap<MemberId, Vec<Slot>>,
     pub expired_count: u64,
@@ -84,8 +86,11 @@ impl Responder {
         let per_second = (limits.uplink_rate * CATCH_UP_COUNT / limits.sample_size as f64)
             .max(limits.budget_rate * MIN_BUDGET_SHARE);
         let rate = Rate::new(per_second, per_second / 2.0);
-        let (mut backlog, mut blocked) = (queues.get_uplink_backlog(), Vec::new());
+        let (mut backlog, mut blocked) = (queues.add_to_backlog(transmits), Vec::new());
+        let reserved_rate = get_reserved_rate(limits);
         while backlog < limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
+            && (backlog <= limits.get_uplink_bytes(2 * limits.batch_interval)
+                || self.reserved_bucket.try_take(now, reserved_rate, 0.0))
             && self.bucket.try_take(now, rate, 0.0)
             && let Some(position @ (served_cost, member)) = self.order.pop_first()
         {
@@ -150,7 +155,12 @@ impl Responder {
         let cost = limits.get_cost(message.bytes().len());
         self.peers[peer].unbilled_cost += cost as u64;
         self.bucket.add(cost, f64::INFINITY);
+        self.reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
         transmits.push(Transmit { peer, class: Class::Pull, bytes: message.bytes().clone() });
         message.bytes().len()
     }
+}
+
+fn get_reserved_rate(limits: &Limits) -> Rate {
+    Rate::new(limits.budget_rate * RESERVED_BUDGET_SHARE, limits.budget_rate * RESERVED_BUDGET_SHARE / 2.0)
 }

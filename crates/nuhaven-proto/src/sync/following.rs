@@ -7,7 +7,7 @@ use crate::flow::Median;
 
 /// A node follows if it lags by more than this, and by more than the network takes to decide a message. In a network
 /// that is slow as a whole, a decision takes three of the delays that make up a lag.
-const MIN_LAG: Duration = Duration::from_millis(450);
+const MIN_LAG: Duration = Duration::from_millis(350);
 /// A smaller backlog is no reason to follow, however old it is.
 const MIN_BACKLOG: u64 = 64;
 /// A node votes again below this lag.
@@ -19,13 +19,11 @@ const MAX_BACKOFF: Duration = Duration::from_secs(64);
 const BACKOFF_FACTOR: u32 = 8;
 const MAX_SAMPLE_COUNT: usize = 256;
 
-/// Totals since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
     pub pushed_count: u64,
-    /// Messages that honest members have committed or delivered.
+    /// The size of the frontier of an honest member, and of this node's durable one.
     pub reported_count: u64,
-    /// Durable deliveries.
     pub delivered_count: u64,
 }
 

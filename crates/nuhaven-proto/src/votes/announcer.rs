@@ -154,6 +154,8 @@ pub struct Announcer {
     /// The size of the last frames, for all subscribers together.
     pub last_byte_count: usize,
     pub last_element_count: usize,
+    /// See [`Frame::delivered_count`].
+    pub delivered_count: u64,
 }
 
 impl Announcer {
@@ -165,6 +167,7 @@ impl Announcer {
             has_unsent_votes: false,
             last_byte_count: 0,
             last_element_count: 0,
+            delivered_count: 0,
         }
     }
 
@@ -220,7 +223,7 @@ impl Announcer {
         drafts.truncate(MAX_FRAME_PARTS.into());
         let part_count = drafts.len() as u8;
         let encode_part = |(part_index, mut draft): (u8, Draft)| {
-            draft.frame.position = stream.position;
+            (draft.frame.position, draft.frame.delivered_count) = (stream.position, self.delivered_count);
             let mut frame = draft.frame.encode_body();
             draft.append_tags(&key, &mut frame);
             Packet::MergedFrame(MergedFrame { since_number, part_index, part_count, frame: frame.into() })
@@ -258,7 +261,7 @@ impl Announcer {
                 continue;
             }
             stream.position.number += 1;
-            draft.frame.position = stream.position;
+            (draft.frame.position, draft.frame.delivered_count) = (stream.position, self.delivered_count);
             let mut body = draft.frame.encode_body();
             if restarts_stream {
                 stream.position.stream = mix(u64::from(stream.position.stream) + 1) as u32;
@@ -266,7 +269,14 @@ impl Announcer {
             if restarts_stream || body.len() + 8 * (draft.chain_ids.len() + draft.step_ids.len()) > MAX_FRAME_SIZE {
                 // An empty frame after a skipped number makes every subscriber request a merged frame.
                 stream.position.number += 1;
-                draft = Draft { frame: Frame { position: stream.position, ..Frame::default() }, ..Draft::default() };
+                draft = Draft {
+                    frame: Frame {
+                        position: stream.position,
+                        delivered_count: self.delivered_count,
+                        ..Frame::default()
+                    },
+                    ..Draft::default()
+                };
                 body = draft.frame.encode_body();
             }
             if is_votes {

@@ -8,7 +8,7 @@ use super::tips::{ChainNames, Tips};
 use super::{Binder, VersionTable};
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
-use crate::sample::Voter;
+use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, Votes};
 use crate::wire::{Frame, FrameRequest, MergedFrame, StreamKind, StreamPosition, TagKey, TagSeed, TagSize};
 
@@ -48,6 +48,7 @@ struct Subscription {
     /// Frames after `position` are known to be lost.
     is_behind: bool,
     has_merged_votes: bool,
+    delivered_count: u64,
     /// Unanswered requests, and when to send the next.
     request_count: u32,
     request_at: Duration,
@@ -108,6 +109,21 @@ impl Subscriptions {
         let subscription = self.subscriptions.get(usize::from(voter.number));
         subscription
             .map_or((false, false), |subscription| (subscription.position.number > 0, subscription.has_merged_votes))
+    }
+
+    /// Returns the highest [`Frame::delivered_count`] that so many voters have sent that one of them is honest.
+    pub fn get_reported_count(&self, samples: &Samples) -> u64 {
+        let select = |threshold: u16, is_counted: fn(&&Voter) -> bool| {
+            let subscriptions = samples
+                .voters()
+                .iter()
+                .filter(is_counted)
+                .filter_map(|voter| self.subscriptions.get(usize::from(voter.number)));
+            let mut counts: Vec<_> = subscriptions.map(|subscription| subscription.delivered_count).collect();
+            counts.len().checked_sub(threshold.into()).map_or(0, |rank| *counts.select_nth_unstable(rank).1)
+        };
+        let by_sample = select(samples.current().thresholds.feedback_threshold, |voter| voter.is_in_current_sample);
+        by_sample.max(select(samples.committee().report_threshold, |voter| voter.is_in_committee))
     }
 
     /// Requests the voter's whole state again.
@@ -178,6 +194,7 @@ impl Subscriptions {
         table: &mut impl VersionTable,
     ) -> FrameResult {
         let Some(position) = Frame::peek_position(&bytes) else { return FrameResult::Malformed };
+        self.get_subscription(voter).delivered_count = Frame::peek_delivered_count(&bytes).unwrap_or(0);
         let is_expected = self.is_expected(voter) && (self.kind == StreamKind::Votes || position.kind == self.kind);
         let subscription = self.get_subscription(voter);
         let applied = subscription.position;
@@ -220,7 +237,7 @@ impl Subscriptions {
         let Some(position) = Frame::peek_position(&merged.frame) else { return FrameResult::Malformed };
         let (is_expected, tag_seed) =
             (self.is_expected(voter) && position.kind == self.kind, self.get_tag_seed(voter.member));
-        self.get_subscription(voter);
+        self.get_subscription(voter).delivered_count = Frame::peek_delivered_count(&merged.frame).unwrap_or(0);
         let subscription = &mut self.subscriptions[usize::from(voter.number)];
         let applied = subscription.position;
         let is_same_stream = (position.kind, position.stream) == (applied.kind, applied.stream);

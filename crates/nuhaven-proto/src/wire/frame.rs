@@ -4,7 +4,7 @@
 //!
 //! | Part | Encoding |
 //! |---|---|
-//! | Position | kind (1 byte), stream (4 bytes), number |
+//! | Head | kind (1 byte), stream (4 bytes), number, [`Frame::delivered_count`] |
 //! | [`Frame::chains`] | count; each: sender gap, flags (1 byte), roster version if it differs from the previous one, incarnation (4 bytes), tip index, and for each flagged vote kind the tip's end minus that kind's end |
 //! | [`Frame::steps`], three times | count; each: 6 bits of sender gap and 2 bits of value, then the excess of either over its maximum |
 //! | [`Frame::explicit`] | count; each: sender, seq (8 bytes), id (32 bytes), votes (1 byte) |
@@ -73,6 +73,8 @@ pub struct Step {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Frame {
     pub position: StreamPosition,
+    /// The slots in the voter's frontier. It shows a subscriber how far behind it is, even if it can apply no frame.
+    pub delivered_count: u64,
     pub chains: Vec<ChainVotes>,
     /// List 0 advances tips by `value + 1`, with [`StreamKind::tip_votes`]. Lists 1 and 2 hold ready and commit votes
     /// for the index that is `value` below the tip.
@@ -95,6 +97,7 @@ impl Frame {
         let mut buffer = vec![self.position.kind as u8];
         buffer.put_u32_le(self.position.stream);
         put_varint(&mut buffer, self.position.number);
+        put_varint(&mut buffer, self.delivered_count);
         put_varint(&mut buffer, self.chains.len() as u64);
         let mut previous = Slot::default();
         for chain in &self.chains {
@@ -119,7 +122,7 @@ impl Frame {
     /// Replaces the contents and keeps the allocations. After a failure the contents are arbitrary.
     pub fn decode_from(&mut self, mut bytes: &[u8], tag_size: TagSize) -> Option<()> {
         let bytes = &mut bytes;
-        self.position = decode_position(bytes)?;
+        (self.position, self.delivered_count) = (decode_position(bytes)?, get_varint(bytes)?);
         self.chains.clear();
         for _ in 0..get_varint(bytes)? {
             let previous = self.chains.last().map(|chain| chain.tip).unwrap_or_default();
@@ -139,6 +142,10 @@ impl Frame {
             TagSize::Long => self.tags.extend(bytes.as_chunks().0.iter().map(|&tag| u64::from_le_bytes(tag))),
         }
         (bytes.len() == (self.chains.len() + self.steps[0].len()) * tag_size.byte_count()).then_some(())
+    }
+
+    pub fn peek_delivered_count(mut bytes: &[u8]) -> Option<u64> {
+        decode_position(&mut bytes).and_then(|_| get_varint(&mut bytes))
     }
 
     pub fn peek_position(mut bytes: &[u8]) -> Option<StreamPosition> {
@@ -246,6 +253,7 @@ mod tests {
         let steps = steps.map(|(sender, value)| Step { sender: MemberId(sender), value });
         Frame {
             position: StreamPosition { kind: StreamKind::Reports, stream: 9, number: 1 << 40 },
+            delivered_count: 77,
             chains: vec![
                 create_chain(3, 1, [301; 4]),
                 create_chain(3, 2, [301, 7, 0, 0]),

@@ -38,6 +38,7 @@ pub struct Voter {
     position: StreamPosition,
     /// `None` while the node does not subscribe.
     key: Option<TagKey>,
+    delivered_count: u64,
 }
 
 impl Voter {
@@ -72,6 +73,7 @@ impl Voter {
                 *end = slot.end().max(*end);
             }
             if chain.ends != former_ends {
+                self.delivered_count += u64::from(chain.ends[3] - former_ends[3]);
                 chain.frame_number = self.position.number + 1;
                 changes.push((slot.sender, former_ends));
             }
@@ -116,7 +118,7 @@ impl Voter {
             return None;
         }
         self.position.number += 1;
-        frame.position = self.position;
+        (frame.position, frame.delivered_count) = (self.position, self.delivered_count);
         frame.tags.append(&mut step_tags);
         Some(frame.encode(key.size()))
     }
@@ -129,7 +131,8 @@ impl Voter {
         let tips: Vec<_> = changed.filter_map(|(sender, _)| self.get_tip(traffic, MemberId(sender))).collect();
         let part_count = tips.len().div_ceil(CHAINS_PER_PART).max(1) as u8;
         let build_part = |part_index: u8| {
-            let mut frame = Frame { position: self.position, ..Frame::default() };
+            let mut frame =
+                Frame { position: self.position, delivered_count: self.delivered_count, ..Frame::default() };
             let tips = tips.iter().skip(usize::from(part_index) * CHAINS_PER_PART).take(CHAINS_PER_PART);
             tips.for_each(|&(tip, ends)| push_chain(&mut frame, &key, tip, ends));
             MergedFrame { since_number, part_index, part_count, frame: frame.encode(key.size()) }
