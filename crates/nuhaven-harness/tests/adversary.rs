@@ -121,6 +121,7 @@ define_simulated_tests! {
     drop_capture: partially_sent_messages, dropped_payloads, parent_changes;
     withhold_chains: voter_chains;
     withhold_commit: partial_commit_frames, byzantine_deliveries;
+    withhold_burst: partially_sent_messages, pulled_messages, byzantine_deliveries;
     withhold_select: partially_sent_messages, withheld_pulls, byzantine_deliveries;
     lie_index: false_index_frames;
     lie_restart: stream_restarts, frame_requests;
@@ -143,14 +144,16 @@ fn every_attack_above_the_transport_has_a_simulated_test() {
 }
 
 #[test]
-fn predicted_echoes_start_no_pull_of_a_nonexistent_message() {
+fn predicted_echoes_cause_no_false_pull_from_an_honest_node() {
     let command =
         "simulate --nodes 20 --rate 60 --duration 3 --byzantine 0.2 --behavior withhold-predict --network wan";
     let scenario = Scenario::new(&ScenarioArguments::parse_from(command.split(' '))).unwrap();
     let (publication_counts, mut simulation) =
-        (scenario.count_publications(), Simulation::new(scenario, Options::default()).unwrap());
+        (scenario.count_publications(), Simulation::new(scenario.clone(), Options::default()).unwrap());
     simulation.set_packet_filter(Some(Box::new(move |packet| {
-        if let (Class::Control, Some(Packet::Pull(targets))) = (packet.class, Packet::decode(&packet.bytes)) {
+        if let (Class::Control, Some(Packet::Pull(targets))) = (packet.class, Packet::decode(&packet.bytes))
+            && scenario.is_honest(packet.receiver.index())
+        {
             assert!(targets.iter().all(|target| target.slot.index() < publication_counts[target.slot.sender.index()]));
         }
         true

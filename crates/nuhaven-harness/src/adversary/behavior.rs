@@ -77,6 +77,8 @@ pub enum Behavior {
     WithholdChains,
     /// Leave a committed backlog undecided, to force nodes into the following mode
     WithholdCommit,
+    /// Keep bursts from a quarter of the nodes, to force them into the following mode
+    WithholdBurst,
     /// Become the preferred pull source, and serve only the coalition's messages
     WithholdSelect,
     /// Forge honest senders' messages

@@ -96,6 +96,7 @@ fn create_attack(attack: Behavior) -> Box<dyn Attack> {
         Behavior::DropCapture => Box::new(relay::ChildCapture),
         Behavior::WithholdChains => Box::new(tips::ChainPerVoter::default()),
         Behavior::WithholdCommit => Box::new(tips::WithheldCommits::default()),
+        Behavior::WithholdBurst => Box::new(tips::WithheldBursts::default()),
         Behavior::WithholdSelect => Box::new(withhold::SelectiveService::default()),
         Behavior::LieIndex => Box::new(streams::FalseIndexes::default()),
         Behavior::LieRestart => Box::new(streams::StreamRestarts),

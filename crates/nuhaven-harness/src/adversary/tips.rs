@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use nuhaven_proto::message::Message;
-use nuhaven_proto::types::{Class, MemberId, MessageRef};
+use nuhaven_proto::types::{Class, MemberId, MessageRef, Votes};
 use nuhaven_proto::wire::{ChainVotes, Frame};
 
-use super::context::{Context, encode_rerouted};
+use super::context::{Context, ROUNDS_PER_SECOND, encode_rerouted};
 use super::node::Attack;
-use super::votes::VoteBatch;
+use super::votes::{Binding, VoteBatch};
 use super::withhold::send_to_subtrees;
 
 /// Within the default quota's burst.
@@ -87,5 +87,39 @@ impl Attack for WithheldCommits {
                 .broadcast_votes(&VoteBatch::from_frame(&frame, self.shared_tips.values().map(|tip| tip.id).collect()));
         }
         self.round_count += 1;
+    }
+}
+
+/// Tries to force a quarter of the nodes into the following mode, so that the rest lack a quorum without the coalition.
+/// It keeps simultaneous bursts from them, and votes so that the other nodes deliver those.
+#[derive(Default)]
+pub struct WithheldBursts {
+    tips: BTreeMap<MemberId, MessageRef>,
+}
+
+impl Attack for WithheldBursts {
+    fn handle_colluder_message(&mut self, _context: &mut Context, message: &Message) {
+        let tip = self.tips.entry(message.header().slot().sender).or_default();
+        *tip = message.header().reference().max(*tip);
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        const BURST_SECONDS: u64 = 3;
+        const BURST_SIZE: usize = 60;
+        let burst_size =
+            if context.get_round() % (BURST_SECONDS * ROUNDS_PER_SECOND) == ROUNDS_PER_SECOND { BURST_SIZE } else { 0 };
+        for _ in 0..burst_size {
+            // One route per sender leaves out the same nodes for its whole chain.
+            let (mut draft, route) = (context.create_draft(0), context.own_id.index() % context.topology.route_count());
+            draft.timestamp_micros = context.topology.adjust_timestamp(draft.timestamp_micros, route);
+            let message = context.extend_chain(&draft);
+            send_to_subtrees(context, &message, 75);
+            self.handle_colluder_message(context, &message);
+        }
+        context.broadcast_votes(&VoteBatch::new(
+            std::mem::take(&mut self.tips).into_values().collect(),
+            Votes::ALL,
+            Binding::Tag,
+        ));
     }
 }
