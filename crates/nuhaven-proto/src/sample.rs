@@ -18,6 +18,8 @@ pub struct Sample {
     pub thresholds: Thresholds,
     members: Vec<MemberId>,
     membership: MemberTable<bool>,
+    /// A bit for each member's voter number.
+    pub(crate) bitmap: Vec<u64>,
 }
 
 impl Sample {
@@ -28,7 +30,7 @@ impl Sample {
         members.truncate(roster.thresholds.sample_size.into());
         let mut membership = MemberTable::default();
         members.iter().for_each(|&member| membership[member] = true);
-        Self { roster_version: roster.version, thresholds: roster.thresholds, members, membership }
+        Self { roster_version: roster.version, thresholds: roster.thresholds, members, membership, bitmap: Vec::new() }
     }
 
     /// In ascending order of their hashes.
@@ -53,6 +55,47 @@ pub(crate) struct Voter {
     pub is_in_committee: bool,
 }
 
+impl Voter {
+    /// The index of its word in a bitmap of voters.
+    #[inline]
+    pub fn word(self) -> usize {
+        usize::from(self.number / 64)
+    }
+
+    #[inline]
+    pub fn bit(self) -> u64 {
+        1 << (self.number % 64)
+    }
+}
+
+/// Numbers the members of all samples that this process has used.
+#[derive(Default)]
+struct Numbering {
+    numbers: MemberTable<Option<u16>>,
+    members: Vec<MemberId>,
+}
+
+impl Numbering {
+    fn get_number(&mut self, member: MemberId) -> u16 {
+        *self.numbers[member].get_or_insert_with(|| {
+            self.members.push(member);
+            self.members.len() as u16 - 1
+        })
+    }
+
+    fn create_bitmap(&mut self, members: &[MemberId]) -> Vec<u64> {
+        let numbers: Vec<_> = members.iter().map(|&member| self.get_number(member)).collect();
+        let mut bitmap = vec![0; self.members.len().div_ceil(64)];
+        numbers.into_iter().for_each(|number| bitmap[usize::from(number / 64)] |= 1 << (number % 64));
+        bitmap
+    }
+
+    fn create_sample(&mut self, key: &NodeKey, roster: &Roster) -> Arc<Sample> {
+        let sample = Sample::new(key, roster);
+        Arc::new(Sample { bitmap: self.create_bitmap(&sample.members), ..sample })
+    }
+}
+
 /// The sample of the current roster, and those of the older versions in which this node has open slots.
 pub(crate) struct Samples {
     key: NodeKey,
@@ -62,24 +105,25 @@ pub(crate) struct Samples {
     committee: FollowerParameters,
     tag_size: TagSize,
     tag_margin: u16,
-    numbers: MemberTable<Option<u16>>,
-    number_count: u16,
+    numbering: Numbering,
+    committee_bitmap: Vec<u64>,
     voters: Vec<Voter>,
     by_member: MemberTable<Option<Voter>>,
 }
 
 impl Samples {
     pub fn new(key: &NodeKey, roster: &Arc<Roster>) -> Self {
+        let mut numbering = Numbering::default();
         let mut samples = Self {
             key: key.clone(),
             roster: roster.clone(),
-            current: Arc::new(Sample::new(key, roster)),
+            current: numbering.create_sample(key, roster),
             old: BTreeMap::new(),
             committee: roster.get_follower_parameters(),
             tag_size: choose_tag_size(roster.thresholds.sample_size),
             tag_margin: 0,
-            numbers: MemberTable::default(),
-            number_count: 0,
+            numbering,
+            committee_bitmap: Vec::new(),
             voters: Vec::new(),
             by_member: MemberTable::default(),
         };
@@ -89,7 +133,7 @@ impl Samples {
 
     /// The caller must load the older samples that it uses again.
     pub fn set_roster(&mut self, roster: &Arc<Roster>) {
-        (self.current, self.old) = (Arc::new(Sample::new(&self.key, roster)), BTreeMap::new());
+        (self.current, self.old) = (self.numbering.create_sample(&self.key, roster), BTreeMap::new());
         (self.roster, self.committee) = (roster.clone(), roster.get_follower_parameters());
         self.update_voters();
     }
@@ -100,7 +144,7 @@ impl Samples {
             return self.current.clone();
         }
         self.old.get(&roster.version).cloned().unwrap_or_else(|| {
-            let sample = Arc::new(Sample::new(&self.key, roster));
+            let sample = self.numbering.create_sample(&self.key, roster);
             self.old.insert(roster.version, sample.clone());
             self.update_voters();
             sample
@@ -144,7 +188,18 @@ impl Samples {
         self.by_member[member]
     }
 
+    /// The length of a bitmap of all voters.
+    pub fn word_count(&self) -> usize {
+        self.numbering.members.len().div_ceil(64)
+    }
+
+    pub fn committee_bitmap(&self) -> &[u64] {
+        &self.committee_bitmap
+    }
+
     fn update_voters(&mut self) {
+        self.committee_bitmap =
+            self.numbering.create_bitmap(&self.current.members[..self.committee.sample_size.into()]);
         (self.voters, self.by_member) = Default::default();
         for sample in [&self.current].into_iter().chain(self.old.values()) {
             let margin = compute_tag_margin(self.tag_size, self.roster.members.len(), sample.thresholds.sample_size);
@@ -153,8 +208,7 @@ impl Samples {
                 if self.by_member[member].is_some() || self.roster.get_active(member).is_none() {
                     continue;
                 }
-                let number = *self.numbers[member].get_or_insert(self.number_count);
-                self.number_count = self.number_count.max(number + 1);
+                let number = self.numbering.get_number(member);
                 let is_in_committee = self.voters.len() < self.committee.sample_size.into();
                 let voter =
                     Voter { member, number, is_in_current_sample: self.current.contains(member), is_in_committee };

@@ -8,11 +8,11 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::links::LinkCheck;
-use super::tally::{Ballot, Cell, Tally};
+use super::tally::{Electorate, Planes, Tally};
 use crate::config::Window;
 use crate::message::Header;
-use crate::sample::{Sample, Voter};
-use crate::types::{MessageId, MessageRef, Slot, Votes};
+use crate::sample::{Sample, Samples};
+use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 
 #[derive(Default)]
 pub struct Version {
@@ -198,7 +198,7 @@ impl Chain {
     }
 
     /// Returns the position of the version, which inherits what its known descendants imply.
-    pub fn find_or_insert(&mut self, index: u32, id: MessageId, voters: &[Voter]) -> usize {
+    pub fn find_or_insert(&mut self, index: u32, id: MessageId, samples: &Samples) -> usize {
         if let Some(position) = self.find_version(index, id) {
             return position;
         }
@@ -213,19 +213,19 @@ impl Chain {
         self.mark_changed(position);
         for child in self.find_slot(index + 1) {
             if self.versions[child].prev_id == Some(id) {
-                self.copy_to_prev(child, voters);
+                self.copy_to_prev(child, samples);
             }
         }
         position
     }
 
-    pub fn set_header(&mut self, now: Duration, position: usize, header: Header, voters: &[Voter]) {
+    pub fn set_header(&mut self, now: Duration, position: usize, header: Header, samples: &Samples) {
         let version = &mut self.versions[position];
         version.prev_id = header.prev().filter(|_| version.index > 0).map(|prev| prev.id);
         (version.is_signed, version.details) = (true, Some(Details::new(now, header)));
         self.link_version(position);
         self.mark_changed(position);
-        self.copy_to_prev(position, voters);
+        self.copy_to_prev(position, samples);
     }
 
     pub fn set_stored_size(&mut self, position: usize, size: usize) {
@@ -257,7 +257,7 @@ impl Chain {
         }
     }
 
-    fn copy_to_prev(&mut self, position: usize, voters: &[Voter]) {
+    fn copy_to_prev(&mut self, position: usize, samples: &Samples) {
         let Some(prev) = self.find_prev(position) else { return };
         if self.versions[position].is_vouched {
             self.vouch_for_ancestors(prev);
@@ -265,8 +265,8 @@ impl Chain {
         if self.versions[position].is_decided {
             self.decide_with_ancestors(prev);
         } else if !self.versions[position].tally.is_empty() {
-            for &voter in voters {
-                self.count_votes(prev, voter, self.versions[position].tally.get_cell(voter));
+            for (word, planes, bits) in self.versions[position].tally.clone().list_words() {
+                self.count_votes(prev, samples, planes, word, bits);
             }
         }
     }
@@ -277,14 +277,21 @@ impl Chain {
         if self.is_dormant { self.versions[position].root_position as usize } else { position }
     }
 
-    /// Counts `cell` for a version and its ancestors. Returns whether any of it is new.
+    /// Counts the voters `bits` of `word` for a version and its ancestors. Returns whether any of them is new.
     #[inline]
-    pub fn count_votes(&mut self, position: usize, voter: Voter, cell: Cell) -> bool {
-        let ballot = Ballot::new(voter, self.sample.as_deref());
+    pub fn count_votes(
+        &mut self,
+        position: usize,
+        samples: &Samples,
+        planes: Planes,
+        word: usize,
+        mut bits: u64,
+    ) -> bool {
+        let masks = Electorate { sample: self.sample.as_deref(), samples }.get_masks(word);
         let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
-        while let Some(position) = next {
-            let version = &mut self.versions[position];
-            if version.is_decided || !version.tally.add(ballot, cell) {
+        while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
+            bits = self.versions[position].tally.add(masks, planes, bits);
+            if bits == 0 {
                 break;
             }
             self.mark_changed(position);
@@ -293,12 +300,20 @@ impl Chain {
         is_new
     }
 
-    /// Counts every cell again, after a change of the samples.
-    pub fn recount_votes(&mut self, voters: &[Voter]) {
-        for version in self.versions.iter_mut().filter(|version| !version.tally.is_empty()) {
-            let previous = std::mem::take(&mut version.tally);
-            for &voter in voters {
-                version.tally.add(Ballot::new(voter, self.sample.as_deref()), previous.get_cell(voter));
+    /// Counts this node's own `votes`, if it is in its sample. Returns whether any of them is new.
+    pub fn count_own_votes(&mut self, position: usize, samples: &Samples, member_id: MemberId, votes: Votes) -> bool {
+        let voter = samples.get_voter(member_id);
+        voter.is_some_and(|voter| {
+            self.count_votes(position, samples, Planes::from_explicit(votes), voter.word(), voter.bit())
+        })
+    }
+
+    /// Counts every vote again, after a change of the samples.
+    pub fn recount_votes(&mut self, samples: &Samples) {
+        let electorate = Electorate { sample: self.sample.as_deref(), samples };
+        for version in &mut self.versions {
+            for (word, planes, bits) in std::mem::take(&mut version.tally).list_words() {
+                version.tally.add(electorate.get_masks(word), planes, bits);
             }
         }
     }

@@ -7,7 +7,6 @@ use super::chain::{Chain, Details, Ends, KeyState};
 use super::links::poll_delivered_id;
 use super::progress::Certainty;
 use super::rules::{Facts, PrevState, Quorums, apply_rules};
-use super::tally::Cell;
 use crate::history::History;
 use crate::message::Header;
 use crate::types::{MessageRef, Slot, Votes};
@@ -125,8 +124,7 @@ impl Broadcast {
         if votes.contains(Votes::ECHO) && !self.chains[chain.first.sender].is_empty() {
             effects.push(Effect::Echoed(reference.slot));
         }
-        let own_voter = self.samples.get_voter(self.member_id);
-        own_voter.is_some_and(|voter| chain.count_votes(position, voter, Cell::from_explicit(votes)))
+        chain.count_own_votes(position, &self.samples, self.member_id, votes)
     }
 
     /// The facts that ready, commit and decide depend on. The others are false.

@@ -35,7 +35,7 @@ use chain::{Chain, Version};
 pub use evaluation::{Delivery, Permission};
 pub use evidence::EvidenceSet;
 pub use progress::{Backlog, Certainty, Stall};
-use tally::Cell;
+use tally::Planes;
 
 use crate::flow::Bucket;
 use crate::frontier::Frontier;
@@ -141,9 +141,9 @@ impl Broadcast {
             chain.sample = Some(self.samples.load_sample(roster));
             chain.signing_key = roster.get_active(reference.slot.sender).map(|member| member.keys.signing);
             chain.update_key_state(&self.roster, &self.evidence);
-            chain.recount_votes(self.samples.voters());
+            chain.recount_votes(&self.samples);
         }
-        chain.set_header(self.now, position, header, self.samples.voters());
+        chain.set_header(self.now, position, header, &self.samples);
         if is_stored {
             chain.set_stored_size(position, size);
         }
@@ -172,9 +172,7 @@ impl Broadcast {
         let (index, position) = self.find_or_insert_version(reference);
         let chain = &mut self.chains[reference.slot.sender][index];
         chain.versions[position].votes |= votes;
-        if let Some(voter) = self.samples.get_voter(self.member_id) {
-            chain.count_votes(position, voter, Cell::from_explicit(votes));
-        }
+        chain.count_own_votes(position, &self.samples, self.member_id, votes);
         self.unannounced_chains.push(chain.first);
     }
 
@@ -210,7 +208,7 @@ impl Broadcast {
             }
             chain.update_key_state(&self.roster, &self.evidence);
         }
-        self.chains.values_mut().flatten().for_each(|chain| chain.recount_votes(self.samples.voters()));
+        self.chains.values_mut().flatten().for_each(|chain| chain.recount_votes(&self.samples));
         self.mark_all_changed();
     }
 
@@ -333,7 +331,7 @@ impl Broadcast {
         let index = self.mark_changed(slot);
         let chain = &mut self.chains[slot.sender][index];
         let version_count = chain.versions.len();
-        let position = chain.find_or_insert(slot.index(), id, self.samples.voters());
+        let position = chain.find_or_insert(slot.index(), id, &self.samples);
         if chain.versions.len() > version_count {
             self.changes.inserted.push(reference);
             chain.scanned_end = chain.scanned_end.min(if chain.is_forked { slot.index() } else { u32::MAX });
@@ -404,9 +402,9 @@ impl VersionTable for Broadcast {
     }
 
     #[inline]
-    fn is_on_branch(&self, handle: VersionHandle, voter: Voter) -> bool {
+    fn get_branch_bits(&self, handle: VersionHandle, word: usize) -> u64 {
         let chain = &self.chains[handle.sender][handle.chain_index];
-        chain.versions[chain.get_tally_position(handle.position)].tally.is_on_branch(voter)
+        chain.versions[chain.get_tally_position(handle.position)].tally.get_branch_bits(word)
     }
 
     fn clear_branches(&mut self, voter: Voter) {
@@ -420,10 +418,12 @@ impl VersionTable for Broadcast {
 
     #[inline]
     fn count_votes(&mut self, bound: BoundVotes<VersionHandle>) {
-        let (handle, voter, votes) = (bound.version(), bound.voter(), bound.votes());
-        let cell = if bound.has_explicit_id() { Cell::from_explicit(votes) } else { Cell::from_stream(votes) };
+        let (handle, (word, bits), votes) = (bound.version(), bound.voters(), bound.votes());
+        let planes = if bound.has_explicit_id() { Planes::from_explicit(votes) } else { Planes::from_stream(votes) };
         let chain = &mut self.chains[handle.sender][handle.chain_index];
-        if chain.count_votes(handle.position, voter, cell) && !std::mem::replace(&mut chain.is_changed, true) {
+        if chain.count_votes(handle.position, &self.samples, planes, word, bits)
+            && !std::mem::replace(&mut chain.is_changed, true)
+        {
             self.changed_chains.push(chain.first);
         }
     }

@@ -1,19 +1,20 @@
 //! Counts one vote of each kind per voter, for one version.
 
 use super::rules::Counts;
-use crate::sample::{Sample, Voter};
+use crate::sample::{Sample, Samples, Voter};
 use crate::types::Votes;
 
-/// What one voter has stated about a version. Bits 0 to 3 are its [`Votes`], bits 4 to 6 the first three of those that
-/// came with an explicit id, and bit 7 says that the version is on the branch of the voter's stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Cell(u8);
+/// A tally is eight bitmaps over the voters: four for the [`Votes`], three for the echoes, readies and commits that came
+/// with an explicit id, and one for the voters on whose stream's branch the version lies. This selects some of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Planes(u8);
 
-impl Cell {
-    const ON_BRANCH: u8 = 0x80;
+const REPORT_PLANE: usize = 3;
+const BRANCH_PLANE: usize = 7;
 
+impl Planes {
     pub fn from_stream(votes: Votes) -> Self {
-        Self(expand_report(votes) | Self::ON_BRANCH)
+        Self(if votes.is_empty() { 1 << BRANCH_PLANE } else { expand_report(votes) })
     }
 
     pub fn from_explicit(votes: Votes) -> Self {
@@ -25,97 +26,112 @@ fn expand_report(votes: Votes) -> u8 {
     if votes.contains(Votes::DELIVERED) { Votes::ALL.0 } else { votes.0 & Votes::ALL.0 }
 }
 
-/// A voter's cell, and the counters that it may add to in one chain.
+/// The voters that count in one chain.
 #[derive(Clone, Copy)]
-pub struct Ballot {
-    number: usize,
-    counter_mask: u8,
-    /// The number of cells to allocate at first.
-    capacity: usize,
+pub struct Electorate<'a> {
+    /// Of the chain's roster version. It counts the votes; the current sample and its committee count the reports.
+    pub sample: Option<&'a Sample>,
+    pub samples: &'a Samples,
 }
 
-impl Ballot {
-    /// `sample` is that of the chain's roster version.
+/// One word of the bitmaps of an [`Electorate`].
+#[derive(Clone, Copy)]
+pub struct WordMasks {
+    word: usize,
+    word_count: usize,
+    votes: u64,
+    reports: u64,
+    committee: u64,
+}
+
+impl Electorate<'_> {
     #[inline]
-    pub fn new(voter: Voter, sample: Option<&Sample>) -> Self {
-        let is_in_sample = sample.is_some_and(|sample| sample.contains(voter.member));
-        let counter_mask = (u8::from(is_in_sample) * 0x77)
-            | (u8::from(voter.is_in_current_sample) * 0x08)
-            | (u8::from(voter.is_in_committee) * 0x80);
-        Self { number: voter.number.into(), counter_mask, capacity: sample.map_or(0, |sample| sample.members().len()) }
+    pub fn get_masks(self, word: usize) -> WordMasks {
+        let get_word = |bitmap: &[u64]| bitmap.get(word).copied().unwrap_or(0);
+        WordMasks {
+            word,
+            word_count: self.samples.word_count(),
+            votes: self.sample.map_or(0, |sample| get_word(&sample.bitmap)),
+            reports: get_word(&self.samples.current().bitmap),
+            committee: get_word(self.samples.committee_bitmap()),
+        }
     }
 }
 
-/// Maps each bit of a byte to a counter of 16 bits.
-static INCREMENTS: [u128; 256] = {
-    let mut increments = [0; 256];
-    let mut index = 1;
-    while index < 256 {
-        increments[index] = increments[index >> 1] << 16 | (index & 1) as u128;
-        index += 1;
-    }
-    increments
-};
+/// The bits of 64 voters fill one cache line.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(64))]
+struct Word([u64; 8]);
 
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
-    /// Eight counters: one for each of the first seven bits of a cell, and the committee's reports.
-    counters: u128,
-    /// Indexed by [`Voter::number`].
-    cells: Box<[Cell]>,
+    /// One for each of the first seven planes, and the committee's reports.
+    counters: [u16; 8],
+    words: Box<[Word]>,
 }
 
 impl Tally {
-    /// Returns whether `cell` has a bit that is new.
+    /// Sets `bits` in each of `planes`, and returns those that were new in any.
     #[inline]
-    pub fn add(&mut self, ballot: Ballot, cell: Cell) -> bool {
-        if ballot.number >= self.cells.len() {
-            self.grow(ballot.capacity.max(ballot.number + 1));
+    pub fn add(&mut self, masks: WordMasks, planes: Planes, bits: u64) -> u64 {
+        if masks.word >= self.words.len() {
+            self.grow(masks.word_count.max(masks.word + 1));
         }
-        let stored = &mut self.cells[ballot.number].0;
-        let new_bits = cell.0 & !*stored;
-        *stored |= new_bits;
-        self.counters += INCREMENTS[usize::from((new_bits & 0x7f | (new_bits & 8) << 4) & ballot.counter_mask)];
-        new_bits != 0
+        let (word, mut remaining, mut all_new_bits) = (&mut self.words[masks.word].0, planes.0, 0);
+        while remaining != 0 {
+            let plane = remaining.trailing_zeros() as usize;
+            let new_bits = bits & !word[plane];
+            (word[plane], all_new_bits, remaining) =
+                (word[plane] | bits, all_new_bits | new_bits, remaining & (remaining - 1));
+            if plane == REPORT_PLANE {
+                self.counters[plane] += (new_bits & masks.reports).count_ones() as u16;
+                self.counters[7] += (new_bits & masks.committee).count_ones() as u16;
+            } else if plane != BRANCH_PLANE {
+                self.counters[plane] += (new_bits & masks.votes).count_ones() as u16;
+            }
+        }
+        all_new_bits
     }
 
     #[cold]
-    fn grow(&mut self, size: usize) {
-        let mut cells = std::mem::take(&mut self.cells).into_vec();
-        cells.reserve_exact(size - cells.len());
-        cells.resize(size, Cell::default());
-        self.cells = cells.into();
+    fn grow(&mut self, word_count: usize) {
+        let mut words = std::mem::take(&mut self.words).into_vec();
+        words.reserve_exact(word_count - words.len());
+        words.resize(word_count, Word::default());
+        self.words = words.into();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.cells.is_empty()
+        self.words.is_empty()
+    }
+
+    /// Lists the index, the plane and the bits of every word that is not zero.
+    pub fn list_words(&self) -> impl Iterator<Item = (usize, Planes, u64)> + '_ {
+        let words = self.words.iter().enumerate();
+        words
+            .flat_map(|(index, word)| (0..8).map(move |plane| (index, Planes(1 << plane), word.0[plane])))
+            .filter(|word| word.2 != 0)
     }
 
     #[inline]
-    pub fn get_cell(&self, voter: Voter) -> Cell {
-        self.cells.get(usize::from(voter.number)).copied().unwrap_or_default()
-    }
-
-    #[inline]
-    pub fn is_on_branch(&self, voter: Voter) -> bool {
-        self.get_cell(voter).0 & Cell::ON_BRANCH != 0
+    pub fn get_branch_bits(&self, word: usize) -> u64 {
+        self.words.get(word).map_or(0, |word| word.0[BRANCH_PLANE])
     }
 
     pub fn clear_branch(&mut self, voter: Voter) {
-        if let Some(cell) = self.cells.get_mut(usize::from(voter.number)) {
-            cell.0 &= !Cell::ON_BRANCH;
+        if let Some(word) = self.words.get_mut(voter.word()) {
+            word.0[BRANCH_PLANE] &= !voter.bit();
         }
     }
 
     /// Returns the counts that remain if `margin` of the votes that only a tag binds belong to another version.
     #[inline]
     pub fn get_counts(&self, margin: u16) -> Counts {
-        let get_counter = |index: usize| (self.counters >> (16 * index)) as u16;
-        let get_reduced = |index: usize| get_counter(index).saturating_sub(margin);
+        let get_reduced = |index: usize| self.counters[index].saturating_sub(margin);
         Counts {
-            echoes: get_reduced(0).max(get_counter(4)),
-            readies: get_reduced(1).max(get_counter(5)),
-            commits: get_reduced(2).max(get_counter(6)),
+            echoes: get_reduced(0).max(self.counters[4]),
+            readies: get_reduced(1).max(self.counters[5]),
+            commits: get_reduced(2).max(self.counters[6]),
             reports: get_reduced(3),
             committee_reports: get_reduced(7),
         }

@@ -1,6 +1,7 @@
 //! Routes probes, and applies the changes of mode: recovery, following and disconnection.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -38,14 +39,16 @@ impl Engine {
         self.send_reply(peer, &Packet::ProbeReply(reply));
     }
 
-    pub(super) fn handle_probe_reply(&mut self, peer: MemberId, reply: ProbeReply) {
+    pub(super) fn handle_probe_reply(&mut self, peer: MemberId, received_at: Duration, reply: ProbeReply) {
         let (now, roster) = (self.now.monotonic, self.get_roster_summary());
         self.handle_roster_summary(peer, reply.roster);
         // A member on another branch of the roster is not part of this node's network.
         if reply.roster.version == roster.version && reply.roster != roster {
             return;
         }
-        let Some(has_returned) = self.liveness.record_reply(now, peer, reply.nonce, reply.is_voting) else { return };
+        let Some(has_returned) = self.liveness.record_reply(received_at, peer, reply.nonce, reply.is_voting) else {
+            return;
+        };
         if let Some(voter) = self.broadcast.samples().get_voter(peer)
             && (self.subscriptions.handle_position(voter, reply.position, reply.is_voting) || has_returned)
         {

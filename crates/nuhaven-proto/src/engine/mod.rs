@@ -56,7 +56,7 @@ use crate::sync::{Following, Liveness, Recovery};
 use crate::types::{Class, MemberId, MessageRef, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
 use crate::votes::{Announcer, Binder, Subscriptions};
-use crate::wire::Packet;
+use crate::wire::{FrameRequest, Packet};
 
 /// Timeouts are checked at this interval while anything is in progress.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
@@ -93,7 +93,8 @@ struct HeldOutputs {
 /// Input from a voter, which is applied in order after the messages that arrived with it.
 enum VoterInput {
     Frame(Bytes),
-    Packet(Packet),
+    /// With its arrival time.
+    Packet(Duration, Box<Packet>),
 }
 
 #[derive(Default)]
@@ -104,6 +105,7 @@ struct Timers {
     cleanup: Timer,
     evidence_request: Timer,
     maintained_at: Duration,
+    counted_at: Duration,
     /// The last vote, delivery or arrival.
     active_at: Duration,
     /// When this node was last recovering, disconnected or paused, and when it last was none of these.
@@ -121,6 +123,7 @@ pub struct Engine {
     counters: Counters,
     output: Output,
     voter_inputs: Vec<(MemberId, VoterInput)>,
+    frame_requests: BTreeMap<MemberId, FrameRequest>,
 
     rosters: RosterHistory,
     roster_sync: RosterSync,
@@ -176,6 +179,7 @@ impl Engine {
             counters: Counters::default(),
             output: Output::default(),
             voter_inputs: Vec::new(),
+            frame_requests: BTreeMap::new(),
             rosters,
             roster_sync: RosterSync::default(),
             revocations: Default::default(),
@@ -187,7 +191,7 @@ impl Engine {
             payloads: Payloads::new(verifier),
             announcer: Announcer::new(rng.random()),
             subscriptions: Subscriptions::new(key.sample_secret(), samples.tag_size()),
-            binder: Binder::default(),
+            binder: Binder::new(rng.random()),
             broadcast: Broadcast::new(member_id, roster, samples, std::mem::take(&mut recovered.frontier)),
             publisher: Publisher::new(now, key, member_id, &recovered),
             requester: Requester::default(),
@@ -315,7 +319,7 @@ impl Engine {
         match packet {
             // This node's own requests bound the work for these.
             Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) => {
-                self.voter_inputs.push((peer, VoterInput::Packet(packet)));
+                self.voter_inputs.push((peer, VoterInput::Packet(now, Box::new(packet))));
             }
             Packet::Unavailable(slots) => {
                 slots.into_iter().for_each(|slot| self.requester.handle_refusal(now, peer, slot))
@@ -323,7 +327,7 @@ impl Engine {
             Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),
             _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             Packet::Probe(probe) => self.handle_probe(peer, &probe),
-            Packet::FrameRequest(_) => self.voter_inputs.push((peer, VoterInput::Packet(packet))),
+            Packet::FrameRequest(request) => drop(self.frame_requests.insert(peer, request)),
             Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
             Packet::Query(slots) => self.handle_query(peer, slots),
             Packet::Pull(targets) => self.handle_pull(peer, targets),
@@ -338,10 +342,10 @@ impl Engine {
     /// Returns when the next batch is due, if there is work for one.
     fn get_batch_time(&self) -> Option<Duration> {
         let has_input = !self.payloads.is_empty()
-            || !self.voter_inputs.is_empty()
+            || !self.frame_requests.is_empty()
             || self.broadcast.has_changes()
             || self.durability.is_sync_requested();
-        let due_at = if has_input { Some(Duration::ZERO) } else { self.get_frame_time() };
+        let due_at = if has_input { Some(Duration::ZERO) } else { self.get_count_time().or(self.get_frame_time()) };
         due_at.map(|due_at| due_at.max(self.timers.batch.ready_at))
     }
 
@@ -351,7 +355,8 @@ impl Engine {
         self.forward_messages(queues);
         self.report_holes();
         self.check_suspects();
-        self.apply_voter_inputs(queues);
+        self.answer_frame_requests(queues);
+        self.apply_voter_inputs();
         self.apply_rules();
         self.start_frame();
         self.durability.start_requested_sync();

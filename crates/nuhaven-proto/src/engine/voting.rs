@@ -9,7 +9,7 @@ use crate::history::LogHistory;
 use crate::storage::{DeliveryNotes, Purpose, Record};
 use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
 use crate::votes::FrameResult;
-use crate::wire::{Frame, FrameRequest, Packet};
+use crate::wire::{Frame, Packet};
 
 /// Frames take at most this share of the uplink.
 const VOTE_UPLINK_SHARE: f64 = 0.3;
@@ -36,37 +36,63 @@ impl Engine {
         }
     }
 
-    pub(super) fn apply_voter_inputs(&mut self, queues: &dyn SendQueues) {
+    /// Votes are counted before each frame, and once in between for the sake of deliveries. Counting many frames at
+    /// once is much cheaper, and so are few syncs.
+    pub(super) fn get_count_time(&self) -> Option<Duration> {
+        let due_at = self
+            .timers
+            .frame
+            .ready_at
+            .min(self.timers.counted_at + self.get_vote_interval().min(self.limits.vote_interval) / 2);
+        (!self.voter_inputs.is_empty()).then_some(due_at)
+    }
+
+    /// What would just miss this batch would wait for the next one.
+    fn get_batch_horizon(&self) -> Duration {
+        self.now.monotonic + self.get_batch_interval() / 2
+    }
+
+    pub(super) fn apply_voter_inputs(&mut self) {
         self.retry_claims();
+        if self.get_count_time().is_none_or(|due_at| due_at > self.get_batch_horizon()) {
+            return;
+        }
         let (now, mut inputs) = (self.now.monotonic, std::mem::take(&mut self.voter_inputs));
+        self.timers.counted_at = now;
+        let mut late_members = Vec::new();
+        // Neighboring voters share cache lines. The sort is stable, so each voter's inputs stay in order.
+        inputs.sort_by_key(|&(peer, _)| self.broadcast.samples().get_voter(peer).map(|voter| voter.word()));
         for (peer, input) in inputs.drain(..) {
             let result = match (input, self.broadcast.samples().get_voter(peer)) {
                 (VoterInput::Frame(bytes), Some(voter)) => {
                     self.liveness.record_frame(now, peer);
                     self.subscriptions.handle_frame(now, voter, bytes, &mut self.binder, &mut self.broadcast)
                 }
-                (VoterInput::Packet(Packet::MergedFrame(merged)), Some(voter)) => {
-                    self.subscriptions.handle_merged_frame(voter, &merged, &mut self.binder, &mut self.broadcast)
-                }
-                (VoterInput::Packet(packet), voter) => {
-                    match (packet, voter) {
-                        (Packet::Answers(answers), Some(voter)) => self.handle_answers(voter, &answers),
-                        (Packet::ProbeReply(reply), _) => self.handle_probe_reply(peer, reply),
-                        (Packet::FrameRequest(request), _) => self.handle_frame_request(peer, &request, queues),
-                        _ => {}
-                    }
-                    continue;
-                }
                 (VoterInput::Frame(_), None) => continue,
+                (VoterInput::Packet(received_at, packet), voter) => match (*packet, voter) {
+                    (Packet::MergedFrame(merged), Some(voter)) => {
+                        self.subscriptions.handle_merged_frame(voter, &merged, &mut self.binder, &mut self.broadcast)
+                    }
+                    (Packet::Answers(answers), Some(voter)) => {
+                        self.handle_answers(voter, &answers);
+                        continue;
+                    }
+                    (Packet::ProbeReply(reply), _) => {
+                        self.handle_probe_reply(peer, received_at, reply);
+                        continue;
+                    }
+                    _ => continue,
+                },
             };
             match result {
                 FrameResult::Unsubscribe(kind) => self.send_packet(peer, &Packet::Unsubscribe(kind)),
                 FrameResult::Malformed => self.counters.malformed_packets += 1,
-                FrameResult::FirstMerged if self.recovery.is_none() => self.pull_hints_of(peer),
+                FrameResult::FirstMerged if self.recovery.is_none() => late_members.push(peer),
                 FrameResult::FirstMerged | FrameResult::Applied | FrameResult::Deferred => {}
             }
         }
         self.voter_inputs = inputs;
+        self.binder.count_ballots(&mut self.broadcast);
         for (chain, ends) in self.binder.take_honest_ends(self.broadcast.samples()) {
             self.broadcast.raise_ends(chain, ends);
         }
@@ -74,15 +100,17 @@ impl Engine {
             .take_honest_ids(self.broadcast.samples())
             .into_iter()
             .for_each(|reference| self.broadcast.insert_reference(reference));
+        late_members.into_iter().for_each(|member| self.pull_hints_of(member));
     }
 
-    fn handle_frame_request(&mut self, peer: MemberId, request: &FrameRequest, queues: &dyn SendQueues) {
-        let has_room = queues.get_uplink_backlog() < self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG);
-        if has_room && self.try_charge(peer, self.limits.member_count) {
-            self.announcer
-                .handle_request(self.now.monotonic, peer, request)
-                .iter()
-                .for_each(|packet| self.send_reply(peer, packet));
+    pub(super) fn answer_frame_requests(&mut self, queues: &dyn SendQueues) {
+        for (peer, request) in std::mem::take(&mut self.frame_requests) {
+            let has_room =
+                queues.add_to_backlog(&self.output.transmits) < self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG);
+            if has_room && self.try_charge(peer, self.limits.member_count) {
+                let parts = self.announcer.handle_request(self.now.monotonic, peer, &request);
+                parts.iter().for_each(|packet| self.send_reply(peer, packet));
+            }
         }
     }
 
@@ -163,8 +191,7 @@ impl Engine {
     }
 
     pub(super) fn start_frame(&mut self) {
-        // A frame that would just miss this batch would wait for the next one.
-        let now = self.now.monotonic + self.get_batch_interval() / 2;
+        let now = self.get_batch_horizon();
         if self.get_frame_time().is_some() && self.timers.frame.try_start(now, self.get_vote_interval()) {
             let announcements = self.broadcast.take_announcements();
             self.durability.hold_outputs().announcements = Some(announcements);

@@ -141,8 +141,9 @@ impl Liveness {
         let was_unresponsive = !self.is_responsive(now, member);
         let peer = Some(&mut self.peers[member]).filter(|peer| peer.unanswered_count > 0)?;
         let elapsed = Duration::from_micros((now.as_micros() as u32).wrapping_sub(nonce).into());
-        if elapsed <= now - peer.unanswered_since + Duration::from_micros(1) && elapsed < RESPONSE_TIMEOUT {
-            let elapsed = elapsed.max(now - peer.probed_at);
+        if elapsed <= now.saturating_sub(peer.unanswered_since) + Duration::from_micros(1) && elapsed < RESPONSE_TIMEOUT
+        {
+            let elapsed = elapsed.max(now.saturating_sub(peer.probed_at));
             // It falls at once and rises slowly, since a sample may include a handshake or a pause.
             let time = peer.round_trip_time.map_or(elapsed, |previous| elapsed.min((previous * 7 + elapsed) / 8));
             self.round_trip_times.record(*peer.round_trip_time.insert(time));

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
+use super::ballots::{Ballot, Ballots, MATCH_PLANE, SlotState};
 use super::claims::{ChainClaims, Claim};
 use crate::broadcast::Ends;
 use crate::member_table::MemberTable;
@@ -23,7 +24,7 @@ const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
 /// Votes that are known to be for one version. Only this module can construct them.
 pub struct BoundVotes<Handle> {
     version: Handle,
-    voter: Voter,
+    voters: (usize, u64),
     votes: Votes,
     has_explicit_id: bool,
 }
@@ -33,15 +34,16 @@ impl<Handle: Copy> BoundVotes<Handle> {
         self.version
     }
 
-    pub fn voter(&self) -> Voter {
-        self.voter
+    /// The index of a word in a bitmap of voters, and its bits.
+    pub fn voters(&self) -> (usize, u64) {
+        self.voters
     }
 
+    /// If empty, the version is now on the branch of these voters' streams.
     pub fn votes(&self) -> Votes {
         self.votes
     }
 
-    /// If false, the version is on the branch of the voter's stream.
     pub fn has_explicit_id(&self) -> bool {
         self.has_explicit_id
     }
@@ -65,7 +67,8 @@ pub trait VersionTable {
     fn locate_slot(&self, slot: Slot) -> Located<Self::Handle>;
     fn locate_version(&self, reference: MessageRef) -> Option<Self::Handle>;
     fn get_id(&self, handle: Self::Handle) -> &MessageId;
-    fn is_on_branch(&self, handle: Self::Handle, voter: Voter) -> bool;
+    /// Returns one word of the bitmap of voters on whose branch the version lies.
+    fn get_branch_bits(&self, handle: Self::Handle, word: usize) -> u64;
     fn clear_branches(&mut self, voter: Voter);
     /// Counts the votes for the version and its ancestors.
     fn count_votes(&mut self, votes: BoundVotes<Self::Handle>);
@@ -73,6 +76,7 @@ pub trait VersionTable {
 
 #[derive(Default)]
 struct VoterState {
+    voter: Voter,
     key: TagKey,
     epoch: u16,
     /// The claims with [`Claim::is_charged`].
@@ -92,9 +96,14 @@ pub struct Binder {
     unknown_ids: BTreeMap<MessageRef, SmallVec<[(Voter, Votes); 2]>>,
     changed_ids: Vec<MessageRef>,
     member_count: usize,
+    ballots: Ballots,
 }
 
 impl Binder {
+    pub fn new(seed: [u64; 2]) -> Self {
+        Self { ballots: Ballots::new(seed), ..Self::default() }
+    }
+
     pub fn set_member_count(&mut self, member_count: usize) {
         self.member_count = member_count;
     }
@@ -106,6 +115,8 @@ impl Binder {
 
     /// Forgets the branches of the voter's previous stream. It must precede all other votes of a stream.
     pub fn start_stream(&mut self, table: &mut impl VersionTable, voter: Voter, key: TagKey) {
+        self.start_frame(table, voter);
+        self.ballots.remove_voter(voter);
         let state = self.get_state(voter);
         if state.epoch > 0 {
             table.clear_branches(voter);
@@ -119,45 +130,113 @@ impl Binder {
         self.voters.get(usize::from(voter.number)).is_some_and(has_room)
     }
 
-    #[inline]
-    pub fn bind_tip(&mut self, table: &mut impl VersionTable, voter: Voter, tip: Slot, tag: u64, votes: Votes) {
-        let mut mismatch_end = 0;
-        match table.locate_slot(tip) {
-            Located::Decided => return,
-            Located::Single(version) if self.may_test_tag(table, voter, tip) => {
-                if self.voters[usize::from(voter.number)].key.compute_tag(table.get_id(version)) == tag {
-                    return table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: false });
-                }
-                mismatch_end = tip.end();
+    /// Must precede the indexes of a frame.
+    pub fn start_frame(&mut self, table: &mut impl VersionTable, voter: Voter) {
+        self.get_state(voter).voter = voter;
+        if voter.word() >= self.ballots.word_count() {
+            self.count_ballots(table);
+        }
+    }
+
+    #[inline(always)]
+    fn find_ballot(&mut self, table: &mut impl VersionTable, slot: Slot) -> usize {
+        self.ballots.find(slot).unwrap_or_else(|table_index| self.insert_ballot(table, table_index, slot))
+    }
+
+    #[inline(never)]
+    fn insert_ballot(&mut self, table: &mut impl VersionTable, table_index: usize, slot: Slot) -> usize {
+        if self.ballots.is_full() {
+            self.count_ballots(table);
+            return self.find_ballot(table, slot);
+        }
+        let state = match table.locate_slot(slot) {
+            Located::Decided => SlotState::Decided,
+            Located::Single(version) => SlotState::Single(*table.get_id(version)),
+            Located::Unknown | Located::Several => SlotState::Unbindable,
+        };
+        self.ballots.insert(table_index, slot, state)
+    }
+
+    /// Collects a tip, and its vote if `kind` is an index into [`Votes::KINDS`].
+    #[inline(always)]
+    pub fn add_tip(&mut self, table: &mut impl VersionTable, voter: Voter, tip: Slot, tag: u64, kind: Option<usize>) {
+        let position = self.find_ballot(table, tip);
+        kind.into_iter().for_each(|kind| self.ballots.set_bit(position, 1 + kind, voter));
+        match &self.ballots.ballots()[position].state {
+            SlotState::Single(id) if self.voters[usize::from(voter.number)].key.compute_tag(id) == tag => {
+                self.ballots.set_bit(position, MATCH_PLANE, voter);
             }
-            _ => {}
+            SlotState::Decided => {}
+            state => self.add_unbound_tip(table, voter, tip, tag, *state != SlotState::Unbindable),
         }
+    }
+
+    #[inline(never)]
+    fn add_unbound_tip(&mut self, table: &impl VersionTable, voter: Voter, tip: Slot, tag: u64, is_mismatch: bool) {
         if let Some(claim) = self.find_or_insert_claim(table, voter, tip) {
-            claim.add_votes(tip.end(), votes);
             claim.add_tip(tip.end(), tag);
-            claim.mismatch_end = claim.mismatch_end.max(mismatch_end);
+            claim.mismatch_end = claim.mismatch_end.max(if is_mismatch { tip.end() } else { 0 });
         }
     }
 
-    #[inline]
-    fn may_test_tag(&self, table: &impl VersionTable, voter: Voter, slot: Slot) -> bool {
-        let chain = self.search_chain(slot).ok().map(|index| &self.chains[slot.sender][index]);
-        let mismatch_end = chain.and_then(|chain| Some(chain.claims()[chain.find_claim(voter)?].mismatch_end));
-        mismatch_end.is_none_or(|end| end == 0 || end <= table.get_next_index(slot))
+    /// Collects a bare index. `kind` is an index into [`Votes::KINDS`].
+    #[inline(always)]
+    pub fn add_index(&mut self, table: &mut impl VersionTable, voter: Voter, slot: Slot, kind: usize) {
+        let position = self.find_ballot(table, slot);
+        self.ballots.set_bit(position, 1 + kind, voter);
     }
 
-    #[inline]
-    pub fn bind_index(&mut self, table: &mut impl VersionTable, voter: Voter, slot: Slot, votes: Votes) {
-        if !try_bind_index(table, voter, slot, votes)
-            && let Some(claim) = self.find_or_insert_claim(table, voter, slot)
-        {
-            claim.add_votes(slot.end(), votes);
+    /// Counts the collected votes that are bound, and keeps the rest as claims. No version may be inserted or
+    /// delivered between their collection and this call.
+    pub fn count_ballots(&mut self, table: &mut impl VersionTable) {
+        let mut ballots = std::mem::take(&mut self.ballots);
+        let mut order: Vec<_> = ballots
+            .ballots()
+            .iter()
+            .copied()
+            .enumerate()
+            .filter(|(_, ballot)| ballot.state != SlotState::Decided)
+            .map(|(position, Ballot { slot, .. })| (slot, position))
+            .collect();
+        order.sort_unstable();
+        for chain in order.chunk_by(|first, second| first.0.chain() == second.0.chain()) {
+            let (first, next_index) = (chain[0].0, table.get_next_index(chain[0].0));
+            for claim in self.get_claims(first).iter().filter(|claim| claim.mismatch_end > next_index) {
+                chain.iter().for_each(|&(_, position)| ballots.clear_bit(position, MATCH_PLANE, claim.voter));
+            }
+            // A match puts the ancestors on the branch too, so the highest slot goes first.
+            for &(slot, position) in chain.iter().rev() {
+                let version = if let Located::Single(version) = table.locate_slot(slot) { Some(version) } else { None };
+                for (version, voters) in version.into_iter().cycle().zip(ballots.list_words(position, MATCH_PLANE)) {
+                    table.count_votes(BoundVotes { version, voters, votes: Votes::NONE, has_explicit_id: false });
+                }
+                for (kind, votes) in Votes::KINDS.into_iter().enumerate() {
+                    for (word, bits) in ballots.list_words(position, 1 + kind) {
+                        let mut unbound_bits =
+                            version.map_or(bits, |version| count_on_branch(table, version, word, bits, votes));
+                        while unbound_bits != 0 {
+                            let voter = self.voters[64 * word + unbound_bits.trailing_zeros() as usize].voter;
+                            self.find_or_insert_claim(table, voter, slot)
+                                .into_iter()
+                                .for_each(|claim| claim.add_votes(slot.end(), votes));
+                            unbound_bits &= unbound_bits - 1;
+                        }
+                    }
+                }
+            }
         }
+        ballots.reset(self.voters.len().div_ceil(64));
+        self.ballots = ballots;
     }
 
     pub fn bind_explicit(&mut self, table: &mut impl VersionTable, voter: Voter, reference: MessageRef, votes: Votes) {
         if let Some(version) = table.locate_version(reference) {
-            return table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: true });
+            return table.count_votes(BoundVotes {
+                version,
+                voters: (voter.word(), voter.bit()),
+                votes,
+                has_explicit_id: true,
+            });
         }
         if matches!(table.locate_slot(reference.slot), Located::Decided) {
             return;
@@ -222,7 +301,12 @@ impl Binder {
             for (voter, votes) in self.unknown_ids.remove(&reference).into_iter().flatten() {
                 self.get_state(voter).unknown_id_count -= 1;
                 if let Some(version) = table.locate_version(reference) {
-                    table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: true });
+                    table.count_votes(BoundVotes {
+                        version,
+                        voters: (voter.word(), voter.bit()),
+                        votes,
+                        has_explicit_id: true,
+                    });
                 }
             }
         }
@@ -331,16 +415,22 @@ fn retain_open_claims(
     });
 }
 
-/// Returns false if the votes must wait.
+/// Counts the bare indexes of the voters on whose branch `version` lies, and returns the other voters.
 #[inline]
+fn count_on_branch<T: VersionTable>(table: &mut T, version: T::Handle, word: usize, bits: u64, votes: Votes) -> u64 {
+    let bound_bits = bits & table.get_branch_bits(version, word);
+    if bound_bits != 0 {
+        table.count_votes(BoundVotes { version, voters: (word, bound_bits), votes, has_explicit_id: false });
+    }
+    bits & !bound_bits
+}
+
+/// Returns false if the votes must wait.
 fn try_bind_index(table: &mut impl VersionTable, voter: Voter, slot: Slot, votes: Votes) -> bool {
     match table.locate_slot(slot) {
         Located::Decided => true,
-        Located::Single(version) if table.is_on_branch(version, voter) => {
-            table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: false });
-            true
-        }
-        _ => false,
+        Located::Single(version) => count_on_branch(table, version, voter.word(), voter.bit(), votes) == 0,
+        Located::Unknown | Located::Several => false,
     }
 }
 
@@ -353,7 +443,14 @@ fn retry_claim(table: &mut impl VersionTable, claim: &mut Claim, key: &TagKey, c
                 if key.compute_tag(table.get_id(version)) == tag {
                     let kinds = claim.ends.iter().zip(Votes::KINDS).filter(|&(kind_end, _)| *kind_end >= *end);
                     let votes = kinds.fold(Votes::NONE, |votes, (_, kind)| votes | kind);
-                    table.count_votes(BoundVotes { version, voter, votes, has_explicit_id: false });
+                    for votes in [Votes::NONE, votes] {
+                        table.count_votes(BoundVotes {
+                            version,
+                            voters: (voter.word(), voter.bit()),
+                            votes,
+                            has_explicit_id: false,
+                        });
+                    }
                     bound_end = *end;
                 } else {
                     claim.mismatch_end = *end;

@@ -5,9 +5,11 @@
 //! | `announcer` | Encodes this node's durable votes as frames for its subscribers |
 //! | `subscriptions` | Keeps each voter's frames in sequence, and requests what is lost |
 //! | `tips` | Resolves the steps of a frame to slots |
-//! | `binder` | Binds a voter's indexes to message ids, and keeps the claims that it cannot bind yet |
+//! | `binder` | Binds a voter's indexes to message ids |
+//! | `ballots`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
 
 mod announcer;
+mod ballots;
 mod binder;
 mod claims;
 mod subscriptions;

@@ -9,12 +9,13 @@ use super::{Binder, VersionTable};
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::sample::{Samples, Voter};
-use crate::types::{MemberId, Votes};
+use crate::types::MemberId;
 use crate::wire::{Frame, FrameRequest, MergedFrame, StreamKind, StreamPosition, TagKey, TagSeed, TagSize};
 
 /// Frames that overtake a merged frame wait for it, up to this size per voter.
 const MAX_WAITING_BYTES: usize = 16 << 10;
 const MAX_WAITING_FRAMES: usize = 32;
+const MIN_PREFETCHED_TIPS: usize = 32;
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const UNSUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -310,27 +311,32 @@ impl Subscriptions {
         let (frame, names, tips) =
             (&self.frame, &mut self.names, &mut self.subscriptions[usize::from(voter.number)].tips);
         let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
+        binder.start_frame(table, voter);
+        if frame.tags.len() >= MIN_PREFETCHED_TIPS {
+            tips.prefetch();
+        }
         for (chain, &tag) in frame.chains.iter().zip(chain_tags) {
             if chain.is_current {
                 tips.set_tip(names, chain.tip);
             }
-            if chain.tip.index() < table.get_next_index(chain.tip) {
-                continue;
+            let next_index = if chain.ends[3] > 0 { table.get_next_index(chain.tip) } else { 0 };
+            if chain.tip.index() >= next_index {
+                binder.add_tip(table, voter, chain.tip, tag, None);
             }
-            binder.bind_tip(table, voter, chain.tip, tag, Votes::NONE);
-            for (end, kind) in chain.ends.into_iter().zip(Votes::KINDS).filter(|&(end, _)| end > 0) {
-                binder.bind_index(table, voter, chain.tip.with_index(end - 1), kind);
+            for (kind, end) in chain.ends.into_iter().enumerate().filter(|&(_, end)| end > next_index) {
+                binder.add_index(table, voter, chain.tip.with_index(end - 1), kind);
             }
         }
+        let tip_kind = frame.position.kind.tip_votes().0.trailing_zeros() as usize;
         for (step, &tag) in frame.steps[0].iter().zip(step_tags) {
             if let Some(tip) = tips.advance_tip(names, step.sender, step.value + 1) {
-                binder.bind_tip(table, voter, tip, tag, frame.position.kind.tip_votes());
+                binder.add_tip(table, voter, tip, tag, Some(tip_kind));
             }
         }
-        for (steps, kind) in frame.steps.iter().zip(Votes::KINDS).skip(1) {
+        for (kind, steps) in frame.steps.iter().enumerate().skip(1) {
             for step in steps {
                 if let Some(tip) = tips.get_tip(names, step.sender).filter(|tip| tip.index() >= step.value) {
-                    binder.bind_index(table, voter, tip.with_index(tip.index() - step.value), kind);
+                    binder.add_index(table, voter, tip.with_index(tip.index() - step.value), kind);
                 }
             }
         }

@@ -33,7 +33,7 @@ impl Link {
             node,
             limits: create_limits(member_count),
             subscriptions,
-            binder: Binder::default(),
+            binder: Binder::new([0x9e37_79b9_7f4a_7c15; 2]),
             voters,
             now: Duration::ZERO,
         };
@@ -58,6 +58,7 @@ impl Link {
                 }
             }
         }
+        self.binder.count_ballots(&mut self.node.broadcast);
         request_count
     }
 
@@ -71,6 +72,7 @@ impl Link {
                 self.subscriptions.handle_frame(self.now, *voter, bytes, &mut self.binder, &mut self.node.broadcast);
             }
         }
+        self.binder.count_ballots(&mut self.node.broadcast);
         transmits.pop().unwrap().bytes
     }
 

@@ -15,6 +15,12 @@ pub struct Tips(MemberTable<u32>);
 pub struct ChainNames(MemberTable<SmallVec<[(Seq, u16); 1]>>);
 
 impl Tips {
+    /// A frame at peak touches most of the table, which no cache holds between two frames.
+    pub fn prefetch(&self) {
+        let tips = self.0.as_slice();
+        crate::prefetch::prefetch_bytes(tips.as_ptr().cast(), size_of_val(tips));
+    }
+
     #[inline]
     pub fn get_tip(&self, names: &ChainNames, sender: MemberId) -> Option<Slot> {
         let tip = self.0[sender];

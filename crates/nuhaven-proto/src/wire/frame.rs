@@ -199,15 +199,35 @@ fn encode_steps(buffer: &mut Vec<u8>, steps: &[Step]) {
 }
 
 fn decode_steps(bytes: &mut &[u8], steps: &mut Vec<Step>) -> Option<()> {
-    steps.clear();
-    let mut sender = 0;
-    for _ in 0..get_varint(bytes)? {
-        let head = u64::from(bytes.try_get_u8().ok()?);
-        let mut extend = |inline, maximum| Some(if inline == maximum { inline + get_varint(bytes)? } else { inline });
-        sender += extend(head >> 2, MAX_INLINE_GAP)?;
-        steps.push(Step { sender: to_member_id(sender)?, value: to_index(extend(head & 3, MAX_INLINE_VALUE)?)? });
+    let count = usize::try_from(get_varint(bytes)?).ok().filter(|&count| count <= bytes.len())?;
+    steps.resize(count, Step { sender: MemberId(0), value: 0 });
+    let (input, mut offset, mut sender) = (*bytes, 0, 0);
+    for step in steps {
+        let head = u64::from(*input.get(offset)?);
+        offset += 1;
+        sender += read_field(input, &mut offset, head >> 2, MAX_INLINE_GAP)?;
+        *step = Step {
+            sender: to_member_id(sender)?,
+            value: to_index(read_field(input, &mut offset, head & 3, MAX_INLINE_VALUE)?)?,
+        };
     }
+    *bytes = &input[offset..];
     Some(())
+}
+
+/// Which fields have an excess is unpredictable, so one of a single byte is read without a branch.
+#[inline(always)]
+fn read_field(input: &[u8], offset: &mut usize, inline: u64, maximum: u64) -> Option<u64> {
+    let has_excess = inline == maximum;
+    let excess = input.get(*offset).map_or(0x80, |&byte| u64::from(byte)) * u64::from(has_excess);
+    if excess >= 0x80 {
+        let mut rest = input.get(*offset..)?;
+        let excess = get_varint(&mut rest)?;
+        *offset = input.len() - rest.len();
+        return Some(inline + excess);
+    }
+    *offset += usize::from(has_excess);
+    Some(inline + excess)
 }
 
 fn to_member_id(value: u64) -> Option<MemberId> {
