@@ -39,6 +39,12 @@ const BLOCKED_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A stream within this many records of the end reads pages that were just written, so it reads on the HTTP thread.
 const MAX_TAIL_DISTANCE: u64 = 2048;
+/// A wake-up and a write cost as much as 50 records, so a busy stream collects records for this long.
+const WRITE_INTERVAL: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(200);
+/// Within [`WRITE_INTERVAL`], this limits all streams together to 10,000 writes per second.
+const WRITE_INTERVAL_PER_STREAM: Duration = Duration::from_micros(100);
+/// A stream may be this far ahead of one write per [`WRITE_INTERVAL`], so light traffic has no added delay.
+const WRITE_BURST_TIME: Duration = Duration::from_millis(500);
 const MAX_GAPS_PER_WRITE: usize = 256;
 
 /// The state that all streams share.
@@ -83,6 +89,8 @@ pub struct DeliveryStream {
     log_end: watch::Receiver<Cursor>,
     has_reached_end: bool,
     heartbeat_timer: Pin<Box<Sleep>>,
+    /// Advances by [`WRITE_INTERVAL`] at each wait for new records.
+    paced_until: Instant,
     blocked: Option<Blocked>,
     _lease: Lease,
     _protection: Protection,
@@ -120,6 +128,7 @@ impl DeliveryStream {
             log_end: api.handle.watch_log_end(),
             has_reached_end: false,
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
+            paced_until: Instant::now(),
             blocked: None,
             _lease: lease,
             _protection: caller.connection.protect(),
@@ -197,15 +206,25 @@ impl DeliveryStream {
                 self.maintain_checkpoint().await;
                 output = self.encode_heartbeat(Vec::new());
             } else {
-                tokio::select! {
-                    biased;
-                    _ = self.log_end.changed() => {}
-                    () = &mut self.heartbeat_timer => {}
-                    () = self.api.shutdown.wait() => {}
-                }
+                self.wait_for_records().await;
             }
         }
         Ok(Some(output))
+    }
+
+    async fn wait_for_records(&mut self) {
+        let now = Instant::now();
+        let interval = WRITE_INTERVAL_PER_STREAM * self.api.streams.count_open() as u32;
+        self.paced_until = self.paced_until.max(now) + interval.clamp(WRITE_INTERVAL.start, WRITE_INTERVAL.end);
+        if let Some(delay) = (self.paced_until - now).checked_sub(WRITE_BURST_TIME) {
+            sleep(delay).await;
+        }
+        tokio::select! {
+            biased;
+            _ = self.log_end.changed() => {}
+            () = &mut self.heartbeat_timer => {}
+            () = self.api.shutdown.wait() => {}
+        }
     }
 
     fn encode_pruned_gaps(&mut self) -> Option<Bytes> {
