@@ -111,11 +111,12 @@ impl Star {
     /// Transfers one packet between the hub and each peer. Returns the time of the hub and that of all peers.
     fn run_round(&mut self, peer_count: usize, class: Class, bytes: &Bytes, is_outbound: bool) -> [f64; 2] {
         let (mut micros, mut delivered_count, now) = ([0.0; 2], 0, self.start.elapsed());
+        let create_transmit = |index: usize| Transmit { peer: MemberId(index as u16), class, bytes: bytes.clone() };
         micros[usize::from(!is_outbound)] += measure_cpu_micros(|| {
-            for index in 1..=peer_count {
-                let (sender, receiver) = if is_outbound { (0, index) } else { (index, 0) };
-                self.endpoints[sender]
-                    .send(now, Transmit { peer: MemberId(receiver as u16), class, bytes: bytes.clone() });
+            if is_outbound {
+                self.endpoints[0].send_all(now, &mut (1..=peer_count).map(create_transmit).collect());
+            } else {
+                self.endpoints[1..=peer_count].iter_mut().for_each(|endpoint| endpoint.send(now, create_transmit(0)));
             }
         });
         let deadline = now + Duration::from_secs(10);

@@ -13,7 +13,7 @@ use crate::context::{Context, find_earliest};
 use crate::entropy::Entropy;
 use crate::handshake::Identity;
 use crate::peer::Peer;
-use crate::queue::LaneSet;
+use crate::queue::{Lane, LaneSet};
 use crate::reassembly::EVICTION_THRESHOLD_BYTES;
 use crate::scheduler::Scheduler;
 use crate::{Config, ConfigError, Counters, Datagrams, PeerInfo, Socket, UnreachableCause, Waker, rejection, wire};
@@ -24,8 +24,6 @@ const MAX_BYTES_PER_CALL: u64 = 4 << 20;
 const MAX_KEY_EXCHANGES_PER_CALL: u64 = 128;
 /// Limit of the send queues and retransmit buffers of all peers. A packet counts once for each of its peers.
 const MAX_SEND_BYTES: usize = 64 << 20;
-/// The state of this many peers stays in the CPU cache between queueing and sending.
-const VOTE_FRAMES_PER_FLUSH: usize = 32;
 
 pub struct Endpoint {
     socket: Box<dyn Socket>,
@@ -114,19 +112,31 @@ impl Endpoint {
 
     /// Empties `transmits` with [`Self::send`] and [`Self::flush`].
     pub fn send_all(&mut self, now: Duration, transmits: &mut Vec<Transmit>) {
-        let (mut remaining, mut frame_count) = (transmits.drain(..), 0);
-        while let Some(transmit) = remaining.next() {
-            if transmit.class == Class::Vote {
-                self.table.prefetch_peers(remaining.as_slice(), |transmit| Some(transmit.peer));
-                frame_count += 1;
-            }
-            self.send(now, transmit);
-            if frame_count == VOTE_FRAMES_PER_FLUSH {
-                frame_count = 0;
-                self.flush(now);
+        if self.table.scheduler.next_deadline().is_none() {
+            self.send_votes(now, transmits);
+        }
+        transmits.drain(..).for_each(|transmit| self.send(now, transmit));
+        self.flush(now);
+    }
+
+    /// Sends and removes the votes that need no queue, while the uplink has tokens. Most datagrams take this path.
+    fn send_votes(&mut self, now: Duration, transmits: &mut Vec<Transmit>) {
+        let Self { socket, table, .. } = self;
+        table.context.now = now;
+        table.scheduler.refill_tokens(now);
+        let mut kept_count = 0;
+        for index in 0..transmits.len() {
+            table.prefetch_peers(&transmits[index + 1..], |transmit| {
+                (transmit.class == Class::Vote).then_some(transmit.peer)
+            });
+            if table.try_send_vote(&transmits[index]).is_none() {
+                transmits.swap(kept_count, index);
+                kept_count += 1;
+            } else if table.context.batch.is_full() {
+                table.context.batch.send_to(now, socket.as_mut());
             }
         }
-        self.flush(now);
+        transmits.truncate(kept_count);
     }
 
     /// Handles timeouts and sends as much as pacing allows.
@@ -269,6 +279,22 @@ impl PeerTable {
             self.timers.insert((deadline, id));
         }
         Some(result)
+    }
+
+    fn try_send_vote(&mut self, Transmit { peer: id, class, bytes }: &Transmit) -> Option<()> {
+        if *class != Class::Vote || bytes.len() > MAX_PACKET_SIZE || !self.scheduler.has_tokens() {
+            return None;
+        }
+        let session = self.peers.get_mut(id.index())?.as_mut()?.prepare_direct_send(self.context.now)?;
+        let start_wire_bytes = self.context.batch.wire_bytes;
+        session.send_unsequenced_packets(&mut self.context, &[(*class, bytes)]);
+        self.context.counters.sent.record_packet(*class, bytes.len());
+        self.scheduler.charge_bytes(Lane::Vote, self.context.batch.wire_bytes - start_wire_bytes);
+        if session.get_replacement_time().is_some() {
+            // Schedules the timeout of a report request, or a rekeying.
+            self.update_peer(*id, |_, _| ());
+        }
+        Some(())
     }
 
     fn run_timers(&mut self) {

@@ -176,6 +176,17 @@ impl Peer {
         }
     }
 
+    /// Returns the session on which a vote can leave now, if it is in a state that needs no timer.
+    pub fn prepare_direct_send(&mut self, now: Duration) -> Option<&mut Session> {
+        if self.close_time.is_some() || !self.queues.filter_non_empty(LaneSet::UNSEQUENCED).is_empty() {
+            return None;
+        }
+        self.extend_demand(now, PEER_TIMEOUT);
+        self.sessions[0]
+            .as_deref_mut()
+            .filter(|session| session.is_validated() && session.get_replacement_time().is_none())
+    }
+
     /// The lanes that can send now. Also updates `context.uplink_backlog`.
     pub fn poll_sendable_lanes(&mut self, context: &mut Context) -> LaneSet {
         let [Some(session), old_sessions @ ..] = &self.sessions else { return LaneSet::default() };

@@ -88,7 +88,7 @@ impl Scheduler {
 
     pub fn start_turn(&mut self, context: &Context) -> Option<Turn> {
         let ready_lanes = LANES.into_iter().filter(|lane| !self.ready_peers[*lane as usize].is_empty());
-        let lane = ready_lanes.min_by_key(|lane| self.virtual_times[*lane as usize]).filter(|_| self.tokens > 0.0)?;
+        let lane = ready_lanes.min_by_key(|lane| self.virtual_times[*lane as usize]).filter(|_| self.has_tokens())?;
         self.current_virtual_time = self.virtual_times[lane as usize];
         Some(Turn {
             peer: self.ready_peers[lane as usize].pop_front()?,
@@ -104,9 +104,16 @@ impl Scheduler {
     }
 
     pub fn finish_turn(&mut self, context: &Context, turn: Turn) {
-        let byte_count = context.batch.wire_bytes - turn.start_wire_bytes;
+        self.charge_bytes(turn.lane, context.batch.wire_bytes - turn.start_wire_bytes);
+    }
+
+    pub fn has_tokens(&self) -> bool {
+        self.tokens > 0.0
+    }
+
+    pub fn charge_bytes(&mut self, lane: Lane, byte_count: u64) {
         self.tokens -= byte_count as f64;
-        self.virtual_times[turn.lane as usize] += byte_count * LANE_COSTS[turn.lane as usize];
+        self.virtual_times[lane as usize] += byte_count * LANE_COSTS[lane as usize];
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {

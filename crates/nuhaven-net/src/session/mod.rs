@@ -156,20 +156,20 @@ impl Session {
     }
 
     /// Sends either one packet of any size, or packets that fit in one datagram together.
-    pub fn send_unsequenced_packets(&mut self, context: &mut Context, packets: &[(Class, Bytes)]) {
+    pub fn send_unsequenced_packets(&mut self, context: &mut Context, packets: &[(Class, impl AsRef<[u8]>)]) {
         let Self { channel, has_alternative_route, .. } = self;
         let capacity = channel.get_capacity();
-        let size: usize = packets.iter().map(|(_, packet)| wire::WHOLE_HEADER_SIZE + packet.len()).sum();
+        let size: usize = packets.iter().map(|(_, packet)| wire::WHOLE_HEADER_SIZE + packet.as_ref().len()).sum();
         let is_new_size =
             channel.path_mtu.prepare_size(context.now, channel.path_mtu.mtu - capacity.saturating_sub(size));
         let needs_report = channel.liveness.is_check_due(context.now, is_new_size || *has_alternative_route);
         if size <= capacity {
             return channel.send_datagram(context, wire::UNSEQUENCED, needs_report, |output| {
-                packets.iter().for_each(|(class, packet)| wire::write_whole_frame(output, *class, packet));
+                packets.iter().for_each(|(class, packet)| wire::write_whole_frame(output, *class, packet.as_ref()));
             });
         }
         self.next_unsequenced_id += 1;
-        let (&(class, ref packet), packet_id) = (&packets[0], self.next_unsequenced_id);
+        let (class, packet, packet_id) = (packets[0].0, packets[0].1.as_ref(), self.next_unsequenced_id);
         let fragment_size = capacity - wire::FRAGMENT_HEADER_SIZE;
         for (offset, bytes) in (0..).step_by(fragment_size).zip(packet.chunks(fragment_size)) {
             let frame = Frame { class, packet_id, packet_size: packet.len(), offset, bytes };

@@ -285,3 +285,21 @@ fn short_outage_or_long_pause_of_the_sender_loses_no_packet() {
         assert_eq!(expected.len(), 0, "is_paused {is_paused}");
     }
 }
+
+#[test]
+fn send_all_paces_votes_and_queues_those_without_a_session() {
+    let mut network = Network::new(41, Config { uplink_bytes_per_second: Some(1 << 20), ..Config::default() }, 0);
+    (1..40).for_each(|index| drop(network.send_packet(0, index, Class::Control, 1)));
+    network.run_for(20_000);
+    network.delivered.clear();
+    network.endpoints.remove(&1);
+    let create_transmits = |peer| {
+        [Class::Push, Class::Vote].map(|class| Transmit { peer: MemberId(peer), class, bytes: vec![0; 2000].into() })
+    };
+    let start_bytes = network.get_counters(0).sent.wire_bytes;
+    network.endpoints.get_mut(&0).unwrap().send_all(network.now, &mut (1..=40).flat_map(create_transmits).collect());
+    assert!((20_000..24_000).contains(&(network.get_counters(0).sent.wire_bytes - start_bytes)));
+    network.run_for(3000);
+    assert_eq!(network.delivered.len(), 78);
+    assert_eq!(network.endpoints[&0].list_unreachable_peers(network.now).len(), 1);
+}
