@@ -11,8 +11,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// The IPv6 minimum, and the default.
+    /// The IPv6 minimum, with which a session starts.
     pub const MIN_MTU: usize = 1280;
+    /// The default.
+    pub const ETHERNET_MTU: usize = 1500;
     pub const MAX_MTU: usize = 60_000;
     pub const MIN_UPLINK_BYTES_PER_SECOND: u64 = 8000;
 
@@ -29,7 +31,7 @@ impl Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { mtu: Self::MIN_MTU, uplink_bytes_per_second: None, rekey_bytes: u64::MAX }
+        Self { mtu: Self::ETHERNET_MTU, uplink_bytes_per_second: None, rekey_bytes: u64::MAX }
     }
 }
 

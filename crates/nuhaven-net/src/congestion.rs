@@ -13,6 +13,8 @@ const MIN_WINDOW: f64 = 2.0 * SEGMENT_SIZE;
 /// Carries a stripe from its first message on, at a round-trip time of 160 ms, to a receiver that pauses for 500 ms.
 pub const INITIAL_WINDOW: usize = 512 << 10;
 pub const MAX_WINDOW: usize = 4 << 20;
+/// A longer round trip means a satellite or a full queue: the link is slow, and each repair is expensive.
+const MAX_TERRESTRIAL_TIME: Duration = Duration::from_millis(330);
 
 /// Loss is heavy if it exceeds this rate, in at least this many separate losses. One lost segmented send is not.
 const HEAVY_LOSS_RATE: f64 = 0.05;
@@ -104,10 +106,10 @@ pub struct Feedback {
     pub delay: Option<DelaySample>,
 }
 
-impl Default for CongestionWindow {
-    fn default() -> Self {
+impl CongestionWindow {
+    pub fn new(round_trip_time: Duration) -> Self {
         Self {
-            size: INITIAL_WINDOW as f64,
+            size: INITIAL_WINDOW as f64 * get_burst_scale(round_trip_time),
             delay: DelayEstimator::default(),
             losses: LossHistory::default(),
             reduction: None,
@@ -120,9 +122,7 @@ impl Default for CongestionWindow {
             burst_bytes: 0.0,
         }
     }
-}
 
-impl CongestionWindow {
     pub fn size(&self) -> usize {
         self.size as usize
     }
@@ -135,7 +135,8 @@ impl CongestionWindow {
     /// The bytes after which the next report is due. On a full link, rare reports would empty the queue between
     /// them and so hide it.
     pub fn get_report_bytes(&self) -> usize {
-        (self.size / if self.is_congested() { 16.0 } else { 4.0 }).max(MIN_WINDOW) as usize
+        let max_bytes = if self.has_found_limit() { MAX_UNPACED_BYTES } else { f64::INFINITY };
+        (self.size / if self.is_congested() { 16.0 } else { 4.0 }).clamp(MIN_WINDOW, max_bytes) as usize
     }
 
     pub fn handle_feedback(&mut self, now: Duration, round_trip_time: Duration, feedback: &Feedback) {
@@ -155,8 +156,10 @@ impl CongestionWindow {
         }
         let growth_per_window = match &self.reduction {
             Some(reduction) if !is_reduced => (reduction.get_cubic_size(now) - self.size).min(self.size / 2.0),
-            None if self.delay.latest_delay <= max_jitter => self.size - self.slow_start_base,
-            _ => 0.0,
+            _ if is_reduced || self.delay.latest_delay > max_jitter => 0.0,
+            _ if self.has_found_limit() => self.size - self.slow_start_base,
+            // One round trip without a queue undoes `get_burst_scale`.
+            _ => self.size.max(INITIAL_WINDOW as f64 - self.size),
         };
         let growth = growth_per_window.max(self.get_min_growth()) * feedback.delivered_bytes as f64 / self.size;
         self.size = (self.size + growth).min(MAX_WINDOW as f64);
@@ -164,11 +167,15 @@ impl CongestionWindow {
 
     /// Recomputes the pacing rate, and credits the time since the last call.
     pub fn update_pacing(&mut self, now: Duration, round_trip_time: Duration) {
-        let gain = if self.is_congested() { CONGESTED_WINDOWS_PER_ROUND_TRIP } else { WINDOWS_PER_ROUND_TRIP };
+        let gain = if self.has_found_limit() { CONGESTED_WINDOWS_PER_ROUND_TRIP } else { WINDOWS_PER_ROUND_TRIP };
         self.bytes_per_second = gain * self.size / round_trip_time.as_secs_f64().max(1e-6);
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.backlog_time, now));
         self.backlog_bytes = (self.backlog_bytes - elapsed.as_secs_f64() * self.bytes_per_second).max(0.0);
-        let unpaced_bytes = if self.is_congested() { MIN_WINDOW } else { MAX_UNPACED_BYTES.min(self.size / 4.0) };
+        let unpaced_bytes = if self.is_congested() {
+            MIN_WINDOW
+        } else {
+            MAX_UNPACED_BYTES.min(self.size / 4.0) * get_burst_scale(round_trip_time)
+        };
         self.burst_bytes = unpaced_bytes.max(BURST_SECONDS * self.bytes_per_second);
     }
 
@@ -183,6 +190,11 @@ impl CongestionWindow {
             let seconds = (self.backlog_bytes - self.burst_bytes / 2.0) / self.bytes_per_second;
             self.backlog_time + Duration::from_secs_f64(seconds)
         })
+    }
+
+    /// Returns whether the path has ever been congested.
+    fn has_found_limit(&self) -> bool {
+        self.slow_start_base > 0.0
     }
 
     /// The least growth per round trip. It is highest for the windows that remain beside BBR, which ignores loss, and
@@ -266,4 +278,9 @@ impl Reduction {
         let seconds = now.as_secs_f64() - self.plateau_time.as_secs_f64();
         self.plateau_size + CUBIC_BYTES_PER_SECOND_CUBED * seconds * seconds * seconds
     }
+}
+
+/// The share of `INITIAL_WINDOW` and `MAX_UNPACED_BYTES` that a path gets: a quarter for a geostationary satellite.
+fn get_burst_scale(round_trip_time: Duration) -> f64 {
+    MAX_TERRESTRIAL_TIME.div_duration_f64(round_trip_time.max(MAX_TERRESTRIAL_TIME)).powi(2)
 }

@@ -22,7 +22,7 @@ const MAX_PARALLEL_ADDRESSES: usize = 3;
 const RESPONSE_BURST: u32 = 4;
 const RESPONSE_INTERVAL: Duration = Duration::from_secs(3);
 /// Limits a handshake's round-trip sample, which a busy peer inflates.
-const MAX_INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(700);
+const MAX_INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(750);
 /// A mismatch of keys or wire versions explains the failed attempts of this long after it was seen.
 const MISMATCH_DURATION: Duration = Duration::from_secs(30);
 
@@ -33,6 +33,7 @@ pub struct Connector {
     /// Kept until a session is established, so that a retry costs no key exchange.
     initiator: Option<Box<Initiator>>,
     attempt_count: usize,
+    first_attempt_time: Duration,
     last_attempt_time: Duration,
     pub next_attempt_time: Duration,
     /// An unauthenticated route that the next attempt also takes.
@@ -73,6 +74,9 @@ impl Connector {
     pub fn send_initiation(&mut self, context: &mut Context, id: MemberId, member: &Member) {
         let timeout = RETRY_TIMEOUTS_MILLIS[self.attempt_count.min(RETRY_TIMEOUTS_MILLIS.len() - 1)];
         let routes = self.select_routes(context, member);
+        if self.attempt_count == 0 {
+            self.first_attempt_time = context.now;
+        }
         self.attempt_count += 1;
         self.last_attempt_time = context.now;
         self.next_attempt_time = context.now + Duration::from_millis(timeout);
@@ -107,7 +111,9 @@ impl Connector {
         let timestamp = initiation.timestamp;
         let mut pending_sessions = self.responders.iter_mut().filter_map(|responder| responder.pending.as_mut());
         if let Some(pending) = pending_sessions.find(|pending| pending.timestamp == timestamp) {
-            pending.response_time = context.now;
+            if context.now > pending.response_time + MAX_INITIAL_ROUND_TRIP_TIME {
+                pending.response_time = context.now;
+            }
             context.batch.push_copy(route, &pending.response);
             return Some(());
         }
@@ -139,7 +145,7 @@ impl Connector {
         let initiator = self.take_initiator(context)?;
         context.key_exchange_count += 1;
         let cipher = initiator.complete_handshake(&context.identity, &response)?;
-        Some(self.create_session(context, cipher, route, self.last_attempt_time))
+        Some(self.create_session(context, cipher, route, self.get_attempt_time(context.arrival_time)))
     }
 
     /// Establishes the pending session that authenticates `datagram`, and decrypts the datagram into `plaintext`.
@@ -210,6 +216,12 @@ impl Connector {
         routes
     }
 
+    /// The time of the attempt that a response answers. Attempts are identical, and on a long path several are in flight.
+    fn get_attempt_time(&self, arrival_time: Duration) -> Duration {
+        let is_first = arrival_time <= self.first_attempt_time + MAX_INITIAL_ROUND_TRIP_TIME;
+        if is_first { self.first_attempt_time } else { self.last_attempt_time }
+    }
+
     fn peer_key(&self) -> Option<&PeerKey> {
         self.peer_key.as_ref()?.as_ref()
     }
@@ -226,6 +238,11 @@ impl Connector {
         self.mismatch = None;
         self.attempt_count = 0;
         cipher.limit_key_usage(context.rekey_bytes);
-        Session::new(context, cipher, route, context.now.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME))
+        Session::new(
+            context,
+            cipher,
+            route,
+            context.arrival_time.saturating_sub(send_time).min(MAX_INITIAL_ROUND_TRIP_TIME),
+        )
     }
 }

@@ -34,6 +34,7 @@ pub struct Liveness {
     pub unanswered_since: Option<Duration>,
     state: State,
     last_request_nonce: u32,
+    last_request_time: Duration,
     /// The time of the last request or report.
     last_activity_time: Duration,
 }
@@ -67,11 +68,14 @@ impl Liveness {
 
     pub fn record_request(&mut self, now: Duration, nonce: u32) {
         self.unanswered_since.get_or_insert(now);
-        (self.last_request_nonce, self.last_activity_time) = (nonce, now);
+        (self.last_request_nonce, self.last_request_time, self.last_activity_time) = (nonce, now, now);
     }
 
     /// `is_partial` is true if the report left out datagrams for which one was requested.
     pub fn handle_report(&mut self, now: Duration, request_nonce: u32, is_partial: bool) {
+        if request_nonce == self.last_request_nonce {
+            self.round_trip_time = self.round_trip_time.min(now.saturating_sub(self.last_request_time));
+        }
         self.unanswered_since = (is_partial || request_nonce < self.last_request_nonce).then_some(now);
         (self.state, self.last_activity_time) = (State::Responsive, now);
     }

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
+use crate::Config;
 use crate::liveness::MAX_CHECK_INTERVAL;
+use crate::rate_limit::RateLimit;
 
 /// The smallest packet that every IPv4 host must accept.
 pub const MIN_PATH_MTU: usize = 576;
@@ -13,6 +15,9 @@ pub const MIN_PATH_MTU: usize = 576;
 const PROBE_SIZES: [usize; 10] = [9000, 1500, 1420, 1360, 1280, 1200, 1100, 1000, 800, MIN_PATH_MTU];
 /// The MTU falls when a size has failed in this many rounds of probes.
 const PROBE_ROUND_COUNT: u8 = 3;
+/// Limits the searches, of about 20 KB each, that false reports can cause.
+const SEARCH_BURST: u32 = 3;
+const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 /// An epoch without a report ends after this time, so that a periodic report describes only its last two seconds.
 const MAX_EPOCH_DURATION: Duration = MAX_CHECK_INTERVAL.saturating_sub(Duration::from_secs(2));
 /// Larger sizes are probed this long after the MTU has fallen, and then at doubling intervals.
@@ -26,7 +31,10 @@ pub struct PathMtu {
     pub epoch: u8,
     /// True if not even `MIN_PATH_MTU` arrives.
     pub is_below_minimum: bool,
+    /// True if a larger MTU would have saved a datagram since the last probes for one.
+    pub is_limiting: bool,
     failure_count: u8,
+    search_limit: RateLimit,
     /// The largest datagram of this epoch, other than a probe.
     max_sent_size: usize,
     confirmed_size: usize,
@@ -38,8 +46,9 @@ pub struct PathMtu {
 }
 
 impl PathMtu {
-    pub fn new(mtu: usize) -> Self {
-        Self { mtu, ..Self::default() }
+    /// A limit above Ethernet's is the operator's statement about the paths, and is used at once.
+    pub fn new(max_mtu: usize) -> Self {
+        Self { mtu: if max_mtu > Config::ETHERNET_MTU { max_mtu } else { Config::MIN_MTU }, ..Self::default() }
     }
 
     pub fn record_size(&mut self, size: usize) {
@@ -74,6 +83,10 @@ impl PathMtu {
             match self.failure_count {
                 // Most failures are random losses, which one probe settles.
                 1 => return vec![sent_size],
+                2 if !self.search_limit.try_take_token(now, SEARCH_INTERVAL, SEARCH_BURST) => {
+                    self.start_epoch(now);
+                    return Vec::new();
+                }
                 ..=PROBE_ROUND_COUNT => return list_probe_sizes(received_size, sent_size),
                 _ => (self.mtu, self.confirmed_size) = (MIN_PATH_MTU, 0),
             }
@@ -83,14 +96,17 @@ impl PathMtu {
         self.is_below_minimum = received_size < MIN_PATH_MTU;
         self.confirmed_size = self.confirmed_size.max(received_size).min(self.mtu);
         self.start_epoch(now);
-        if self.mtu == max_mtu || sent_size < self.mtu || now < self.raise_time {
+        if self.mtu == max_mtu || now < self.raise_time || !std::mem::take(&mut self.is_limiting) {
             return Vec::new();
         }
-        self.raise_interval = MAX_RAISE_INTERVAL.min(self.raise_interval * 2);
+        // Most paths carry `max_mtu`, so the first attempt tries only that.
+        let mut sizes = if self.raise_interval.is_zero() { vec![max_mtu] } else { list_probe_sizes(self.mtu, max_mtu) };
+        self.raise_interval = (self.raise_interval * 2).clamp(MIN_RAISE_INTERVAL, MAX_RAISE_INTERVAL);
         self.raise_time = now + self.raise_interval;
-        // The probes start at the present MTU, so that their report can confirm it.
-        self.max_sent_size = self.mtu;
-        [list_probe_sizes(self.mtu, max_mtu), vec![self.mtu]].concat()
+        // The last probe lets the check succeed if all larger ones are lost.
+        self.max_sent_size = MIN_PATH_MTU;
+        sizes.push(MIN_PATH_MTU);
+        sizes
     }
 
     fn start_epoch(&mut self, now: Duration) {

@@ -11,7 +11,7 @@ use crate::context::Context;
 const MAX_PEER_BYTES: [usize; LANES.len()] = [256 << 10, 1 << 20, 2 << 20, 8 << 20, 8 << 20, 4 << 20];
 /// Memory that is charged for a packet on top of its bytes.
 pub const ENTRY_OVERHEAD: usize = 64;
-/// The largest `Control` packet that is sent without repair. It fits in one datagram at the default MTU.
+/// The largest `Control` packet that is sent without repair. It fits in one datagram at the initial MTU.
 const MAX_SMALL_CONTROL_SIZE: usize = 1150;
 /// Capacity that an empty deque keeps.
 pub const IDLE_CAPACITY: usize = 16;
@@ -131,6 +131,10 @@ impl PeerQueues {
 
     pub fn count_bytes(&self, lanes: LaneSet) -> usize {
         self.filter_non_empty(lanes).iter().map(|lane| self.queues[lane as usize].byte_count).sum()
+    }
+
+    pub fn count_packets(&self, lanes: LaneSet) -> usize {
+        self.filter_non_empty(lanes).iter().map(|lane| self.queues[lane as usize].packets.len()).sum()
     }
 
     /// Takes the packet of `lanes` with the highest priority for sending, unless it is larger than `max_size`.

@@ -87,8 +87,8 @@ struct Record {
     wire_size: usize,
 }
 
-impl Default for Sender {
-    fn default() -> Self {
+impl Sender {
+    pub fn new(round_trip_time: Duration) -> Self {
         Self {
             packets: VecDeque::new(),
             first_packet_id: 0,
@@ -98,7 +98,7 @@ impl Default for Sender {
             first_sequence: 0,
             in_flight_bytes: 0,
             memory_bytes: 0,
-            window: CongestionWindow::default(),
+            window: CongestionWindow::new(round_trip_time),
             retransmit_credit: 2 * INITIAL_WINDOW as isize,
             credit_time: Duration::ZERO,
             resume_time: None,
@@ -111,9 +111,7 @@ impl Default for Sender {
             stream_gap: Duration::ZERO,
         }
     }
-}
 
-impl Sender {
     pub fn next_sequence(&self) -> u32 {
         self.first_sequence + self.records.len() as u32
     }
@@ -135,6 +133,10 @@ impl Sender {
         Some(self.get_packet(fragment).lane)
     }
 
+    pub fn has_lost_fragments(&self) -> bool {
+        !self.lost_fragments.is_empty()
+    }
+
     /// The size of the rest of a partly sent packet of `lanes`.
     pub fn count_unsent_bytes(&self, lanes: LaneSet) -> usize {
         let fragment = self.unsent_fragment.filter(|fragment| lanes.contains(self.get_packet(fragment).lane));
@@ -143,7 +145,7 @@ impl Sender {
 
     /// Returns whether [`Self::push_record`] may be called.
     pub fn can_send(&self, queues: &PeerQueues, lanes: LaneSet) -> bool {
-        let has_fragment = self.unsent_fragment.is_some() || !self.lost_fragments.is_empty();
+        let has_fragment = self.unsent_fragment.is_some() || self.has_lost_fragments();
         self.get_free_window() > 0
             && (has_fragment || self.can_start_packet() && !queues.filter_non_empty(lanes).is_empty())
     }

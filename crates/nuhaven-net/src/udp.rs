@@ -76,12 +76,17 @@ impl UdpSocket {
         options.set_send_buffer_size(KERNEL_BUFFER_SIZE)?;
         let local_address = socket.local_addr()?;
         // If this fails, datagrams arrive one by one.
-        let _ = enable_option(&socket, libc::SOL_UDP, libc::UDP_GRO);
-        enable_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS)?;
+        let _ = set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1);
+        set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
+        // Without IP fragmentation, and without trust in ICMP, every size limit is one that `path_mtu` detects.
+        set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        if local_address.is_ipv6() {
+            set_option(&socket, libc::SOL_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE)?;
+        }
         match local_address {
             _ if !local_address.ip().is_unspecified() => {}
-            SocketAddr::V4(_) => enable_option(&socket, libc::SOL_IP, libc::IP_PKTINFO)?,
-            SocketAddr::V6(_) => enable_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO)?,
+            SocketAddr::V4(_) => set_option(&socket, libc::SOL_IP, libc::IP_PKTINFO, 1)?,
+            SocketAddr::V6(_) => set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, 1)?,
         }
         Ok(Self {
             local_address,
@@ -113,7 +118,8 @@ impl UdpSocket {
             }
             self.unroutable_addresses.insert(datagrams.address, now);
         }
-        if now >= self.next_error_log {
+        // Path MTU probes may exceed the interface's MTU.
+        if now >= self.next_error_log && code != libc::EMSGSIZE {
             self.next_error_log = now + ERROR_LOG_INTERVAL;
             tracing::warn!(address = %datagrams.address, %error, "UDP send failed");
         }
@@ -209,11 +215,15 @@ impl Socket for UdpSocket {
     }
 }
 
-fn enable_option(socket: &std::net::UdpSocket, level: libc::c_int, name: libc::c_int) -> io::Result<()> {
-    let enabled: libc::c_int = 1;
-    // SAFETY: the pointer and size describe `enabled`.
+fn set_option(
+    socket: &std::net::UdpSocket,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    // SAFETY: the pointer and size describe `value`.
     let result = unsafe {
-        libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const enabled).cast(), size_of_val(&enabled) as _)
+        libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), size_of_val(&value) as _)
     };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

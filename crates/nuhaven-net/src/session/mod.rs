@@ -1,5 +1,7 @@
 //! An established session: converts between packets and encrypted datagrams.
 
+mod burst;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +14,7 @@ use crate::congestion::INITIAL_WINDOW;
 use crate::context::{Context, find_earliest};
 use crate::delay::DelaySample;
 use crate::liveness::Liveness;
-use crate::parity::{self, GroupPart, ParityDecoder};
+use crate::parity::{GroupPart, ParityDecoder};
 use crate::path_mtu::PathMtu;
 use crate::queue::{LaneSet, PeerQueues};
 use crate::reassembly::Reassembly;
@@ -168,6 +170,7 @@ impl Session {
                 packets.iter().for_each(|(class, packet)| wire::write_whole_frame(output, *class, packet.as_ref()));
             });
         }
+        channel.path_mtu.is_limiting = true;
         self.next_unsequenced_id += 1;
         let (class, packet, packet_id) = (packets[0].0, packets[0].1.as_ref(), self.next_unsequenced_id);
         let fragment_size = capacity - wire::FRAGMENT_HEADER_SIZE;
@@ -183,44 +186,9 @@ impl Session {
         if !turn.has_budget(context) || self.get_sendable_lanes(queues, turn.lanes).is_empty() {
             return;
         }
-        let mut prefix = self.create_prefix(context.now);
-        let (channel, sender) = (&mut self.channel, self.sender.get_or_insert_default());
-        let capacity = channel.get_capacity() - wire::PREFIX_SIZE;
-        let queued_bytes = queues.count_bytes(turn.lanes) + sender.count_unsent_bytes(LaneSet::ALL);
-        let needs_parity = context.now < context.parity_until
-            && capacity <= parity::MAX_BODY_SIZE
-            && !sender.window.is_congested()
-            && queued_bytes.min(turn.quantum) > (parity::MIN_BURST_SIZE - 1) * capacity;
-        let mut accumulator = Vec::new();
-        sender.start_burst(context.now, prefix.round_trip_time);
-        let (mut budget, mut is_burst_end) = (turn.get_budget(context), false);
-        while !is_burst_end {
-            sender.push_record(context, queues, turn.lanes, capacity, channel.path_mtu.mtu - capacity);
-            budget = budget.saturating_sub(channel.path_mtu.mtu);
-            is_burst_end = budget == 0 || !sender.can_send(queues, turn.lanes);
-            let needs_report = sender.needs_report(context.now, is_burst_end);
-            if needs_report {
-                sender.record_request(context.now);
-            }
-            prefix.group += u8::from(needs_parity);
-            let is_group_end = prefix.group == parity::MAX_GROUP_SIZE || is_burst_end && prefix.group > 1;
-            channel.send_datagram(context, wire::SEQUENCED, needs_report, |output| {
-                prefix.write_to(output);
-                let body_start = output.len();
-                sender.write_frames(output);
-                if needs_parity {
-                    parity::xor_into(&mut accumulator, &output[body_start..]);
-                }
-            });
-            prefix.sequence += 1;
-            if is_group_end {
-                channel.send_datagram(context, wire::PARITY, false, |output| {
-                    Prefix { sequence: prefix.sequence - u32::from(prefix.group), ..prefix }.write_to(output);
-                    output.append(&mut accumulator);
-                });
-                prefix.group = 0;
-            }
-        }
+        let prefix = self.create_prefix(context.now);
+        let sender = self.sender.get_or_insert_with(|| Box::new(Sender::new(prefix.round_trip_time)));
+        burst::send_burst(context, &mut self.channel, sender, queues, turn, prefix);
     }
 
     /// Sends a datagram without frames, which announces the next sequence number.

@@ -155,3 +155,19 @@ fn false_loss_reports_add_at_most_half_of_the_traffic() {
     let max_bytes = (new_bytes * 3 / 2 + 2 * INITIAL_WINDOW as u64 + 160_000) * 106 / 100;
     assert!((new_bytes * 3 / 2..max_bytes).contains(&wire_bytes), "{wire_bytes} bytes were sent for {new_bytes}");
 }
+
+#[test]
+fn false_size_reports_cause_a_bounded_rate_of_probes() {
+    let mut fixture = Fixture::new();
+    for nonce in 0..10_000 {
+        fixture.run_step(Lane::Vote, if nonce % 5 == 0 { 1200 } else { 0 });
+        fixture.session.send_probe(&mut fixture.context, true);
+        let max_size = if nonce % 5 == 3 { u16::MAX } else { 0 };
+        fixture.receive_plaintext(
+            nonce,
+            &encode_report(Report { request_nonce: u32::MAX, max_size, ..Report::default() }),
+        );
+    }
+    // The votes and this test's probes take 3.6 MB. Each large vote may be repeated as one probe.
+    assert!(fixture.context.batch.wire_bytes < 6_500_000, "{} bytes were sent", fixture.context.batch.wire_bytes);
+}

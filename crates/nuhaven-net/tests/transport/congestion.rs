@@ -39,8 +39,12 @@ fn measure_throughput(network: &mut Network, millis: u64, mut run_step: impl FnM
 
 /// Sends 0.6 MB/s of the benchmark's sizes for 20 s, in batches of 40 ms. The receiver is paused for the first
 /// `pause_millis` of every other second. Returns the sorted milliseconds by which packets missed their earliest arrival.
-fn measure_stripe_delays(round_trip_millis: u64, pause_millis: u64) -> Vec<u64> {
+fn measure_stripe_delays(round_trip_millis: u64, pause_millis: u64, is_loss_per_send: bool) -> Vec<u64> {
     let mut network = create_network(1, round_trip_millis, Bottleneck::new(200.0, 100));
+    if is_loss_per_send {
+        let medium = &mut *network.lock_medium();
+        std::mem::swap(&mut medium.loss_probability, &mut medium.send_loss_probability);
+    }
     let (mut earliest_times, mut delays) = (std::collections::HashMap::new(), Vec::new());
     let get_resume_time = |millis: u64| millis.max(millis / 2000 * 2000 + pause_millis);
     for millis in 0..22_000 {
@@ -57,11 +61,14 @@ fn measure_stripe_delays(round_trip_millis: u64, pause_millis: u64) -> Vec<u64> 
         delays.extend(network.delivered.drain(..).map(|packet| millis - earliest_times.remove(&packet).unwrap()));
     }
     assert_eq!(earliest_times.len(), 0);
+    let send_count = network.lock_medium().send_count;
+    assert!(send_count < 800, "500 batches took {send_count} sends, reports included");
     delays.sort_unstable();
     println!(
-        "stripe, {round_trip_millis} ms, pause {pause_millis}: p50, p90, p99, max {:?}, {} reports",
+        "stripe, {round_trip_millis} ms, pause {pause_millis}: p50, p90, p99, max {:?}, {} reports, {send_count} sends, {} bytes",
         [50, 90, 99, 100].map(|percent| delays[(delays.len() - 1) * percent / 100]),
-        network.get_counters(0).sent.datagrams
+        network.get_counters(0).sent.datagrams,
+        network.get_counters(1).sent.wire_bytes
     );
     delays
 }
@@ -69,9 +76,17 @@ fn measure_stripe_delays(round_trip_millis: u64, pause_millis: u64) -> Vec<u64> 
 #[test]
 fn stripe_from_idle_waits_only_for_repairs_despite_random_loss_and_a_paused_receiver() {
     for (round_trip_millis, pause_millis) in [(20, 0), (80, 0), (160, 0), (20, 500), (160, 100), (160, 500)] {
-        let delays = measure_stripe_delays(round_trip_millis, pause_millis);
+        let delays = measure_stripe_delays(round_trip_millis, pause_millis, false);
         assert!(delays[delays.len() * 9 / 10] <= 6 && delays[delays.len() * 99 / 100] <= round_trip_millis + 30);
         assert!(delays[delays.len() - 1] <= 2 * round_trip_millis + pause_millis + 150);
+    }
+}
+
+#[test]
+fn random_loss_of_whole_segmented_sends_does_not_slow_a_stripe() {
+    for round_trip_millis in [20, 80, 140, 150, 160] {
+        let delays = measure_stripe_delays(round_trip_millis, 0, true);
+        assert!(delays[delays.len() * 95 / 100] <= 6);
     }
 }
 

@@ -58,8 +58,12 @@ fn packets_arrive_intact_and_at_most_once_under_loss_duplication_reordering_and_
         }
         network.run_for(10_000);
         assert!(network.delivered.iter().all(|packet| undelivered.remove(packet)), "seed {seed}");
-        assert!(network.delivered.len() > 100, "seed {seed}");
+        let delivered_count = network.delivered.len();
+        assert!(delivered_count > 100, "seed {seed}");
         assert!(has_restarts || undelivered.iter().all(|packet| packet.2 <= Class::Control), "seed {seed}");
+        // At 30% loss the window is at its minimum, and the senders are still delivering.
+        network.run_for(if has_restarts { 120_000 } else { 0 });
+        assert!(network.delivered[delivered_count..].iter().all(|packet| undelivered.remove(packet)), "seed {seed}");
         network.assert_idle();
     }
 }
@@ -93,7 +97,7 @@ fn steady_push_with_jitter_needs_few_reports_and_no_retransmission() {
 
 #[test]
 fn tail_loss_is_repaired_in_one_round_trip_and_enables_parity() {
-    let mut network = Network::new_connected(2, Config::default());
+    let mut network = Network::new_connected(2, Config { mtu: Config::MIN_MTU, ..Config::default() });
     network.lose_datagram(0);
     let small = network.send_packet(0, 1, Class::Push, 1000);
     network.run_for(ROUND_TRIP_MILLIS * 3 / 2 + 30);
@@ -302,4 +306,30 @@ fn send_all_paces_votes_and_queues_those_without_a_session() {
     network.run_for(3000);
     assert_eq!(network.delivered.len(), 78);
     assert_eq!(network.endpoints[&0].list_unreachable_peers(network.now).len(), 1);
+}
+
+#[test]
+fn answering_peer_gets_every_sequenced_packet_once_while_loss_and_path_mtu_change() {
+    for seed in 0..20 {
+        let mut network = Network::new(2, Config { rekey_bytes: 3 << 20, ..Config::default() }, seed);
+        network.lock_medium().jitter = Duration::from_millis(seed % 20);
+        network.lock_medium().duplicate_probability = 0.02;
+        let mut undelivered = HashSet::new();
+        for step in 0..500 {
+            let mut medium = network.lock_medium();
+            if step % 125 == 0 {
+                let max_size = medium.random.random_range(548..2000);
+                medium.is_blocked = Box::new(move |datagram| datagram.bytes.len() > max_size);
+                medium.loss_probability = medium.random.random_range(0.0..0.08);
+            }
+            let size = medium.random.random_range(16..[3000, MAX_PACKET_SIZE][usize::from(step % 7 == 0)]);
+            drop(medium);
+            undelivered.insert(network.send_packet(0, 1, CLASSES[2 + step % 3], size));
+            network.run_for(40);
+        }
+        network.run_for(200_000);
+        assert!(network.delivered.iter().all(|packet| undelivered.remove(packet)), "seed {seed}");
+        assert_eq!(undelivered.len(), 0, "seed {seed}: {:?}", [0, 1].map(|index| network.get_counters(index)));
+        network.assert_idle();
+    }
 }

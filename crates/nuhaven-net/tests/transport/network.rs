@@ -53,6 +53,10 @@ pub struct Medium {
     pub log: Vec<Datagram>,
     pub random: ChaCha8Rng,
     pub one_way_delay: Duration,
+    /// The number of segmented sends, each of which is one packet to the kernel.
+    pub send_count: usize,
+    /// The probability that a segmented send is lost as a whole, as in a queue before segmentation.
+    pub send_loss_probability: f64,
     /// Returns true for the datagrams to lose.
     pub is_blocked: Box<dyn Fn(&Datagram) -> bool + Send>,
     /// The link over which node 0 receives.
@@ -117,7 +121,12 @@ struct MemorySocket(SocketAddr, Arc<Mutex<Medium>>);
 impl Socket for MemorySocket {
     fn send(&mut self, now: Duration, batch: &[Datagrams<'_>]) {
         let medium = &mut *self.1.lock().unwrap();
-        for (group, bytes) in batch.iter().flat_map(|group| group.iter().map(move |bytes| (group, bytes))) {
+        medium.send_count += batch.len();
+        let mut groups = batch.to_vec();
+        if medium.send_loss_probability > 0.0 {
+            groups.retain(|_| !medium.random.random_bool(medium.send_loss_probability));
+        }
+        for (group, bytes) in groups.iter().flat_map(|group| group.iter().map(move |bytes| (group, bytes))) {
             let default_ip = if self.0.ip().is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { self.0.ip() };
             let source = SocketAddr::new(group.local_ip.unwrap_or(default_ip), self.0.port());
             let source = *medium.spoofed_sources.get(&source).unwrap_or(&source);
@@ -178,6 +187,8 @@ impl Network {
             one_way_delay: Duration::from_millis(ROUND_TRIP_MILLIS / 2),
             is_blocked: Box::new(|_| false),
             bottleneck: None,
+            send_count: 0,
+            send_loss_probability: 0.0,
         };
         let mut network = Self {
             now: START_TIME,

@@ -16,7 +16,7 @@ fn get_path_mtu(network: &Network) -> usize {
 #[test]
 fn single_packet_crosses_a_black_hole() {
     for (mtu, max_size, expected_mtu) in
-        [(1280, 1124, 1100), (1500, 1420, 1420), (60_000, 1500, 1500), (1280, 576, 576)]
+        [(1280, 1124, 1100), (9000, 1420, 1420), (60_000, 1500, 1500), (1280, 576, 576)]
     {
         for size in [mtu - 80, 90_000] {
             let mut network = Network::new_connected(2, Config { mtu, ..Config::default() });
@@ -48,11 +48,24 @@ fn stream_follows_the_path_mtu_down_and_up() {
 
 #[test]
 fn random_loss_does_not_lower_the_path_mtu() {
-    let mut network = Network::new_connected(2, Config::default());
+    let mut network = Network::new_connected(2, Config { mtu: 1280, ..Config::default() });
     network.lock_medium().loss_probability = 0.05;
     for _ in 0..2000 {
         network.send_packet(0, 1, Class::Push, 1200);
         network.run_for(2 * ROUND_TRIP_MILLIS);
         assert_eq!(get_path_mtu(&network), 1280);
+    }
+}
+
+#[test]
+fn default_session_finds_the_mtu_of_a_tunnel_without_losing_data() {
+    for max_size in [1280, 1420, 1500] {
+        let mut network = Network::new_connected(2, Config::default());
+        limit_packet_size(&network, max_size);
+        for _ in 0..40 {
+            network.send_packet(0, 1, Class::Push, 10_000);
+            network.run_for(100);
+        }
+        assert_eq!((get_path_mtu(&network), network.get_counters(0).retransmitted_datagrams), (max_size, 0));
     }
 }
