@@ -198,9 +198,6 @@ impl State {
         let closed = segments.iter().map(|(position, index)| (*position, index));
         let indexes = closed.chain([(active_position, &self.active_index)]);
         let retained = indexes.filter(|(position, _)| *position >= oldest_position);
-        if !key.is_unique() {
-            retained.clone().for_each(|(_, index)| index.prefetch_item(hash));
-        }
         let mut matches = retained.filter_map(|(position, index)| index.find_delivery(key, hash, position));
         let found = if key.is_unique() { matches.next_back() } else { matches.next() };
         let end = match segments.front() {

@@ -27,7 +27,6 @@ const MAX_READ_GAP: u64 = 4096;
 /// A locked directory. The lock ends when this value is dropped or the process exits.
 pub struct DiskFileSystem {
     path: PathBuf,
-    directory: File,
     is_writable: bool,
     has_direct_writes: AtomicBool,
     read_ahead: Option<Mutex<ReadAhead>>,
@@ -35,6 +34,8 @@ pub struct DiskFileSystem {
     /// The segment of the last direct write, and the journal.
     direct_files: Mutex<[Option<(FileId, DirectFile)>; 2]>,
     open_files: Mutex<LruCache<FileId, Arc<File>>>,
+    /// Holds the lock. It is last, because dropping a [`DirectFile`] changes its file.
+    directory: File,
 }
 
 impl DiskFileSystem {
@@ -69,7 +70,7 @@ impl DiskFileSystem {
         }
     }
 
-    /// Makes large appends bypass the page cache on Linux, unless the file system refuses `O_DIRECT`.
+    /// Makes syncs of the log bypass the page cache on Linux, unless the file system refuses `O_DIRECT`.
     pub fn with_direct_writes(self, has_direct_writes: bool) -> Result<Self, StoreError> {
         let read_ahead = has_direct_writes.then(ReadAhead::start).transpose()?.map(Mutex::new);
         Ok(Self { has_direct_writes: has_direct_writes.into(), read_ahead, ..self })

@@ -11,6 +11,7 @@ pub mod recent;
 pub mod run;
 pub mod table;
 pub mod terms;
+mod word_filter;
 
 use std::ops::Range;
 
@@ -19,7 +20,7 @@ use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use siphasher::sip::SipHasher13;
 
-use self::item_table::ItemTable;
+use self::{item_table::ItemTable, word_filter::WordFilter};
 use crate::record::{Location, StoredDelivery, StoredEntry};
 
 /// Bounds a [`MemoryIndex`] at about 4 MB. An entry's index must fit in [`INDEX_MASK`].
@@ -117,6 +118,8 @@ pub struct MemoryIndex {
     salt: u64,
     entries: Vec<CompactEntry>,
     items: ItemTable,
+    /// The idempotency keys in 32 KiB. Almost every lookup of one is for a new key.
+    key_filter: WordFilter<12>,
     /// The items whose slots in `items` are being prefetched.
     pending_items: Vec<u64>,
 }
@@ -127,6 +130,7 @@ impl MemoryIndex {
         self.salt = salt;
         self.entries.clear();
         self.items.clear();
+        self.key_filter.clear();
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = StoredEntry> {
@@ -148,7 +152,10 @@ impl MemoryIndex {
         }
         for key in entry.as_delivery().into_iter().flat_map(Key::list_keys) {
             let hash = key.compute_hash(self.salt);
-            self.prefetch_item(hash);
+            self.items.prefetch_slot(hash);
+            if !key.is_unique() {
+                self.key_filter.insert(hash);
+            }
             self.pending_items.push(hash | self.entries.len() as u64);
         }
         if self.entries.len() == self.entries.capacity() {
@@ -170,12 +177,11 @@ impl MemoryIndex {
         }
     }
 
-    pub fn prefetch_item(&self, hash: u64) {
-        self.items.prefetch_slot(hash);
-    }
-
     /// Returns the first delivery with `key` and its position, given that of the segment's first entry.
     pub fn find_delivery(&self, key: Key, hash: u64, first_position: u64) -> Option<(u64, StoredDelivery)> {
+        if !key.is_unique() && !self.key_filter.may_contain(hash) {
+            return None;
+        }
         let index = self.items.find_indexes(hash).find(|index| key.matches(&self.get_entry(*index)))?;
         Some((first_position + index as u64, self.get_entry(index).as_delivery()?.clone()))
     }

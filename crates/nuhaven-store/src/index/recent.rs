@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use fastbloom::BloomFilter;
-
-use super::{INDEX_MASK, Key, MemoryIndex};
+use super::{Key, MemoryIndex, word_filter::WordFilter};
 use crate::record::StoredEntry;
 use crate::state::Segment;
 
@@ -15,9 +13,8 @@ const MAX_LOADED_SEGMENT_COUNT: usize = 2;
 const ENTRIES_PER_LOOKUP: u64 = 256;
 const MAX_COUNTED_SEGMENT_COUNT: usize = 16;
 const POSITIONS_PER_FILTER: u64 = 1 << 20;
-/// 2 MiB, for 0.24% of false positives in a full filter.
-const FILTER_BIT_COUNT: usize = 16 * POSITIONS_PER_FILTER as usize;
-const FILTER_HASH_COUNT: u32 = 4;
+/// 2 MiB, for about 0.5% of false positives in a full filter.
+const FILTER_INDEX_BITS: u32 = 18;
 /// The filters cover about as many messages of the usual size as the default `max_bytes` holds.
 const MAX_FILTER_COUNT: u64 = 4;
 
@@ -77,7 +74,7 @@ impl LoadedIndexes {
 pub struct KeyFilter {
     pub first_position: u64,
     /// By position divided by [`POSITIONS_PER_FILTER`].
-    filters: BTreeMap<u64, BloomFilter>,
+    filters: BTreeMap<u64, WordFilter<FILTER_INDEX_BITS>>,
 }
 
 impl KeyFilter {
@@ -89,12 +86,10 @@ impl KeyFilter {
 
     /// `entries` start at `first_position`, and must adjoin the covered positions.
     pub fn insert_entries(&mut self, salt: u64, first_position: u64, entries: impl IntoIterator<Item = StoredEntry>) {
-        let create_filter = || BloomFilter::with_num_bits(FILTER_BIT_COUNT).hashes(FILTER_HASH_COUNT);
         for (position, entry) in (first_position..).zip(entries) {
             if let Some(delivery) = entry.as_delivery() {
                 let hash = Key::Idempotency(delivery.reference.slot.sender, delivery.key_hash).compute_hash(salt);
-                let filter = self.filters.entry(position / POSITIONS_PER_FILTER).or_insert_with(create_filter);
-                filter.insert_hash(get_filter_hash(hash));
+                self.filters.entry(position / POSITIONS_PER_FILTER).or_default().insert(hash);
             }
         }
         let min_position = self.get_min_position();
@@ -103,13 +98,8 @@ impl KeyFilter {
     }
 
     pub fn may_contain(&self, hash: u64) -> bool {
-        self.filters.values().any(|filter| filter.contains_hash(get_filter_hash(hash)))
+        self.filters.values().any(|filter| filter.may_contain(hash))
     }
-}
-
-/// The filter needs entropy in both the highest and the lowest bits.
-fn get_filter_hash(hash: u64) -> u64 {
-    hash | (hash >> 32) & INDEX_MASK
 }
 
 #[cfg(test)]
