@@ -62,18 +62,37 @@ impl RecordVerifier {
 
     /// Performs [`Delivery::check_header`], and checks the signature and the sender's name against the roster.
     pub fn verify_delivery(&mut self, delivery: &Delivery) -> Result<(), VerifyError> {
+        self.verify_deliveries(std::slice::from_ref(delivery)).into_iter().collect()
+    }
+
+    /// Returns the result of [`Self::verify_delivery`] for each record, and is faster than separate calls.
+    pub fn verify_deliveries(&mut self, deliveries: &[Delivery]) -> Vec<Result<(), VerifyError>> {
+        let checks: Vec<_> = deliveries.iter().map(|delivery| self.check_fields(delivery)).collect();
+        let batch: Vec<_> = checks.iter().flatten().map(|(key, header)| (*key, header)).collect();
+        let mut verdicts = self.signatures.verify_signatures(&batch).into_iter();
+        let results = checks.into_iter().map(|check| {
+            let (_, header) = check?;
+            if verdicts.next() == Some(true) { Ok(()) } else { Err(create_signature_error(&header)) }
+        });
+        results.collect()
+    }
+
+    /// Checks all but the signature, and returns the key that must have made it.
+    fn check_fields(&self, delivery: &Delivery) -> Result<([u8; 32], Header), VerifyError> {
         let header = delivery.check_header()?;
         let version = header.slot().seq.roster_version();
         let roster = self.rosters.get(version).ok_or(VerifyError::MissingRoster(version))?;
         if header.federation() != roster.federation {
             return Err(VerifyError::ForeignFederation);
         }
-        let member = roster
-            .get_active(header.slot().sender)
-            .filter(|member| self.signatures.verify_signatures(&[(member.keys.signing, &header)]) == [true])
-            .ok_or(VerifyError::InvalidSignature { sender_id: delivery.sender_id, version })?;
-        check_field("sender", member.name == delivery.sender)
+        let member = roster.get_active(header.slot().sender).ok_or_else(|| create_signature_error(&header))?;
+        check_field("sender", member.name == delivery.sender)?;
+        Ok((member.keys.signing, header))
     }
+}
+
+fn create_signature_error(header: &Header) -> VerifyError {
+    VerifyError::InvalidSignature { sender_id: header.slot().sender.0, version: header.slot().seq.roster_version() }
 }
 
 impl Delivery {

@@ -222,6 +222,8 @@ fn measure_queue(update_count: usize, size: usize) -> Result<()> {
     network.nodes.extend(peers);
     network.start("/readyz")?;
     let start = Instant::now();
+    network.nodes[0].publish(size, 0)?;
+    println!("all are signed after {:.2?}", start.elapsed());
     let latencies = read_latencies(network.nodes[1].open_stream(&format!("follow=true&limit={update_count}"))?)?;
     ensure!(latencies.len() == update_count, "a subscriber missed a record");
     println!("all are delivered at a peer after {:.2?}", start.elapsed());

@@ -35,6 +35,9 @@ fn records_verify_across_a_key_rotation_from_either_roster() {
             run_async(verifier.fetch_rosters(&node.create_client(), record.seq)).unwrap();
             verifier.verify_delivery(record).unwrap();
         }
+        let wrong_signature = Delivery { signature: records[1].signature.clone(), ..records[0].clone() };
+        let batch = [Delivery::default(), records[0].clone(), wrong_signature, records[1].clone()];
+        assert!(verifier.verify_deliveries(&batch).iter().map(Result::is_ok).eq([false, true, false, true]));
     }
     let forged = SignedRoster::new_unsigned((**second.roster()).clone());
     assert!(matches!(RecordVerifier::new(first).unwrap().add_roster(forged), Err(VerifyError::Roster(_))));
