@@ -59,6 +59,8 @@ pub struct Stall {
     pub voter_count: u16,
     /// Votes have arrived that only an explicit id would make count, or followers may hold the missing ones.
     pub needs_all_votes: bool,
+    /// The chain has been dormant.
+    pub has_uncounted_votes: bool,
     pub changed_at: Duration,
 }
 
@@ -225,6 +227,7 @@ impl Broadcast {
                 .max()
                 .unwrap_or(0),
             needs_all_votes: chain.uncounted_end > chain.next_index || heads.clone().any(needs_all_votes),
+            has_uncounted_votes: chain.uncounted_end > chain.next_index,
             changed_at: chain.changed_at,
         }
     }

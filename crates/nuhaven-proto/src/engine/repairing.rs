@@ -26,6 +26,7 @@ const MAX_PARALLEL_QUERY_LOOKUPS: usize = 64;
 const MAX_ELEMENTS_PER_PACKET: usize = 1800;
 /// Damage beyond this is found again by the next read.
 const MAX_DAMAGED_MESSAGES: usize = 16_384;
+const MAX_STALL_EXTENSION: Duration = Duration::from_millis(1500);
 /// Silent voters are probed for this long after the last change of a stalled chain.
 const STALL_PROBE_TIME: Duration = Duration::from_secs(5);
 
@@ -177,10 +178,16 @@ impl Engine {
         }
     }
 
+    /// A chain is not stalled if it is merely as slow as all others.
+    pub(super) fn get_stall_timeout(&self) -> Duration {
+        let decision_time = self.following.get_decision_time(self.now.monotonic);
+        (decision_time * 3 / 2).clamp(self.limits.stall_timeout, self.limits.stall_timeout + MAX_STALL_EXTENSION)
+    }
+
     pub(super) fn check_stalls(&mut self) {
         let now = self.now.monotonic;
         self.queries.remove_finished(|head| self.broadcast.frontier().contains(head));
-        let mut stalls: Vec<_> = self.broadcast.list_stalls(self.limits.stall_timeout).collect();
+        let mut stalls: Vec<_> = self.broadcast.list_stalls(self.get_stall_timeout()).collect();
         let last_change = stalls.iter().map(|stall| stall.changed_at).max();
         self.liveness.set_demand(last_change.map_or(Demand::None, |at| {
             if now < at + STALL_PROBE_TIME { Demand::Silent } else { Demand::Unresponsive }

@@ -18,6 +18,8 @@ use crate::wire::{Answer, Floor};
 /// Queried slots per second, summed over the voters. Each takes about 12 bytes, and its answer 55.
 const MAX_QUERY_RATE: f64 = 40_000.0;
 const UPLINK_BYTES_PER_QUERY: f64 = 50.0;
+/// Voters asked per second. In a slow network every chain stalls, and queries must then add few packets to the frames.
+const VOTER_RATE: Rate = Rate::new(200.0, 100.0);
 /// A voter is asked this often about an unchanged claim.
 const MAX_QUERIES_PER_CLAIM: u8 = 2;
 /// Per round, in chains that no honest member is known to have delivered. Liars have claims in every chain.
@@ -67,6 +69,7 @@ pub struct Queries {
     /// The answers that each member may still send.
     expected_counts: MemberTable<usize>,
     bucket: Bucket,
+    voter_bucket: Bucket,
     gap_at: Option<Duration>,
 }
 
@@ -84,7 +87,7 @@ impl Queries {
         }
         let inquiry = self.inquiries.entry(head.chain()).or_default();
         if inquiry.head != head {
-            let delay = if stall.needs_all_votes || tip.is_none() { Duration::ZERO } else { 2 * QUERY_INTERVAL };
+            let delay = if stall.has_uncounted_votes || tip.is_none() { Duration::ZERO } else { 2 * QUERY_INTERVAL };
             // Stored messages can divide a pruned run, and one search covers all parts.
             let search = inquiry.search.take().filter(|search| head.index() < search.last_end);
             let search = search.map(|search| Search { first_end: search.last_end, ..search });
@@ -95,7 +98,9 @@ impl Queries {
             claims.iter_mut().for_each(|claim| claim.query_count = 0);
         }
         let per_second = MAX_QUERY_RATE.min(limits.uplink_rate / UPLINK_BYTES_PER_QUERY);
-        if !self.bucket.try_take(now, Rate::new(per_second, per_second / 4.0), 0.0) {
+        if !self.bucket.try_take(now, Rate::new(per_second, per_second / 2.0), 0.0)
+            || !self.voter_bucket.try_take(now, VOTER_RATE, 0.0)
+        {
             inquiry.sample_due_at =
                 inquiry.sample_due_at.max(now + QUERY_INTERVAL * u32::from(inquiry.claimants_due_at.is_zero()));
             return false;
@@ -136,6 +141,7 @@ impl Queries {
         let requests = std::mem::take(&mut self.requests).into_iter().filter(|(_, slots)| !slots.is_empty());
         let record_request = |(member, slots): (MemberId, BTreeSet<Slot>)| {
             self.expected_counts[member] = self.expected_counts[member].min(MAX_QUERY_RATE as usize) + slots.len();
+            self.voter_bucket.add(1.0, f64::INFINITY);
             (member, slots.into_iter().collect())
         };
         requests.map(record_request).collect()

@@ -33,6 +33,7 @@ pub struct Following {
     samples: VecDeque<(Duration, u64)>,
     updated_at: Duration,
     decision_times: Median,
+    decided_at: Duration,
     backoff: Duration,
     /// While following, the earliest return; otherwise the end of the probation.
     deadline: Duration,
@@ -50,6 +51,7 @@ impl Following {
             samples: VecDeque::new(),
             updated_at: now,
             decision_times: Median::default(),
+            decided_at: now,
             backoff: Duration::ZERO,
             deadline: now,
             periods: (Default::default(), now),
@@ -62,8 +64,14 @@ impl Following {
         self.is_following
     }
 
+    /// Returns the median time from arrival to decision, or zero if this node has decided nothing lately.
+    pub fn get_decision_time(&self, now: Duration) -> Duration {
+        self.decision_times.compute().filter(|&time| now < self.decided_at + time.min(MIN_LAG)).unwrap_or_default()
+    }
+
     pub fn record_decision_time(&mut self, time: Duration) {
         self.decision_times.record(time);
+        self.decided_at = self.updated_at;
     }
 
     /// Returns how long ago others had reached the number of messages that this node has delivered.
