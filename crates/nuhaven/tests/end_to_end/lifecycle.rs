@@ -34,7 +34,7 @@ impl Agency {
         let member = format!("--name {name} --public-key {key} --address 127.0.0.1:{port} --quota hub");
         run_command(root, &format!("roster add roster.bin {member}"));
         let directory = root.join(&name);
-        let subscriber = spawn_nuhaven(&directory, "subscribe --json --config nuhaven.toml", b"");
+        let subscriber = spawn_nuhaven(&directory, "subscribe --json --aliases --config nuhaven.toml", b"");
         Arc::new(Self { name, directory, subscriber, is_publishing: true.into(), receipts: Mutex::default() })
     }
 
@@ -64,7 +64,7 @@ impl Agency {
                         agency.receipts.lock().unwrap().push((payload, process.expect_json()));
                         message_index += 1;
                         if let Some(line) = agency.subscriber.read_stdout().lines().next_back() {
-                            link_option = format!("--link {}", serde_json::from_str::<Delivery>(line).unwrap().id);
+                            link_option = format!("--link {}", parse_record(line)["id"].as_str().unwrap());
                         }
                     } else {
                         let error = process.read_stderr();
@@ -79,16 +79,26 @@ impl Agency {
         self.receipts.lock().unwrap().iter().filter(|(_, receipt)| receipt["state"] == "saved").count()
     }
 
-    /// Returns the delivered payloads, and asserts that exactly the repeated ones are marked `duplicate_of`.
+    fn read_records(&self) -> Vec<Value> {
+        self.subscriber.read_stdout().lines().map(parse_record).collect()
+    }
+
+    /// Returns the delivered payloads, and asserts that none is repeated.
     fn read_payloads(&self) -> BTreeSet<String> {
         let mut payloads = BTreeSet::new();
-        for line in self.subscriber.read_stdout().lines() {
+        for line in self.subscriber.read_stdout().lines().filter(|line| !line.starts_with(r#"{"alias":"#)) {
             let delivery: Delivery = serde_json::from_str(line).unwrap();
             let is_new = payloads.insert(String::from_utf8(delivery.decode_payload().unwrap()).unwrap());
-            assert_eq!(is_new, delivery.duplicate_of.is_none(), "{line}");
+            assert!(is_new && delivery.duplicate_of.is_none(), "{line}");
         }
         payloads
     }
+}
+
+/// Returns the fields of a delivery or alias record.
+fn parse_record(line: &str) -> Value {
+    let record: Value = serde_json::from_str(line).unwrap();
+    record.get("alias").cloned().unwrap_or(record)
 }
 
 #[track_caller]
@@ -196,14 +206,16 @@ fn enrolment_revocation_rotation_and_restore_under_load_lose_nothing() {
         let description = format!("{} has all {} accepted payloads", agency.name, expected_payloads.len());
         wait_until(&description, || agency.read_payloads().is_superset(&expected_payloads));
     }
-    let read_ids = |agency: &Agency| BTreeSet::from_iter(agency.subscriber.read_fields("id"));
+    let read_ids = |agency: &Agency| {
+        BTreeSet::from_iter(agency.read_records().iter().map(|record| record["id"].as_str().unwrap().to_owned()))
+    };
     wait_until("all members have the same messages", || {
         agencies.iter().all(|agency| read_ids(agency) == read_ids(&agencies[0]))
     });
     let ids = read_ids(&agencies[0]);
     assert!(ids.is_superset(&saved_ids) && ids.is_superset(&read_ids(&revoked)));
     for agency in &agencies {
-        assert_complete_history(&agency.subscriber.read_json_lines(), &Vec::from_iter(ids.clone()));
+        assert_complete_history(&agency.read_records(), &Vec::from_iter(ids.clone()));
         assert!(!agency.read_payloads().contains("after revocation"));
         assert_eq!(agency.spawn_command("status", "").expect_json()["evidence_count"], 0);
     }

@@ -252,7 +252,10 @@ fn start_supervisor(directory: &Path) -> Process {
 pub fn assert_complete_history(records: &[Value], expected_ids: &[String]) {
     let mut seen_ids = std::collections::BTreeSet::new();
     for record in records {
-        for cited_id in record["links"].as_array().unwrap().iter().chain([&record["prev"]]).filter_map(Value::as_str) {
+        // An alias record has `duplicate_of` instead of `links`.
+        let links =
+            record.get("duplicate_of").map_or_else(|| &record["links"].as_array().unwrap()[..], std::slice::from_ref);
+        for cited_id in links.iter().chain([&record["prev"]]).filter_map(Value::as_str) {
             assert!(seen_ids.contains(cited_id), "{record} precedes {cited_id}");
         }
         assert!(seen_ids.insert(record["id"].as_str().unwrap()), "{record} is repeated");
