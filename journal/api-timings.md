@@ -57,3 +57,23 @@ that checks each header against its id (19%); no other function exceeds 6%.
 The fixed chunk size was the worst gap. Two 64 KiB messages with their headers did not fit, so each record cost two thread handoffs.
 The larger connection buffer was rejected because hyper uses one limit for both directions: 4,096 clients without a token could make
 the node hold 4 GB of request headers.
+
+## Grouping writes
+
+With votes per chain, a small network delivers continuously instead of once per vote interval, and every log sync woke every stream.
+
+| Scenario, 32 cores at a load average of 40 | HTTP thread, µs per message | p99 from signature to subscriber |
+|---|---|---|
+| `subscribers 1 2000 --no-payload`, engine of release 0.1.0 | 2.0, 2.0, 2.5 | 216 to 272 ms |
+| The same with votes per chain | 8.3, 9.1, 9.2 | 19 to 37 ms |
+| The same with one write per 20 ms | 4.2, 4.5, 4.7 | 38 to 52 ms |
+| `subscribers 1000 200`, engine of release 0.1.0 | 2,460, 2,470, 2,470 | 226 to 243 ms |
+| The same with votes per chain; the thread is saturated | 4,659, 4,770, 4,994 | 47 to 219 ms |
+| The same with at most 10,000 writes per second | 1,627, 1,714, 1,853 | 172 to 376 ms |
+| `subscribers 1000 2000 --no-payload`, one run | 223 | 264 ms |
+| `subscribers 1000 2000 --filtered`, one search per stream, before the indexes, one run | 749 | 5.2 s |
+| The same with filters applied to shared chunks | 48, 50, 59 | 120 to 139 ms |
+
+The rows of release 0.1.0 used the system allocator, and the others mimalloc. One subscriber misses the floor of 0.9 µs. Its profile is
+flat: 40% is the kernel's wake-up and write, and no function of ours exceeds 4%. A replay, which runs with warm caches, costs 1.4 µs per record.
+A longer interval would trade latency for the rest. Formatting each second's date once removed about 5% of the samples, which is below the noise of the total.
