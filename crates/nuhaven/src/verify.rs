@@ -13,6 +13,8 @@ use crate::connection::NodeArguments;
 use crate::output::{escape_line, print_json, print_text};
 use crate::roster::{get_archive_path, read_roster};
 
+const BATCH_SIZE: usize = 256;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A message id, or a file of JSON records from `get` or `subscribe --header`. - is standard input.
@@ -33,11 +35,17 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     };
     let mut checker = Checker::new(&roster_file, &node)?;
     let (mut record_count, mut failure_count) = (0, 0);
-    let mut check_delivery = async |delivery: Delivery| {
-        let error = checker.verify_delivery(&delivery).await.err().map(|error| format!("{error:#}"));
-        record_count += 1;
-        failure_count += u64::from(error.is_some());
-        print_result(&delivery, error, json)
+    let mut check_deliveries = async |deliveries: &[Delivery]| {
+        for (delivery, result) in deliveries.iter().zip(checker.verifier.verify_deliveries(deliveries)) {
+            let result = match result {
+                Err(VerifyError::MissingRoster(version)) => checker.load_and_verify(version, delivery).await,
+                result => result.map_err(Into::into),
+            };
+            record_count += 1;
+            failure_count += u64::from(result.is_err());
+            print_result(delivery, result.err().map(|error| format!("{error:#}")), json)?;
+        }
+        anyhow::Ok(())
     };
     for input in &inputs {
         if let Some(id) = input.to_str().filter(|text| hex::decode_to_slice(text, &mut [0; 32]).is_ok()) {
@@ -47,18 +55,24 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 "the node returned message {} for {id}; if {id} is an outbox id, verify the message id",
                 delivery.id
             );
-            check_delivery(delivery).await?;
+            check_deliveries(&[delivery]).await?;
             continue;
         }
+        // A pipe may be a live stream, whose records must not wait for a full batch.
+        let (batch_size, mut batch) = (if input.is_file() { BATCH_SIZE } else { 1 }, Vec::new());
         for line in
             read_records(input).with_context(|| format!("{input:?} is neither a message id nor a readable file"))?
         {
             if let StreamLine::Delivery(delivery) =
                 line.with_context(|| format!("{input:?} holds a value that is not a JSON record"))?
             {
-                check_delivery(delivery).await?;
+                batch.push(delivery);
+            }
+            if batch.len() == batch_size {
+                check_deliveries(&std::mem::take(&mut batch)).await?;
             }
         }
+        check_deliveries(&batch).await?;
     }
     ensure!(record_count > 0, "the input has no delivery record");
     ensure!(failure_count == 0, "{failure_count} of {record_count} records are not verified");
@@ -111,9 +125,8 @@ impl<'a> Checker<'a> {
         Ok(Self { verifier, roster_file, node, trusted_version, loaded_versions: [trusted_version].into() })
     }
 
-    async fn verify_delivery(&mut self, delivery: &Delivery) -> Result<()> {
-        let result = self.verifier.verify_delivery(delivery);
-        let Err(VerifyError::MissingRoster(target)) = result else { return Ok(result?) };
+    /// Loads the rosters from the trusted version to the `target` version, then verifies `delivery`.
+    async fn load_and_verify(&mut self, target: u16, delivery: &Delivery) -> Result<()> {
         for version in (target..self.trusted_version).rev().chain(self.trusted_version..=target) {
             if !self.loaded_versions.contains(&version) {
                 let path = get_archive_path(self.roster_file, version);
