@@ -160,7 +160,6 @@ impl Engine {
         self.relay.inject_message(now, &routed, |root| self.liveness.has_answered(now, root), transmits);
         let byte_count = transmits[first_transmit..].iter().map(|transmit| transmit.bytes.len()).sum();
         let share = self.get_share(routed.message.header());
-        self.usage.charge_credit(share);
         self.relay.forward_message(Class::Push, &routed, share);
         self.counters.rerouted_messages += u64::from(routed.reroute.is_some());
         self.timers.active_at = now;

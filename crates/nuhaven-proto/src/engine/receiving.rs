@@ -21,9 +21,8 @@ impl Engine {
         self.rosters.current().roster().members.get(member.index()).map_or(Quota::DEFAULT, |member| member.quota)
     }
 
-    pub(super) fn get_share(&mut self, header: &Header) -> Share {
-        let sender = header.slot().sender;
-        self.usage.get_share(self.now.monotonic, &self.limits, sender, &self.get_quota(sender), header.message_size())
+    pub(super) fn get_share(&self, header: &Header) -> Share {
+        Share::new(&self.limits, header.slot(), &self.get_quota(header.slot().sender), header.message_size())
     }
 
     /// Drops a message that is unsolicited, known or not admitted before it costs a signature check.
@@ -109,15 +108,13 @@ impl Engine {
             let admission = self.broadcast.check_admission(routed.message.header().reference(), signing_key);
             let is_first = admission == Admission::Store && !(is_relayed && self.relay.has_copy(routed));
             let share = self.get_share(routed.message.header());
-            let share = Share { has_credit: share.has_credit && is_first, ..share };
-            self.usage.charge_credit(share);
             self.relay.record_copy(self.now.monotonic, peer, class, routed, is_first);
             if is_relayed {
                 self.relay.forward_arrival(arrival, share);
                 continue;
             }
             if is_withdrawal {
-                self.relay.forward_message(class, routed, share);
+                self.relay.withdraw_message(share.slot);
             }
             self.store_arrival(&arrival);
         }

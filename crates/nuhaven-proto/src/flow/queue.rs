@@ -1,4 +1,4 @@
-//! The fair queue: the sender with the lowest usage per weight goes first, in the order of its arrivals.
+//! The fair queue: the sender with the lowest usage per weight goes first, in index order.
 //!
 //! Usage is what a sender has offered lately, in all stripes. It includes what waits or was refused, which tells a
 //! flood from a large message, and excludes the message whose turn it is.
@@ -8,18 +8,23 @@ use std::time::Duration;
 
 use super::{Bucket, Rate};
 use crate::member_table::MemberTable;
-use crate::types::MemberId;
+use crate::types::{MemberId, Slot};
 
 const USAGE_TIME_CONSTANT: Duration = Duration::from_secs(3);
+/// Capacity is idle, and can be borrowed, below this share of the budget. The rest absorbs bursts and repairs: relays
+/// that run at the whole budget have full uplinks, which delays every sender.
+const IDLE_SHARE: f64 = 0.8;
 
 /// A message's claim on a queue.
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
-    pub sender: MemberId,
+    pub slot: Slot,
     pub cost: f64,
     pub weight: f64,
-    /// It precedes all messages without credit.
-    pub has_credit: bool,
+    /// Cost per second above which the sender borrows.
+    pub own_rate: f64,
+    /// Usage up to this does not count.
+    pub credit: f64,
 }
 
 struct Lane<T> {
@@ -27,20 +32,24 @@ struct Lane<T> {
     cost: f64,
 }
 
+/// Whether the sender borrows, and its usage per weight, whose bits order like the non-negative number itself.
+type Rank = (bool, u64);
+
 pub struct FairQueue<T> {
     lanes: BTreeMap<MemberId, Lane<T>>,
     usages: MemberTable<f64>,
     decayed_at: Duration,
     total_cost: f64,
-    bucket: Bucket,
+    /// For the whole rate and for its idle share. Every item is charged to both.
+    buckets: [Bucket; 2],
     /// The number of stripes. What waits here probably waits in each of them.
     pub backlog_factor: f64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (lanes, usages, decayed_at, total_cost, bucket) = Default::default();
-        Self { lanes, usages, decayed_at, total_cost, bucket, backlog_factor: 1.0 }
+        let (lanes, usages, decayed_at, total_cost, buckets) = Default::default();
+        Self { lanes, usages, decayed_at, total_cost, buckets, backlog_factor: 1.0 }
     }
 }
 
@@ -55,11 +64,11 @@ impl<T> FairQueue<T> {
 
     /// Records a message that this node has taken in, on any route.
     pub fn add_usage(&mut self, share: Share) {
-        self.usages[share.sender] += share.cost;
+        self.usages[share.slot.sender] += share.cost;
     }
 
     pub fn add_refusal(&mut self, share: Share) {
-        self.usages[share.sender] += share.cost * self.backlog_factor;
+        self.usages[share.slot.sender] += share.cost * self.backlog_factor;
     }
 
     pub fn decay_usages(&mut self, now: Duration) {
@@ -70,21 +79,24 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Lower goes first. The bits of a non-negative number order like the number.
-    fn get_rank(&self, first: Share, queued_cost: f64) -> u64 {
-        let usage = self.usages[first.sender] + (queued_cost - first.cost).max(0.0) * self.backlog_factor;
-        if first.has_credit { 0 } else { ((usage + 1.0) / first.weight).to_bits() }
+    fn get_rank(&self, first: Share, queued_cost: f64) -> Rank {
+        let usage = self.usages[first.slot.sender] + (queued_cost - first.cost).max(0.0) * self.backlog_factor;
+        // A message within the credit precedes the first large one of any other sender.
+        let excess = (usage - first.credit).max(f64::from(u8::from(usage + first.cost > first.credit)));
+        (excess > first.own_rate * USAGE_TIME_CONSTANT.as_secs_f64(), (excess / first.weight).to_bits())
     }
 
-    fn iter_ranks(&self) -> impl Iterator<Item = (u64, MemberId)> + '_ {
+    fn iter_ranks(&self) -> impl Iterator<Item = (Rank, MemberId)> + '_ {
         self.lanes.iter().map(|(&sender, lane)| (self.get_rank(lane.items[0].0, lane.cost), sender))
     }
 
     /// Returns whether [`Self::push`] would keep the item.
     pub fn has_room(&self, share: Share, max_cost: f64) -> bool {
         self.total_cost < max_cost || {
-            let rank = self.get_rank(share, share.cost + self.lanes.get(&share.sender).map_or(0.0, |lane| lane.cost));
-            self.iter_ranks().any(|(other, sender)| other > rank && sender != share.sender)
+            let lane = self.lanes.get(&share.slot.sender);
+            let rank = self.get_rank(share, share.cost + lane.map_or(0.0, |lane| lane.cost));
+            lane.is_some_and(|lane| share.slot < lane.items[0].0.slot)
+                || self.iter_ranks().any(|(other, sender)| other > rank && sender != share.slot.sender)
         }
     }
 
@@ -98,19 +110,33 @@ impl<T> FairQueue<T> {
             self.add_refusal(dropped);
             dropped_count += 1;
         }
-        let lane = self.lanes.entry(share.sender).or_insert(Lane { items: VecDeque::new(), cost: 0.0 });
-        lane.items.push_back((share, item));
+        let lane = self.lanes.entry(share.slot.sender).or_insert(Lane { items: VecDeque::new(), cost: 0.0 });
+        lane.items.insert(lane.items.partition_point(|(other, _)| other.slot <= share.slot), (share, item));
         (lane.cost, self.total_cost) = (lane.cost + share.cost, self.total_cost + share.cost);
         dropped_count
+    }
+
+    /// Removes and returns a queued item of `slot`.
+    pub fn remove_slot(&mut self, slot: Slot) -> Option<T> {
+        let remove = |items: &mut VecDeque<(Share, T)>| {
+            items.remove(items.binary_search_by_key(&slot, |(share, _)| share.slot).ok()?)
+        };
+        Some(self.remove_item(slot.sender, remove)?.1)
+    }
+
+    pub fn contains_slot(&self, slot: Slot) -> bool {
+        self.lanes
+            .get(&slot.sender)
+            .is_some_and(|lane| lane.items.binary_search_by_key(&slot, |(share, _)| share.slot).is_ok())
     }
 
     fn remove_item(
         &mut self,
         sender: MemberId,
-        pop: impl Fn(&mut VecDeque<(Share, T)>) -> Option<(Share, T)>,
+        remove: impl Fn(&mut VecDeque<(Share, T)>) -> Option<(Share, T)>,
     ) -> Option<(Share, T)> {
         let lane = self.lanes.get_mut(&sender)?;
-        let (share, item) = pop(&mut lane.items)?;
+        let (share, item) = remove(&mut lane.items)?;
         lane.cost -= share.cost;
         if lane.items.is_empty() {
             self.lanes.remove(&sender);
@@ -121,12 +147,19 @@ impl<T> FairQueue<T> {
 
     /// Returns the next item that `rate` allows. Obsolete items are dropped without waiting for it.
     pub fn pop(&mut self, now: Duration, rate: Rate, is_obsolete: impl Fn(&T) -> bool) -> Option<T> {
+        let rates = [rate, Rate::new(rate.per_second * IDLE_SHARE, rate.burst)];
         loop {
-            let (_, sender) = self.iter_ranks().min()?;
+            let ((is_borrowing, _), sender) = self.iter_ranks().min()?;
             let (share, item) = &self.lanes[&sender].items[0];
             let is_obsolete = is_obsolete(item);
-            if !is_obsolete && !self.bucket.try_take(now, rate, share.cost) {
-                return None;
+            if !is_obsolete {
+                let [has_budget, is_idle] = [0, 1].map(|index| self.buckets[index].try_take(now, rates[index], 0.0));
+                if !has_budget || (is_borrowing && !is_idle) {
+                    return None;
+                }
+                self.buckets
+                    .iter_mut()
+                    .for_each(|bucket| bucket.add(share.cost, rate.burst + share.cost.max(rate.burst)));
             }
             let (_, item) = self.remove_item(sender, VecDeque::pop_front)?;
             if !is_obsolete {
@@ -139,29 +172,42 @@ impl<T> FairQueue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_support::create_slot;
 
-    fn create_share(sender: u16, cost: f64, weight: f64) -> Share {
-        Share { sender: MemberId(sender), cost, weight, has_credit: false }
+    fn create_share(sender: u16, index: u32, cost: f64, weight: f64) -> Share {
+        Share { slot: create_slot(sender, 1, index), cost, weight, own_rate: f64::INFINITY, credit: 200.0 }
     }
 
     #[test]
     fn credit_goes_first_and_a_flood_after_a_busy_hub_and_a_large_message() {
-        let (flood, hub, large) =
-            (create_share(0, 100.0, 1.0), create_share(1, 100.0, 50.0), create_share(2, 9000.0, 1.0));
-        let small = Share { has_credit: true, ..create_share(3, 100.0, 1.0) };
+        let [hub, large, small] = [(1, 100.0, 50.0), (2, 9000.0, 1.0), (3, 100.0, 1.0)]
+            .map(|(sender, cost, weight)| create_share(sender, 0, cost, weight));
         let mut queue = FairQueue::default();
-        (0..100).for_each(|_| [hub, small].into_iter().for_each(|share| queue.add_usage(share)));
-        for share in [flood; 10].into_iter().chain([hub, large, small]) {
-            assert_eq!(queue.push(share, share.sender.0, f64::INFINITY), 0);
+        (0..100).for_each(|_| queue.add_usage(hub));
+        for share in (0..10).rev().map(|index| create_share(0, index, 100.0, 1.0)).chain([hub, large, small]) {
+            assert_eq!(queue.push(share, (share.slot.sender.0, share.slot.index()), f64::INFINITY), 0);
         }
         let served = std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 9400.0), |_| false));
-        assert_eq!(served.collect::<Vec<_>>(), [3, 2, 1, 0, 0]);
+        assert_eq!(served.collect::<Vec<_>>(), [(3, 0), (2, 0), (1, 0), (0, 0), (0, 1)]);
+    }
+
+    #[test]
+    fn borrower_gets_only_the_idle_share() {
+        for (own_rate, expected_count) in [(0.0, 80), (f64::INFINITY, 100)] {
+            let mut queue = FairQueue::default();
+            for index in 0..200 {
+                queue.push(Share { own_rate, ..create_share(0, index, 100.0, 1.0) }, (), f64::INFINITY);
+            }
+            let served =
+                (0..1000).filter_map(|ms| queue.pop(Duration::from_millis(ms), Rate::new(10_000.0, 20.0), |_| false));
+            assert!(served.count().abs_diff(expected_count) <= 1);
+        }
     }
 
     #[test]
     fn full_queue_takes_a_light_sender_and_refuses_the_heavy_one() {
         let (mut queue, heavy, light) =
-            (FairQueue::default(), create_share(0, 100.0, 1.0), create_share(1, 100.0, 1.0));
+            (FairQueue::default(), create_share(0, 0, 100.0, 1.0), create_share(1, 0, 100.0, 1.0));
         (0..10).for_each(|_| assert_eq!(queue.push(heavy, (), 1000.0), 0));
         assert!(!queue.has_room(heavy, 1000.0) && queue.has_room(light, 1000.0));
         assert_eq!((queue.push(light, (), 1000.0), queue.total_cost()), (1, 1000.0));

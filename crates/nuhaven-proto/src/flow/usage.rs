@@ -1,4 +1,4 @@
-//! What each sender has used of its credit and of its quota.
+//! Each sender's share of the queues, and what it has borrowed beyond its quota.
 
 use std::time::Duration;
 
@@ -6,17 +6,18 @@ use super::{Bucket, Share};
 use crate::config::Limits;
 use crate::member_table::MemberTable;
 use crate::roster::Quota;
-use crate::types::MemberId;
+use crate::types::{MemberId, Slot};
 
 const MAX_CREDIT: f64 = (128 << 10) as f64;
 /// All credits together are at most this time of the budget, so a coalition's credits delay others by a fifth of it.
-const TOTAL_CREDIT_SECONDS: f64 = 2.0;
+const TOTAL_CREDIT_SECONDS: f64 = 4.0;
+/// Above this share of the budget a sender borrows, whatever its quota.
+const MAX_OWN_SHARE: f64 = 0.2;
 /// A sender can use idle capacity up to this time of its quota.
 const BORROWING_SECONDS: f64 = 86_400.0;
 
 #[derive(Default)]
 struct Account {
-    credit: Bucket,
     messages: Bucket,
     bytes: Bucket,
 }
@@ -26,25 +27,22 @@ pub struct Usage {
     accounts: MemberTable<Account>,
 }
 
+impl Share {
+    /// Returns the share of a message of `size` bytes.
+    pub fn new(limits: &Limits, slot: Slot, quota: &Quota, size: usize) -> Self {
+        let weight = limits.budget_rate.min(quota.bytes_per_second as f64);
+        let credit = MAX_CREDIT.min(limits.budget_rate * TOTAL_CREDIT_SECONDS / limits.member_count as f64);
+        Self {
+            slot,
+            cost: limits.get_cost(size),
+            weight,
+            own_rate: weight.min(limits.budget_rate * MAX_OWN_SHARE),
+            credit,
+        }
+    }
+}
+
 impl Usage {
-    /// Returns the share of a message of `size` bytes, without charging it.
-    pub fn get_share(&mut self, now: Duration, limits: &Limits, sender: MemberId, quota: &Quota, size: usize) -> Share {
-        let (cost, equal_rate) = (limits.get_cost(size), limits.budget_rate / limits.member_count as f64);
-        let used_credit = self.accounts[sender].credit.drain(now, equal_rate);
-        Share {
-            sender,
-            cost,
-            weight: limits.budget_rate.min(quota.bytes_per_second as f64),
-            has_credit: used_credit + cost <= MAX_CREDIT.min(equal_rate * TOTAL_CREDIT_SECONDS),
-        }
-    }
-
-    pub fn charge_credit(&mut self, share: Share) {
-        if share.has_credit {
-            self.accounts[share.sender].credit.add(share.cost, f64::INFINITY);
-        }
-    }
-
     pub fn charge_quota(&mut self, now: Duration, sender: MemberId, quota: &Quota, size: usize) {
         self.get_quota_delay(now, sender, quota, 1.0);
         self.accounts[sender].messages.add(1.0, f64::INFINITY);
@@ -59,7 +57,7 @@ impl Usage {
         quota: &Quota,
         day_count: f64,
     ) -> Option<Duration> {
-        let Account { messages, bytes, .. } = &mut self.accounts[sender];
+        let Account { messages, bytes } = &mut self.accounts[sender];
         let get_seconds = |bucket: &mut Bucket, per_second: f64| bucket.drain(now, per_second) / per_second;
         let seconds = get_seconds(messages, quota.messages_per_second.into())
             .max(get_seconds(bytes, quota.bytes_per_second as f64));

@@ -30,6 +30,7 @@ impl Child {
 #[derive(Default)]
 pub struct Children {
     children: Vec<Child>,
+    displaced_count: usize,
 }
 
 impl Children {
@@ -57,9 +58,10 @@ impl Children {
         }
         let rank = topology.list_candidates(member, route).iter().position(|&candidate| candidate == parent);
         let role = topology.get_role(member, route);
+        let capacity = self.get_capacity(topology, role);
         let mut siblings: Vec<_> =
             self.children.iter_mut().filter(|child| child.role == role && child.rank.is_some()).collect();
-        if rank.is_some() && siblings.len() >= topology.get_max_child_count(role) {
+        if rank.is_some() && siblings.len() >= capacity {
             match siblings.iter_mut().max_by_key(|child| child.rank).filter(|child| child.rank > rank) {
                 Some(displaced) => displaced.dismiss(now, packets),
                 None => return false,
@@ -68,6 +70,29 @@ impl Children {
         self.detach(member);
         self.children.extend(rank.map(|_| Child { member, role, rank, expires_at }));
         rank.is_some()
+    }
+
+    fn get_capacity(&self, topology: &Topology, role: Role) -> usize {
+        topology.get_max_child_count(role).saturating_sub(if role == Role::Leaf { self.displaced_count } else { 0 })
+    }
+
+    /// Lowers the capacity for leaves. A small excess stays, since each dismissal makes a child pull for a while.
+    pub fn set_displaced_count(
+        &mut self,
+        now: Duration,
+        topology: &Topology,
+        count: usize,
+        packets: &mut Vec<(MemberId, Packet)>,
+    ) {
+        self.displaced_count = count;
+        let kept_count = self.get_capacity(topology, Role::Leaf) + topology.stripe_count() / 8;
+        let mut leaves: Vec<_> = self
+            .children
+            .iter_mut()
+            .filter(|child| count > 0 && child.role == Role::Leaf && child.rank.is_some())
+            .collect();
+        leaves.sort_by_key(|child| child.rank);
+        leaves.into_iter().skip(kept_count).for_each(|child| child.dismiss(now, packets));
     }
 
     pub fn detach(&mut self, member: MemberId) {

@@ -19,8 +19,8 @@ use crate::types::{Class, MemberId, MessageRef, Seq};
 const DIRECT_UPLINK_SHARE: f64 = 0.02;
 const MAX_DIRECT_RATE: f64 = 500_000.0;
 const DIRECT_BURST_SECONDS: f64 = 2.0;
-/// Routes with this many roots get a third entry.
-const MANY_ROOTS: usize = 8;
+/// Each entry sends a copy to every root, which costs little enough for a third entry with this many stripes.
+const MANY_STRIPES: usize = 8;
 const MIN_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 const AVOIDANCE_TIME: Duration = Duration::from_secs(4);
@@ -122,7 +122,7 @@ impl Injector {
     ) -> (Vec<MemberId>, Class) {
         let mut roots = topology.get_roots(route).to_vec();
         let is_root = topology.get_role(self.member_id, route) == Role::Root;
-        let entry_count = if roots.len() >= MANY_ROOTS { 3 } else { 2 };
+        let entry_count = if topology.stripe_count() >= MANY_STRIPES { 3 } else { 2 };
         roots.retain(|&root| root != self.member_id);
         let rotation = self.stripes[topology.get_stripe(route)].rotation;
         let attempt_count = self.pending.get(&reference.slot.seq).map_or(0, |injection| injection.attempt_count + 1);

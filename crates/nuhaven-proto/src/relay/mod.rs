@@ -39,6 +39,7 @@ const CHILD_QUEUE_SECONDS: f64 = 0.8;
 const INTAKE_FACTOR: f64 = 1.5;
 /// Messages wait in fair order, not in the transport, while the uplink is this far behind, beyond two batches.
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(40);
+const INJECTION_TIME_CONSTANT: Duration = Duration::from_secs(1);
 const FORWARD_MEMORY: Duration = Duration::from_secs(5);
 
 /// A message and its [`crate::wire::Reroute::nonce`].
@@ -46,7 +47,6 @@ type Attempt = (MessageId, Option<u32>);
 
 struct Forward {
     slot: Slot,
-    attempt: Attempt,
     bytes: Bytes,
     route: Route,
     to_roots: bool,
@@ -76,9 +76,10 @@ pub struct Relay {
     queue: FairQueue<Forward>,
     /// For each recent attempt, whether it went to the other roots too.
     forwarded: [BTreeMap<Attempt, bool>; 2],
-    /// The latest attempt of each message that its sender has sent again. It withdraws the earlier ones.
-    rerouted: [BTreeMap<MessageId, u32>; 2],
     memory_timer: Timer,
+    /// The upload for this node's own messages, decaying over [`INJECTION_TIME_CONSTANT`].
+    injected_bytes: f64,
+    maintained_at: Duration,
     intake_buckets: MemberTable<Bucket>,
     accepts_children: bool,
     /// Control packets to send.
@@ -98,7 +99,8 @@ impl Relay {
             injector: Injector::new(member_id),
             queue: FairQueue::default(),
             forwarded: Default::default(),
-            rerouted: Default::default(),
+            injected_bytes: 0.0,
+            maintained_at: Duration::ZERO,
             memory_timer: Timer::default(),
             intake_buckets: MemberTable::default(),
             accepts_children: limits.is_relay,
@@ -203,7 +205,7 @@ impl Relay {
     /// If false, the message waits on its sender's disk. It is unverified, so only its sender can be charged for it.
     pub fn try_admit(&mut self, peer: MemberId, share: Share) -> bool {
         let has_room = self.queue.has_room(share, self.get_stripe_bytes(QUEUE_SECONDS));
-        if !has_room && peer == share.sender {
+        if !has_room && peer == share.slot.sender {
             self.queue.add_refusal(share);
         }
         has_room
@@ -232,13 +234,12 @@ impl Relay {
 
     /// Returns whether a verified [`crate::wire::Reroute`] of this message could withdraw a queued copy.
     pub fn may_withdraw(&self, routed: &RoutedMessage) -> bool {
-        let id = routed.message.header().id();
-        routed.reroute.is_some()
-            && self.has_queued_pushes()
-            && self
-                .forwarded
-                .iter()
-                .any(|forwarded| forwarded.range((id, None)..=(id, Some(u32::MAX))).next().is_some())
+        routed.reroute.is_some() && self.queue.contains_slot(routed.message.header().slot())
+    }
+
+    /// Drops the queued copy of a message that its sender has moved to another stripe.
+    pub fn withdraw_message(&mut self, slot: Slot) {
+        self.queue.remove_slot(slot);
     }
 
     /// Queues a message that this node holds.
@@ -253,13 +254,19 @@ impl Relay {
 
     fn queue_copy(&mut self, class: Class, routed: &RoutedMessage, share: Share, arrival: Option<Arrival>) {
         self.queue.backlog_factor = self.topology.stripe_count() as f64;
-        let (attempt @ (id, nonce), (to_roots, to_children)) =
-            (get_attempt(routed), self.find_recipients(class, routed));
-        self.rerouted[0].extend(nonce.map(|nonce| (id, nonce)));
+        let (attempt, (to_roots, to_children)) = (get_attempt(routed), self.find_recipients(class, routed));
         if to_roots || to_children {
             self.forwarded[0].insert(attempt, to_roots);
-            let (slot, route) = (routed.message.header().slot(), self.get_route(routed));
-            let forward = Forward { slot, attempt, bytes: routed.encode(), route, to_roots, to_children, arrival };
+            let to_children =
+                self.queue.remove_slot(share.slot).is_some_and(|queued| queued.to_children) || to_children;
+            let forward = Forward {
+                slot: share.slot,
+                bytes: routed.encode(),
+                route: self.get_route(routed),
+                to_roots,
+                to_children,
+                arrival,
+            };
             self.skipped_push_count += self.queue.push(share, forward, self.get_stripe_bytes(QUEUE_SECONDS));
         }
     }
@@ -277,10 +284,7 @@ impl Relay {
         let rate = Rate::new(self.get_stripe_rate(), self.get_stripe_bytes(BURST_SECONDS));
         let max_queued_bytes = self.get_stripe_bytes(CHILD_QUEUE_SECONDS) as usize;
         let (mut backlog, mut arrivals) = (queues.add_to_backlog(transmits), Vec::new());
-        let is_obsolete = |&Forward { slot, attempt: (id, nonce), .. }: &Forward| {
-            let latest = self.rerouted.iter().find_map(|rerouted| rerouted.get(&id));
-            is_delivered(slot) || latest.is_some_and(|&latest| Some(latest) != nonce)
-        };
+        let is_obsolete = |forward: &Forward| is_delivered(forward.slot);
         while backlog < max_backlog
             && let Some(Forward { bytes, route, to_roots, to_children, arrival, .. }) =
                 self.queue.pop(now, rate, is_obsolete)
@@ -333,6 +337,7 @@ impl Relay {
             route,
             is_responsive,
         );
+        self.injected_bytes += (roots.len() * bytes.len()) as f64;
         transmits.extend(roots.into_iter().map(|peer| Transmit { peer, class, bytes: bytes.clone() }));
     }
 
@@ -390,6 +395,11 @@ impl Relay {
         if is_behind {
             self.parents.suspend_judgement(now);
         }
+        // A busy sender gives up the children that its own messages displace from its uplink.
+        self.injected_bytes /=
+            1.0 + (now - std::mem::replace(&mut self.maintained_at, now)).div_duration_f64(INJECTION_TIME_CONSTANT);
+        let displaced_count = self.injected_bytes / INJECTION_TIME_CONSTANT.as_secs_f64() / self.get_stripe_rate();
+        self.children.set_displaced_count(now, &self.topology, displaced_count as usize, &mut self.packets);
         self.children.remove_expired(now);
         self.queue.decay_usages(now);
         if needs_pushes {
@@ -399,7 +409,6 @@ impl Relay {
         }
         if self.memory_timer.try_fire(now, FORWARD_MEMORY) {
             self.forwarded[1] = std::mem::take(&mut self.forwarded[0]);
-            self.rerouted[1] = std::mem::take(&mut self.rerouted[0]);
         }
     }
 }

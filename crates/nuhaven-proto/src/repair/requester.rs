@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::broadcast::Certainty;
-use crate::flow::Median;
+use crate::flow::{Bucket, Median, Rate};
+use crate::member_table::MemberTable;
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 
@@ -31,6 +32,8 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(40);
 /// After this many refused attempts a message is searched for among all members, and a hole is given up.
 const MAX_REFUSALS: u8 = 4;
 const MAX_HOLE_ATTEMPTS: u8 = 2;
+/// Per sender. The holes of a flood wait in the relays' queues, so no peer has them.
+const FAILED_HOLE_RATE: Rate = Rate::new(8.0, 32.0);
 /// A search asks every member once in this many calls of [`Requester::search`].
 const SEARCH_STEP_COUNT: usize = 250;
 
@@ -75,6 +78,7 @@ pub struct Requester {
     searched: BTreeSet<Slot>,
     search_position: (usize, Slot),
     sources: BTreeMap<MemberId, Source>,
+    failed_holes: MemberTable<Bucket>,
     in_flight_count: usize,
     /// Arrivals, decaying over a round trip plus [`WINDOW_TIME`].
     window: f64,
@@ -88,6 +92,9 @@ pub struct Requester {
 
 impl Requester {
     pub fn add_missing(&mut self, now: Duration, slot: Slot, certainty: Certainty) {
+        if certainty == Certainty::Hole && !self.failed_holes[slot.sender].try_take(now, FAILED_HOLE_RATE, 0.0) {
+            return;
+        }
         if certainty != Certainty::Committed || self.queued_committed.insert(slot) {
             self.queues[certainty as usize].push_back((now + PUSH_DELAYS[certainty as usize], slot));
         }
@@ -216,6 +223,7 @@ impl Requester {
             || pull.refusal_count >= MAX_REFUSALS
             || pull.attempt_count >= 4 * MAX_REFUSALS
         {
+            self.failed_holes[slot.sender].add(f64::from(u8::from(is_hole)), 2.0 * FAILED_HOLE_RATE.burst);
             self.searched.extend((!is_hole).then_some(slot));
             self.pulls.remove(&slot);
             return 0;
