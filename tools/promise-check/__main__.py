@@ -8,7 +8,8 @@ from dataclasses import asdict
 from pathlib import Path
 
 from promise_check.checker import check_history
-from promise_check.federation import load_nodes, prepare_federation, start_node
+from promise_check.connection import Connection
+from promise_check.federation import ROSTER_CHANGES, change_roster, load_nodes, prepare_federation, start_node
 from promise_check.history import FAULT_KINDS, Fault, load_history, parse_fault
 from promise_check.local import LOCAL_FAULT_KINDS, run_local
 from promise_check.recorder import Workload, record_history
@@ -22,23 +23,36 @@ def create_parser() -> argparse.ArgumentParser:
     record = commands.add_parser("record", help="run clients against all nodes and record their traffic")
     check = commands.add_parser("check", help="evaluate a record; exit with 1 on a violation, 2 if it is invalid")
     local = commands.add_parser("local", help="prepare, start, record with faults and check, on loopback")
-    for command in (prepare, start):
+    sign = commands.add_parser("sign-roster", help="add the next roster version to a federation directory")
+    apply = commands.add_parser("apply-roster", help="send a roster version to one running node")
+    for command in (prepare, start, sign, local):
         command.add_argument("--binary", type=Path, required=True, help="the nuhaven executable")
-    for command in (prepare, start, record):
+    for command in (prepare, start, record, sign, apply):
         command.add_argument("--federation", type=Path, required=True, help="the federation directory")
     for command in (record, check, local):
         command.add_argument("--record", type=Path, required=True, help="the record directory")
     for command in (prepare, local):
         command.add_argument("--base-port", type=int, default=9400, help="each node uses two ports from here up")
         command.add_argument("--mtu", type=int, default=1280)
+        command.add_argument(
+            "--retention-mib",
+            type=int,
+            nargs="+",
+            default=[0],
+            help="assigned to the nodes in turn; 0 is the default size",
+        )
+    for command in (start, apply):
+        command.add_argument("--roster-version", type=int, default=1)
+        command.add_argument("--host", required=True, help="a name in --hosts")
+    sign.add_argument("--change", choices=ROSTER_CHANGES, required=True)
+    sign.add_argument("--member", required=True)
     for command in (record, local):
-        command.add_argument("--duration", type=float, default=90, help="seconds of publishing")
+        command.add_argument("--duration", type=float, default=130, help="seconds of publishing")
         command.add_argument("--rate", type=float, default=300, help="messages per second, over all nodes")
         command.add_argument("--seed", type=int, default=1)
     prepare.add_argument("--hosts", nargs="+", required=True, help="host names or IPv4 addresses")
     prepare.add_argument("--nodes-per-host", type=int, default=3)
     prepare.add_argument("--listen-address", default="0.0.0.0")
-    start.add_argument("--host", required=True, help="this machine's name in --hosts")
     start.add_argument("--data-directory", type=Path, required=True)
     start.add_argument("--log-directory", type=Path, required=True)
     check.add_argument(
@@ -49,7 +63,7 @@ def create_parser() -> argparse.ArgumentParser:
         help=f"KIND is one of {', '.join(FAULT_KINDS)}; Unix seconds; comma-separated hosts or nodes, or 'all'",
     )
     check.add_argument("--fault-file", type=Path, help="one --fault value per line")
-    local.add_argument("--binary", type=Path, nargs="+", required=True, help="each start of a node uses the next one")
+    local.add_argument("--upgrade-from", type=Path, help="an earlier executable for the first third of --duration")
     local.add_argument("--nodes", type=int, default=10)
     local.add_argument("--fault-kinds", nargs="*", choices=LOCAL_FAULT_KINDS, default=LOCAL_FAULT_KINDS)
     local.add_argument("--fault-interval", type=float, default=6, help="mean seconds between faults")
@@ -71,17 +85,35 @@ def run_command(arguments: argparse.Namespace) -> int:
     if arguments.command == "prepare":
         hosts = [host for host in arguments.hosts for _ in range(arguments.nodes_per_host)]
         prepare_federation(
-            arguments.binary, arguments.federation, hosts, arguments.base_port, arguments.mtu, arguments.listen_address
+            arguments.binary,
+            arguments.federation,
+            hosts,
+            arguments.base_port,
+            arguments.mtu,
+            arguments.listen_address,
+            arguments.retention_mib,
         )
         print(f"prepared {len(hosts)} nodes in {arguments.federation}")
         return 0
-    if arguments.command == "start":
+    if arguments.command == "sign-roster":
+        version = change_roster(arguments.binary, arguments.federation, arguments.change, arguments.member)
+        print(f"signed roster version {version}")
+        return 0
+    if arguments.command in ("start", "apply-roster"):
         nodes = [node for node in load_nodes(arguments.federation) if node.host == arguments.host]
         if not nodes:
             raise ValueError(f"host {arguments.host!r} has no nodes in {arguments.federation}")
+        if arguments.command == "apply-roster":
+            Connection(arguments.federation, nodes[0]).apply_roster(arguments.federation, arguments.roster_version)
+            return 0
         for node in nodes:
             process = start_node(
-                arguments.binary, arguments.federation, node, arguments.data_directory, arguments.log_directory
+                arguments.binary,
+                arguments.federation,
+                node,
+                arguments.data_directory,
+                arguments.log_directory,
+                arguments.roster_version,
             )
             print(f"{node.name} pid {process.pid}")
         return 0

@@ -13,8 +13,10 @@ from promise_check.history import (
     EventWriter,
     Fault,
     FinalRead,
+    Gap,
     History,
     Lookup,
+    OutboxRead,
     Probe,
     Publish,
     RecorderLoad,
@@ -29,7 +31,10 @@ SECOND = replace(FIRST, time=110.5, cursor="cursor-2", id="second", seq=11, prev
 REPLY = replace(FIRST, time=120.5, cursor="cursor-3", id="reply", sender="b", links=["second"], key="key-3")
 # A copy of SECOND that its sender signed after a disk loss, and SECOND as it is delivered after that copy.
 COPY = replace(SECOND, cursor="cursor-4", id="copy", seq=99)
-LATE = replace(SECOND, late=True, duplicate_of="copy")
+ALIAS = replace(SECOND, is_alias=True, duplicate_of="copy")
+# The same with another update in place of the copy.
+NEWER = replace(COPY, key="key-4")
+LATE = replace(SECOND, late=True)
 
 
 def create_publish(record: Delivery) -> Publish:
@@ -47,23 +52,23 @@ class CheckerTest(unittest.TestCase):
             nodes=NODES,
             faults=[],
             publishes=[create_publish(record) for record in log],
-            deliveries=[replace(record, client=client, node=node) for client, node in streams for record in log],
+            entries=[replace(record, client=client, node=node) for client, node in streams for record in log],
             final_reads=[FinalRead(node) for node in NODES],
         )
 
     def set_forked_log(self, late_record: Delivery) -> None:
-        self.set_log([FIRST, COPY, late_record, REPLY])
+        self.set_log([FIRST, COPY if late_record.duplicate_of else NEWER, late_record, REPLY])
         self.history.publishes[2] = replace(self.history.publishes[2], start=107, end=107, status=202)
         self.history.faults = [Fault("wipe", 108, 109, ("a",))]
         self.history.probes = [Probe("a", 108, 109, None)]
 
     def select_records(self, message_id: str, node: str = "", client: str = "") -> list[Delivery]:
-        records = [record for record in self.history.deliveries if record.id == message_id]
+        records = [record for record in self.history.list_deliveries() if record.id == message_id]
         return [record for record in records if node in ("", record.node) and client in ("", record.client)]
 
     def remove_records(self, message_id: str, node: str = "", client: str = "") -> None:
         for record in self.select_records(message_id, node, client):
-            self.history.deliveries.remove(record)
+            self.history.entries.remove(record)
 
     def delay_reply(self, node: str, seconds: float) -> None:
         for record in self.select_records("reply", node):
@@ -138,25 +143,132 @@ class CheckerTest(unittest.TestCase):
         self.assert_violations("sender_order")
 
     def test_rejects_repeated_delivery(self) -> None:
-        self.history.deliveries.append(replace(REPLY, client="checkpoint-0", node="d"))
+        self.history.entries.append(replace(REPLY, client="checkpoint-0", node="d"))
         self.assert_violations("no_duplicates")
 
-    def test_accepts_late_copy_only_after_disk_loss(self) -> None:
-        self.set_forked_log(LATE)
-        self.assert_violations()
-        self.history.faults = [Fault("power_loss", 108, 109, ("a",))]
-        self.assert_violations("sender_order", "idempotency")
+    def test_accepts_late_record_or_alias_only_after_disk_loss(self) -> None:
+        for record, expected in ((LATE, "sender_order"), (ALIAS, "idempotency")):
+            self.set_forked_log(record)
+            self.assert_violations()
+            self.history.faults = [Fault("power_loss", 108, 109, ("a",))]
+            self.assert_violations(expected)
+
+    def test_key_rotation_permits_an_alias_but_no_late_record(self) -> None:
+        for record, expected in ((LATE, ["sender_order"]), (ALIAS, [])):
+            self.set_forked_log(record)
+            self.history.faults = [Fault("rotate", 108, 109, ("a",))]
+            self.assert_violations(*expected)
 
     def test_rejects_late_message_that_was_saved_before_disk_loss(self) -> None:
         self.set_forked_log(LATE)
         self.history.publishes[2].status = 201
-        self.assert_violations("sender_order", "idempotency")
+        self.assert_violations("sender_order")
 
-    def test_rejects_missing_markers(self) -> None:
+    def test_rejects_missing_late_marker(self) -> None:
         self.set_forked_log(replace(LATE, late=False))
         self.assert_violations("sender_order")
-        self.set_forked_log(replace(LATE, duplicate_of=None))
-        self.assert_violations("idempotency")
+
+    def test_rejects_second_copy_that_is_no_alias(self) -> None:
+        self.set_forked_log(replace(ALIAS, is_alias=False, late=True))
+        self.assert_violations("no_duplicates")
+
+    def test_rejects_alias_of_another_update(self) -> None:
+        self.set_forked_log(replace(ALIAS, duplicate_of="first"))
+        self.assert_violations("aliases")
+
+    def test_rejects_seq_order_that_differs_from_acceptance_order(self) -> None:
+        self.history.publishes.append(replace(create_publish(SECOND), start=90, end=91, status=202, id="q", seq=None))
+        self.assert_violations("sender_order")
+
+    def test_rejects_lost_queued_update(self) -> None:
+        self.history.publishes.append(replace(create_publish(FIRST), key="key-9", status=202, id="q", seq=None))
+        self.assert_violations("outbox")
+
+    def test_resolves_link_to_queued_update(self) -> None:
+        self.history.publishes[1] = replace(create_publish(SECOND), status=202, id="q", seq=None)
+        self.history.publishes[2].links = ["q"]
+        self.assert_violations()
+
+    def test_outbox_must_lead_to_the_delivered_copy(self) -> None:
+        self.history.outbox_reads = [OutboxRead("a", 130, "key-2", "saved", None, "second")]
+        self.assert_violations()
+        for result in (
+            ("saved", None, "first"),
+            ("pending", None, "second"),
+            ("failed", "unknown_link", "q"),
+            (None, "unknown_message", None),
+        ):
+            self.history.outbox_reads = [OutboxRead("a", 130, "key-2", *result)]
+            self.assert_violations("outbox")
+
+    def test_rejects_forged_field(self) -> None:
+        self.select_records("second", "c")[0].forged_fields = ["signature"]
+        self.assert_violations("authenticity")
+
+    def test_rejects_outdated_roster(self) -> None:
+        self.history.probes = [Probe("a", 130, 130, "ready", roster_version=2), Probe("b", 130, 130, "ready")]
+        self.assert_violations("rosters")
+
+    def prune_log(self, node: str, time: float) -> None:
+        """Prunes FIRST and SECOND at `node`."""
+        self.history.pruning_nodes.append(node)
+        self.history.probes += [
+            Probe(node, time - 0.1, time - 0.1, "ready", oldest_cursor="cursor-0"),
+            Probe(node, time, time, "ready", oldest_cursor=SECOND.cursor),
+        ]
+        for message_id in ("first", "second"):
+            self.remove_records(message_id, node, "final")
+        self.history.entries.insert(0, Gap("final", node, 0, 200, SECOND.cursor, "a", 10, 11, is_pruned_prefix=True))
+
+    def set_reply_links(self, node: str, links: list[str], unverified_links: list[str]) -> None:
+        for record in self.select_records("reply", node):
+            record.links, record.unverified_links = links, unverified_links
+
+    def test_pruned_link_may_be_unverified_but_not_lost(self) -> None:
+        self.set_reply_links("c", [], ["second"])
+        self.assert_violations("links")
+        self.prune_log("c", 115)
+        self.assert_violations()
+        self.set_reply_links("c", [], [])
+        self.assert_violations("consistency")
+
+    def test_rejects_pruning_below_the_retention_limit(self) -> None:
+        self.prune_log("c", 115)
+        self.history.pruning_nodes.clear()
+        self.assert_violations("retention")
+
+    def test_accepts_404_and_410_only_after_pruning(self) -> None:
+        self.prune_log("c", 115)
+        for time, expected in ((116, []), (114, ["lookups"])):
+            self.history.lookups = [Lookup("c", time, "second", 404, None)]
+            self.assert_violations(*expected)
+        # The client has seen every pruned message.
+        self.history.stream_errors = [StreamError("checkpoint-0", "c", 116, 0, 410, "pruned")]
+        self.assert_violations("lookups", "checkpoints")
+
+    def set_gap(self) -> None:
+        """Node c reports a gap for SECOND, which only node d retains."""
+        for node in "abe":
+            self.prune_log(node, 115)
+        for record in self.select_records("second", "c"):
+            gap = Gap(record.client, "c", 0, 120, record.cursor, "a", 11, 11)
+            self.history.entries[self.history.entries.index(record)] = gap
+        self.set_reply_links("c", [], ["second"])
+
+    def test_rejects_gap_that_a_reachable_peer_could_fill(self) -> None:
+        self.set_gap()
+        self.assert_violations("gaps")
+        self.history.faults = [Fault("pause", 117, 120, ("d",))]
+        self.assert_violations()
+        self.history.faults = []
+        self.prune_log("d", 115)
+        self.assert_violations()
+
+    def test_rejects_checked_link_into_a_gap(self) -> None:
+        self.set_gap()
+        self.prune_log("d", 115)
+        self.set_reply_links("c", ["second"], [])
+        self.assert_violations("links")
 
     def test_rejects_false_markers(self) -> None:
         self.set_log([FIRST, replace(SECOND, late=True, duplicate_of="first"), REPLY])
@@ -194,7 +306,7 @@ class CheckerTest(unittest.TestCase):
         self.set_forked_log(LATE)
         for node, expected in (("a", []), ("b", ["cursors"])):
             self.history.stream_errors.append(StreamError("cursor", node, 109.5, 100, 409, "unknown_history"))
-            for record in self.history.deliveries:
+            for record in self.history.list_deliveries():
                 record.generation += (record.client, record.node) == ("cursor", node)
             self.assert_violations(*expected)
 
@@ -274,7 +386,7 @@ class CheckerTest(unittest.TestCase):
         writer.write_event(REPLY)
         writer.file.close()
         history = load_history(directory, [parse_fault("power_loss:1:2.5:east")])
-        self.assertEqual((history.deliveries, history.faults), ([REPLY], [Fault("power_loss", 1, 2.5, ("a",))]))
+        self.assertEqual((history.entries, history.faults), ([REPLY], [Fault("power_loss", 1, 2.5, ("a",))]))
         for line in ("kill:1:2:west", "kill:2:1:east", "fire:1:2:east", "kill:1:east"):
             with self.assertRaises(ValueError):
                 load_history(directory, [parse_fault(line)])

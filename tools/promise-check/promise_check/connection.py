@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from .federation import Node
+from .federation import Node, get_roster_file
 from .history import NO_RESPONSE, NOT_SENT
 
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
@@ -33,10 +33,10 @@ class Connection:
         )
 
     def open_response(
-        self, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+        self, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, method: str = "POST"
     ) -> http.client.HTTPResponse:
         all_headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json", **(headers or {})}
-        self.https.request("GET" if body is None else "POST", path, body, all_headers)
+        self.https.request("GET" if body is None else method, path, body, all_headers)
         return self.https.getresponse()
 
     def send_request(self, path: str, body: bytes | None = None, headers: dict[str, str] | None = None) -> Response:
@@ -50,6 +50,13 @@ class Connection:
         except TRANSPORT_ERRORS:
             self.https.close()
             return Response(failure_status)
+
+    def apply_roster(self, federation: Path, version: int) -> None:
+        roster = get_roster_file(federation, version).read_bytes()
+        response = self.open_response("/v1/roster", roster, {"Content-Type": "application/octet-stream"}, "PUT")
+        body = response.read()
+        if response.status != 200:
+            raise RuntimeError(f"{self.node.name} refused roster version {version}: {response.status} {body!r}")
 
     def interrupt_read(self) -> None:
         """Unblocks another thread's read. A host that loses power does not close its connections."""

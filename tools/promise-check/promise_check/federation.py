@@ -2,11 +2,14 @@
 
 import json
 import re
+import shutil
 import subprocess
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
 MANIFEST_NAME = "nodes.json"
+ROSTER_CHANGES = ("quota", "rotate", "revoke")
+PUBLIC_KEY_PREFIX = "nuhaven-node-1-"
 
 
 @dataclass(frozen=True)
@@ -17,6 +20,19 @@ class Node:
     api_port: int
     mtu: int
     listen_address: str
+    # 0 selects the node's default.
+    retention_mib: int = 0
+
+
+@dataclass(frozen=True)
+class MemberKey:
+    """`directory` holds node.key, and is relative to the federation directory."""
+
+    directory: str
+    public_key: str
+
+    def get_signing_key(self) -> str:
+        return self.public_key.removeprefix(PUBLIC_KEY_PREFIX)[:64]
 
 
 def load_nodes(directory: Path) -> list[Node]:
@@ -46,8 +62,51 @@ def create_certificates(directory: Path, hosts: list[str]) -> None:
     (directory / "ca.key").unlink()
 
 
+def create_key(binary: Path, federation: Path, key_directory: str) -> MemberKey:
+    public_key = json.loads(run_program(federation, binary, f"init --json --dir {key_directory}"))["public_key"]
+    (federation / key_directory / "nuhaven.toml").unlink()
+    return MemberKey(key_directory, public_key)
+
+
+def get_roster_file(federation: Path, version: int) -> Path:
+    return federation / f"roster-{version}.bin"
+
+
+def load_keys(federation: Path, version: int) -> dict[str, MemberKey]:
+    """Returns the keys of roster `version` by member name, in the order of the member ids."""
+    keys = json.loads((federation / f"keys-{version}.json").read_text())
+    return {name: MemberKey(**fields) for name, fields in keys.items()}
+
+
+def sign_roster(binary: Path, federation: Path, version: int, keys: dict[str, MemberKey]) -> None:
+    run_program(federation, binary, "roster sign roster.bin --yes --key authority.key")
+    shutil.copy(federation / "roster.bin", get_roster_file(federation, version))
+    (federation / f"keys-{version}.json").write_text(json.dumps(keys, default=asdict))
+
+
+def change_roster(binary: Path, federation: Path, change: str, name: str) -> int:
+    """Signs the next roster version with one of ROSTER_CHANGES to member `name`, and returns that version."""
+    binary = binary.resolve(strict=True)
+    version = len(list(federation.glob("keys-*.json"))) + 1
+    keys = load_keys(federation, version - 1)
+    if change == "rotate":
+        keys[name] = create_key(binary, federation, f"key-{version}")
+        command = f"rotate --public-key {keys[name].public_key}"
+    else:
+        command = "revoke" if change == "revoke" else f"update --messages-per-second {10_000 + version}"
+    run_program(federation, binary, f"roster {command} --name {name} roster.bin")
+    sign_roster(binary, federation, version, keys)
+    return version
+
+
 def prepare_federation(
-    binary: Path, directory: Path, hosts: list[str], base_port: int, mtu: int, listen_address: str
+    binary: Path,
+    directory: Path,
+    hosts: list[str],
+    base_port: int,
+    mtu: int,
+    listen_address: str,
+    retention_mib: list[int],
 ) -> None:
     """Creates one node for each element of `hosts`. No file in `directory` contains an absolute path."""
     for host in hosts:
@@ -59,40 +118,50 @@ def prepare_federation(
     run_program(directory, binary, "roster keygen authority.key")
     run_program(directory, binary, "roster create roster.bin --authority authority.key.pub")
     nodes = [
-        Node(f"member-{index:02}", host, base_port + 2 * index, base_port + 2 * index + 1, mtu, listen_address)
+        Node(
+            f"member-{index:02}",
+            host,
+            base_port + 2 * index,
+            base_port + 2 * index + 1,
+            mtu,
+            listen_address,
+            retention_mib[index % len(retention_mib)],
+        )
         for index, host in enumerate(hosts)
     ]
+    keys = {node.name: create_key(binary, directory, node.name) for node in nodes}
     for node in nodes:
-        public_key = json.loads(run_program(directory, binary, f"init --json --dir {node.name}"))["public_key"]
-        (directory / node.name / "nuhaven.toml").unlink()
         run_program(
             directory,
             binary,
-            f"roster add roster.bin --name {node.name} --public-key {public_key} "
+            f"roster add roster.bin --name {node.name} --public-key {keys[node.name].public_key} "
             f"--address {node.host}:{node.peer_port} --quota hub",
         )
-    run_program(directory, binary, "roster sign roster.bin --yes --key authority.key")
+    sign_roster(binary, directory, 1, keys)
     (directory / MANIFEST_NAME).write_text(json.dumps([asdict(node) for node in nodes], indent=1))
 
 
 def start_node(
-    binary: Path, federation: Path, node: Node, data_directory: Path, log_directory: Path
+    binary: Path, federation: Path, node: Node, data_directory: Path, log_directory: Path, roster_version: int
 ) -> subprocess.Popen[bytes]:
-    """Writes the node's configuration into `data_directory` and launches the node."""
+    """Writes the node's configuration into `data_directory` and launches it with its key of `roster_version`."""
 
     def quote_path(path: Path) -> str:
         return json.dumps(str(path.resolve()), ensure_ascii=False)
 
     data_directory.mkdir(parents=True, exist_ok=True)
     log_directory.mkdir(parents=True, exist_ok=True)
-    key_file, token_file = federation / node.name / "node.key", federation / node.name / "publish.token"
+    key_file = federation / load_keys(federation, roster_version)[node.name].directory / "node.key"
+    token_file = federation / node.name / "publish.token"
     # Copying the federation between machines may widen file modes, which the node refuses.
     for secret_file in (key_file, token_file, federation / "api.key"):
         secret_file.chmod(0o600)
     config_file = data_directory / f"{node.name}.toml"
     config_file.write_text(f"""key_file = {quote_path(key_file)}
-roster_file = {quote_path(federation / "roster.bin")}
+roster_file = {quote_path(get_roster_file(federation, roster_version))}
 data_directory = "{node.name}"
+[retention]
+{f"max_size_mib = {node.retention_mib}" if node.retention_mib else ""}
 [network]
 listen = "{node.listen_address}:{node.peer_port}"
 mtu = {node.mtu}
@@ -105,7 +174,7 @@ key_file = {quote_path(federation / "api.key")}
 ca_file = {quote_path(federation / "ca.pem")}
 [[api.tokens]]
 file = {quote_path(token_file)}
-scopes = ["read", "publish"]
+scopes = ["read", "publish", "admin"]
 """)
     with (log_directory / f"{node.name}.log").open("ab") as log_file:
         return subprocess.Popen(

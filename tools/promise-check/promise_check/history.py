@@ -8,7 +8,7 @@ from typing import Any
 
 from .federation import load_nodes
 
-FAULT_KINDS = ("power_loss", "kill", "pause", "partition", "wipe", "restore")
+FAULT_KINDS = ("power_loss", "kill", "pause", "partition", "wipe", "restore", "stop", "starve", "rotate", "revoke")
 # Values of `status` for a request without an HTTP response.
 NOT_SENT = -1
 NO_RESPONSE = 0
@@ -36,7 +36,10 @@ def parse_fault(line: str) -> Fault:
 
 @dataclass
 class Publish:
-    """One POST /v1/messages. `key` is both the idempotency key and the content type."""
+    """One POST /v1/messages. `key` is both the idempotency key and the content type.
+
+    `pending_link` is the element of `links` that came from a 202 response. A queued update has an `id` but no `seq`.
+    """
 
     node: str
     key: str
@@ -51,13 +54,15 @@ class Publish:
     seq: int | None = None
     has_retry_after: bool = False
     reuses_key: bool = False
+    pending_link: str | None = None
 
 
 @dataclass
 class Delivery:
-    """One delivery record. `client` is "cursor", "final" or "checkpoint-N".
+    """One delivery record or alias. `client` is "cursor", "final" or "checkpoint-N".
 
     `generation` counts how often a cursor client has restarted from the oldest record after a refused cursor.
+    An alias has the content fields of its header, with all links under `unverified_links`.
     """
 
     client: str
@@ -77,11 +82,32 @@ class Delivery:
     delivered_at: str = ""
     late: bool = False
     duplicate_of: str | None = None
+    unverified_links: list[str] = field(default_factory=list)
+    is_alias: bool = False
+    forged_fields: list[str] = field(default_factory=list)
+
+    def list_signed_links(self) -> list[str]:
+        return sorted(self.links + self.unverified_links)
+
+
+@dataclass
+class Gap:
+    """One gap line or, with `is_pruned_prefix`, a range that the node had pruned when the stream started."""
+
+    client: str
+    node: str
+    generation: int
+    time: float
+    cursor: str
+    sender: str
+    first_seq: int
+    last_seq: int
+    is_pruned_prefix: bool = False
 
 
 @dataclass
 class StreamError:
-    """A refused stream, an error line, a gap or an unverified link. `cursor_time` is when the cursor was requested."""
+    """A refused stream or an error line. `cursor_time` is when the cursor was requested."""
 
     client: str
     node: str
@@ -100,6 +126,8 @@ class Probe:
     end: float
     state: str | None
     evidence_count: int = 0
+    roster_version: int = 1
+    oldest_cursor: str | None = None
 
 
 @dataclass
@@ -111,6 +139,18 @@ class Lookup:
     id: str
     status: int
     digest: str | None
+
+
+@dataclass
+class OutboxRead:
+    """One GET /v1/outbox/{id} after the workload, for an id from a 202 response. `id` is the update's current id."""
+
+    node: str
+    time: float
+    key: str
+    state: str | None
+    code: str | None
+    id: str | None
 
 
 @dataclass
@@ -131,7 +171,7 @@ class RecorderLoad:
     waiting_time: float
 
 
-Event = Publish | Delivery | StreamError | Probe | Lookup | FinalRead | RecorderLoad
+Event = Publish | Delivery | Gap | StreamError | Probe | Lookup | OutboxRead | FinalRead | RecorderLoad
 
 
 class EventWriter:
@@ -147,23 +187,43 @@ class EventWriter:
 
 @dataclass
 class History:
-    """`faults` is None if no fault list was given. Its targets are node names."""
+    """`faults` is None if no fault list was given. Its targets are node names.
+
+    Only the `pruning_nodes` have a retention limit that the workload can reach.
+    """
 
     nodes: list[str]
     faults: list[Fault] | None
     publishes: list[Publish] = field(default_factory=list)
-    deliveries: list[Delivery] = field(default_factory=list)
+    pruning_nodes: list[str] = field(default_factory=list)
+    entries: list[Delivery | Gap] = field(default_factory=list)
+    outbox_reads: list[OutboxRead] = field(default_factory=list)
     stream_errors: list[StreamError] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
     final_reads: list[FinalRead] = field(default_factory=list)
     recorder_loads: list[RecorderLoad] = field(default_factory=list)
 
-    def has_lost_disk(self, node: str, start: float, end: float) -> bool:
+    def list_deliveries(self) -> list[Delivery]:
+        return [entry for entry in self.entries if isinstance(entry, Delivery)]
+
+    def list_gaps(self) -> list[Gap]:
+        return [entry for entry in self.entries if isinstance(entry, Gap)]
+
+    def get_end_time(self) -> float:
+        return max((probe.end for probe in self.probes), default=0)
+
+    def has_fault(self, kinds: tuple[str, ...], node: str, start: float, end: float) -> bool:
         return any(
-            fault.kind in ("wipe", "restore") and node in fault.targets and fault.start <= end and start <= fault.end
+            fault.kind in kinds and node in fault.targets and fault.start <= end and start <= fault.end
             for fault in self.faults or []
         )
+
+    def has_lost_disk(self, node: str, start: float, end: float) -> bool:
+        return self.has_fault(("wipe", "restore"), node, start, end)
+
+    def was_healthy(self, node: str, start: float, end: float) -> bool:
+        return not self.has_fault(FAULT_KINDS, node, start, end)
 
 
 def load_history(directory: Path, faults: list[Fault] | None) -> History:
@@ -179,9 +239,12 @@ def load_history(directory: Path, faults: list[Fault] | None) -> History:
         return replace(fault, targets=tuple(names))
 
     history = History([node.name for node in nodes], None if faults is None else list(map(resolve_targets, faults)))
+    history.pruning_nodes = [node.name for node in nodes if node.retention_mib]
     destinations: dict[str, tuple[type[Event], list[Any]]] = {
         "Publish": (Publish, history.publishes),
-        "Delivery": (Delivery, history.deliveries),
+        "Delivery": (Delivery, history.entries),
+        "Gap": (Gap, history.entries),
+        "OutboxRead": (OutboxRead, history.outbox_reads),
         "StreamError": (StreamError, history.stream_errors),
         "Probe": (Probe, history.probes),
         "Lookup": (Lookup, history.lookups),

@@ -8,16 +8,23 @@ import signal
 import subprocess
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
-from .federation import Node, load_nodes, prepare_federation, start_node
+from .connection import Connection
+from .federation import Node, change_roster, load_nodes, prepare_federation, start_node
 from .history import Fault
 from .recorder import Workload, record_history
 from .timing import get_max_absent_count
 
 LOCAL_FAULT_KINDS = (
     "kill",
+    "rotate",
     "pause",
+    "quota",
+    "starve",
+    "revoke",
+    "isolate-rotate",
     "wipe",
     "restore",
     "kill-all",
@@ -26,6 +33,10 @@ LOCAL_FAULT_KINDS = (
     "immediate-wipe",
     "kill-all-wipe",
 )
+# A starved node runs for 2% of the time.
+STARVED_RUN_SECONDS = 0.004
+STARVED_STOP_SECONDS = 0.196
+UPGRADE_DOWNTIME_SECONDS = 5
 
 
 class FaultInjector:
@@ -35,7 +46,9 @@ class FaultInjector:
         self.data_directory = data_directory
         self.nodes = load_nodes(federation)
         self.generator = random.Random(arguments.seed)
-        self.binaries = itertools.cycle(arguments.binary)
+        self.binary: Path = arguments.upgrade_from or arguments.binary
+        self.upgrade_time = time.time() + arguments.duration / 3 if arguments.upgrade_from else 0
+        self.roster_versions = dict.fromkeys(self.nodes, 1)
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.backups: dict[Node, Path] = {}
         self.faults: list[Fault] = []
@@ -43,15 +56,20 @@ class FaultInjector:
     def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             self.processes[node] = start_node(
-                next(self.binaries), self.federation, node, self.data_directory, self.arguments.record
+                self.binary,
+                self.federation,
+                node,
+                self.data_directory,
+                self.arguments.record,
+                self.roster_versions[node],
             )
 
     def signal_nodes(self, nodes: list[Node], signal_number: int) -> None:
         for node in nodes:
             self.processes[node].send_signal(signal_number)
 
-    def kill_nodes(self, nodes: list[Node]) -> None:
-        self.signal_nodes(nodes, signal.SIGKILL)
+    def kill_nodes(self, nodes: list[Node], signal_number: int = signal.SIGKILL) -> None:
+        self.signal_nodes(nodes, signal_number)
         for node in nodes:
             self.processes[node].wait()
 
@@ -75,12 +93,58 @@ class FaultInjector:
         self.add_fault(kind, start, nodes)
         self.start_nodes(nodes)
 
+    def apply_change(self, change: str, member: Node, recipient: Node) -> int:
+        version = change_roster(self.binary, self.federation, change, member.name)
+        Connection(self.federation, recipient).apply_roster(self.federation, version)
+        return version
+
+    def replace_key(self, kind: str, member: Node, recipient: Node, downtime: float) -> None:
+        """The member keeps running with its old key for `downtime` after each roster change."""
+        start = time.time()
+        if kind == "revoke":
+            self.apply_change("revoke", member, recipient)
+            time.sleep(downtime)
+        self.roster_versions[member] = self.apply_change("rotate", member, recipient)
+        time.sleep(downtime)
+        self.kill_nodes([member], self.generator.choice([signal.SIGTERM, signal.SIGKILL]))
+        time.sleep(0.5)
+        self.add_fault(kind, start, [member])
+        self.start_nodes([member])
+
+    def starve_node(self, node: Node, duration: float) -> None:
+        start = time.time()
+        while time.time() < start + duration:
+            self.signal_nodes([node], signal.SIGSTOP)
+            time.sleep(STARVED_STOP_SECONDS)
+            self.signal_nodes([node], signal.SIGCONT)
+            time.sleep(STARVED_RUN_SECONDS)
+        self.add_fault("starve", start, [node])
+
+    def upgrade_nodes(self) -> None:
+        """Kills half of the nodes, so that the others have pending messages when they shut down."""
+        time.sleep(max(0, self.upgrade_time - UPGRADE_DOWNTIME_SECONDS - time.time()))
+        start = time.time()
+        self.kill_nodes(self.nodes[::2])
+        time.sleep(1)
+        self.kill_nodes(self.nodes[1::2], signal.SIGTERM)
+        time.sleep(max(0, self.upgrade_time + 0.5 - time.time()))
+        self.add_fault("kill", start, self.nodes[::2])
+        self.add_fault("stop", start, self.nodes[1::2])
+        self.binary = self.arguments.binary
+        self.start_nodes(self.nodes)
+
     def inject_fault(self, kind: str) -> None:
         shuffled = self.generator.sample(self.nodes, len(self.nodes))
         minority = shuffled[: self.generator.randint(1, max(1, get_max_absent_count(len(shuffled))))]
         downtime = self.generator.uniform(0, 3)
         if kind in ("kill", "kill-all"):
             self.restart_nodes("kill", minority if kind == "kill" else shuffled, downtime)
+        elif kind == "quota":
+            self.apply_change(kind, shuffled[0], shuffled[-1])
+        elif kind in ("rotate", "revoke"):
+            self.replace_key(kind, shuffled[0], shuffled[-1], downtime)
+        elif kind == "starve":
+            self.starve_node(shuffled[0], 6 + 2 * downtime)
         elif kind == "wipe":
             self.restart_nodes(kind, shuffled[:1], downtime)
         elif kind == "immediate-wipe":
@@ -104,10 +168,14 @@ class FaultInjector:
             if kind == "isolate-wipe":
                 # The wiped node has pending messages that only a minority has seen.
                 self.restart_nodes("wipe", shuffled[-1:], 0)
+            elif kind == "isolate-rotate":
+                self.replace_key("rotate", shuffled[-1], shuffled[-2], 0)
             self.signal_nodes(paused, signal.SIGCONT)
             self.add_fault("pause", start, paused)
 
     def inject_faults(self, end_time: float) -> None:
+        if self.upgrade_time:
+            self.upgrade_nodes()
         for kind in itertools.cycle(self.arguments.fault_kinds):
             delay = self.arguments.fault_interval * self.generator.uniform(0.5, 1.5)
             if time.time() + delay > end_time:
@@ -120,8 +188,12 @@ def run_local(arguments: argparse.Namespace, workload: Workload) -> list[Fault]:
     with tempfile.TemporaryDirectory(dir=arguments.record) as temporary_directory:
         federation = Path(temporary_directory) / "federation"
         hosts = ["127.0.0.1"] * arguments.nodes
-        prepare_federation(arguments.binary[0], federation, hosts, arguments.base_port, arguments.mtu, "127.0.0.1")
+        binary = arguments.upgrade_from or arguments.binary
+        prepare_federation(
+            binary, federation, hosts, arguments.base_port, arguments.mtu, "127.0.0.1", arguments.retention_mib
+        )
         injector = FaultInjector(arguments, federation, Path(temporary_directory) / "data")
+        workload = replace(workload, upgrade_time=injector.upgrade_time)
         try:
             injector.start_nodes(injector.nodes)
             record_history(federation, arguments.record, workload, injector.inject_faults)

@@ -20,10 +20,11 @@ from .connection import Connection
 from .federation import MANIFEST_NAME, load_nodes
 from .history import EventWriter
 from .saturation import record_load
+from .timing import GAP_TIMEOUT_SECONDS
 
 PUBLISHERS_PER_NODE = 24
 CHECKPOINT_CLIENT_COUNT = 3
-CONVERGENCE_TIMEOUT_SECONDS = 60
+CONVERGENCE_TIMEOUT_SECONDS = GAP_TIMEOUT_SECONDS + 30
 # Longer than the totality limit plus the latency limit, so an undelivered message is overdue at the final read.
 QUIESCENCE_SECONDS = 8
 
@@ -33,6 +34,8 @@ class Workload:
     duration: float
     rate: float
     seed: int
+    # The Unix time until which the nodes run an earlier release.
+    upgrade_time: float = 0
 
     def __post_init__(self) -> None:
         if self.duration <= 0 or self.rate <= 0:
@@ -67,7 +70,7 @@ def run_clients(
     nodes = load_nodes(federation)
     node = nodes[node_index]
     writer = EventWriter(directory / f"{node.name}.jsonl")
-    clients = NodeClients(federation, node, writer)
+    clients = NodeClients(federation, node, writer, workload.upgrade_time)
     start_thread(clients.follow_cursor)
     start_thread(clients.run_prober)
     if node_index < CHECKPOINT_CLIENT_COUNT:
@@ -83,7 +86,8 @@ def run_clients(
         thread.join()
     converged.wait()
     clients.read_final_log()
-    wait_until(lambda: min(clients.record_counts.values()) >= clients.record_counts["final"], 20)
+    clients.read_outbox()
+    wait_until(clients.have_subscribers_caught_up, 20)
     clients.stopped.set()
     # The lock stays held so that the daemon threads cannot write to the closed file.
     writer.lock.acquire()

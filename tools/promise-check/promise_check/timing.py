@@ -7,6 +7,8 @@ from .verdict import Verdict
 
 TOTALITY_LIMIT_SECONDS = 5
 LATENCY_LIMIT_SECONDS = 2
+# A node records a gap after this long without progress.
+GAP_TIMEOUT_SECONDS = 60
 # Permitted distance between a listed fault and the outage that it explains.
 FAULT_TIME_TOLERANCE_SECONDS = 3
 
@@ -66,7 +68,7 @@ def list_outages(history: History, node: str, verdict: Verdict, excluded: list[I
         is_listed = any(is_near(outage, interval) for interval in listed + excluded)
         verdict.check_condition("availability", is_listed, "{} did not answer during {}, without a fault", node, outage)
     for fault in faults:
-        if fault.kind not in ("pause", "partition"):
+        if fault.kind not in ("pause", "partition", "starve"):
             is_observed = any(is_near(outage, (fault.start, fault.end)) for outage in observed)
             verdict.check_condition("coverage", is_observed, "no client of {} observed {}", node, fault)
     return merge_intervals(observed + listed)
@@ -100,18 +102,29 @@ def check_latency(verdict: Verdict, latencies: list[float]) -> None:
         verdict.check_condition("latency", p99 <= LATENCY_LIMIT_SECONDS, "p99 is {} s", p99)
 
 
+def list_gap_waits(history: History, node: str) -> list[Interval]:
+    """The intervals in which `node` waited for history that it then reported as a gap."""
+    gaps = [
+        gap for gap in history.list_gaps() if (gap.client, gap.node, gap.is_pruned_prefix) == ("cursor", node, False)
+    ]
+    return merge_intervals([(gap.time - GAP_TIMEOUT_SECONDS - TOTALITY_LIMIT_SECONDS, gap.time) for gap in gaps])
+
+
 def check_timing(history: History, verdict: Verdict, excluded: list[Interval]) -> None:
     """No time limit applies during the `excluded` intervals."""
     node_outages = {node: list_outages(history, node, verdict, excluded) for node in history.nodes}
     quorum_outages = list_quorum_outages(node_outages)
-    outages = {node: merge_intervals(node_outages[node] + quorum_outages + excluded) for node in history.nodes}
+    outages = {
+        node: merge_intervals(node_outages[node] + quorum_outages + excluded + list_gap_waits(history, node))
+        for node in history.nodes
+    }
     verdict.measurements["faults"] = {
         "listed": None if history.faults is None else dict(Counter(fault.kind for fault in history.faults)),
         "node_outages": sum(map(len, node_outages.values())),
         "quorum_outages": len(quorum_outages),
     }
     arrival_times: dict[str, dict[str, float]] = defaultdict(dict)
-    for record in sorted(history.deliveries, key=lambda record: record.time):
+    for record in sorted(history.list_deliveries(), key=lambda record: record.time):
         arrival_times[record.id].setdefault(record.node, record.time)
     delays = []
     for message_id, times in arrival_times.items():
