@@ -246,6 +246,14 @@ class CheckerTest(unittest.TestCase):
         self.history.stream_errors = [StreamError("checkpoint-0", "c", 116, 0, 410, "pruned")]
         self.assert_violations("lookups", "checkpoints")
 
+    def test_queued_update_and_its_reply_may_fail_only_for_a_pruned_link(self) -> None:
+        queued = replace(create_publish(REPLY), node="c", key="key-8", status=202, id="q", seq=None)
+        refused = replace(queued, key="key-9", status=422, code="unknown_link", id=None, links=["q"], pending_link="q")
+        self.history.publishes += [queued, refused]
+        self.assert_violations("outbox", "responses")
+        self.prune_log("c", 115)
+        self.assert_violations()
+
     def set_gap(self) -> None:
         """Node c reports a gap for SECOND, which only node d retains."""
         for node in "abe":

@@ -14,12 +14,15 @@ class ResponseChecker:
         self.check_condition = verdict.check_condition
 
     def may_lack_link(self, publish: Publish, time: float) -> bool:
-        """Whether the node may have removed a link's target by `time`, or lost an unconfirmed one with its disk."""
+        """Whether the node may have removed a link's target by `time`, or an unconfirmed one was lost or failed."""
         for update in self.index.resolve_links(publish.links):
             if any(self.index.may_be_removed(publish.node, copy.id, time) for copy in self.index.copies[update]):
                 return True
         attempts = self.index.attempts.get(self.index.updates.get(publish.pending_link or "", ("", "")), [])
-        return bool(attempts) and self.history.has_lost_disk(publish.node, attempts[0].start, time)
+        if attempts and self.history.has_lost_disk(publish.node, attempts[0].start, time):
+            return True
+        is_unsent = bool(attempts) and attempts[-1].seq is None and not self.index.copies[publish.node, attempts[0].key]
+        return is_unsent and self.may_lack_link(attempts[-1], time)
 
     def is_valid_status(self, publish: Publish) -> bool:
         def has_fault(*kinds: str) -> bool:
