@@ -272,6 +272,14 @@ class CheckerTest(unittest.TestCase):
         self.prune_log("d", 115)
         self.assert_violations()
 
+    def test_wait_for_a_gap_may_delay_only_its_descendants(self) -> None:
+        for links, expected in ((["second"], []), ([], ["totality_time", "latency"])):
+            self.set_log([FIRST, SECOND, replace(REPLY, time=111, links=links)])
+            self.set_gap()
+            self.set_reply_links("c", [], links)
+            self.delay_reply("c", 9.5)
+            self.assert_violations(*expected)
+
     def test_rejects_checked_link_into_a_gap(self) -> None:
         self.set_gap()
         self.prune_log("d", 115)

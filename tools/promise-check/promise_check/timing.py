@@ -110,14 +110,32 @@ def list_gap_waits(history: History, node: str) -> list[Interval]:
     return merge_intervals([(gap.time - GAP_TIMEOUT_SECONDS - TOTALITY_LIMIT_SECONDS, gap.time) for gap in gaps])
 
 
+def list_gap_descendants(history: History, node: str) -> set[str]:
+    """The ids that `node` delivered after an ancestor that it has not delivered."""
+    independent_ids: dict[int, set[str | None]] = defaultdict(lambda: {None})
+    descendant_ids = set()
+    for record in history.list_deliveries():
+        if (record.client, record.node) != ("cursor", node):
+            continue
+        if independent_ids[record.generation].issuperset([record.prev, *record.list_signed_links()]):
+            independent_ids[record.generation].add(record.id)
+        else:
+            descendant_ids.add(record.id)
+    return descendant_ids
+
+
 def check_timing(history: History, verdict: Verdict, excluded: list[Interval]) -> None:
     """No time limit applies during the `excluded` intervals."""
     node_outages = {node: list_outages(history, node, verdict, excluded) for node in history.nodes}
     quorum_outages = list_quorum_outages(node_outages)
-    outages = {
-        node: merge_intervals(node_outages[node] + quorum_outages + excluded + list_gap_waits(history, node))
-        for node in history.nodes
-    }
+    outages = {node: merge_intervals(node_outages[node] + quorum_outages + excluded) for node in history.nodes}
+    gap_waits = {node: list_gap_waits(history, node) for node in history.nodes}
+    outages_and_waits = {node: merge_intervals(outages[node] + gap_waits[node]) for node in history.nodes}
+    gap_descendants = {node: list_gap_descendants(history, node) for node in history.nodes if gap_waits[node]}
+
+    def get_exemptions(node: str, message_id: str) -> list[Interval]:
+        return outages_and_waits[node] if message_id in gap_descendants.get(node, ()) else outages[node]
+
     verdict.measurements["faults"] = {
         "listed": None if history.faults is None else dict(Counter(fault.kind for fault in history.faults)),
         "node_outages": sum(map(len, node_outages.values())),
@@ -130,11 +148,13 @@ def check_timing(history: History, verdict: Verdict, excluded: list[Interval]) -
     for message_id, times in arrival_times.items():
         first_time = min(times.values())
         for node, end in times.items():
-            delays.append((get_longest_available_time(first_time, end, outages[node]), node, message_id, end))
+            delays.append(
+                (get_longest_available_time(first_time, end, get_exemptions(node, message_id)), node, message_id, end)
+            )
     check_delays(verdict, "totality_time", TOTALITY_LIMIT_SECONDS, delays)
 
     delays = [
-        (get_longest_available_time(start, end, outages[node]), node, "state ready", end)
+        (get_longest_available_time(start, end, outages_and_waits[node]), node, "state ready", end)
         for node in history.nodes
         for start, end in list_state_intervals(history, node, ("recovering", "cut_off"))
     ]
@@ -151,7 +171,7 @@ def check_timing(history: History, verdict: Verdict, excluded: list[Interval]) -
         for node, arrival_time in times.items():
             if not any(
                 start <= arrival_time and publish.start <= end + TOTALITY_LIMIT_SECONDS
-                for start, end in outages[node] + outages[publish.node]
+                for start, end in get_exemptions(node, message_id) + outages[publish.node]
             ):
                 latencies.append(arrival_time - publish.start)
     check_delays(verdict, "progress_time", TOTALITY_LIMIT_SECONDS + LATENCY_LIMIT_SECONDS, delays)
