@@ -179,6 +179,18 @@ impl Samples {
         thresholds.fold(self.current.thresholds.feedback_threshold, u16::min)
     }
 
+    /// Returns whether `voters`, which have voted in a slot of `roster_version`, include an honest member. Each threshold
+    /// holds only within its own sample.
+    pub fn has_honest_voter(&self, roster_version: u16, voters: impl Iterator<Item = Voter> + Clone) -> bool {
+        let is_reached = |sample: &Arc<Sample>| {
+            voters.clone().filter(|voter| sample.contains(voter.member)).count()
+                >= sample.thresholds.feedback_threshold.into()
+        };
+        is_reached(&self.current)
+            || self.old.get(&roster_version).is_some_and(is_reached)
+            || voters.clone().filter(|voter| voter.is_in_committee).count() >= self.committee.report_threshold.into()
+    }
+
     /// The committee comes first. This node is included if it is in its own sample.
     pub fn voters(&self) -> &[Voter] {
         &self.voters

@@ -223,10 +223,12 @@ impl Broadcast {
         let has_prev = chain.find_prev(position).is_some();
         let version = &chain.versions[position];
         let (slot, feedback_threshold) = (chain.first.with_index(version.index), quorums.votes.feedback_threshold);
-        let has_honest_vote = version.tally.get_voter_count(0) >= feedback_threshold;
+        let counts = version.tally.get_counts(0);
+        let has_honest_vote = counts.echoes.max(counts.readies).max(counts.commits) >= feedback_threshold
+            || counts.reports >= quorums.report_threshold;
         if has_honest_vote {
             chain.ends.voted = chain.ends.voted.max(slot.end());
-            if version.tally.get_counts(0).commits >= feedback_threshold {
+            if counts.commits >= feedback_threshold {
                 chain.ends.committed = chain.ends.committed.max(slot.end());
             }
         }

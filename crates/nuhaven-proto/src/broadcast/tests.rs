@@ -2,9 +2,10 @@ use std::time::Duration;
 
 use super::{Admission, Certainty};
 use crate::message::Header;
+use crate::roster::Roster;
 use crate::sample::Voter;
-use crate::test_support::{TestNode, create_chain, create_key, create_slot};
-use crate::types::{MemberId, MessageRef, Votes};
+use crate::test_support::{TestNode, create_chain, create_key, create_roster, create_slot};
+use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 use crate::votes::Binder;
 
 fn count_votes(node: &mut TestNode, voters: &[Voter], header: &Header, votes: Votes) -> Vec<MessageRef> {
@@ -32,6 +33,24 @@ fn vote_covers_the_ancestors_once_a_hole_is_filled() {
     let ready = node.broadcast.changes.votes.iter().filter(|(_, votes)| votes.contains(Votes::READY));
     assert!(ready.map(|&(reference, _)| reference).eq(list_references(&chain)));
     assert_eq!(count_votes(&mut node, &voters[..7], &chain[3], Votes::COMMIT), list_references(&chain[..4]));
+}
+
+#[test]
+fn threshold_of_a_small_old_roster_does_not_apply_to_the_current_sample() {
+    let (mut node, mut binder) = (TestNode::new(50), Binder::default());
+    let old_roster = Roster { version: 0, ..Roster::clone(&create_roster(5)) };
+    let old_header = create_chain(Slot { sender: MemberId(1), seq: Seq::new(0, 1, 0) }, None, 1, 0).remove(0);
+    node.broadcast.insert_header(old_header.clone(), &old_roster, true);
+    let unsigned = MessageRef { slot: create_slot(2, 1, 0), id: old_header.id() };
+    for voter in node.list_voters().into_iter().filter(|voter| voter.member.0 >= 40) {
+        binder.bind_explicit(&mut node.broadcast, voter, unsigned, Votes::ALL);
+        binder.bind_explicit(&mut node.broadcast, voter, old_header.reference(), Votes::ALL);
+    }
+    node.apply_rules();
+    assert_eq!(
+        (binder.take_honest_ids(node.broadcast.samples()), node.broadcast.get_ends(old_header.slot()).voted),
+        (Vec::new(), 0)
+    );
 }
 
 #[test]

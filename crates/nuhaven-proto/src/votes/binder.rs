@@ -375,9 +375,7 @@ impl Binder {
         ids.dedup();
         ids.retain(|reference| {
             let voters = self.unknown_ids.get(reference).map_or(&[][..], SmallVec::as_slice);
-            let committee_count = voters.iter().filter(|(voter, _)| voter.is_in_committee).count();
-            voters.len() >= samples.get_min_feedback_threshold().into()
-                || committee_count >= samples.committee().report_threshold.into()
+            samples.has_honest_voter(reference.slot.seq.roster_version(), voters.iter().map(|&(voter, _)| voter))
         });
         ids
     }
