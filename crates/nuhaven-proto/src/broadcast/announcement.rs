@@ -57,7 +57,8 @@ impl Broadcast {
         // The id at the end of a gap may be unknown. The index then tells peers what exists, and binds to no version.
         let tip = last.map(|last| MessageRef { slot: last.last, id: last.last_id.unwrap_or_default() });
         let delivered = tip.map(|tip| Branch { tip, ends: [tip.slot.end(); 4] });
-        let is_forked = self.forked_chains.contains(&first);
+        // At start-up, chains are announced before their first evaluation.
+        let is_forked = self.forked_chains.contains(&first) || self.is_forked(first);
         let (mut branch, mut explicit) = (delivered.filter(|_| !is_forked), Vec::new());
         if let Some(chain) = self.get_chain(first) {
             let (mut ends, mut length) = ([chain.next_index; 4], 0);

@@ -78,6 +78,20 @@ fn full_window_stops_storage_and_no_later_vote() {
 }
 
 #[test]
+fn restored_votes_on_two_branches_are_announced_with_their_ids() {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 2, 0));
+    let other = create_chain(chain[1].slot(), Some(chain[0].reference()), 1, 1).remove(0);
+    let later_votes = Votes::READY | Votes::COMMIT;
+    for (header, votes) in [(&chain[0], Votes::ECHO | later_votes), (&chain[1], later_votes), (&other, Votes::ECHO)] {
+        node.store_headers(std::slice::from_ref(header));
+        node.broadcast.restore_votes(header.reference(), votes);
+    }
+    let announcement = node.broadcast.take_announcements().remove(0);
+    assert_eq!(announcement.branch, None);
+    assert_eq!(announcement.explicit, [(other.reference(), Votes::ECHO), (chain[1].reference(), later_votes)]);
+}
+
+#[test]
 fn dormant_chain_frees_its_headers_and_still_decides_its_head() {
     let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 16_400, 0));
     let voters = node.list_voters();
