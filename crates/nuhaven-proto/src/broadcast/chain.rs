@@ -188,7 +188,7 @@ impl Chain {
     /// Returns whether the version continues the delivered prefix.
     pub fn is_next(&self, version: &Version) -> bool {
         version.index == self.next_index
-            && (version.index == 0 || self.last_id.is_none() || self.last_id == version.prev_id)
+            && (version.index == 0 || (self.last_id.is_some() && self.last_id == version.prev_id))
     }
 
     /// Returns the end of the run of slots from the head that have a signed version.

@@ -140,6 +140,10 @@ impl Broadcast {
             },
             None if version.index == 0 => PrevState { is_echoed: false, is_delivered: false, ..DELIVERED_PREV },
             None if chain.is_next(version) => DELIVERED_PREV,
+            // After a gap without an id, a vote would cover a `prev` that this node cannot check.
+            None if version.index == chain.next_index && chain.last_id.is_none() => {
+                PrevState { is_delivered: true, ..PrevState::default() }
+            }
             None => PrevState::default(),
         };
         let has_evidence = || self.evidence.covers_slot(chain.first.with_index(version.index));

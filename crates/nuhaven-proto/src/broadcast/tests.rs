@@ -4,6 +4,7 @@ use super::{Admission, Certainty};
 use crate::message::Header;
 use crate::roster::Roster;
 use crate::sample::Voter;
+use crate::storage::Gap;
 use crate::test_support::{TestNode, create_chain, create_key, create_roster, create_slot};
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 use crate::votes::Binder;
@@ -105,6 +106,17 @@ fn dormant_chain_frees_its_headers_and_still_decides_its_head() {
     let stalls: Vec<_> = node.broadcast.list_stalls(Duration::from_secs(1)).collect();
     assert!(stalls.len() == 1 && stalls[0].needs_all_votes);
     assert_eq!(count_votes(&mut node, &voters[..7], &chain[99], Votes::COMMIT), list_references(&chain[1..100]));
+}
+
+#[test]
+fn successor_of_a_gap_without_an_id_gets_no_vote_and_is_delivered() {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 2, 0));
+    let voters = node.list_voters();
+    node.broadcast.skip_history(Gap { first_index: 0, last: chain[0].slot(), last_id: None });
+    node.store_headers(&chain[1..]);
+    node.apply_rules();
+    assert_eq!(node.broadcast.changes.votes, []);
+    assert_eq!(count_votes(&mut node, &voters[..3], &chain[1], Votes::DELIVERED), [chain[1].reference()]);
 }
 
 #[test]

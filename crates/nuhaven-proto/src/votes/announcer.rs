@@ -81,7 +81,8 @@ impl Stream {
             (old, new) if old == new => {}
             // A tip step states an echo, or in a stream of reports every vote.
             (Some(old), Some(new))
-                if entries[index].is_current && (old.tip == new.tip || new.ends[0] == new.tip.slot.end()) =>
+                if entries[index].is_current
+                    && (old.tip == new.tip || (new.tip.slot > old.tip.slot && new.ends[0] == new.tip.slot.end())) =>
             {
                 if new.tip != old.tip {
                     draft.frame.steps[0].push(Step { sender, value: new.tip.slot.index() - old.tip.slot.end() });
