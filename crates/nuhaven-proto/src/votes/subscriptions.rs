@@ -129,7 +129,8 @@ impl Subscriptions {
 
     /// Requests the voter's whole state again.
     pub fn restart_stream(&mut self, voter: Voter) {
-        self.get_subscription(voter).position.number = 0;
+        let subscription = self.get_subscription(voter);
+        (subscription.position.number, subscription.partial) = (0, None);
     }
 
     /// Compares the position from a probe reply with the applied one. Returns whether this reveals lost frames.
@@ -257,8 +258,9 @@ impl Subscriptions {
             subscription.tips.clear(&mut self.names);
             subscription.position = StreamPosition { number: 0, ..position };
             binder.start_stream(table, voter, TagKey::new(tag_seed, self.tag_size));
-        } else if parts == 0 && partial.is_some() {
-            // Each request permits one merged frame.
+        }
+        if parts == 0 && subscription.partial.is_some() {
+            // Each request permits one merged frame, of any stream.
             subscription.request_count -= 1;
         }
         let parts = parts | 1 << merged.part_index;

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Announcer, Binder, Subscriptions};
+use super::{Announcer, Binder, FrameResult, Subscriptions};
 use crate::broadcast::{Announcement, Branch};
 use crate::config::Limits;
 use crate::durability::Durable;
@@ -10,7 +10,7 @@ use crate::message::Header;
 use crate::sample::Voter;
 use crate::test_support::{TestNode, create_chain, create_limits, create_slot};
 use crate::types::{MemberId, MessageRef, Votes};
-use crate::wire::{Frame, Packet, StreamKind};
+use crate::wire::{Frame, MergedFrame, Packet, StreamKind, StreamPosition};
 
 /// Member 0 and the voters that it subscribes to, which all cast the same votes.
 struct Link {
@@ -107,6 +107,24 @@ fn steps_count_once_their_tip_is_bound_and_a_merged_frame_replaces_lost_ones() {
     link.announce(&[create_announcement(&chain[8], [9, 9, 9, 0])], false);
     assert_eq!(link.apply_rules(), []);
     assert_eq!((link.repair_streams(), link.apply_rules().len(), link.repair_streams()), (7, 7, 0));
+}
+
+#[test]
+fn one_request_permits_a_bounded_number_of_incomplete_streams() {
+    let mut link = Link::new(10, |_| 1);
+    let voter = link.voters[0].0;
+    link.subscriptions.restart_stream(voter);
+    assert_eq!(
+        link.subscriptions.poll_requests(2 * link.now, &link.limits, &[voter], |_| Some(Duration::ZERO)).len(),
+        1
+    );
+    let results = (10..100).map(|stream| {
+        let position = StreamPosition { kind: StreamKind::Votes, stream, number: 1 };
+        let frame = Frame { position, ..Frame::default() }.encode_body().into();
+        let merged = MergedFrame { since_number: 0, part_index: 0, part_count: 2, frame };
+        link.subscriptions.handle_merged_frame(voter, &merged, &mut link.binder, &mut link.node.broadcast)
+    });
+    assert_eq!(results.filter(|&result| result == FrameResult::Applied).count(), 2);
 }
 
 #[test]
