@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nuhaven_proto::types::MemberId;
 use parking_lot::Mutex;
@@ -109,9 +110,10 @@ impl Interface {
             });
             self.downlink_queue.extend(end.map(|end| (end, group)));
         }
-        while let Some((_, group)) = self.downlink_queue.pop_front_if(|(time, _)| *time <= now) {
+        while let Some((time, group)) = self.downlink_queue.pop_front_if(|(time, _)| *time <= now) {
             if Arc::strong_count(&self.buffers) > 1 {
-                self.counters.receive_buffer_drops += self.buffers.lock().push_incoming(group);
+                self.counters.receive_buffer_drops +=
+                    self.buffers.lock().push_incoming(Duration::from_nanos(time), group);
             }
         }
     }

@@ -59,18 +59,19 @@ pub struct SocketBuffers {
     pub outgoing: Vec<DatagramGroup>,
     /// Groups that the endpoint has read since this field was reset.
     pub read_count: u64,
-    incoming: VecDeque<DatagramGroup>,
+    /// With their arrival times.
+    incoming: VecDeque<(Duration, DatagramGroup)>,
     incoming_size: usize,
 }
 
 impl SocketBuffers {
     /// Returns the number of datagrams that are dropped because the receive buffer is full.
-    pub fn push_incoming(&mut self, group: DatagramGroup) -> u64 {
+    pub fn push_incoming(&mut self, arrival_time: Duration, group: DatagramGroup) -> u64 {
         if self.incoming_size >= RECEIVE_BUFFER_SIZE {
             return group.as_datagrams().iter().len() as u64;
         }
         self.incoming_size += group.bytes.len() + GROUP_OVERHEAD;
-        self.incoming.push_back(group);
+        self.incoming.push_back((arrival_time, group));
         0
     }
 
@@ -96,8 +97,11 @@ impl Socket for MemorySocket {
     fn receive(&mut self, _now: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
         let SocketBuffers { incoming, incoming_size, read_count, .. } = &mut *self.buffers.lock();
         let count = incoming.len().min(GROUPS_PER_READ);
-        handler(&incoming.range(..count).map(DatagramGroup::as_datagrams).collect::<Vec<_>>());
-        *incoming_size -= incoming.drain(..count).map(|group| group.bytes.len() + GROUP_OVERHEAD).sum::<usize>();
+        let groups = incoming
+            .range(..count)
+            .map(|(time, group)| Datagrams { arrival_time: Some(*time), ..group.as_datagrams() });
+        handler(&groups.collect::<Vec<_>>());
+        *incoming_size -= incoming.drain(..count).map(|(_, group)| group.bytes.len() + GROUP_OVERHEAD).sum::<usize>();
         *read_count += count as u64;
         !incoming.is_empty()
     }
