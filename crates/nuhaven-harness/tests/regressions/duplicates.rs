@@ -2,6 +2,7 @@
 
 use nuhaven_client::types::LogEnd;
 use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
+use nuhaven_harness::simulator::Action;
 use nuhaven_proto::message::{Content, Message};
 use nuhaven_proto::storage::DeliveryNotes;
 use nuhaven_proto::types::{KeyHash, MessageId};
@@ -25,6 +26,8 @@ fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
     let mut run = script.start_run();
     run.apply_operations(&[Partition], &[0, 1]);
     run.run_until(1000);
+    // Nodes echo a fork only if its incarnation is clearly later than the one that it skips.
+    run.simulation.apply_action(&Action::SetClock { node: 0, offset_micros: 3 * 3_600_000_000 });
     run.apply_operations(&[Wipe, Heal, Restart], &[0]);
     // Node 1 holds the first copy, and is unreachable until the sender has recovered and signed the retry.
     run.set_reachability(|sender, receiver| sender != 1 && receiver != 1);
@@ -53,7 +56,8 @@ fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
 #[test]
 fn reused_key_with_other_content_is_not_an_alias() {
     let mut run = Script::new(10).with_byzantine(BYZANTINE..10, "silent").start_run();
-    for (incarnation, payload) in [(1, UPDATE), (2, "Route 9 is open again")] {
+    // The second message forks its sender's history, so it needs a clearly later incarnation.
+    for (incarnation, payload) in [(1, UPDATE), (100_000, "Route 9 is open again")] {
         run.inject_message(BYZANTINE, incarnation, create_content(payload));
         run.run_for(TOTALITY_MS);
     }
