@@ -6,8 +6,9 @@
 use std::hash::Hash;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nuhaven_proto::engine::{Event, NodeState, Output};
-use nuhaven_proto::types::{Class, Transmit};
+use nuhaven_proto::types::{Class, MemberId, Transmit};
 use nuhaven_store::StoreError;
 use rand::RngExt;
 
@@ -28,8 +29,6 @@ pub struct LoopState {
     output: Output,
     /// Whether the second phase is next.
     has_output: bool,
-    /// Whether the first phase stopped reading at the endpoint's work limit.
-    has_more_input: bool,
     /// A completed write that the engine has not been told of.
     durable_batch: Option<u64>,
     /// The time at which an iteration is due without a datagram.
@@ -130,14 +129,15 @@ impl Node {
             self.monitor.iter().for_each(|monitor| monitor.lock().handle_durable(batch));
             protocol.engine().handle_durable(batch);
         }
-        state.has_more_input = process.endpoint.receive(Duration::from_nanos(time), |sender, class, bytes| {
+        let mut handle_packet = |sender: MemberId, class: Class, bytes: Bytes| {
             self.meter.record_received_packet(class, bytes.len());
             let bytes = if class > Class::Control { environment.packet_pool.intern_packet(bytes) } else { bytes };
             if let Some(monitor) = self.monitor.as_ref().filter(|_| environment.scenario.is_honest(sender.index())) {
                 monitor.lock().handle_packet(&Packet { sender, receiver: self.member, class, bytes: bytes.clone() });
             }
             protocol.handle_packet(now, sender, class, bytes);
-        });
+        };
+        while process.endpoint.receive(Duration::from_nanos(time), &mut handle_packet) {}
         self.meter.record_work(Work::Iterations, 1);
         self.meter.record_work(Work::ReceivedGroups, self.interface.take_read_count());
         self.meter.record_work(Work::Lookups, process.disk.finished_lookups.len() as u64);
@@ -169,8 +169,7 @@ impl Node {
         if read_time > 0 {
             self.engine_counters.add("blocking_read_micros", read_time / 1000);
         }
-        let min_interval = if state.has_more_input { 0 } else { environment.options.get_poll_interval() };
-        state.earliest_iteration = time + read_time.max(min_interval);
+        state.earliest_iteration = time + read_time.max(environment.options.get_poll_interval());
         (state.has_output, state.deadline) = (true, Nanos::MAX);
     }
 
@@ -191,7 +190,7 @@ impl Node {
         let state = &mut process.state;
         (state.output.transmits, state.has_output) = (transmits, false);
         let max_sleep_time = match process.endpoint.has_delayed_datagrams() {
-            _ if state.has_more_input || state.durable_batch.is_some() => 0,
+            _ if state.durable_batch.is_some() => 0,
             true => environment.options.get_poll_interval(),
             false => MAX_READ_INTERVAL,
         };
