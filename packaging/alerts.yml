@@ -31,6 +31,21 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is behind its sample" }
+      - alert: NuhavenProblem
+        expr: nuhaven_problem == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} reports the problem {{ $labels.kind }}" }
+      - alert: NuhavenFollowing
+        expr: avg_over_time(nuhaven_following[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is behind and does not vote most of the time" }
+      - alert: NuhavenThrottled
+        expr: nuhaven_throttled == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} publishes faster than the network delivers its messages" }
       - alert: NuhavenSampleDegraded
         expr: (nuhaven_sample_members - nuhaven_sample_responsive_members) > 0.7 * (nuhaven_sample_members - nuhaven_sample_required_members)
         for: 5m

@@ -85,6 +85,10 @@ fn applied_roster_spreads_and_revokes() {
         wait_until("roster version 2", || node.get("/v1/roster").expect_json::<Roster>(200).version == 2);
     }
     network.nodes[5].post("/v1/messages").expect_problem(403, "revoked");
+    assert_eq!(
+        list_missing_alert_metrics(&network.nodes[5].get("/metrics").expect_status(200).text().unwrap()),
+        [""; 0]
+    );
     network.nodes[3].wait_for_delivery(&node.publish("after the revocation"));
 }
 
@@ -102,9 +106,12 @@ fn status_peers_and_metrics_describe_the_node() {
     for expected in [r#"nuhaven_state{state="ready"} 1"#, "nuhaven_engine_delivered_payload_bytes_total 5"] {
         assert!(metrics.lines().any(|line| line == expected), "{metrics}");
     }
+    assert!(list_missing_alert_metrics(&metrics).iter().all(|name| *name == "nuhaven_problem"), "{metrics}");
+}
+
+fn list_missing_alert_metrics(metrics: &str) -> Vec<&'static str> {
     let rules = include_str!("../../../../packaging/alerts.yml");
     let words = rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    for name in words.filter(|word| word.starts_with("nuhaven_") || word.starts_with("process_")) {
-        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no metric {name}");
-    }
+    let names = words.filter(|word| word.starts_with("nuhaven_") || word.starts_with("process_"));
+    names.filter(|name| !metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name))).collect()
 }
