@@ -98,7 +98,7 @@ pub struct Delivery {
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
     pub seq: u64,
-    /// The sender's previous message.
+    /// The sender's previous message. Without `header`, this and `links` name the original instead of an alias.
     pub prev: Option<String>,
     /// The cited messages that this node delivered earlier.
     pub links: Vec<String>,

@@ -93,15 +93,37 @@ impl Reader {
         let (mut ids, clauses) = (vec![original], [Clause::for_aliases(original)]);
         let mut positions = self.find_min_position(&[original])?..self.get_end_cursor().position;
         while !positions.is_empty() {
-            positions.start = positions.start.max(self.get_oldest_cursor().position);
-            for position in self.find_candidates(&mut positions, &clauses, Direction::Forward, MAX_STEP_ENTRY_COUNT) {
-                let entries = self.shared.read_stored_entries(position..position + 1)?;
-                let deliveries = entries.iter().flatten().filter_map(StoredEntry::as_delivery);
-                let aliases = deliveries.filter(|delivery| delivery.notes.duplicate_of == Some(original));
-                ids.extend(aliases.map(|alias| alias.reference.id));
-            }
+            let aliases = self.search_aliases(&mut positions, &clauses)?;
+            ids.extend(aliases.into_iter().filter(|&(_, other)| other == original).map(|(alias, _)| alias));
         }
         Ok(if found.is_none() && ids.len() == 1 { Vec::new() } else { ids })
+    }
+
+    /// Returns the `duplicate_of` note of a retained delivery. Succeeds for a damaged message too.
+    pub fn find_duplicate_of(&self, id: MessageId) -> Result<Option<MessageId>, ReadError> {
+        Ok(self.shared.find_delivery(Key::Id(id))?.and_then(|(_, delivery)| delivery.notes.duplicate_of))
+    }
+
+    /// Removes a prefix from `positions` with bounded work, and returns its ids that have a `duplicate_of` note.
+    pub fn list_alias_ids(&self, positions: &mut Range<u64>) -> Result<Vec<MessageId>, ReadError> {
+        Ok(self.search_aliases(positions, &[Clause::for_all_aliases()])?.into_iter().map(|(alias, _)| alias).collect())
+    }
+
+    /// Runs one step of a search, and returns the id and the `duplicate_of` note of each candidate.
+    fn search_aliases(
+        &self,
+        positions: &mut Range<u64>,
+        clauses: &[Clause],
+    ) -> Result<Vec<(MessageId, MessageId)>, ReadError> {
+        let mut aliases = Vec::new();
+        positions.start = positions.start.max(self.get_oldest_cursor().position);
+        for position in self.find_candidates(positions, clauses, Direction::Forward, MAX_STEP_ENTRY_COUNT) {
+            let entries = self.shared.read_stored_entries(position..position + 1)?;
+            let deliveries = entries.iter().flatten().filter_map(StoredEntry::as_delivery);
+            aliases
+                .extend(deliveries.filter_map(|delivery| Some((delivery.reference.id, delivery.notes.duplicate_of?))));
+        }
+        Ok(aliases)
     }
 
     /// Returns the lowest position of any of `ids`, or 0 unless all of them are retained.

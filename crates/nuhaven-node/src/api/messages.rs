@@ -44,10 +44,11 @@ pub async fn get_message(State(api): State<Arc<Api>>, PathId(id): PathId, mut qu
     let with_payload = query.take_one("payload")?.unwrap_or(true);
     let with_header = query.take_one("header")?.unwrap_or(false);
     query.reject_unknown()?;
-    respond_with_delivery(&api, id, with_payload, |cursor, delivery| {
-        let mut body = Vec::new();
-        DeliveryWriter::default().write_delivery(&mut body, cursor, &delivery, &api.handle.get_roster(), with_header);
-        ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+    respond_with_delivery(&api.clone(), id, with_payload, move |cursor, delivery| {
+        let (mut body, roster) = (Vec::new(), api.handle.get_roster());
+        let resolve_id = |id| api.streams.aliases.resolve_id(&api.reader, cursor.position(), id);
+        DeliveryWriter::default().write_delivery(&mut body, cursor, &delivery, &roster, with_header, resolve_id)?;
+        Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
     })
     .await
 }
@@ -70,19 +71,20 @@ pub async fn get_payload(State(api): State<Arc<Api>>, PathId(id): PathId, _: NoQ
             (header::CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'"),
             (header::CONTENT_DISPOSITION, "attachment"),
         ];
-        (headers, delivery.payload.unwrap_or_default()).into_response()
+        Ok((headers, delivery.payload.unwrap_or_default()).into_response())
     })
     .await
 }
 
+/// `create_response` may read from the disk.
 async fn respond_with_delivery(
     api: &Api,
     id: MessageId,
     with_payload: bool,
-    create_response: impl FnOnce(Cursor, Delivery) -> Response,
+    create_response: impl FnOnce(Cursor, Delivery) -> Result<Response, ReadError> + Send + 'static,
 ) -> ApiResult<Response> {
     Ok(match find_message(api, id, with_payload).await? {
-        Found::Delivered(cursor, delivery) => create_response(cursor, delivery),
+        Found::Delivered(cursor, delivery) => run_blocking(move || create_response(cursor, delivery)).await?,
         Found::Pending(message, error) => {
             respond_with_receipt(describe_signed(api, message.header(), MessageState::Pending, error).receipt)
         }

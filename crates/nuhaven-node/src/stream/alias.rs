@@ -1,8 +1,62 @@
 //! Recognizes further copies of an update that was signed more than once.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use nuhaven_proto::message::Header;
 use nuhaven_proto::types::MessageId;
 use nuhaven_store::{EntryBody, ReadError, Reader};
+
+/// 128 KiB, which saves 99% of the lookups with 10,000 aliases.
+const BITMAP_WORD_COUNT: usize = 1 << 14;
+
+/// Finds the originals of cited aliases. A bitmap of hashed alias ids saves the index lookup for most other ids.
+pub struct AliasResolver {
+    words: Box<[AtomicU64]>,
+    /// The bitmap has every retained alias before this position.
+    end_position: AtomicU64,
+}
+
+impl Default for AliasResolver {
+    fn default() -> Self {
+        Self { words: (0..BITMAP_WORD_COUNT).map(|_| AtomicU64::new(0)).collect(), end_position: AtomicU64::new(0) }
+    }
+}
+
+impl AliasResolver {
+    /// Extends the bitmap by one bounded step, unless it covers `end_position`.
+    pub fn extend_bitmap(&self, reader: &Reader, end_position: u64) -> Result<(), ReadError> {
+        let start_position = self.end_position.load(Ordering::Acquire);
+        if start_position < end_position {
+            let mut positions = start_position..reader.get_end_cursor().position();
+            for id in reader.list_alias_ids(&mut positions)? {
+                let (word, mask) = self.locate_bit(id);
+                word.fetch_or(mask, Ordering::Relaxed);
+            }
+            self.end_position.fetch_max(positions.start, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Returns the first copy of the update `id`, which the entry before `position` cites.
+    pub fn resolve_id(&self, reader: &Reader, position: u64, mut id: MessageId) -> Result<MessageId, ReadError> {
+        let (word, mask) = self.locate_bit(id);
+        if position <= self.end_position.load(Ordering::Acquire) && word.load(Ordering::Relaxed) & mask == 0 {
+            return Ok(id);
+        }
+        // An alias names another alias if the first copy was pruned before its delivery.
+        while reader.find_duplicate_of(id)?.is_some()
+            && let Some((_, delivery)) = reader.read_by_id(id, false)?
+            && let Some(original) = find_original(reader, &EntryBody::Delivery(delivery))?
+        {
+            id = original;
+        }
+        Ok(id)
+    }
+
+    fn locate_bit(&self, MessageId([low, high, bit, ..]): MessageId) -> (&AtomicU64, u64) {
+        (&self.words[usize::from(u16::from_le_bytes([low, high])) % BITMAP_WORD_COUNT], 1 << (bit % 64))
+    }
+}
 
 /// Returns the earlier delivery of which `body` is an alias.
 ///

@@ -9,7 +9,7 @@ use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MessageId, Slot};
 use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader};
 
-use super::alias::find_original;
+use super::alias::{AliasResolver, find_original};
 use super::encode::{DeliveryWriter, JsonWriter, encode_canonical_header, get_member_name};
 
 const MAX_CHUNK_RECORDS: u64 = 512;
@@ -84,12 +84,13 @@ impl Format {
         self.write_line(output, cursor, |output| JsonWriter(output).write_value(&line));
     }
 
-    fn write_line(self, output: &mut Vec<u8>, cursor: Cursor, write_json: impl FnOnce(&mut Vec<u8>)) {
+    fn write_line<T>(self, output: &mut Vec<u8>, cursor: Cursor, write_json: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         if self.is_sse {
             JsonWriter(output).write_raw("id: ").write_cursor(cursor).write_raw("\ndata: ");
         }
-        write_json(output);
+        let result = write_json(output);
         output.extend_from_slice(if self.is_sse { b"\n\n" } else { b"\n" });
+        result
     }
 }
 
@@ -124,6 +125,8 @@ pub struct Record {
     body: Option<Box<EntryBody>>,
     /// The record's location in [`Chunk::bytes`].
     pub byte_range: Range<usize>,
+    /// The location of its `prev` and `links`.
+    pub citation_range: Range<usize>,
 }
 
 impl Record {
@@ -153,7 +156,12 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    pub fn read(reader: &Reader, roster: &Roster, request: ChunkRequest) -> Result<Self, ReadError> {
+    pub fn read(
+        reader: &Reader,
+        aliases: &AliasResolver,
+        roster: &Roster,
+        request: ChunkRequest,
+    ) -> Result<Self, ReadError> {
         let ChunkRequest { format, filter, is_shared, range, max_count, stream_count } = request;
         let max_count = max_count.min(range.end.position() - range.start.position()).min(MAX_CHUNK_RECORDS) as usize;
         let max_bytes =
@@ -169,8 +177,12 @@ impl Chunk {
         let mut output = Vec::with_capacity(entries.iter().map(|entry| estimate_size(&entry.body, format)).sum());
         let mut records = Vec::with_capacity(entries.len());
         let mut writer = DeliveryWriter::default();
+        if !format.with_header {
+            aliases.extend_bitmap(reader, end.position())?;
+        }
         for &Entry { cursor, ref body } in &entries {
             let (start, slots, mut message_id) = (output.len(), SlotRange::from(body), None);
+            let mut citation_range = start..start;
             match (body, find_original(reader, body)?) {
                 (EntryBody::Gap(_), _) => format.write_gap(&mut output, cursor, slots, roster),
                 (EntryBody::Delivery(_), Some(_)) if !format.with_aliases => continue,
@@ -179,13 +191,14 @@ impl Chunk {
                 }
                 (EntryBody::Delivery(delivery), None) => {
                     message_id = Some(delivery.header.id());
-                    format.write_line(&mut output, cursor, |output| {
-                        writer.write_delivery(output, cursor, delivery, roster, format.with_header)
-                    });
+                    let resolve_id = |id| aliases.resolve_id(reader, cursor.position(), id);
+                    citation_range = format.write_line(&mut output, cursor, |output| {
+                        writer.write_delivery(output, cursor, delivery, roster, format.with_header, resolve_id)
+                    })?;
                 }
             }
             let body = is_shared.then(|| Box::new(detach_body(body)));
-            records.push(Record { cursor, slots, message_id, body, byte_range: start..output.len() });
+            records.push(Record { cursor, slots, message_id, body, byte_range: start..output.len(), citation_range });
         }
         Ok(Self { format, start_position: range.start.position(), end, records, bytes: output.into() })
     }

@@ -2,14 +2,14 @@
 //!
 //! It runs once per delivered message, so it writes `nuhaven_client::types::Delivery` directly, without allocating.
 
-use std::{borrow::Cow, io::Write};
+use std::{borrow::Cow, io::Write, ops::Range};
 
 use jiff::fmt::temporal::DateTimePrinter;
 pub use nuhaven_client::{convert_timestamp as to_timestamp, get_content_type};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MemberId, MessageId};
-use nuhaven_store::{Cursor, Delivery};
+use nuhaven_store::{Cursor, Delivery, ReadError};
 use serde::Serialize;
 
 const INFALLIBLE: &str = "writing to a Vec cannot fail";
@@ -18,9 +18,11 @@ const INFALLIBLE: &str = "writing to a Vec cannot fail";
 pub struct DeliveryWriter {
     timestamp: TimeWriter,
     delivered_at: TimeWriter,
+    links: Vec<MessageId>,
 }
 
 impl DeliveryWriter {
+    /// Without the header, `prev` and `links` hold the results of `resolve_id`. Returns their location in `output`.
     pub fn write_delivery(
         &mut self,
         output: &mut Vec<u8>,
@@ -28,7 +30,8 @@ impl DeliveryWriter {
         delivery: &Delivery,
         roster: &Roster,
         with_header: bool,
-    ) {
+        resolve_id: impl Fn(MessageId) -> Result<MessageId, ReadError>,
+    ) -> Result<Range<usize>, ReadError> {
         let Delivery { header, payload, notes } = delivery;
         let slot = header.slot();
         let select_links = |is_unverified: bool| {
@@ -37,17 +40,23 @@ impl DeliveryWriter {
                 .filter(move |(index, _)| (notes.unverified_links >> index & 1 == 1) == is_unverified)
                 .map(|(_, link)| link.id)
         };
+        let resolve_id = |id| if with_header { Ok(id) } else { resolve_id(id) };
+        self.links.clear();
+        for id in select_links(false) {
+            self.links.push(resolve_id(id)?);
+        }
         let mut json = JsonWriter(output);
         json.write_raw(r#"{"cursor":""#).write_cursor(cursor);
         json.write_raw(r#"","id":"#).write_hex(&header.id().0);
         json.write_raw(r#","sender":"#).write_value(&get_member_name(roster, slot.sender));
         json.write_raw(r#","seq":""#).write_value(&{ slot.seq.0 });
-        json.write_raw(r#"","prev":"#);
+        let citations_start = json.write_raw(r#"","prev":"#).0.len();
         match header.prev() {
-            Some(prev) => json.write_hex(&prev.id.0),
+            Some(prev) => json.write_hex(&resolve_id(prev.id)?.0),
             None => json.write_value(&()),
         }
-        json.write_raw(r#","links":"#).write_ids(select_links(false));
+        json.write_raw(r#","links":"#).write_ids(self.links.iter().copied());
+        let citations = citations_start..json.0.len();
         json.write_raw(r#","sender_id":"#).write_value(&slot.sender.0);
         self.timestamp.write_time(json.write_raw(r#","timestamp":"#), header.timestamp_micros());
         self.delivered_at.write_time(json.write_raw(r#","delivered_at":"#), notes.delivered_at_micros);
@@ -71,6 +80,7 @@ impl DeliveryWriter {
             json.write_raw("\"");
         }
         json.write_raw("}");
+        Ok(citations)
     }
 }
 

@@ -12,6 +12,7 @@ mod resume;
 use std::collections::VecDeque;
 use std::{convert::Infallible, ops::Range, pin::Pin, sync::Arc, time::Duration};
 
+use alias::AliasResolver;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use nuhaven_client::types::{
 use nuhaven_store::{Cursor, Filter, ReadError, Reader};
 use parking_lot::Mutex;
 use progress::FrontierReport;
-use resume::{Action, SeenSet};
+use resume::{Action, SeenCopies, SeenSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -51,11 +52,12 @@ const MAX_GAPS_PER_WRITE: usize = 256;
 pub struct Streams {
     pool: Pool,
     cache: Mutex<ChunkCache>,
+    pub aliases: AliasResolver,
 }
 
 impl Streams {
     pub fn new(max_count: usize) -> Self {
-        Self { pool: Pool::new(max_count), cache: Mutex::default() }
+        Self { pool: Pool::new(max_count), cache: Mutex::default(), aliases: AliasResolver::default() }
     }
 
     pub fn count_open(&self) -> usize {
@@ -82,6 +84,7 @@ pub struct DeliveryStream {
     end: Option<Cursor>,
     /// `None` once the stream has passed its checkpoint.
     seen: Option<(SeenSet, Option<Lease>)>,
+    seen_copies: SeenCopies,
     /// The pruned ranges that the checkpoint lacks, which precede the records after `cursor`.
     pruned_gaps: Option<(VecDeque<SlotRange>, Option<Lease>)>,
     /// Set if the stream has both a checkpoint and a filter.
@@ -123,6 +126,7 @@ impl DeliveryStream {
             remaining_count: options.limit,
             end: (!options.follow).then_some(range.end),
             seen: None,
+            seen_copies: SeenCopies::default(),
             pruned_gaps: None,
             frontier_report: None,
             log_end: api.handle.watch_log_end(),
@@ -331,7 +335,7 @@ impl DeliveryStream {
             max_count,
             stream_count,
         };
-        let read_chunk = move || Chunk::read(&api.reader, &api.handle.get_roster(), request);
+        let read_chunk = move || Chunk::read(&api.reader, &api.streams.aliases, &api.handle.get_roster(), request);
         let chunk = Arc::new(if is_tail { read_chunk() } else { run_blocking(read_chunk).await }?);
         if is_shared {
             streams.cache.lock().insert(chunk.clone());
@@ -345,7 +349,13 @@ impl DeliveryStream {
         // The result is one contiguous range of the chunk, unless the checkpoint changes records in its middle.
         let (mut copied, mut range) = (Vec::new(), 0..0);
         for record in chunk.get_records(self.cursor..end) {
-            let action = match actions.next().unwrap_or(Action::Send) {
+            let action = actions.next().unwrap_or(Action::Send);
+            if let Action::SendAlias(header, seen_id) = &action
+                && !self.format.with_header
+            {
+                self.seen_copies.insert(header.id(), *seen_id);
+            }
+            let action = match action {
                 _ if !record.matches(self.filter.as_deref()) => Action::Skip,
                 Action::SendAlias(..) if !self.format.with_aliases => Action::Skip,
                 action => action,
@@ -356,7 +366,8 @@ impl DeliveryStream {
             }
             self.cursor = record.cursor;
             self.remaining_count -= u64::from(!matches!(action, Action::Skip));
-            if matches!(action, Action::Send) {
+            let rewritten = self.seen_copies.rewrite_record(&chunk.bytes, record);
+            if matches!(action, Action::Send) && rewritten.is_none() {
                 range = if range.is_empty() { record.byte_range.start } else { range.start }..record.byte_range.end;
                 continue;
             }
@@ -367,7 +378,8 @@ impl DeliveryStream {
                 Action::SendAlias(header, id) => {
                     format.write_alias(&mut copied, record.cursor, &header, id, &handle.get_roster())
                 }
-                Action::Send | Action::Skip | Action::Wait => {}
+                Action::Send => copied.extend(rewritten.unwrap_or_default()),
+                Action::Skip | Action::Wait => {}
             }
         }
         self.cursor = end;

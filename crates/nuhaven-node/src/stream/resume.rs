@@ -14,6 +14,35 @@ use nuhaven_store::{Cursor, Filter, ReadError, Reader};
 use super::alias::is_same_update;
 use super::chunk::{Record, SlotRange};
 
+/// They take 64 KiB per stream.
+const MAX_SEEN_COPIES: usize = 896;
+
+/// For each record that a stream has omitted, the other copy that its client has.
+#[derive(Default)]
+pub struct SeenCopies(HashMap<MessageId, MessageId>);
+
+impl SeenCopies {
+    pub fn insert(&mut self, omitted_id: MessageId, seen_id: MessageId) {
+        self.0.extend((self.0.len() < MAX_SEEN_COPIES).then_some((omitted_id, seen_id)));
+    }
+
+    /// Returns the encoding of `record` with the client's ids, if it cites an omitted one.
+    pub fn rewrite_record(&self, chunk_bytes: &[u8], record: &Record) -> Option<Vec<u8>> {
+        if self.0.is_empty() {
+            return None;
+        }
+        let (mut rewritten, mut offset) = (None, record.citation_range.start - record.byte_range.start);
+        for token in chunk_bytes[record.citation_range.clone()].split(|&byte| byte == b'"') {
+            if let Some(seen_id) = const_hex::decode_to_array(token).ok().and_then(|id| self.0.get(&MessageId(id))) {
+                let bytes = rewritten.get_or_insert_with(|| chunk_bytes[record.byte_range.clone()].to_vec());
+                bytes[offset..offset + token.len()].copy_from_slice(seen_id.to_string().as_bytes());
+            }
+            offset += token.len() + 1;
+        }
+        rewritten
+    }
+}
+
 /// What a stream does with a record.
 pub enum Action {
     Send,

@@ -58,6 +58,33 @@ fn second_copy_is_an_alias_and_both_ids_resolve() {
 }
 
 #[test]
+fn every_cited_id_has_appeared_earlier_and_the_header_stays_verifiable() {
+    let mut network = Network::create(4, |_| {});
+    let first = Incarnation::new(&network, 2, 1).sign_text("closed");
+    let mut sender = Incarnation::new(&network, 2, 2);
+    let second = sender.sign_text("closed");
+    let successor = sender.sign_reply("reopened", &[&second]);
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[create_plain(&first), create_copy(&second, &first), create_plain(&successor)]);
+    node.start();
+    let assert_citations = |record: Delivery, cited: &Message| {
+        assert_eq!(
+            (record.id, record.prev, record.links),
+            (get_id(&successor), Some(get_id(cited)), vec![get_id(cited)])
+        );
+    };
+    let read_last = |request: RequestBuilder| request.read_deliveries().last().unwrap();
+    assert_citations(node.get(&format!("/v1/messages/{}?header=false", get_id(&successor))).expect_json(200), &first);
+    assert_citations(read_last(node.get("/v1/deliveries")), &first);
+    for seen in [&first, &second] {
+        assert_citations(read_last(node.resume(&create_checkpoint(seen), "")), seen);
+    }
+    let signed = read_last(node.get("/v1/deliveries?header=true"));
+    signed.check_header().unwrap();
+    assert_citations(signed, &second);
+}
+
+#[test]
 fn same_key_with_other_content_stays_a_message() {
     let mut network = Network::create(4, |_| {});
     let first = Incarnation::new(&network, 2, 1).sign_text("closed");

@@ -152,7 +152,7 @@ fn exhausted_quota_gets_429() {
         saved_count += usize::from(response.status() == 201);
         response.status() == 429 && response.headers().contains_key("retry-after")
     });
-    assert_eq!(node.get("/v1/deliveries").read_ids().len(), saved_count);
+    assert_eq!((node.get("/v1/deliveries").read_ids().len(), saved_count), (2, 2));
 }
 
 #[test]

@@ -216,6 +216,10 @@ fn enrolment_revocation_rotation_and_restore_under_load_lose_nothing() {
     assert!(ids.is_superset(&saved_ids) && ids.is_superset(&read_ids(&revoked)));
     for agency in &agencies {
         assert_complete_history(&agency.read_records(), &Vec::from_iter(ids.clone()));
+        let messages = agency.read_records().into_iter().filter(|record| record.get("duplicate_of").is_none());
+        let message_ids: Vec<_> = messages.map(|record| record["id"].as_str().unwrap().to_owned()).collect();
+        let default_stream = run_command(&agency.directory, "subscribe --json --no-follow --config nuhaven.toml");
+        assert_complete_history(&default_stream.read_json_lines(), &message_ids);
         assert!(!agency.read_payloads().contains("after revocation"));
         assert_eq!(agency.spawn_command("status", "").expect_json()["evidence_count"], 0);
     }
