@@ -30,3 +30,21 @@ Node 1 delivers copies A then B, and node 2 delivers B then A. A client that saw
   of those entries once per sender, and looks up copies only for that sender's unseen records before it. Without a fork there are none.
   If an entry is not delivered yet, the stream waits at that sender's next unseen record. An invented entry would block it forever, so
   it stops waiting after the node has been ready without lag for 20 s, four times the bound of totality.
+
+## Citing an alias
+
+After a key rotation, the next message's `prev` is an alias, which a default stream omits. The lifecycle test found it, and at first
+passed again only because it read alias lines.
+
+| Option | Result |
+|---|---|
+| Require `aliases=true` | Breaks every released client that resolves `prev`. |
+| Replace the ids, and add a map from signed to shown ids | A verifier would have to trust the map, so a node could forge links. |
+| **Replace the ids unless `header=true`** | Verification is unchanged. |
+
+An index lookup per cited id would read the disk for nearly every record of a replay, so a bitmap of hashed alias ids precedes it.
+`replay 100000 --no-payload`, in the dev profile on a busy host and without aliases in the log, took 2.36, 2.53 and 2.50 µs of CPU per record
+before, and 2.30, 2.44 and 2.44 after.
+
+One case remains. A client got copy A at one node, and resumes at a node with the opposite order when its checkpoint already covers
+both copies. The checkpoint does not show which one it got, so later records cite B.
