@@ -12,6 +12,8 @@ pub const ALL_VOTES: Votes = Votes(Votes::ECHO.0 | Votes::READY.0 | Votes::COMMI
 pub const MAX_BATCH_SIZE: usize = 1024;
 /// Frames per peer that are sent again after a loss.
 const MAX_RETAINED_BATCHES: usize = 8;
+/// Makes every subscriber appear to be behind. A voter without frames has the opposite effect.
+const FALSE_DELIVERED_COUNT: u64 = 1 << 55;
 
 /// How a batch names its versions.
 #[derive(Clone, Copy, PartialEq)]
@@ -23,7 +25,7 @@ pub enum Binding {
 
 /// The content of a frame, encoded once for all peers.
 pub struct VoteBatch {
-    /// What follows the position.
+    /// What follows the position and the delivered count.
     body: Vec<u8>,
     tagged_ids: Vec<MessageId>,
 }
@@ -45,11 +47,11 @@ impl VoteBatch {
 
     /// `tagged_ids` has one id for each chain and tip step of `frame`.
     pub fn from_frame(frame: &Frame, tagged_ids: Vec<MessageId>) -> Arc<Self> {
-        Arc::new(Self { body: frame.encode_body().split_off(encode_position(frame.position).len()), tagged_ids })
+        Arc::new(Self { body: frame.encode_body().split_off(encode_prefix(frame.position, frame.delivered_count).len()), tagged_ids })
     }
 
     fn encode_frame(&self, position: StreamPosition, key: &TagKey) -> Bytes {
-        let mut buffer = encode_position(position);
+        let mut buffer = encode_prefix(position, FALSE_DELIVERED_COUNT);
         buffer.extend(&self.body);
         key.append_tags(&self.tagged_ids, &mut buffer);
         buffer.into()
@@ -61,10 +63,10 @@ pub fn create_chain_votes(tip: &MessageRef, votes: Votes) -> ChainVotes {
     ChainVotes { tip: tip.slot, ends, is_current: true }
 }
 
-fn encode_position(position: StreamPosition) -> Vec<u8> {
+fn encode_prefix(position: StreamPosition, delivered_count: u64) -> Vec<u8> {
     /// An empty frame ends with one byte for the count of each list.
     const LIST_COUNT: usize = 5;
-    let mut buffer = Frame { position, ..Frame::default() }.encode_body();
+    let mut buffer = Frame { position, delivered_count, ..Frame::default() }.encode_body();
     buffer.truncate(buffer.len() - LIST_COUNT);
     buffer
 }
