@@ -149,7 +149,8 @@ impl<'a> Network<'a> {
                 if let Ok(message) = sign_message(slot, prev, link.into_iter().collect(), tag) {
                     self.references.push(message.header().reference());
                     let (key, id) = (&KEYS[BYZANTINE.index()], message.header().id());
-                    let reroute = route_and_nonce.map(|(route, nonce)| Box::new(Reroute::sign(key, id, route, nonce)));
+                    let reroute =
+                        route_and_nonce.map(|(route, nonce)| Box::new(Reroute::sign(key, 1, id, route, nonce)));
                     self.send_packet(receiver_mask, class_index, &RoutedMessage { message, reroute }.encode());
                 }
             }

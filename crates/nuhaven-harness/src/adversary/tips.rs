@@ -105,12 +105,13 @@ impl Attack for WithheldBursts {
 
     fn run_round(&mut self, context: &mut Context) {
         const BURST_SECONDS: u64 = 3;
-        const BURST_SIZE: usize = 60;
+        const BURST_SIZE: usize = 200;
         let burst_size =
             if context.get_round() % (BURST_SECONDS * ROUNDS_PER_SECOND) == ROUNDS_PER_SECOND { BURST_SIZE } else { 0 };
         for _ in 0..burst_size {
             // One route per sender leaves out the same nodes for its whole chain.
-            let (mut draft, route) = (context.create_draft(0), context.own_id.index() % context.topology.route_count());
+            let (mut draft, route) =
+                (context.create_draft(4096), context.own_id.index() % context.topology.route_count());
             draft.timestamp_micros = context.topology.adjust_timestamp(draft.timestamp_micros, route);
             let message = context.extend_chain(&draft);
             send_to_subtrees(context, &message, 75);

@@ -47,7 +47,10 @@ impl VoteBatch {
 
     /// `tagged_ids` has one id for each chain and tip step of `frame`.
     pub fn from_frame(frame: &Frame, tagged_ids: Vec<MessageId>) -> Arc<Self> {
-        Arc::new(Self { body: frame.encode_body().split_off(encode_prefix(frame.position, frame.delivered_count).len()), tagged_ids })
+        Arc::new(Self {
+            body: frame.encode_body().split_off(encode_prefix(frame.position, frame.delivered_count).len()),
+            tagged_ids,
+        })
     }
 
     fn encode_frame(&self, position: StreamPosition, key: &TagKey) -> Bytes {

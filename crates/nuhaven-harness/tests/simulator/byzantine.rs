@@ -145,7 +145,7 @@ impl Attack {
         let root = BYZANTINE.rev().find(|&member| get_route(member) == route).unwrap();
         let reroute = (self.topology.get_message_route(header) != route).then(|| {
             let key = self.simulation.scenario().derive_key(header.slot().sender.index());
-            Box::new(Reroute::sign(&key, header.id(), route as u16, 0))
+            Box::new(Reroute::sign(&key, header.slot().seq.roster_version(), header.id(), route as u16, 0))
         });
         self.send_packet(root, node, Class::Push, RoutedMessage { message: message.clone(), reroute }.encode());
     }
