@@ -35,6 +35,7 @@ struct Node {
     voters: Vec<MemberId>,
     requests: BTreeMap<MemberId, FrameRequest>,
     positions: BTreeMap<MemberId, StreamPosition>,
+    pulled_slots: Vec<Slot>,
     delivery_count: usize,
 }
 
@@ -54,11 +55,12 @@ impl Node {
             verifier: Box::new(BatchVerifier::new([1; 32])),
             seed: [1; 32],
         };
-        let (now, requests, positions) = Default::default();
+        let (now, requests, positions, pulled_slots) = Default::default();
         let engine = Engine::new(now, setup).unwrap();
         let voters = engine.sample().to_vec();
         assert!(!voters.contains(&engine.member_id()), "the node's own votes would change every count");
-        let mut node = Self { scenario, engine, flusher, now, voters, requests, positions, delivery_count: 0 };
+        let mut node =
+            Self { scenario, engine, flusher, now, voters, requests, positions, pulled_slots, delivery_count: 0 };
         let message = node.sign_message(None, 0);
         node.push_message(&message);
         assert!(node.requests.values().map(|request| request.since.kind).eq([StreamKind::Reports; COMMITTEE_SIZE]));
@@ -136,6 +138,7 @@ impl Node {
             for transmit in output.transmits.into_iter().filter(|transmit| transmit.class == Class::Control) {
                 match Packet::decode(&transmit.bytes).unwrap() {
                     Packet::FrameRequest(request) => drop(self.requests.insert(transmit.peer, request)),
+                    Packet::Pull(targets) => self.pulled_slots.extend(targets.iter().map(|target| target.slot)),
                     Packet::Probe(probe) => {
                         let (nonce, roster, position) =
                             (probe.nonce, probe.roster, self.positions.get(&transmit.peer).copied());
@@ -230,5 +233,28 @@ fn prev_of_a_decided_message_is_decided_but_a_link_is_not() {
     for (decided, expected) in [(reply, 0), (successor, 3)] {
         node.push_message(&decided);
         assert_eq!(node.send_ends(0.., &decided, DELIVERED), expected);
+    }
+}
+
+/// Six hundred hostile senders make every honest voter echo chains that few others know.
+#[test]
+fn echoes_in_unknown_chains_do_not_hide_a_new_chain() {
+    const CHAINS_PER_SENDER: u32 = 8;
+    let (mut node, message) = Node::start_voting();
+    let create_chain = |sender, incarnation, ends| ChainVotes {
+        tip: Slot { sender: MemberId(sender), seq: Seq::new(1, incarnation, 0) },
+        ends,
+        is_current: true,
+    };
+    for group in 0..2 {
+        let list_chains =
+            |sender| (0..CHAINS_PER_SENDER).map(move |index| create_chain(sender, 2 * index + group as u32, ECHOED));
+        let frame = Frame { chains: (2400..3000).flat_map(list_chains).collect(), ..Frame::default() };
+        node.send_frame((group..FEEDBACK_THRESHOLD).step_by(2), &frame, &message);
+    }
+    assert_eq!(node.pulled_slots, []);
+    for chain in [create_chain(2, 1, ECHOED), create_chain(2999, 100, COMMITTED)] {
+        node.send_frame(0..FEEDBACK_THRESHOLD, &Frame { chains: vec![chain], ..Frame::default() }, &message);
+        assert!(node.pulled_slots.contains(&chain.tip), "{chain:?} is not pulled");
     }
 }

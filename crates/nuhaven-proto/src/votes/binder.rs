@@ -10,15 +10,13 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::ballots::{Ballot, Ballots, MATCH_PLANE, SlotState};
-use super::claims::{ChainClaims, Claim};
+use super::claims::{ChainClaims, Claim, ClaimUsage};
 use crate::broadcast::Ends;
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::TagKey;
 
-/// A voter may have claims in this many more inactive chains than the roster has members.
-const EXTRA_CLAIMS_PER_VOTER: usize = 512;
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
 
 /// Votes that are known to be for one version. Only this module can construct them.
@@ -79,11 +77,8 @@ struct VoterState {
     voter: Voter,
     key: TagKey,
     epoch: u16,
-    /// The claims with [`Claim::is_charged`].
-    claim_count: usize,
+    claim_usage: ClaimUsage,
     unknown_id_count: usize,
-    /// A claim was dropped at the limit.
-    has_overflowed: bool,
 }
 
 #[derive(Default)]
@@ -121,12 +116,13 @@ impl Binder {
         if state.epoch > 0 {
             table.clear_branches(voter);
         }
-        (state.key, state.epoch, state.has_overflowed) = (key, state.epoch.wrapping_add(1).max(1), false);
+        (state.key, state.epoch, state.claim_usage.has_dropped_commit) =
+            (key, state.epoch.wrapping_add(1).max(1), false);
     }
 
     /// Returns whether votes of `voter` were dropped, and would fit now.
     pub fn needs_restart(&self, voter: Voter) -> bool {
-        let has_room = |state: &VoterState| state.has_overflowed && state.claim_count < EXTRA_CLAIMS_PER_VOTER;
+        let has_room = |state: &VoterState| state.claim_usage.has_room_for_dropped_commits();
         self.voters.get(usize::from(voter.number)).is_some_and(has_room)
     }
 
@@ -167,13 +163,22 @@ impl Binder {
                 self.ballots.set_bit(position, MATCH_PLANE, voter);
             }
             SlotState::Decided => {}
-            state => self.add_unbound_tip(table, voter, tip, tag, *state != SlotState::Unbindable),
+            state => self.add_unbound_tip(table, voter, tip, tag, kind, *state != SlotState::Unbindable),
         }
     }
 
     #[inline(never)]
-    fn add_unbound_tip(&mut self, table: &impl VersionTable, voter: Voter, tip: Slot, tag: u64, is_mismatch: bool) {
-        if let Some(claim) = self.find_or_insert_claim(table, voter, tip) {
+    fn add_unbound_tip(
+        &mut self,
+        table: &impl VersionTable,
+        voter: Voter,
+        tip: Slot,
+        tag: u64,
+        kind: Option<usize>,
+        is_mismatch: bool,
+    ) {
+        let votes = kind.map_or(Votes::NONE, |kind| Votes::KINDS[kind]);
+        if let Some(claim) = self.find_or_insert_claim(table, voter, tip, votes) {
             claim.add_tip(tip.end(), tag);
             claim.mismatch_end = claim.mismatch_end.max(if is_mismatch { tip.end() } else { 0 });
         }
@@ -216,7 +221,7 @@ impl Binder {
                             version.map_or(bits, |version| count_on_branch(table, version, word, bits, votes));
                         while unbound_bits != 0 {
                             let voter = self.voters[64 * word + unbound_bits.trailing_zeros() as usize].voter;
-                            self.find_or_insert_claim(table, voter, slot)
+                            self.find_or_insert_claim(table, voter, slot, votes)
                                 .into_iter()
                                 .for_each(|claim| claim.add_votes(slot.end(), votes));
                             unbound_bits &= unbound_bits - 1;
@@ -253,7 +258,7 @@ impl Binder {
             self.changed_ids.push(reference);
         }
         if let Some(claim) = self
-            .find_or_insert_claim(table, voter, reference.slot)
+            .find_or_insert_claim(table, voter, reference.slot, votes)
             .filter(|claim| claim.explicit_end < reference.slot.end())
         {
             (claim.explicit_end, claim.query_count) = (reference.slot.end(), 0);
@@ -265,32 +270,33 @@ impl Binder {
         self.chains[slot.sender].binary_search_by_key(&slot.chain().seq, |claims| claims.chain.seq)
     }
 
-    fn find_or_insert_claim(&mut self, table: &impl VersionTable, voter: Voter, slot: Slot) -> Option<&mut Claim> {
+    fn find_or_insert_claim(
+        &mut self,
+        table: &impl VersionTable,
+        voter: Voter,
+        slot: Slot,
+        votes: Votes,
+    ) -> Option<&mut Claim> {
         let search = self.search_chain(slot);
         let (state, chains) = (&mut self.voters[usize::from(voter.number)], &mut self.chains[slot.sender]);
         let position = search.ok().and_then(|index| chains[index].find_claim(voter));
-        // Hostile senders can give each honest voter thousands of chains of its own, which must not displace the others.
-        let is_charged = position.is_none() && !table.is_chain_active(slot);
-        if is_charged {
-            if state.claim_count >= self.member_count + EXTRA_CLAIMS_PER_VOTER {
-                state.has_overflowed = true;
-                return None;
-            }
-            state.claim_count += 1;
-        }
+        let limit = match position.is_none() && !table.is_chain_active(slot) {
+            true => Some(state.claim_usage.try_charge(self.member_count, slot.sender, votes)?),
+            false => None,
+        };
         let index = search.unwrap_or_else(|index| {
             chains.reserve_exact(chains.len() / 4 + 1);
             chains.insert(index, ChainClaims::new(slot.chain()));
             index
         });
-        let (chain, empty) = (&mut chains[index], Claim { voter, epoch: state.epoch, is_charged, ..Claim::default() });
+        let (chain, empty) = (&mut chains[index], Claim { voter, epoch: state.epoch, limit, ..Claim::default() });
         if !std::mem::replace(&mut chain.is_changed, true) {
             self.changed_chains.push(chain.chain);
         }
         let position = position.unwrap_or_else(|| chain.push_claim(empty));
         let claim = &mut chain.claims_mut()[position];
         if claim.epoch != state.epoch {
-            *claim = Claim { mismatch_end: claim.mismatch_end, is_charged: claim.is_charged, ..empty };
+            *claim = Claim { mismatch_end: claim.mismatch_end, limit: claim.limit, ..empty };
         }
         Some(claim)
     }
@@ -401,6 +407,7 @@ fn retain_open_claims(
     next_index: u32,
     mut update_claim: impl FnMut(&mut Claim, &TagKey),
 ) {
+    let sender = chain.chain.sender;
     chain.retain_claims(|claim| {
         let state = &mut voters[usize::from(claim.voter.number)];
         if claim.epoch == state.epoch {
@@ -408,7 +415,9 @@ fn retain_open_claims(
         }
         let end = claim.get_ends().voted.max(claim.tip_ends[1]);
         let is_open = (claim.epoch == state.epoch && end > next_index) || claim.mismatch_end > next_index;
-        state.claim_count -= usize::from(!is_open && claim.is_charged);
+        if let Some(limit) = claim.limit.filter(|_| !is_open) {
+            state.claim_usage.release_claim(sender, limit);
+        }
         is_open
     });
 }

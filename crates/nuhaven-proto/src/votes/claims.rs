@@ -3,11 +3,69 @@
 use smallvec::SmallVec;
 
 use crate::broadcast::Ends;
+use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
-use crate::types::{Slot, Votes};
+use crate::types::{MemberId, Slot, Votes};
 
 /// A chain with more claims gets an index by voter.
 const MAX_UNINDEXED_CLAIMS: usize = 12;
+
+/// A voter may have a newer roster.
+const MAX_UNKNOWN_SENDERS: usize = 64;
+const MAX_READY_CLAIMS: usize = 512;
+/// A voter may have commits in this many more inactive chains than the roster has members.
+const EXTRA_COMMIT_CLAIMS: usize = 512;
+
+/// The limit that a voter's claim in an inactive chain counts toward.
+///
+/// Hostile senders can make each honest voter echo thousands of chains that are never delivered. Those must displace
+/// neither another sender's new chain nor a chain that is about to be delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimLimit {
+    /// One chain per sender, with any vote.
+    Sender,
+    Ready,
+    Commit,
+}
+
+/// What one voter has used of each [`ClaimLimit`].
+#[derive(Default)]
+pub struct ClaimUsage {
+    senders: MemberTable<bool>,
+    ready_count: usize,
+    commit_count: usize,
+    pub has_dropped_commit: bool,
+}
+
+impl ClaimUsage {
+    pub fn try_charge(&mut self, member_count: usize, sender: MemberId, votes: Votes) -> Option<ClaimLimit> {
+        if sender.index() < member_count + MAX_UNKNOWN_SENDERS && !std::mem::replace(&mut self.senders[sender], true) {
+            return Some(ClaimLimit::Sender);
+        }
+        if votes.contains(Votes::COMMIT) || votes.contains(Votes::DELIVERED) {
+            let has_room = self.commit_count < member_count + EXTRA_COMMIT_CLAIMS;
+            self.commit_count += usize::from(has_room);
+            self.has_dropped_commit |= !has_room;
+            return has_room.then_some(ClaimLimit::Commit);
+        }
+        let has_room = votes.contains(Votes::READY) && self.ready_count < MAX_READY_CLAIMS;
+        self.ready_count += usize::from(has_room);
+        has_room.then_some(ClaimLimit::Ready)
+    }
+
+    pub fn release_claim(&mut self, sender: MemberId, limit: ClaimLimit) {
+        match limit {
+            ClaimLimit::Sender => self.senders[sender] = false,
+            ClaimLimit::Ready => self.ready_count -= 1,
+            ClaimLimit::Commit => self.commit_count -= 1,
+        }
+    }
+
+    /// Returns whether commits were dropped, and would fit now.
+    pub fn has_room_for_dropped_commits(&self) -> bool {
+        self.has_dropped_commit && self.commit_count < EXTRA_COMMIT_CLAIMS
+    }
+}
 
 /// One voter's unbound votes in one chain.
 #[derive(Clone, Copy, Default)]
@@ -27,8 +85,8 @@ pub struct Claim {
     pub mismatch_end: u32,
     /// Queries since the claim last changed.
     pub query_count: u8,
-    /// It counts toward its voter's limit.
-    pub is_charged: bool,
+    /// `None` in a chain that was active when the claim was made.
+    pub limit: Option<ClaimLimit>,
 }
 
 impl Claim {
