@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use nuhaven_harness::adversary::Behavior;
-use nuhaven_harness::scenario::{Fault, Network, Operation, Scenario, ScenarioArguments};
-use nuhaven_harness::simulator::{Options, Simulation, simulate_scenario};
+use nuhaven_harness::scenario::{Fault, Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles};
+use nuhaven_harness::simulator::{Action, Options, Simulation, simulate_scenario};
 use nuhaven_proto::config::choose_tag_size;
 use nuhaven_proto::topology::Topology;
 use nuhaven_proto::types::Class;
@@ -168,6 +168,27 @@ fn predicted_echoes_cause_no_false_pull_from_an_honest_node() {
 fn false_reports_deliver_nothing() {
     let report = simulate_behavior("lie-reports", Options::default());
     assert_eq!(report["history_counters"]["byzantine_deliveries"].as_u64().unwrap_or(0), 0);
+}
+
+/// Slots of several roster versions, with different samples and thresholds, are open while the liars vote.
+#[test]
+fn growing_roster_tolerates_false_votes() {
+    let arguments =
+        ScenarioArguments { node_count: 30, duration: 4.0, network: Network::Wan, ..ScenarioArguments::default() };
+    let roles = assign_roles(&arguments, (4..30).step_by(5).map(|node| (node, "lie-votes".to_owned())).collect());
+    let create_publication = |index: usize| {
+        let at = Duration::from_millis(25 * index as u64);
+        Publication { at, node: index % 4, size: 100, links: Vec::new(), cites_byzantine: false }
+    };
+    let scenario = Scenario::from_parts(&arguments, roles, (0..160).map(create_publication).collect(), Vec::new());
+    let options = Options { monitor: true, joining_node_count: 20, ..Options::default() };
+    let mut simulation = Simulation::new(scenario, options).unwrap();
+    simulation.run_until(Duration::from_secs(1));
+    (0..20).for_each(|_| simulation.apply_action(&Action::Join));
+    simulation.apply_action(&Action::SpreadRoster);
+    let report = serde_json::to_value(simulation.finish()).unwrap();
+    assert_attack_is_tolerated(&report, &["false_vote_frames"]);
+    assert_eq!(report["delivered_everywhere"], 160);
 }
 
 /// Above 400 members a stripe has several routes, and so branch relays. Above 200 voters, tags are short.

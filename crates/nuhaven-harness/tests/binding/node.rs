@@ -91,7 +91,13 @@ impl Node {
 
     /// Returns the number of deliveries so far.
     pub fn push_message(&mut self, message: &Message) -> usize {
-        self.engine.handle_packet(self.now, SENDER, Class::Push, message.bytes().clone());
+        self.push_messages(std::slice::from_ref(message))
+    }
+
+    pub fn push_messages(&mut self, messages: &[Message]) -> usize {
+        messages
+            .iter()
+            .for_each(|message| self.engine.handle_packet(self.now, SENDER, Class::Push, message.bytes().clone()));
         self.run_steps(10)
     }
 

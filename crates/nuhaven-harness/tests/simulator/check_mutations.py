@@ -97,8 +97,8 @@ MUTATIONS = [
     Mutation(
         "unbound indexes count",
         "votes/binder.rs",
-        "table.is_on_branch(version, voter)",
-        "true",
+        "table.get_branch_bits(version, word)",
+        "u64::MAX",
         "binding::index_below_an_unknown_tip_counts_only_once_that_tip_is_bound",
     ),
     Mutation(
@@ -111,8 +111,8 @@ MUTATIONS = [
     Mutation(
         "unlimited attempts to match a tag",
         "votes/binder.rs",
-        "self.may_test_tag(table, voter, tip)",
-        "true",
+        "ballots.clear_bit(position, MATCH_PLANE, claim.voter)",
+        "",
         "binding::voter_gets_one_attempt_to_match_a_tag",
     ),
     Mutation(
@@ -125,15 +125,15 @@ MUTATIONS = [
     Mutation(
         "follower's threshold for the whole sample",
         "broadcast/tally.rs",
-        "voter.is_in_committee",
-        "true",
+        "masks.committee",
+        "masks.reports",
         "binding::reports_from_outside_the_committee_require_the_feedback_threshold",
     ),
     Mutation(
         "tag margin one too low",
         "broadcast/tally.rs",
-        "get_counter(index).saturating_sub(margin)",
-        "get_counter(index).saturating_sub(margin.saturating_sub(1))",
+        "self.counters[index].saturating_sub(margin)",
+        "self.counters[index].saturating_sub(margin.saturating_sub(1))",
         "binding::tagged_commits_require_the_tag_margin",
     ),
 ]
