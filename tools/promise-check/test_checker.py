@@ -274,8 +274,9 @@ class CheckerTest(unittest.TestCase):
 
     def test_wait_for_a_gap_may_delay_only_its_descendants(self) -> None:
         for links, expected in ((["second"], []), ([], ["totality_time", "latency"])):
-            self.set_log([FIRST, SECOND, replace(REPLY, time=111, links=links)])
+            self.set_log([FIRST, replace(SECOND, links=["first"]), replace(REPLY, time=111, links=links)])
             self.set_gap()
+            self.prune_log("d", 115)
             self.set_reply_links("c", [], links)
             self.delay_reply("c", 9.5)
             self.assert_violations(*expected)
@@ -298,6 +299,7 @@ class CheckerTest(unittest.TestCase):
         publish = create_publish(FIRST)
         for wrong in (
             replace(publish, status=422, code="unknown_link"),
+            replace(publish, status=422, code="key_reused"),
             replace(publish, status=503, code="recovering"),
             replace(publish, reuses_key=True),
             replace(publish, key="key-9"),

@@ -38,7 +38,11 @@ class ResponseChecker:
             case 422, "unknown_link":
                 return self.may_lack_link(publish, publish.end)
             case 422, "key_reused":
-                return publish.reuses_key
+                # An expired key belongs to the first content that is sent with it again.
+                return publish.reuses_key or any(
+                    attempt.reuses_key and attempt.status in (201, 202) and attempt.start < publish.end
+                    for attempt in self.index.attempts[publish.node, publish.key]
+                )
             case 201 | 202, _:
                 return not publish.reuses_key or self.index.may_key_be_expired((publish.node, publish.key), publish.end)
         return publish.status in (NOT_SENT, NO_RESPONSE)
