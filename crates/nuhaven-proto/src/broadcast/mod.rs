@@ -251,6 +251,14 @@ impl Broadcast {
         self.get_version(reference).is_some_and(|version| version.is_decided)
     }
 
+    /// Returns whether `echo_threshold` members have echoed the version, or an honest one has committed it.
+    pub fn has_echo_quorum(&self, reference: MessageRef) -> bool {
+        let threshold =
+            self.get_chain(reference.slot).map_or(u16::MAX, |chain| self.get_quorums(chain).votes.echo_threshold);
+        reference.slot.index() < self.get_ends(reference.slot).committed
+            || self.get_version(reference).is_some_and(|version| version.tally.get_counts(0).echoes >= threshold)
+    }
+
     pub fn is_stored(&self, reference: MessageRef) -> bool {
         self.get_version(reference).is_some_and(Version::is_stored)
     }

@@ -8,6 +8,7 @@ use super::{Engine, Event, PublishError, PublishState, Published};
 use crate::broadcast::Admission;
 use crate::message::{Content, Header, Message};
 use crate::publisher::{Context, Publisher};
+use crate::relay::Spread;
 use crate::topology::Route;
 use crate::types::{Class, KeyHash, MessageId, MessageRef, Now, SendQueues};
 use crate::wire::{Reroute, RoutedMessage};
@@ -138,15 +139,10 @@ impl Engine {
             let routed = RoutedMessage { message, reroute: None };
             let route = self.relay.find_better_route(self.now.monotonic, &routed, &mut self.rng);
             let reroute = route.filter(|_| self.get_send_error().is_none()).map(|route| (route, self.rng.random()));
-            if !self.has_spread(reference) {
+            if !self.broadcast.has_echo_quorum(reference) {
                 room = room.saturating_sub(self.inject_message(routed.message, reroute));
             }
         }
-    }
-
-    /// Members pull a message that an honest one has voted for.
-    fn has_spread(&self, reference: MessageRef) -> bool {
-        has_spread(&self.broadcast, &self.publisher, reference)
     }
 
     /// Returns the bytes sent.
@@ -180,7 +176,7 @@ impl Engine {
         }
         let round_trip_time = self.liveness.median_round_trip_time();
         let retries = self.relay.list_retries(now, round_trip_time, &mut self.rng, |reference| {
-            has_spread(&self.broadcast, &self.publisher, reference)
+            get_spread(&self.broadcast, &self.publisher, reference)
         });
         for (reference, route, nonce) in retries.into_iter().take(MAX_RETRIES_PER_PASS) {
             if let Some(message) = (room > 0).then(|| self.durability.log().storage.read_message(reference)).flatten() {
@@ -190,10 +186,12 @@ impl Engine {
     }
 }
 
-fn has_spread(
-    broadcast: &crate::broadcast::Broadcast,
-    publisher: &Publisher,
-    MessageRef { slot, id }: MessageRef,
-) -> bool {
-    slot.index() < broadcast.get_ends(slot).voted || publisher.find_pending(id).is_none()
+fn get_spread(broadcast: &crate::broadcast::Broadcast, publisher: &Publisher, reference: MessageRef) -> Spread {
+    if broadcast.has_echo_quorum(reference) || publisher.find_pending(reference.id).is_none() {
+        Spread::Echoed
+    } else if reference.slot.index() < broadcast.get_ends(reference.slot).voted {
+        Spread::Voted
+    } else {
+        Spread::Unknown
+    }
 }

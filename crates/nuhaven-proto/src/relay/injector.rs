@@ -23,9 +23,21 @@ const DIRECT_BURST_SECONDS: f64 = 2.0;
 const MANY_STRIPES: usize = 8;
 const MIN_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// Liars can echo to the sender alone, so a message counts as spread only this long without a quorum of echoes.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
 const AVOIDANCE_TIME: Duration = Duration::from_secs(4);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 const RECENT_ROUTE_COUNT: usize = 32;
+
+/// How far a message has come, according to the votes for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spread {
+    Unknown,
+    /// Members pull it, unless most of those votes are from liars.
+    Voted,
+    /// So many honest members have it that all others pull it.
+    Echoed,
+}
 
 struct Injection {
     reference: MessageRef,
@@ -51,6 +63,11 @@ pub struct Injector {
     pending: BTreeMap<Seq, Injection>,
     /// When the first of `pending` became the first. Members could not echo it before.
     blocking_since: Duration,
+    /// The messages that are [`Spread::Voted`], and when the first became the first.
+    voted: BTreeMap<Seq, Injection>,
+    voted_since: Duration,
+    /// Messages up to this stay in `pending` until they are [`Spread::Echoed`].
+    last_doubted_seq: Option<Seq>,
     stripes: Vec<Stripe>,
     /// The routes of the latest pushes, which are known to work.
     recent_routes: VecDeque<Route>,
@@ -61,8 +78,20 @@ pub struct Injector {
 impl Injector {
     pub fn new(member_id: MemberId) -> Self {
         let (pending, blocking_since, recent_routes, return_times, direct_bucket) = Default::default();
+        let (voted, voted_since, last_doubted_seq) = Default::default();
         let stripes = vec![Stripe::default(); super::topology::MAX_STRIPE_COUNT];
-        Self { member_id, pending, blocking_since, stripes, recent_routes, return_times, direct_bucket }
+        Self {
+            member_id,
+            pending,
+            blocking_since,
+            voted,
+            voted_since,
+            last_doubted_seq,
+            stripes,
+            recent_routes,
+            return_times,
+            direct_bucket,
+        }
     }
 
     /// A sender keeps to one route per stripe, so that it needs few sessions.
@@ -146,7 +175,7 @@ impl Injector {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.pending.is_empty()
+        self.pending.is_empty() && self.voted.is_empty()
     }
 
     /// Makes every message overdue, after an outage of this node.
@@ -158,7 +187,30 @@ impl Injector {
         }
     }
 
-    /// Returns the overdue messages, each with a new route. Members pull those for which `has_spread` is true.
+    fn update_pending(&mut self, now: Duration, get_spread: impl Fn(MessageRef) -> Spread) {
+        while self.voted.first_key_value().is_none_or(|(_, first)| get_spread(first.reference) == Spread::Echoed) {
+            self.voted_since = now;
+            if self.voted.pop_first().is_none() {
+                break;
+            }
+        }
+        if now >= self.voted_since + QUORUM_TIMEOUT {
+            self.pending.append(&mut self.voted);
+            self.last_doubted_seq = self.pending.keys().next_back().copied();
+        }
+        while let Some(first) = self.pending.first_entry() {
+            match get_spread(first.get().reference) {
+                Spread::Echoed => drop(first.remove()),
+                Spread::Voted if Some(*first.key()) > self.last_doubted_seq => {
+                    self.voted.extend([first.remove_entry()])
+                }
+                _ => break,
+            }
+            self.blocking_since = now;
+        }
+    }
+
+    /// Returns the overdue messages, each with a new route.
     pub fn list_retries(
         &mut self,
         now: Duration,
@@ -166,12 +218,9 @@ impl Injector {
         topology: &Topology,
         round_trip_time: Duration,
         rng: &mut ChaCha12Rng,
-        has_spread: impl Fn(MessageRef) -> bool,
+        get_spread: impl Fn(MessageRef) -> Spread,
     ) -> Vec<(MessageRef, Route, u32)> {
-        while self.pending.first_key_value().is_some_and(|(_, injection)| has_spread(injection.reference)) {
-            self.pending.pop_first();
-            self.blocking_since = now;
-        }
+        self.update_pending(now, get_spread);
         let Some((_, first)) = self.pending.first_key_value() else { return Vec::new() };
         // Four hops take about two round trips.
         let timeout = MIN_TIMEOUT + self.return_times.compute().map_or(2 * round_trip_time, |median| median * 3 / 2);

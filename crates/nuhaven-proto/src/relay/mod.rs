@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use children::Children;
 use injector::Injector;
+pub use injector::Spread;
 use parents::Parents;
 use rand_chacha::ChaCha12Rng;
 use topology::{Role, Route, Topology};
@@ -347,9 +348,9 @@ impl Relay {
         now: Duration,
         round_trip_time: Duration,
         rng: &mut ChaCha12Rng,
-        has_spread: impl Fn(MessageRef) -> bool,
+        get_spread: impl Fn(MessageRef) -> Spread,
     ) -> Vec<(MessageRef, Route, u32)> {
-        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, rng, has_spread)
+        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, rng, get_spread)
     }
 
     pub fn handle_attach(&mut self, now: Duration, peer: MemberId) {
