@@ -200,7 +200,7 @@ impl Engine {
         stalls.rotate_left(offset);
         for stall in stalls {
             let is_fetching =
-                stall.first_missing.is_some_and(|slot| !stall.is_pruned && !self.requester.is_searching(slot));
+                stall.first_missing.is_some_and(|slot| !stall.is_pruned && !self.requester.is_refused(slot));
             let input = QueryInput { stall, claims: self.binder.get_claims(stall.head), is_fetching };
             if self.queries.plan_queries(now, &self.limits, self.broadcast.samples(), input) {
                 self.broadcast.extend_lookahead(stall.head);

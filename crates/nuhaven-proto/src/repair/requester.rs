@@ -36,6 +36,9 @@ const MAX_HOLE_ATTEMPTS: u8 = 2;
 const FAILED_HOLE_RATE: Rate = Rate::new(8.0, 32.0);
 /// A search asks every member once in this many calls of [`Requester::search`].
 const SEARCH_STEP_COUNT: usize = 250;
+/// It takes only this many calls as long as each asks at most [`MAX_FAST_SEARCH_WIDTH`] members.
+const FAST_SEARCH_STEP_COUNT: usize = 10;
+const MAX_FAST_SEARCH_WIDTH: usize = 12;
 
 struct Pull {
     certainty: Certainty,
@@ -104,9 +107,9 @@ impl Requester {
         self.pulls.is_empty() && self.queues.iter().all(VecDeque::is_empty)
     }
 
-    /// Returns whether the usual peers do not have the message.
-    pub fn is_searching(&self, slot: Slot) -> bool {
-        self.searched.contains(&slot)
+    /// Returns whether several peers have refused the message.
+    pub fn is_refused(&self, slot: Slot) -> bool {
+        self.searched.contains(&slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 1)
     }
 
     pub fn record_push(&mut self, now: Duration, is_late: bool) {
@@ -309,7 +312,11 @@ impl Requester {
         self.searched.retain(|&slot| find_target(slot).is_some());
         let members = if self.searched.is_empty() { Vec::new() } else { list_members() };
         let mut requests = BTreeMap::new();
-        for _ in 0..members.len().div_ceil(SEARCH_STEP_COUNT) {
+        for _ in 0..members
+            .len()
+            .div_ceil(SEARCH_STEP_COUNT)
+            .max(members.len().div_ceil(FAST_SEARCH_STEP_COUNT).min(MAX_FAST_SEARCH_WIDTH))
+        {
             let (member_index, first) = self.search_position;
             let slots = self.searched.range(first..).chain(self.searched.range(..first)).take(MAX_PULL_TARGETS);
             let targets: Vec<_> = slots.filter_map(|&slot| find_target(slot)).collect();
