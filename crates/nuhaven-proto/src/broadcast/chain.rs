@@ -119,6 +119,8 @@ pub struct Chain {
     pub extra_lookahead: u32,
     /// Most members have pruned the slots below this.
     pub floor: u32,
+    /// Some member may serve the missing slots below `floor`.
+    pub has_source: bool,
     /// The time of the last delivery, or of the chain's creation.
     pub advanced_at: Duration,
     pub changed_at: Duration,

@@ -40,6 +40,12 @@ pub struct Backlog {
     lookahead_count: u64,
 }
 
+impl Backlog {
+    fn get_lookahead(&self, chain: &Chain) -> u32 {
+        MIN_LOOKAHEAD + (self.lookahead_count * u64::from(chain.backlog.voted) / self.voted.max(1)) as u32
+    }
+}
+
 /// A chain that does not advance.
 #[derive(Clone, Copy, Debug)]
 pub struct Stall {
@@ -77,13 +83,34 @@ impl Chain {
         Some(Target { slot, id })
     }
 
-    /// A member that retains part of a pruned run has the end of it, so only that and its start are requested.
+    /// Without a source, only the first and the last slot of a missing run below the floor are requested.
     fn is_inside_pruned_run(&self, index: u32) -> bool {
-        let follows_stored = || self.versions.range(self.find_slot(index - 1)).any(|version| version.is_stored());
-        index > self.next_index && index + 1 < self.floor && !follows_stored() && {
-            let mut later = self.versions.range(self.find_slot(index).end..);
-            later.find(|version| version.is_signed).is_none_or(|version| version.index > index + MAX_HOLE_SIZE)
+        let is_stored = |index| self.versions.range(self.find_slot(index)).any(|version| version.is_stored());
+        !self.has_source
+            && index > self.next_index
+            && index + 1 < self.floor
+            && !is_stored(index - 1)
+            && !is_stored(index + 1)
+    }
+
+    /// Lists the ends of each missing run below the floor, and `count` slots from the end that a member may serve.
+    fn list_pruned_targets(&mut self, count: usize, is_searching: impl Fn(Slot) -> bool) -> Vec<Slot> {
+        self.has_source = false;
+        let stored = self.versions.iter().filter(|version| version.is_stored() && version.index < self.floor);
+        let neighbors =
+            stored.flat_map(|version| [version.index.saturating_sub(1), (version.index + 1).min(self.floor - 1)]);
+        let ends = [self.next_index].into_iter().chain(neighbors).chain([self.floor - 1]);
+        let mut slots: Vec<_> = ends.filter_map(|index| Some(self.find_target(index)?.slot)).collect();
+        let [has_first, has_last] =
+            [slots.first(), slots.last()].map(|slot| slot.is_some_and(|&slot| !is_searching(slot)));
+        self.has_source = has_first || has_last;
+        let missing = (self.next_index..self.floor).filter_map(|index| Some(self.find_target(index)?.slot));
+        if has_first {
+            slots.extend(missing.take(count));
+        } else if has_last {
+            slots.extend(missing.rev().take(count));
         }
+        slots
     }
 }
 
@@ -108,27 +135,31 @@ impl Broadcast {
         ends.max(Ends::from_delivered(self.frontier.get_next_index(slot)))
     }
 
-    /// Reports the slots before an arrived message that no vote accounts for, or that most members have pruned.
+    /// Reports the slots before an arrived message that no vote accounts for.
     pub fn report_hole(&mut self, slot: Slot) {
         let Some(chain) = self.search_chain(slot).ok().map(|index| &self.chains[slot.sender][index]) else { return };
-        let (start, certainty) = if slot.index() <= chain.floor {
-            (chain.next_index, Certainty::Committed)
-        } else {
-            (chain.next_index.max(chain.ends.voted), Certainty::Hole)
-        };
+        let start = chain.next_index.max(chain.ends.voted);
         let indexes = (start.max(slot.index().saturating_sub(MAX_HOLE_SIZE))..slot.index()).rev();
         let hole = indexes.take_while(|&index| chain.find_target(index).is_some());
-        self.changes.missing.extend(hole.map(|index| (slot.with_index(index), certainty)));
+        self.changes.missing.extend(hole.map(|index| (slot.with_index(index), Certainty::Hole)));
     }
 
-    /// Records that most members have pruned up to `last`. The chain is then fetched from there, in both directions.
+    /// Records that most members have pruned up to `last`.
     pub fn raise_floor(&mut self, last: Slot) {
         if self.get_chain(last).is_some_and(|chain| chain.floor < last.end()) {
             let index = self.mark_changed(last);
             let chain = &mut self.chains[last.sender][index];
             (chain.floor, chain.ends) = (last.end(), chain.ends.max(Ends::from_delivered(last.end())));
-            self.changes.missing.push((last, Certainty::Committed));
         }
+    }
+
+    /// Lists what to request of the history that most members have pruned. `is_searching` is true for a slot that the usual peers lack.
+    pub fn list_pruned_targets(&mut self, is_searching: impl Fn(Slot) -> bool) -> Vec<Slot> {
+        let (totals, chains) = (self.backlog, self.chains.values_mut().flatten());
+        let pruned = chains.filter(|chain| chain.floor > chain.next_index);
+        pruned
+            .flat_map(|chain| chain.list_pruned_targets(totals.get_lookahead(chain) as usize, &is_searching))
+            .collect()
     }
 
     /// Returns the pruned slots from the head of the chain of `slot` up to the first message that can be delivered.
@@ -166,8 +197,7 @@ impl Broadcast {
         if chain.ends.voted <= start.max(chain.scanned_end) {
             return;
         }
-        let share = (totals.lookahead_count * u64::from(chain.backlog.voted) / totals.voted) as u32;
-        let end = chain.ends.voted.min(start + MIN_LOOKAHEAD + chain.extra_lookahead + share);
+        let end = chain.ends.voted.min(start + chain.extra_lookahead + totals.get_lookahead(chain));
         for index in start.max(chain.scanned_end)..end {
             let certainty = if index < chain.ends.committed { Certainty::Committed } else { Certainty::Voted };
             self.changes.missing.extend(chain.find_target(index).map(|target| (target.slot, certainty)));
@@ -175,10 +205,11 @@ impl Broadcast {
         chain.scanned_end = chain.scanned_end.max(end);
     }
 
-    /// Lists the chains that have delivered nothing for `timeout`, or that lack votes since they were dormant.
+    /// Lists the chains that have delivered nothing for `timeout`, that most members have pruned, or that lack votes since they were dormant.
     pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
-        let is_stalled =
-            move |chain: &&Chain| self.now >= chain.advanced_at + timeout || chain.uncounted_end > chain.next_index;
+        let is_stalled = move |chain: &&Chain| {
+            self.now >= chain.advanced_at + timeout || chain.uncounted_end.max(chain.floor) > chain.next_index
+        };
         self.chains.values().flatten().filter(is_stalled).map(|chain| self.describe_stall(chain))
     }
 

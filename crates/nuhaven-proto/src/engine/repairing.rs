@@ -186,6 +186,14 @@ impl Engine {
 
     pub(super) fn check_stalls(&mut self) {
         let now = self.now.monotonic;
+        for (last, preceding) in self.queries.list_floors(now, self.broadcast.samples()) {
+            self.broadcast.raise_floor(last);
+            // It was delivered earlier, so it is pruned too.
+            if let Some(slot) = preceding {
+                self.broadcast.raise_ends(slot, Ends::from_delivered(slot.end()));
+                self.broadcast.raise_floor(slot);
+            }
+        }
         self.queries.remove_finished(|head| self.broadcast.frontier().contains(head));
         let mut stalls: Vec<_> = self.broadcast.list_stalls(self.get_stall_timeout()).collect();
         let last_change = stalls.iter().map(|stall| stall.changed_at).max();
@@ -223,9 +231,8 @@ impl Engine {
                 self.requester.add_missing(now, reference.slot, Certainty::Committed);
             }
         }
-        for (last, preceding) in self.queries.list_floors(now, self.broadcast.samples()) {
-            self.broadcast.raise_floor(last);
-            preceding.into_iter().for_each(|slot| self.broadcast.raise_ends(slot, Ends::from_delivered(slot.end())));
+        for slot in self.broadcast.list_pruned_targets(|slot| self.requester.is_searching(slot)) {
+            self.requester.add_missing(now, slot, Certainty::Committed);
         }
         let list_members =
             || self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id).collect();
@@ -233,7 +240,11 @@ impl Engine {
         self.send_pulls(pulls);
         for (head, last) in self.queries.list_failed_searches(now) {
             // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.
-            if let Some(gap) = self.broadcast.find_gap(head).filter(|_| !self.broadcast.has_earlier_backlog(head)) {
+            let gap = self.broadcast.find_gap(head).filter(|_| !self.broadcast.has_earlier_backlog(head));
+            let is_searched = |slot| self.broadcast.find_target(slot).is_none() || self.requester.is_searching(slot);
+            if let Some(gap) =
+                gap.filter(|gap| is_searched(gap.last) && is_searched(gap.last.with_index(gap.first_index)))
+            {
                 let last_id = gap.last_id.or(last.filter(|&(index, _)| index == gap.last.index()).map(|(_, id)| id));
                 self.skip_history(Gap { last_id, ..gap });
             }

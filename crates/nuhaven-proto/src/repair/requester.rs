@@ -107,9 +107,14 @@ impl Requester {
         self.pulls.is_empty() && self.queues.iter().all(VecDeque::is_empty)
     }
 
+    /// Returns whether the usual peers do not have the message.
+    pub fn is_searching(&self, slot: Slot) -> bool {
+        self.searched.contains(&slot)
+    }
+
     /// Returns whether several peers have refused the message.
     pub fn is_refused(&self, slot: Slot) -> bool {
-        self.searched.contains(&slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 1)
+        self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 1)
     }
 
     pub fn record_push(&mut self, now: Duration, is_late: bool) {
