@@ -319,9 +319,7 @@ impl Broadcast {
             return None;
         }
         let header = &chain.versions[position].details.as_ref()?.header;
-        let Poll::Ready(original) =
-            (if self.may_repeat(header) { history.poll_original(header) } else { Poll::Ready(None) })
-        else {
+        let Poll::Ready(original) = history.poll_original(header) else {
             let following = chain.versions.range(position + 1..).take(MAX_PARALLEL_KEY_LOOKUPS);
             for details in following.filter_map(|version| version.details.as_ref()) {
                 let _ = history.poll_original(&details.header);
@@ -336,14 +334,5 @@ impl Broadcast {
             original,
             unverified_links: links.unverified_links,
         })
-    }
-
-    /// An honest sender repeats an update only across a fork of its history, or in the first message under a new key.
-    fn may_repeat(&self, header: &Header) -> bool {
-        let chains = self.frontier.get_chains(header.slot().sender);
-        let earlier_chains = &chains[..chains.len().saturating_sub(1)];
-        (header.slot().index() == 0 && !chains.is_empty())
-            || self.is_superseded(header.slot())
-            || earlier_chains.iter().any(|chain| chain.is_tip)
     }
 }
