@@ -6,6 +6,8 @@ use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::scenario::Scenario;
 use nuhaven_harness::simulator::{Options, Simulation};
 use nuhaven_proto::engine::NodeState;
+use nuhaven_proto::message::Content;
+use nuhaven_proto::types::KeyHash;
 
 use crate::support::{HONEST, Script, SimulationExt, parse_scenario};
 
@@ -63,6 +65,39 @@ fn node_skips_900_pruned_incarnations_after_one_gap_timeout() {
         (NodeState::Ready, RESTART_COUNT * senders.len() as u64)
     );
     assert_eq!(simulation.assert_promises().history_counters.get("gaps"), RESTART_COUNT * senders.len() as u64);
+}
+
+#[test]
+fn wiped_node_fetches_long_pruned_chains_from_few_holders() {
+    for holders in [13..16, 15..16] {
+        let mut script = Script::new().with_retention(4000).with_load(0..45_000, 1..3);
+        script.options.max_age_by_node = holders.clone().map(|node| (node, Duration::from_secs(3600))).collect();
+        let mut simulation = script.start();
+        for at_ms in [10_000, 20_000, 30_000, 42_000] {
+            [Kill, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(at_ms, operation, 1..3));
+        }
+        [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(46_000, operation, [0]));
+        assert_eq!(simulation.assert_all_delivered().history_counters.get("gaps"), 0, "holders {holders:?}");
+    }
+}
+
+#[test]
+fn retry_that_its_sender_has_pruned_is_an_alias_where_the_original_is_retained() {
+    const HOLDER: usize = 5;
+    let mut script = Script::new().with_retention(2000).with_load(0..12_000, 0..1);
+    script.options.max_age_by_node.insert(HOLDER, Duration::from_secs(3600));
+    let mut simulation = script.start();
+    simulation.run_until_ms(12_000);
+    let content_type = nuhaven_harness::scenario::format_content_type(0);
+    let (key_hash, payload) = (KeyHash::from_key(content_type.as_bytes()), simulation.scenario().generate_payload(0));
+    let content = Content { key_hash, content_type, payload, ..Content::default() };
+    let retry = simulation.get_engine(0).publish(Default::default(), content).unwrap().reference;
+    simulation.run_for(Duration::from_secs(2));
+    let (_, delivery) = simulation.get_reader(HOLDER).read_by_id(retry.id, false).unwrap().unwrap();
+    assert_eq!(
+        (retry.slot.index(), delivery.notes.duplicate_of),
+        (240, Some(simulation.list_deliveries(HOLDER)[0].id))
+    );
 }
 
 #[test]
