@@ -34,8 +34,14 @@ impl GapIndex {
 
 /// Returns, for each version, whether it or one of its causal ancestors is inside one of `gaps`.
 pub(super) fn find_gap_descendants(catalog: &Catalog, gaps: &GapIndex) -> Vec<bool> {
-    let mut is_descendant: Vec<_> =
-        catalog.versions().iter().map(|version| gaps.find_position(version.slot).is_some()).collect();
+    mark_descendants(
+        catalog,
+        catalog.versions().iter().map(|version| gaps.find_position(version.slot).is_some()).collect(),
+    )
+}
+
+/// Extends a set of versions by their causal descendants.
+pub(super) fn mark_descendants(catalog: &Catalog, mut is_descendant: Vec<bool>) -> Vec<bool> {
     let mut has_changed = is_descendant.contains(&true);
     while std::mem::take(&mut has_changed) {
         for (index, version) in catalog.versions().iter().enumerate() {

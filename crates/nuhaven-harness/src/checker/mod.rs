@@ -5,6 +5,7 @@
 mod gaps;
 mod order;
 mod receipts;
+mod searches;
 #[cfg(test)]
 mod tests;
 mod timing;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::gaps::{GAP_TIMEOUT, GapIndex, find_gap_descendants};
 use super::receipts::{Delays, record_node_latencies, sample_stages};
+use super::searches::compute_search_times;
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};
 use crate::report::{Group, Recovery, Summary, to_milliseconds};
@@ -160,13 +161,22 @@ impl<'a> TimingChecker<'a> {
             return;
         }
 
-        // A disk loss can end a log during the search that precedes a gap.
-        let may_lack_gaps = closed_at < self.history.end && self.scenario.arguments.retention_bytes.is_some();
+        let is_retention_known = self.history.nodes.iter().any(|node| !node.oldest_retained.is_empty());
+        let mut search_times = std::collections::BTreeMap::new();
         let is_gap_descendant = find_gap_descendants(&self.history.catalog, &gaps);
         for (index, version) in versions.iter().enumerate() {
             let (first_time, time) = (self.first_times[index], times[index]);
-            let deadline = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits)
-                .saturating_add(GAP_TIMEOUT * u32::from(is_gap_descendant[index] || (time == NEVER && may_lack_gaps)));
+            let due_at = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits);
+            let mut search_time = GAP_TIMEOUT * u32::from(is_gap_descendant[index]);
+            if is_retention_known && time.min(closed_at) > due_at.saturating_add(search_time) {
+                let Self { scenario, history, outages, first_times, .. } = self;
+                // Retention is observed once per second.
+                let times = search_times
+                    .entry(due_at.as_secs())
+                    .or_insert_with(|| compute_search_times(scenario, history, outages, first_times, observed, due_at));
+                search_time = search_time.max(times[index]);
+            }
+            let deadline = due_at.saturating_add(search_time);
             let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
             if used_ms > summary.max_totality_ms {
                 summary.max_totality_ms = used_ms;

@@ -1,0 +1,62 @@
+//! Which deliveries must wait for a search, because no reachable node retains a message that they depend on.
+
+use std::time::Duration;
+
+use super::TOTALITY_LIMIT;
+use super::gaps::{GAP_TIMEOUT, GapIndex, mark_descendants};
+use crate::history::{History, Log, NodeHistory};
+use crate::scenario::{Outage, Scenario, get_min_voter_count};
+
+/// What one node has at one time, for each version.
+struct Holdings {
+    is_missing: Vec<bool>,
+    is_retained: Vec<bool>,
+}
+
+/// Returns, for each version, the time that searches add if it is due at `observed` at `deadline`.
+pub(super) fn compute_search_times(
+    scenario: &Scenario,
+    history: &History,
+    outages: &[Vec<Outage>],
+    first_times: &[Duration],
+    observed: &NodeHistory,
+    deadline: Duration,
+) -> Vec<Duration> {
+    let is_reachable =
+        |node: &&NodeHistory| !outages[node.node].iter().any(|outage| outage.overlaps(deadline, deadline));
+    let reachable: Vec<_> =
+        history.nodes.iter().filter(is_reachable).map(|node| list_holdings(history, node, deadline)).collect();
+    let list_searched = |holdings: &Holdings| -> Vec<bool> {
+        let is_pruned = |index: usize| {
+            first_times[index].saturating_add(TOTALITY_LIMIT) <= deadline
+                && !reachable.iter().any(|other| other.is_retained[index])
+        };
+        holdings.is_missing.iter().enumerate().map(|(index, is_missing)| *is_missing && is_pruned(index)).collect()
+    };
+    // A restarted node votes only after its search.
+    let searching_count = reachable.iter().filter(|holdings| list_searched(holdings).contains(&true)).count();
+    if searching_count > 0 && reachable.len() - searching_count < get_min_voter_count(scenario.node_count()) {
+        return vec![GAP_TIMEOUT + TOTALITY_LIMIT; first_times.len()];
+    }
+    let is_searched = list_searched(&list_holdings(history, observed, deadline));
+    mark_descendants(&history.catalog, is_searched).into_iter().map(|waits| GAP_TIMEOUT * u32::from(waits)).collect()
+}
+
+fn list_holdings(history: &History, node: &NodeHistory, time: Duration) -> Holdings {
+    let log: &Log = node.logs().take_while(|log| log.opened_at <= time).last().unwrap_or(&node.log);
+    let deliveries = &log.deliveries[..log.deliveries.partition_point(|delivery| delivery.received_at() <= time)];
+    let (versions, gaps) = (history.catalog.versions(), GapIndex::new(log));
+    let is_skipped = |slot| gaps.find_position(slot).is_some_and(|position| position < deliveries.len());
+    let mut holdings = Holdings {
+        is_missing: versions.iter().map(|version| !is_skipped(version.slot)).collect(),
+        is_retained: vec![false; versions.len()],
+    };
+    let observation = node.oldest_retained.iter().find(|(at, _)| *at >= time);
+    let (oldest, mut is_retained) = (observation.and_then(|(_, id)| history.catalog.find_index(id)), false);
+    for delivery in deliveries {
+        is_retained |= Some(delivery.version) == oldest;
+        holdings.is_missing[delivery.version as usize] = false;
+        holdings.is_retained[delivery.version as usize] = is_retained;
+    }
+    holdings
+}
