@@ -24,6 +24,8 @@ const JITTER_FRACTION: f64 = 0.1;
 /// A link's queue holds this much transmission time, and at least `MIN_QUEUE_BYTES`.
 const QUEUE_DURATION: Duration = Duration::from_millis(100);
 const MIN_QUEUE_BYTES: usize = 128 << 10;
+/// The datagrams of a long segmented send. Path MTU probes, and repairs at a small window, have fewer.
+const MIN_LONG_SEND_COUNT: usize = 8;
 /// Deadlines are rounded up to this resolution, so that one wake-up serves many datagrams.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -109,8 +111,7 @@ impl EmulationControl {
         self.lock_state().read_limit = bytes_per_second;
     }
 
-    /// Drops the datagrams above `size` from the endpoint's bursts. Path MTU probes travel in shorter groups and pass,
-    /// so the endpoint keeps sending that size.
+    /// Drops the endpoint's datagrams that are larger than `size`, except for the first of each long segmented send.
     pub fn set_max_sent_size(&self, size: usize) {
         self.lock_state().max_sent_size = Some(size);
     }
@@ -214,7 +215,9 @@ impl Socket for EmulatedSocket {
         let Some(max_size) = max_sent_size else { return self.send_over_uplink(now, batch) };
         let mut singles = Vec::new();
         for all in batch {
-            let kept = all.iter().filter(|bytes| bytes.len() <= max_size || all.iter().len() <= 2);
+            let passed_count = usize::from(all.iter().len() >= MIN_LONG_SEND_COUNT);
+            let small = all.iter().skip(passed_count).filter(|bytes| bytes.len() <= max_size);
+            let kept = all.iter().take(passed_count).chain(small);
             singles.extend(kept.map(|bytes| Datagrams { bytes, ..*all }));
         }
         self.send_over_uplink(now, &singles);

@@ -49,12 +49,13 @@ impl Attack for SlowReader {
     }
 }
 
-/// Sends only the short last datagram of each large packet, so that its receiver buffers it and asks for repairs.
+/// Sends only a few datagrams of each large packet, so that its receiver buffers it and reports losses.
 pub struct IncompletePackets;
 
 impl Attack for IncompletePackets {
     fn run_round(&mut self, context: &mut Context) {
-        const MAX_SENT_SIZE: usize = 1000;
+        // Below the minimum path MTU, so the endpoint cannot complete the packets with smaller datagrams.
+        const MAX_SENT_SIZE: usize = 500;
         static CONTENT: [u8; MAX_PACKET_SIZE] = [0; MAX_PACKET_SIZE];
         let Some(link) = &context.link else { return };
         link.set_max_sent_size(MAX_SENT_SIZE);
