@@ -1,5 +1,8 @@
 # Peer transport
 
+This entry describes wire version 1. [Congestion control](congestion-control.md), [paths](transport-paths.md) and
+[packet cost](transport-cost.md) record what version 2 changed.
+
 ## Problem
 
 The first design sent votes over Noise-encrypted UDP and payloads over QUIC. That meant two handshakes, an async runtime
