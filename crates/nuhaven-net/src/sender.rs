@@ -133,6 +133,11 @@ impl Sender {
         Some(self.get_packet(fragment).lane)
     }
 
+    /// Returns whether the path is congested and `queued_bytes` exceed the free window, so that parity would displace data.
+    pub fn is_limited_by_path(&self, queued_bytes: usize) -> bool {
+        self.window.is_congested() && self.in_flight_bytes + queued_bytes > self.window.size()
+    }
+
     pub fn has_lost_fragments(&self) -> bool {
         !self.lost_fragments.is_empty()
     }

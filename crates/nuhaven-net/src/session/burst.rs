@@ -29,7 +29,7 @@ pub fn send_burst(
     channel.path_mtu.is_limiting |= datagram_count > 1;
     let needs_parity = context.now < context.parity_until
         && max_capacity <= parity::MAX_BODY_SIZE
-        && !sender.window.is_congested()
+        && !sender.is_limited_by_path(frame_bytes)
         && datagram_count.min(turn.quantum / max_capacity + 1) >= parity::MIN_BURST_SIZE;
     // A segmented send ends at its first short datagram. With equal sizes, the parity needs no send of its own.
     let is_equalized = needs_parity && !sender.has_lost_fragments();
