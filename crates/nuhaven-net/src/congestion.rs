@@ -10,6 +10,9 @@ use crate::delay::{DelayEstimator, DelaySample};
 /// The unit of Cubic's formulas: the segment of the TCP flows that share the link.
 const SEGMENT_SIZE: f64 = 1500.0;
 const MIN_WINDOW: f64 = 2.0 * SEGMENT_SIZE;
+/// Heavy loss without any queue, as on a weak radio link, reduces the window only to this size. Behind a policer, the
+/// sender's retransmit credit limits the waste.
+const MIN_LOSSY_WINDOW: f64 = (32 << 10) as f64;
 /// Carries a stripe from its first message on, at a round-trip time of 160 ms, to a receiver that pauses for 500 ms.
 pub const INITIAL_WINDOW: usize = 512 << 10;
 pub const MAX_WINDOW: usize = 4 << 20;
@@ -58,6 +61,8 @@ pub struct CongestionWindow {
     /// Slow start doubles only the part of the window above this size, at which the path was last congested.
     slow_start_base: f64,
     next_backoff_time: Duration,
+    /// The end of the recovery period after the last sample with a queue.
+    queue_expiry: Duration,
     /// Sent bytes that the pacing rate had not covered at `backlog_time`, plus those sent since.
     backlog_bytes: f64,
     backlog_time: Duration,
@@ -116,6 +121,7 @@ impl CongestionWindow {
             slow_start_time: Duration::ZERO,
             slow_start_base: 0.0,
             next_backoff_time: Duration::ZERO,
+            queue_expiry: Duration::ZERO,
             backlog_bytes: 0.0,
             backlog_time: Duration::ZERO,
             bytes_per_second: 0.0,
@@ -144,9 +150,13 @@ impl CongestionWindow {
         let max_jitter = MIN_QUEUE_DELAY.max(self.delay.base_round_trip_time / JITTER_DIVISOR);
         let queue_delay = if self.is_congested() { self.delay.latest_delay } else { self.delay.standing_delay };
         let has_queue = queue_delay > max_jitter;
+        let recovery_time = now + MIN_RECOVERY_DURATION.max(round_trip_time * RECOVERY_ROUND_COUNT);
+        if self.delay.latest_delay > max_jitter {
+            self.queue_expiry = recovery_time;
+        }
         let is_reduced = self.handle_losses(now, round_trip_time, feedback, has_queue);
         if self.is_congested() && (has_queue || is_reduced) {
-            self.slow_start_time = now + MIN_RECOVERY_DURATION.max(round_trip_time * RECOVERY_ROUND_COUNT);
+            self.slow_start_time = recovery_time;
             self.slow_start_base = self.size;
         } else if now >= self.slow_start_time {
             self.reduction = None;
@@ -244,11 +254,12 @@ impl CongestionWindow {
         let is_shrinking = self.reduction.as_ref().is_some_and(|last| previous_size < last.plateau_size);
         let plateau_size = previous_size * if is_shrinking { (1.0 + CUBIC_BETA) / 2.0 } else { 1.0 };
         let plateau_seconds = ((plateau_size - previous_size * CUBIC_BETA) / CUBIC_BYTES_PER_SECOND_CUBED).cbrt();
+        let min_window = if now < self.queue_expiry { MIN_WINDOW } else { MIN_LOSSY_WINDOW.min(previous_size) };
         self.reduction = Some(Reduction {
             end_sequence,
             delivered_size: previous_size,
             // One heavy loss may be a paused receiver's full socket buffer. A second one is the path's limit.
-            min_size: MIN_WINDOW.max(previous_size / if self.is_congested() { 4.0 } else { 2.0 }),
+            min_size: min_window.max(previous_size / if self.is_congested() { 4.0 } else { 2.0 }),
             plateau_size,
             plateau_time: now + Duration::from_secs_f64(plateau_seconds),
         });

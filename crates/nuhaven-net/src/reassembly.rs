@@ -45,7 +45,7 @@ pub struct Reassembly {
     byte_count: usize,
     /// The part of `byte_count` that has arrived.
     received_bytes: usize,
-    /// No partial packet expires before this time.
+    /// The time of the next check for expired packets. It is near, so that no timer long outlives the last of them.
     deadline: Option<Duration>,
     last_sequenced_time: Duration,
 }
@@ -153,7 +153,8 @@ impl Reassembly {
                 self.drop_partial(context, index);
             }
         }
-        self.deadline = self.partials.iter().map(|partial| self.get_expiry(partial)).min();
+        self.deadline =
+            self.partials.iter().map(|partial| self.get_expiry(partial).min(context.now + UNSEQUENCED_TIMEOUT)).min();
     }
 
     /// Returns the index of the new partial packet.
@@ -169,7 +170,7 @@ impl Reassembly {
         let index = self.partials.partition_point(|partial| partial.key < key);
         let (buffer, ranges) = (Vec::with_capacity(key.3), SmallVec::new());
         self.partials.insert(index, PartialPacket { key, buffer, ranges, start_time: context.now });
-        self.deadline = find_earliest([self.deadline, Some(self.get_expiry(&self.partials[index]))]);
+        self.deadline = find_earliest([self.deadline, Some(context.now + UNSEQUENCED_TIMEOUT)]);
         index
     }
 
