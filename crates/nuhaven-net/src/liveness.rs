@@ -48,6 +48,10 @@ impl Liveness {
         self.state >= State::Unresponsive
     }
 
+    pub fn is_timed_out(&self) -> bool {
+        self.state == State::TimedOut
+    }
+
     pub fn get_unresponsive_time(&self) -> Option<Duration> {
         self.unanswered_since.map(|time| time + RESPONSE_TIMEOUT + self.round_trip_time)
     }
@@ -96,8 +100,8 @@ impl Liveness {
     /// An urgent request is repeated even within the round trip, since a full queue drops a
     /// burst's end together with its tail probe.
     pub fn get_retry_time(&self, is_urgent: bool) -> Option<Duration> {
-        self.unanswered_since.filter(|_| self.state != State::TimedOut)?;
-        let delay = if is_urgent { Duration::ZERO } else { self.round_trip_time };
+        let is_repeated = self.unanswered_since.filter(|_| !self.is_timed_out())? < self.last_request_time;
+        let delay = if is_urgent || is_repeated { Duration::ZERO } else { self.round_trip_time };
         Some(self.last_activity_time + RETRY_INTERVAL + delay)
     }
 

@@ -171,7 +171,10 @@ impl Peer {
         let lane = Lane::from_packet(class, packet.len());
         self.queues.push_packet(context, lane, packet);
         // A returning peer pulls what it has missed, and queued copies would take its downlink.
-        if lane == Lane::Push && self.is_unresponsive() && context.now >= self.last_received + UNREACHABLE_DELAY {
+        if lane == Lane::Push
+            && self.sessions[0].as_ref().is_some_and(|session| session.channel.liveness.is_timed_out())
+            && context.now >= self.last_received + UNREACHABLE_DELAY
+        {
             self.queues.drop_packets(context, LaneSet::default().with(lane), Duration::MAX);
         }
     }

@@ -329,3 +329,16 @@ fn answering_peer_gets_every_sequenced_packet_once_while_loss_and_path_mtu_chang
         network.assert_idle();
     }
 }
+
+#[test]
+fn unanswered_requests_within_the_peer_timeout_drop_no_push() {
+    let mut network = Network::new_connected(2, Config::default());
+    network.lock_medium().loss_probability = 1.0;
+    for _ in 0..25 {
+        network.send_packet(0, 1, Class::Push, 1000);
+        network.run_for(100);
+    }
+    network.lock_medium().loss_probability = 0.0;
+    network.run_for(1500);
+    assert_eq!(network.delivered.len(), 25);
+}
