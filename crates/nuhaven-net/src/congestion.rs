@@ -22,6 +22,8 @@ const MAX_TERRESTRIAL_TIME: Duration = Duration::from_millis(330);
 /// Loss is heavy if it exceeds this rate, in at least this many separate losses. One lost segmented send is not.
 const HEAVY_LOSS_RATE: f64 = 0.05;
 const HEAVY_LOSS_EVENT_COUNT: f64 = 3.5;
+/// Lost datagrams above that rate, so that random loss in a small sample is not heavy.
+const HEAVY_LOSS_MARGIN: f64 = 3.0;
 /// This many consecutive lost datagrams count as a further event.
 const DATAGRAMS_PER_LOSS_EVENT: f64 = 32.0;
 /// The weight that earlier counts keep in a new round, so that a window of a few datagrams can have heavy loss too.
@@ -280,7 +282,8 @@ impl LossHistory {
         self.event_count +=
             f64::from(feedback.lost_run_count) + f64::from(feedback.lost_count) / DATAGRAMS_PER_LOSS_EVENT;
         self.lost_bytes += feedback.lost_bytes;
-        self.event_count >= HEAVY_LOSS_EVENT_COUNT && self.lost_count > self.reported_count * HEAVY_LOSS_RATE
+        self.event_count >= HEAVY_LOSS_EVENT_COUNT
+            && self.lost_count > self.reported_count * HEAVY_LOSS_RATE + HEAVY_LOSS_MARGIN
     }
 }
 
