@@ -9,7 +9,7 @@ Transport tests in virtual time, 0.5% loss:
 
 | Case | Version 1 | Version 2 |
 |---|---|---|
-| 2.6 MB from 8 or 20 peers to a satellite link, every 5 s | over 5 s in 12 of 12 bursts | 3.2 s at first, then 1.9 to 2.8 s |
+| 2.6 MB from 8 or 20 peers to a satellite link, every 5 s | over 5 s in 12 of 12 bursts | 3.2 s at first, then 1.9 to 2.7 s |
 | Payload share of the link: 16 peers, 5 Mbit/s, 80 ms | 0.05 | 0.92 |
 | 1 peer / 16 peers, satellite | 0.46 / 0.63 | 0.91 / 0.96 |
 | 1 peer, 200 Mbit/s, 80 ms | 0.68 | 0.92 |
@@ -19,13 +19,13 @@ Against kernel TCP (`tools/link-sharing`), Mbit/s of 20, on a heavily shared mac
 
 | Round trip, queue (ms) | 1 : Cubic | 2 : Cubic | 1 : BBR | 2 : BBR | Cubic : BBR |
 |---|---|---|---|---|---|
-| 20, 100 | 16.6 : 1.6 | 12.5 : 6.6 | 7.9 : 10.9 | 10.6 : 8.4 | 10.4 : 8.9 |
-| 80, 25 | 6.2 : 1.6 | 14.7 : 4.3 | 0.9 : 17.2 | 1.3 : 17.5 | 1.4 : 17.4 |
-| 80, 100 | 15.5 : 1.3 | 11.1 : 8.0 | 2.1 : 16.7 | 4.5 : 14.5 | 3.8 : 15.0 |
-| 80, 400 | 16.6 : 0.8 | 10.5 : 8.6 | 8.2 : 10.2 | 10.9 : 8.2 | 13.9 : 5.3 |
-| 160, 100 | 12.4 : 1.2 | 11.8 : 7.2 | 1.6 : 16.7 | 3.3 : 15.3 | 3.5 : 14.9 |
+| 20, 100 | 16.6 : 1.6 | 12.2 : 6.9 | 7.9 : 10.9 | 10.3 : 8.8 | 10.4 : 8.9 |
+| 80, 25 | 6.2 : 1.6 | 14.4 : 4.5 | 0.9 : 17.2 | 1.8 : 17.0 | 1.4 : 17.4 |
+| 80, 100 | 15.5 : 1.3 | 10.5 : 8.5 | 2.1 : 16.7 | 4.5 : 14.4 | 3.8 : 15.0 |
+| 80, 400 | 16.6 : 0.8 | 10.7 : 8.4 | 8.2 : 10.2 | 10.5 : 8.6 | 13.9 : 5.3 |
+| 160, 100 | 12.4 : 1.2 | 11.1 : 7.9 | 1.6 : 16.7 | 3.3 : 15.2 | 3.5 : 14.9 |
 
-Beside Cubic, the link's drop rate fell from 10 to 14% to under 1%. The target was a factor of three, and four of the ten cases miss it: 3.2, 3.4, 4.6 and 13.
+Beside Cubic, the link's drop rate fell from 10 to 14% to under 1%. The target was a factor of three, and four of the ten cases miss it: 3.2, 3.2, 4.6 and 9.4.
 In the worst, Cubic and BBR differ by 12 from each other.
 
 ## Choice
@@ -55,13 +55,20 @@ Single runs, each on top of the rows before it.
 | Resumed slow start limited to an eighth per round trip | No gain | no |
 | Keep the lower pacing rate and frequent reports after congestion has ended | One satellite peer, worst of 8 seeds: 0.86 became 0.93 | yes |
 | Parity across paced turns, also on congested satellite paths | Bursts within 0.25 s either way; 16 peers: 0.94 became 0.85 | no |
+| Parity on congested sessions whose window has room | 96 simulated nodes at 2,000 messages/s, three seeds: about 40,000 retransmissions became 16,000 | yes |
+| A floor of 32 KiB under heavy loss without a queue | At 30% random loss, the loss test's backlog is delivered within its 10 s; it was not before | yes |
+| Heavy loss needs three losses above its rate | Four random losses in 79 datagrams had ended one slow start in 60 seeds. The slowest burst, over 5 s, became 4.3 s | yes |
+
+Congestion control added no latency in those 96-node runs: p99 was 867, 858 and 798 ms with it, and 884, 906 and 805 ms with reductions disabled.
 
 ## Wrong guesses
 
 - The Cubic model in the tests beat the first design 13.5 : 5.7, while Linux's Cubic lost to it 5.0 : 14.0. The model only guards against regressions.
 - The handshake measured its round trip from the last repeated initiation, so 660 ms looked like 160 ms.
+- Dropping pushes after 2 s without an answer dropped them after two lost requests on a satellite path. They now wait for the whole peer timeout.
 - Expiring each partial packet 9 s after its last fragment was still a drop by age: a sender with 500 KB to repair at its share of 5 Mbit/s needs longer.
 
 ## Open
 
-At 30% random loss the window stays near its minimum. Version 1 sent faster there, and dropped what was late. A new session, also after a rekeying, starts with a new window.
+On 20 real processes, the satellite bursts have a p99 of 4.5 to 4.9 s (four runs), where the transport alone needs about 3 s. In one of them the nodes also pulled
+44 MB and counted 852 duplicates, while the four satellite nodes needed 42 MB in total. A new session, also after a rekeying, starts with a new window.
