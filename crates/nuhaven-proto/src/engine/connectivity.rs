@@ -141,6 +141,13 @@ impl Engine {
         let (now, was_following) = (self.now.monotonic, self.following.is_following());
         let delivered_count = self.announcer.delivered_count;
         let reported_count = self.subscriptions.get_reported_count(self.broadcast.samples()).max(delivered_count);
+        let samples = self.broadcast.samples();
+        let honest_count = if was_following {
+            samples.committee().report_threshold
+        } else {
+            samples.current().thresholds.feedback_threshold
+        };
+        self.following.set_transit_delay(now, self.transit_delays.compute_delay(now, honest_count.into()));
         let progress = Progress { pushed_count: self.counters.pushed_messages, reported_count, delivered_count };
         // Most of the committee answers unless most of the network is down, and then this node's votes are needed.
         let may_vote = self.recovery.is_none()

@@ -52,7 +52,7 @@ use crate::repair::{Queries, Requester, Responder};
 use crate::roster::{RosterHistory, RosterSync};
 use crate::sample::Samples;
 use crate::storage::{Record, Recovered, Storage};
-use crate::sync::{Following, Liveness, Recovery};
+use crate::sync::{Following, Liveness, Recovery, TransitDelays};
 use crate::types::{Class, MemberId, MessageRef, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
 use crate::votes::{Announcer, Binder, Subscriptions};
@@ -144,6 +144,7 @@ pub struct Engine {
     queries: Queries,
     liveness: Liveness,
     following: Following,
+    transit_delays: TransitDelays,
     recovery: Option<Recovery>,
 
     /// These wait for the log's background reader.
@@ -199,6 +200,7 @@ impl Engine {
             queries: Queries::default(),
             liveness: Liveness::new(now.monotonic, limits.vote_interval),
             following: Following::new(now.monotonic),
+            transit_delays: TransitDelays::default(),
             recovery: Some(Recovery::default()),
             suspects: Vec::new(),
             deferred_queries: BTreeMap::new(),
@@ -259,6 +261,7 @@ impl Engine {
             }
         }
         self.announcer.announce(
+            self.now.monotonic,
             self.durability.certify_recovered(broadcast.take_announcements()),
             false,
             &mut Vec::new(),
@@ -414,12 +417,7 @@ impl Protocol for Engine {
         self.liveness.record_packet(now.monotonic, peer);
         match class {
             _ if peer == self.member_id => {}
-            Class::Vote
-                if is_voter && self.allowances.try_charge_frame(now.monotonic, &self.limits, peer, bytes.len()) =>
-            {
-                self.voter_inputs.push((peer, VoterInput::Frame(bytes)));
-            }
-            Class::Vote => self.handle_unexpected_frame(peer, is_voter, &bytes),
+            Class::Vote => self.handle_frame(peer, bytes),
             Class::Control => self.handle_control(peer, &bytes),
             Class::Inject | Class::Push | Class::Pull => self.handle_message(peer, class, bytes),
         }

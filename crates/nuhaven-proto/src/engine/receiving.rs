@@ -171,7 +171,7 @@ impl Engine {
             }
             self.broadcast.insert_header(log.storage.detach_header(message), roster, admission == Admission::Store);
             self.usage.charge_quota(now, slot.sender, &self.get_quota(slot.sender), message.header().payload_size());
-            self.requester.record_arrival(slot);
+            self.requester.record_arrival(slot, class == Class::Pull);
             self.timers.active_at = now;
         }
         if class == Class::Pull && is_new {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::{Engine, Event, PublishState, Published, VoterInput};
 use crate::broadcast::{Delivery, Permission};
 use crate::flow::Allowances;
@@ -27,12 +29,24 @@ impl Engine {
         }
     }
 
-    pub(super) fn handle_unexpected_frame(&mut self, peer: MemberId, is_voter: bool, bytes: &[u8]) {
-        self.counters.refused_requests += 1;
-        if let Some(position) =
-            Frame::peek_position(bytes).filter(|_| !is_voter && self.try_charge(peer, Allowances::SIGNATURE_COST))
-        {
-            self.send_packet(peer, &Packet::Unsubscribe(position.kind));
+    pub(super) fn handle_frame(&mut self, peer: MemberId, bytes: Bytes) {
+        let now = self.now.monotonic;
+        match (self.broadcast.samples().get_voter(peer), Frame::peek_send_time(&bytes)) {
+            (_, None) => self.counters.malformed_packets += 1,
+            (Some(voter), Some((stream, sent_at_ms)))
+                if self.allowances.try_charge_frame(now, &self.limits, peer, bytes.len()) =>
+            {
+                self.transit_delays.record_frame(now, voter, stream, sent_at_ms);
+                self.voter_inputs.push((peer, VoterInput::Frame(bytes)));
+            }
+            (Some(_), _) => self.counters.refused_requests += 1,
+            (None, _) => {
+                if let Some(position) =
+                    Frame::peek_position(&bytes).filter(|_| self.try_charge(peer, Allowances::SIGNATURE_COST))
+                {
+                    self.send_packet(peer, &Packet::Unsubscribe(position.kind));
+                }
+            }
         }
     }
 
@@ -206,6 +220,7 @@ impl Engine {
             self.announcer.delivered_count += outputs.deliveries.len() as u64 + outputs.skipped_count;
             if let Some(announcements) = announcements {
                 self.announcer.announce(
+                    now,
                     announcements,
                     self.get_permission() == Permission::All,
                     &mut self.output.transmits,

@@ -20,9 +20,8 @@ const IDLE_SHARE: f64 = 0.8;
 pub struct Share {
     pub slot: Slot,
     pub cost: f64,
+    /// The sender's quota, in cost per second.
     pub weight: f64,
-    /// Cost per second above which the sender borrows.
-    pub own_rate: f64,
     /// Usage up to this does not count.
     pub credit: f64,
 }
@@ -32,7 +31,8 @@ struct Lane<T> {
     cost: f64,
 }
 
-/// Whether the sender borrows, and its usage per weight, whose bits order like the non-negative number itself.
+/// Whether the sender *borrows*, by exceeding its quota or by keeping a standing queue, and its usage per weight, whose
+/// bits order like the non-negative number itself.
 type Rank = (bool, u64);
 
 pub struct FairQueue<T> {
@@ -42,14 +42,16 @@ pub struct FairQueue<T> {
     total_cost: f64,
     /// For the whole rate and for its idle share. Every item is charged to both.
     buckets: [Bucket; 2],
-    /// The number of stripes. What waits here probably waits in each of them.
+    /// More than this of one sender is a standing queue.
+    pub burst_cost: f64,
+    /// The number of stripes. A standing queue here probably exists in each of them.
     pub backlog_factor: f64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (lanes, usages, decayed_at, total_cost, buckets) = Default::default();
-        Self { lanes, usages, decayed_at, total_cost, buckets, backlog_factor: 1.0 }
+        Self { lanes, usages, decayed_at, total_cost, buckets, burst_cost: f64::INFINITY, backlog_factor: 1.0 }
     }
 }
 
@@ -80,10 +82,13 @@ impl<T> FairQueue<T> {
     }
 
     fn get_rank(&self, first: Share, queued_cost: f64) -> Rank {
-        let usage = self.usages[first.slot.sender] + (queued_cost - first.cost).max(0.0) * self.backlog_factor;
+        let waiting_cost = (queued_cost - first.cost).max(0.0);
+        let standing_cost = (waiting_cost - self.burst_cost).max(0.0);
+        let usage = self.usages[first.slot.sender] + waiting_cost + standing_cost * self.backlog_factor;
         // A message within the credit precedes the first large one of any other sender.
         let excess = (usage - first.credit).max(f64::from(u8::from(usage + first.cost > first.credit)));
-        (excess > first.own_rate * USAGE_TIME_CONSTANT.as_secs_f64(), (excess / first.weight).to_bits())
+        let is_borrowing = standing_cost > 0.0 || excess > first.weight * USAGE_TIME_CONSTANT.as_secs_f64();
+        (is_borrowing, (excess / first.weight).to_bits())
     }
 
     fn iter_ranks(&self) -> impl Iterator<Item = (Rank, MemberId)> + '_ {
@@ -146,7 +151,13 @@ impl<T> FairQueue<T> {
     }
 
     /// Returns the next item that `rate` allows. Obsolete items are dropped without waiting for it.
-    pub fn pop(&mut self, now: Duration, rate: Rate, is_obsolete: impl Fn(&T) -> bool) -> Option<T> {
+    pub fn pop(
+        &mut self,
+        now: Duration,
+        rate: Rate,
+        is_uplink_idle: bool,
+        is_obsolete: impl Fn(&T) -> bool,
+    ) -> Option<T> {
         let rates = [rate, Rate::new(rate.per_second * IDLE_SHARE, rate.burst)];
         loop {
             let ((is_borrowing, _), sender) = self.iter_ranks().min()?;
@@ -154,7 +165,7 @@ impl<T> FairQueue<T> {
             let is_obsolete = is_obsolete(item);
             if !is_obsolete {
                 let [has_budget, is_idle] = [0, 1].map(|index| self.buckets[index].try_take(now, rates[index], 0.0));
-                if !has_budget || (is_borrowing && !is_idle) {
+                if !has_budget || (is_borrowing && !(is_idle && is_uplink_idle)) {
                     return None;
                 }
                 self.buckets
@@ -175,7 +186,7 @@ mod tests {
     use crate::test_support::create_slot;
 
     fn create_share(sender: u16, index: u32, cost: f64, weight: f64) -> Share {
-        Share { slot: create_slot(sender, 1, index), cost, weight, own_rate: f64::INFINITY, credit: 200.0 }
+        Share { slot: create_slot(sender, 1, index), cost, weight, credit: 200.0 }
     }
 
     #[test]
@@ -187,19 +198,19 @@ mod tests {
         for share in (0..10).rev().map(|index| create_share(0, index, 100.0, 1.0)).chain([hub, large, small]) {
             assert_eq!(queue.push(share, (share.slot.sender.0, share.slot.index()), f64::INFINITY), 0);
         }
-        let served = std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 9400.0), |_| false));
+        let served = std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 9400.0), true, |_| false));
         assert_eq!(served.collect::<Vec<_>>(), [(3, 0), (2, 0), (1, 0), (0, 0), (0, 1)]);
     }
 
     #[test]
     fn borrower_gets_only_the_idle_share() {
-        for (own_rate, expected_count) in [(0.0, 80), (f64::INFINITY, 100)] {
+        for (weight, expected_count) in [(1.0, 80), (1e6, 100)] {
             let mut queue = FairQueue::default();
             for index in 0..200 {
-                queue.push(Share { own_rate, ..create_share(0, index, 100.0, 1.0) }, (), f64::INFINITY);
+                queue.push(create_share(0, index, 100.0, weight), (), f64::INFINITY);
             }
-            let served =
-                (0..1000).filter_map(|ms| queue.pop(Duration::from_millis(ms), Rate::new(10_000.0, 20.0), |_| false));
+            let served = (0..1000)
+                .filter_map(|ms| queue.pop(Duration::from_millis(ms), Rate::new(10_000.0, 20.0), true, |_| false));
             assert!(served.count().abs_diff(expected_count) <= 1);
         }
     }

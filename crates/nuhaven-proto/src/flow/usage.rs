@@ -11,8 +11,6 @@ use crate::types::{MemberId, Slot};
 const MAX_CREDIT: f64 = (128 << 10) as f64;
 /// All credits together are at most this time of the budget, so a coalition's credits delay others by a fifth of it.
 const TOTAL_CREDIT_SECONDS: f64 = 4.0;
-/// Above this share of the budget a sender borrows, whatever its quota.
-const MAX_OWN_SHARE: f64 = 0.2;
 /// A sender can use idle capacity up to this time of its quota.
 const BORROWING_SECONDS: f64 = 86_400.0;
 
@@ -32,13 +30,7 @@ impl Share {
     pub fn new(limits: &Limits, slot: Slot, quota: &Quota, size: usize) -> Self {
         let weight = limits.budget_rate.min(quota.bytes_per_second as f64);
         let credit = MAX_CREDIT.min(limits.budget_rate * TOTAL_CREDIT_SECONDS / limits.member_count as f64);
-        Self {
-            slot,
-            cost: limits.get_cost(size),
-            weight,
-            own_rate: weight.min(limits.budget_rate * MAX_OWN_SHARE),
-            credit,
-        }
+        Self { slot, cost: limits.get_cost(size), weight, credit }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::config::Limits;
 
-/// The target is the shortest latency so far, the waits for three frames, and this time in queues.
+/// The target is the shortest latency so far, five vote intervals, and this time in queues.
 const QUEUEING_TIME: Duration = Duration::from_millis(700);
 const MIN_WINDOW: f64 = 8192.0;
 /// Added to every estimate, which makes competing senders converge to equal windows.
@@ -44,7 +44,7 @@ impl SendWindow {
         let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(latency);
         let drift = if self.window <= MIN_WINDOW { elapsed / BASE_DRIFT } else { Duration::ZERO };
         self.base_latency = self.base_latency.saturating_add(drift).min(latency);
-        let target = self.base_latency + 3 * limits.vote_interval + QUEUEING_TIME;
+        let target = self.base_latency + 5 * limits.vote_interval + QUEUEING_TIME;
         let estimate = (in_flight_cost * target.div_duration_f64(latency) + INCREMENT).max(MIN_WINDOW);
         self.window = match latency > target {
             true => estimate,
@@ -66,7 +66,7 @@ mod tests {
             window.record_delivery(Duration::ZERO, &limits, Duration::from_millis(latency_ms), in_flight_cost, false);
             window.window
         };
-        assert_eq!(record(150, 1e6), f64::INFINITY);
+        assert_eq!(record(50, 1e6), f64::INFINITY);
         assert!((0.95e6..1.05e6).contains(&record(4000, 4e6)));
         assert!((1.9e6..2.1e6).contains(&record(500, 1e6)));
     }

@@ -105,9 +105,9 @@ impl Injector {
     pub fn is_avoided(&self, now: Duration, topology: &Topology, route: Route) -> bool {
         let stripes = &self.stripes[..topology.stripe_count()];
         let avoided_count = stripes.iter().filter(|stripe| now < stripe.avoided_until).count();
-        // Attackers cannot break most stripes, and the rest could not carry all traffic.
+        // Attackers can hold a fifth of the stripes. If more fail, they are congested, and avoiding them would congest the rest.
         topology.get_roots(route).is_empty()
-            || (now < stripes[topology.get_stripe(route)].avoided_until && 2 * avoided_count <= stripes.len())
+            || (now < stripes[topology.get_stripe(route)].avoided_until && avoided_count <= stripes.len().div_ceil(4))
     }
 
     pub fn choose_route(&self, now: Duration, topology: &Topology, rng: &mut ChaCha12Rng) -> Route {

@@ -32,14 +32,15 @@ use crate::types::{Class, MemberId, MessageId, MessageRef, SendQueues, Slot, Tra
 use crate::wire::{Packet, RoutedMessage};
 
 /// In seconds of a stripe's share of the budget: the burst that it forwards at once, the length of its queue, and the
-/// transport's queue above which a child is skipped.
-const BURST_SECONDS: f64 = 0.6;
+/// transport's queue above which a child is skipped. With a larger burst, relays with few children run so far ahead of
+/// the others that the latter's children start to pull.
+const BURST_SECONDS: f64 = 0.2;
 const QUEUE_SECONDS: f64 = 3.0;
 const CHILD_QUEUE_SECONDS: f64 = 0.8;
 /// A parent may push this multiple of its stripe's share.
 const INTAKE_FACTOR: f64 = 1.5;
 /// Messages wait in fair order, not in the transport, while the uplink is this far behind, beyond two batches.
-const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(40);
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(80);
 const INJECTION_TIME_CONSTANT: Duration = Duration::from_secs(1);
 const FORWARD_MEMORY: Duration = Duration::from_secs(5);
 
@@ -254,6 +255,7 @@ impl Relay {
     }
 
     fn queue_copy(&mut self, class: Class, routed: &RoutedMessage, share: Share, arrival: Option<Arrival>) {
+        self.queue.burst_cost = self.get_stripe_bytes(BURST_SECONDS) / 2.0;
         self.queue.backlog_factor = self.topology.stripe_count() as f64;
         let (attempt, (to_roots, to_children)) = (get_attempt(routed), self.find_recipients(class, routed));
         if to_roots || to_children {
@@ -280,15 +282,20 @@ impl Relay {
         is_delivered: impl Fn(Slot) -> bool,
         transmits: &mut Vec<Transmit>,
     ) -> Vec<Arrival> {
-        let max_backlog = self.limits.get_uplink_bytes(MAX_UPLINK_BACKLOG + 2 * self.limits.batch_interval);
-        let max_backlog = if self.accepts_children { max_backlog } else { usize::MAX };
+        let [max_idle_backlog, max_backlog] = [Duration::ZERO, MAX_UPLINK_BACKLOG].map(|time| {
+            if self.accepts_children {
+                self.limits.get_uplink_bytes(time + 2 * self.limits.batch_interval)
+            } else {
+                usize::MAX
+            }
+        });
         let rate = Rate::new(self.get_stripe_rate(), self.get_stripe_bytes(BURST_SECONDS));
         let max_queued_bytes = self.get_stripe_bytes(CHILD_QUEUE_SECONDS) as usize;
         let (mut backlog, mut arrivals) = (queues.add_to_backlog(transmits), Vec::new());
         let is_obsolete = |forward: &Forward| is_delivered(forward.slot);
         while backlog < max_backlog
             && let Some(Forward { bytes, route, to_roots, to_children, arrival, .. }) =
-                self.queue.pop(now, rate, is_obsolete)
+                self.queue.pop(now, rate, backlog <= max_idle_backlog, is_obsolete)
         {
             arrivals.extend(arrival);
             let is_root = self.topology.get_home_route(self.member_id) == route;

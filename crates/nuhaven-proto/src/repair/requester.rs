@@ -32,7 +32,7 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(40);
 /// After this many refused attempts a message is searched for among all members, and a hole is given up.
 const MAX_REFUSALS: u8 = 4;
 const MAX_HOLE_ATTEMPTS: u8 = 2;
-/// Per sender. The holes of a flood wait in the relays' queues, so no peer has them.
+/// Requested holes per sender that no pull has filled. The holes of a flood wait in the relays' queues, so no peer has them.
 const FAILED_HOLE_RATE: Rate = Rate::new(8.0, 32.0);
 /// A search asks every member once in this many calls of [`Requester::search`].
 const SEARCH_STEP_COUNT: usize = 250;
@@ -95,9 +95,6 @@ pub struct Requester {
 
 impl Requester {
     pub fn add_missing(&mut self, now: Duration, slot: Slot, certainty: Certainty) {
-        if certainty == Certainty::Hole && !self.failed_holes[slot.sender].try_take(now, FAILED_HOLE_RATE, 0.0) {
-            return;
-        }
         if certainty != Certainty::Committed || self.queued_committed.insert(slot) {
             self.queues[certainty as usize].push_back((now + PUSH_DELAYS[certainty as usize], slot));
         }
@@ -123,9 +120,11 @@ impl Requester {
     }
 
     /// Records a new verified message, however it arrived.
-    pub fn record_arrival(&mut self, slot: Slot) {
+    pub fn record_arrival(&mut self, slot: Slot, is_pulled: bool) {
         self.window += 1.0;
-        self.pulls.remove(&slot);
+        if self.pulls.remove(&slot).is_some() && is_pulled {
+            self.failed_holes[slot.sender].add(-1.0, f64::INFINITY);
+        }
         if self.searched.remove(&slot) {
             // Its source probably has the neighbors too.
             let neighbors = self.searched.extract_if(slot.chain()..=slot.with_index(u32::MAX), |_| true);
@@ -216,6 +215,11 @@ impl Requester {
 
     /// Returns the number of peers to ask for `slot` now.
     fn start_attempt(&mut self, slot: Slot, certainty: Option<Certainty>) -> u32 {
+        if certainty == Some(Certainty::Hole)
+            && !self.failed_holes[slot.sender].try_take(self.polled_at, FAILED_HOLE_RATE, 1.0)
+        {
+            return 0;
+        }
         if let Some(certainty) = certainty.filter(|_| !self.searched.contains(&slot)) {
             let new = Pull { certainty, attempt_count: 0, refusal_count: 0, request_count: 0, is_refused: false };
             let pull = self.pulls.entry(slot).or_insert(new);
@@ -231,7 +235,6 @@ impl Requester {
             || pull.refusal_count >= MAX_REFUSALS
             || pull.attempt_count >= 4 * MAX_REFUSALS
         {
-            self.failed_holes[slot.sender].add(f64::from(u8::from(is_hole)), 2.0 * FAILED_HOLE_RATE.burst);
             self.searched.extend((!is_hole).then_some(slot));
             self.pulls.remove(&slot);
             return 0;

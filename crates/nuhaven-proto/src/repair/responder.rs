@@ -19,12 +19,13 @@ const MAX_READS: usize = 1024;
 /// Charged when a read starts.
 const READ_COST: u64 = 4096;
 /// Pulls use an idle uplink. A busy one serves this share of the budget, up to [`MAX_UPLINK_BACKLOG`].
-const RESERVED_BUDGET_SHARE: f64 = 0.08;
+const RESERVED_BUDGET_SHARE: f64 = 0.2;
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(300);
 /// Pulls may use the part of the uplink that lets this many members of a sample catch up at link speed, or
-/// [`MIN_BUDGET_SHARE`] of the budget if that is more.
+/// [`RESERVED_BUDGET_SHARE`] of the budget if that is more.
 const CATCH_UP_COUNT: f64 = 32.0;
-const MIN_BUDGET_SHARE: f64 = 0.2;
+/// A peer can use this fraction of the reserved rate, but all of its burst.
+const PEER_RESERVED_SHARE: f64 = 1.0 / 24.0;
 const MAX_PEER_BACKLOG: usize = 2 << 20;
 
 #[derive(Default)]
@@ -35,6 +36,7 @@ struct Peer {
     served_cost: u64,
     /// Cost that is added at its next turn.
     unbilled_cost: u64,
+    reserved_bucket: Bucket,
 }
 
 #[derive(Default)]
@@ -84,13 +86,14 @@ impl Responder {
         transmits: &mut Vec<Transmit>,
     ) {
         let per_second = (limits.uplink_rate * CATCH_UP_COUNT / limits.sample_size as f64)
-            .max(limits.budget_rate * MIN_BUDGET_SHARE);
+            .max(limits.budget_rate * RESERVED_BUDGET_SHARE);
         let rate = Rate::new(per_second, per_second / 2.0);
         let (mut backlog, mut blocked) = (queues.add_to_backlog(transmits), Vec::new());
-        let reserved_rate = get_reserved_rate(limits);
+        let (reserved_rate, max_idle_backlog) =
+            (get_reserved_rate(limits), limits.get_uplink_bytes(3 * limits.batch_interval / 2));
+        let peer_rate = Rate::new(reserved_rate.per_second * PEER_RESERVED_SHARE, reserved_rate.burst);
         while backlog < limits.get_uplink_bytes(MAX_UPLINK_BACKLOG)
-            && (backlog <= limits.get_uplink_bytes(2 * limits.batch_interval)
-                || self.reserved_bucket.try_take(now, reserved_rate, 0.0))
+            && (backlog <= max_idle_backlog || self.reserved_bucket.try_take(now, reserved_rate, 0.0))
             && self.bucket.try_take(now, rate, 0.0)
             && let Some(position @ (served_cost, member)) = self.order.pop_first()
         {
@@ -105,7 +108,8 @@ impl Responder {
             let result = storage.try_look_up(lookup);
             let may_read =
                 peer.read_count == 0 || (peer.read_count < MAX_READS_PER_PEER && self.read_count < MAX_READS);
-            if queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
+            let has_turn = peer.reserved_bucket.try_take(now, peer_rate, 0.0) || backlog <= max_idle_backlog;
+            if !has_turn || queues.get_queued_bytes(member) >= MAX_PEER_BACKLOG || (result.is_err() && !may_read) {
                 blocked.push(position);
                 continue;
             }
@@ -154,6 +158,7 @@ impl Responder {
         };
         let cost = limits.get_cost(message.bytes().len());
         self.peers[peer].unbilled_cost += cost as u64;
+        self.peers[peer].reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
         self.bucket.add(cost, f64::INFINITY);
         self.reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
         transmits.push(Transmit { peer, class: Class::Pull, bytes: message.bytes().clone() });

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use crate::flow::Median;
 
-/// A node follows if it lags by more than this, and by more than the network takes to decide a message. In a network
-/// that is slow as a whole, a decision takes three of the delays that make up a lag.
-const MIN_LAG: Duration = Duration::from_millis(350);
+/// A node follows if it lags by more than this, and by more than half of what the network takes to decide a message. In a
+/// network that is slow as a whole, a decision takes three of the delays that make up a lag.
+const MIN_LAG: Duration = Duration::from_millis(300);
+/// A transit delay counts once it has lasted this long. After a short pause, voting on is cheaper than following.
+const TRANSIT_DELAY_TIME: Duration = Duration::from_millis(250);
 /// A smaller backlog is no reason to follow, however old it is.
 const MIN_BACKLOG: u64 = 64;
 /// A node votes again below this lag.
-const CAUGHT_UP_LAG: Duration = Duration::from_millis(250);
+const CAUGHT_UP_LAG: Duration = Duration::from_millis(150);
 /// A node that falls behind within this time after it has resumed voting then follows for [`BACKOFF_FACTOR`] times as long.
 const PROBATION_TIME: Duration = Duration::from_secs(10);
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
@@ -34,6 +36,8 @@ pub struct Following {
     updated_at: Duration,
     decision_times: Median,
     decided_at: Duration,
+    /// The transit delay, and when it was last below [`CAUGHT_UP_LAG`].
+    transit_delay: (Duration, Duration),
     backoff: Duration,
     /// While following, the earliest return; otherwise the end of the probation.
     deadline: Duration,
@@ -52,6 +56,7 @@ impl Following {
             updated_at: now,
             decision_times: Median::default(),
             decided_at: now,
+            transit_delay: (Duration::ZERO, now),
             backoff: Duration::ZERO,
             deadline: now,
             periods: (Default::default(), now),
@@ -72,6 +77,12 @@ impl Following {
     pub fn record_decision_time(&mut self, time: Duration) {
         self.decision_times.record(time);
         self.decided_at = self.updated_at;
+    }
+
+    pub fn set_transit_delay(&mut self, now: Duration, delay: Duration) {
+        // The time of a pause does not count.
+        let since = self.transit_delay.1 + (now - self.updated_at).saturating_sub(TRANSIT_DELAY_TIME / 2);
+        self.transit_delay = (delay, if delay < CAUGHT_UP_LAG { now } else { since });
     }
 
     /// Returns how long ago others had reached the number of messages that this node has delivered.
@@ -106,11 +117,13 @@ impl Following {
         }
         let is_backlog_large = progress.reported_count >= progress.delivered_count + MIN_BACKLOG;
         let lag = if is_backlog_large { self.get_lag(now) } else { Duration::ZERO };
+        let (transit_delay, since) = self.transit_delay;
+        let lag = lag + if now >= since + TRANSIT_DELAY_TIME { transit_delay } else { Duration::ZERO };
         if self.is_following {
             if may_vote && (self.has_frontier_stopped || (lag < CAUGHT_UP_LAG && now >= self.deadline)) {
                 (self.is_following, self.deadline) = (false, now + PROBATION_TIME);
             }
-        } else if lag > MIN_LAG && !self.has_frontier_stopped && Some(lag) > self.decision_times.compute() {
+        } else if lag > MIN_LAG && !self.has_frontier_stopped && Some(2 * lag) > self.decision_times.compute() {
             let backoff = if now < self.deadline { self.backoff * BACKOFF_FACTOR } else { Duration::ZERO };
             self.backoff = backoff.clamp(MIN_BACKOFF, MAX_BACKOFF);
             (self.is_following, self.deadline, self.start_count) = (true, now + self.backoff, self.start_count + 1);
@@ -169,7 +182,7 @@ mod tests {
     #[test]
     fn node_keeps_voting_in_a_network_that_is_slower_than_its_lag() {
         let mut observer = Observer::new();
-        observer.following.record_decision_time(Duration::from_secs(2));
+        observer.following.record_decision_time(Duration::from_secs(3));
         assert!(!observer.run(1000, 20, 0) && !observer.run(5000, 20, 20));
     }
 }

@@ -4,15 +4,17 @@
 //! |---|---|
 //! | `recovery` | Has this process caught up with what its predecessor may have delivered? |
 //! | `liveness` | Which voters answer? |
-//! | `following` | Is this node behind the frontier that others report? |
+//! | `following`, `transit` | Is this node behind the frontier that others report? |
 
 mod following;
 mod liveness;
 mod recovery;
+mod transit;
 
 pub use following::{Following, Progress};
 pub use liveness::{Demand, Liveness};
 pub use recovery::Recovery;
+pub use transit::TransitDelays;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {

@@ -238,6 +238,7 @@ impl Announcer {
     /// subscribers request its changes when they get the next frame.
     pub fn announce(
         &mut self,
+        now: Duration,
         announcements: Durable<Vec<Announcement>>,
         is_voting: bool,
         transmits: &mut Vec<Transmit>,
@@ -263,6 +264,7 @@ impl Announcer {
             }
             stream.position.number += 1;
             (draft.frame.position, draft.frame.delivered_count) = (stream.position, self.delivered_count);
+            draft.frame.sent_at_ms = now.as_millis() as u16;
             let mut body = draft.frame.encode_body();
             if restarts_stream {
                 stream.position.stream = mix(u64::from(stream.position.stream) + 1) as u32;
@@ -274,6 +276,7 @@ impl Announcer {
                     frame: Frame {
                         position: stream.position,
                         delivered_count: self.delivered_count,
+                        sent_at_ms: draft.frame.sent_at_ms,
                         ..Frame::default()
                     },
                     ..Draft::default()

@@ -66,7 +66,7 @@ impl Link {
     fn announce(&mut self, announcements: &[Announcement], is_lost: bool) -> Bytes {
         let mut transmits = Vec::new();
         for (voter, announcer) in &mut self.voters {
-            announcer.announce(Durable::assume(announcements.to_vec()), true, &mut transmits);
+            announcer.announce(Duration::ZERO, Durable::assume(announcements.to_vec()), true, &mut transmits);
             if !is_lost {
                 let bytes = transmits.last().unwrap().bytes.clone();
                 self.subscriptions.handle_frame(self.now, *voter, bytes, &mut self.binder, &mut self.node.broadcast);
@@ -148,6 +148,7 @@ fn voter_that_echoed_one_version_and_delivered_another_after_a_restart_does_not_
     for (voter, announcer) in &mut link.voters {
         *announcer = Announcer::new(2);
         announcer.announce(
+            Duration::ZERO,
             Durable::assume(vec![create_announcement(&delivered[1], [2, 1, 1, 1])]),
             true,
             &mut Vec::new(),

@@ -4,7 +4,7 @@
 //!
 //! | Part | Encoding |
 //! |---|---|
-//! | Head | kind (1 byte), stream (4 bytes), number, [`Frame::delivered_count`] |
+//! | Head | kind (1 byte), stream (4 bytes), number, [`Frame::delivered_count`], [`Frame::sent_at_ms`] (2 bytes) |
 //! | [`Frame::chains`] | count; each: sender gap, flags (1 byte), roster version if it differs from the previous one, incarnation (4 bytes), tip index, and for each flagged vote kind the tip's end minus that kind's end |
 //! | [`Frame::steps`], three times | count; each: 6 bits of sender gap and 2 bits of value, then the excess of either over its maximum |
 //! | [`Frame::explicit`] | count; each: sender, seq (8 bytes), id (32 bytes), votes (1 byte) |
@@ -75,6 +75,8 @@ pub struct Frame {
     pub position: StreamPosition,
     /// The slots in the voter's frontier. It shows a subscriber how far behind it is, even if it can apply no frame.
     pub delivered_count: u64,
+    /// The voter's monotonic clock, wrapping.
+    pub sent_at_ms: u16,
     pub chains: Vec<ChainVotes>,
     /// List 0 advances tips by `value + 1`, with [`StreamKind::tip_votes`]. Lists 1 and 2 hold ready and commit votes
     /// for the index that is `value` below the tip.
@@ -98,6 +100,7 @@ impl Frame {
         buffer.put_u32_le(self.position.stream);
         put_varint(&mut buffer, self.position.number);
         put_varint(&mut buffer, self.delivered_count);
+        buffer.put_u16_le(self.sent_at_ms);
         put_varint(&mut buffer, self.chains.len() as u64);
         let mut previous = Slot::default();
         for chain in &self.chains {
@@ -123,6 +126,7 @@ impl Frame {
     pub fn decode_from(&mut self, mut bytes: &[u8], tag_size: TagSize) -> Option<()> {
         let bytes = &mut bytes;
         (self.position, self.delivered_count) = (decode_position(bytes)?, get_varint(bytes)?);
+        self.sent_at_ms = bytes.try_get_u16_le().ok()?;
         self.chains.clear();
         for _ in 0..get_varint(bytes)? {
             let previous = self.chains.last().map(|chain| chain.tip).unwrap_or_default();
@@ -146,6 +150,12 @@ impl Frame {
 
     pub fn peek_delivered_count(mut bytes: &[u8]) -> Option<u64> {
         decode_position(&mut bytes).and_then(|_| get_varint(&mut bytes))
+    }
+
+    /// Returns the stream and [`Self::sent_at_ms`].
+    pub fn peek_send_time(mut bytes: &[u8]) -> Option<(u32, u16)> {
+        let (position, _) = (decode_position(&mut bytes)?, get_varint(&mut bytes)?);
+        Some((position.stream, bytes.try_get_u16_le().ok()?))
     }
 
     pub fn peek_position(mut bytes: &[u8]) -> Option<StreamPosition> {
@@ -274,6 +284,7 @@ mod tests {
         Frame {
             position: StreamPosition { kind: StreamKind::Reports, stream: 9, number: 1 << 40 },
             delivered_count: 77,
+            sent_at_ms: 65_000,
             chains: vec![
                 create_chain(3, 1, [301; 4]),
                 create_chain(3, 2, [301, 7, 0, 0]),

@@ -119,6 +119,7 @@ impl Voter {
         }
         self.position.number += 1;
         (frame.position, frame.delivered_count) = (self.position, self.delivered_count);
+        frame.sent_at_ms = time.as_millis() as u16;
         frame.tags.append(&mut step_tags);
         Some(frame.encode(key.size()))
     }
