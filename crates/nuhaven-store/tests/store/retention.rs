@@ -139,19 +139,23 @@ fn max_age_counts_from_the_delivery() {
     store.commit_records(&[Record::Message(&messages[1])]);
     store.deliver_messages(&messages[..1]);
     let first_cursor = store.reader.get_oldest_cursor();
+    // The first maintenance pass starts the clock.
+    store.flusher.run_maintenance(store.now).unwrap();
     store.advance_minutes(59).unwrap();
     let notes = DeliveryNotes { delivered_at_micros: store.now.unix_micros, ..DeliveryNotes::default() };
     store.commit_records(&[Record::Delivery(messages[1].header(), &notes)]);
     assert_eq!(store.read_all_entries().unwrap().len(), 2);
 
-    store.advance_minutes(3).unwrap();
+    store.advance_minutes(2).unwrap();
     assert_eq!(list_ids(&store.read_all_entries().unwrap()), [messages[1].header().id()]);
     let result = store.reader.read_entries(first_cursor, ReadOptions::default());
     assert!(matches!(result, Err(ReadError::Pruned { oldest_cursor }) if oldest_cursor.position() == 1));
 
     store.advance_minutes(60).unwrap();
     assert_eq!(store.reader.get_pruned_frontier(), store.reader.get_end_frontier());
-    assert!(store.reader.get_statistics().segment_count == 1 && find_last_segment(&disk).1 < 2000);
+    let files = disk.list_files().unwrap();
+    let preallocated_size = files[&FileId::Journal] + files[&FileId::Reserve];
+    assert!(disk.get_used_bytes() - preallocated_size < 2000 && preallocated_size < 200_000, "{files:?}");
 }
 
 #[test]
