@@ -1,7 +1,7 @@
 //! One scripted test per fault, each with 20% of the members silent.
 
 use nuhaven_harness::scenario::Operation::*;
-use nuhaven_harness::simulator::{Action, Simulation};
+use nuhaven_harness::simulator::{Action, Packet, Simulation};
 use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::types::Class;
 use nuhaven_store::{ReadError, ReadOptions};
@@ -10,6 +10,11 @@ use crate::byzantine::is_vote_packet;
 use crate::support::{HONEST, Script, SimulationExt};
 
 const HOUR_MICROS: i64 = 3_600_000_000;
+
+/// Without these packets nothing is decided, while node 0 can still recover.
+pub fn is_vote_for_other_node(packet: &Packet) -> bool {
+    is_vote_packet(packet) && packet.receiver.index() != 0
+}
 
 fn start_under_load() -> Simulation {
     Script::new().with_load(0..5000, 0..4).start()
@@ -276,7 +281,7 @@ fn sender_repairs_a_damaged_pending_message_before_signing_it_with_a_new_key() {
 #[test]
 fn wiped_sender_continues_the_pending_chain_that_its_peers_hold() {
     let mut simulation = Script::new().with_load(100..200, 0..1).start();
-    simulation.set_packet_filter(Some(Box::new(|packet| !is_vote_packet(packet))));
+    simulation.set_packet_filter(Some(Box::new(|packet| !is_vote_for_other_node(packet))));
     simulation.apply_operation_at(2000, Wipe, [0]);
     simulation.apply_operation_at(2000, Restart, [0]);
     simulation.run_until_ms(4000);
@@ -289,10 +294,11 @@ fn wiped_sender_continues_the_pending_chain_that_its_peers_hold() {
 fn retry_after_a_disk_loss_is_confirmed_as_the_copy_that_is_delivered_first() {
     let mut simulation = Script::new().with_load(0..50, 0..1).start();
     simulation.set_packet_filter(Some(Box::new(|packet| {
-        !is_vote_packet(packet) && (packet.receiver.index() != 0 || packet.class == Class::Control)
+        !is_vote_for_other_node(packet) && (packet.receiver.index() != 0 || packet.class == Class::Control)
     })));
     [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(500, operation, [0]));
     while simulation.get_engine(0).get_status().outbox_messages == 0 {
+        assert!(simulation.now().as_millis() < 4500, "node 0 has not signed the retry");
         simulation.run_for(std::time::Duration::from_millis(1));
     }
     // The second copy is signed. It leaves the node only after the others have delivered the first.

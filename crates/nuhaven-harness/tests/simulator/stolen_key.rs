@@ -9,7 +9,8 @@ use nuhaven_proto::engine::PublishState;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
 
-use crate::byzantine::{Attack, is_vote_packet};
+use crate::byzantine::Attack;
+use crate::faults::is_vote_for_other_node;
 use crate::support::{HONEST, Script, SimulationExt};
 
 const OWNER: usize = 0;
@@ -23,7 +24,7 @@ fn start_without_votes(pending_at_ms: u64) -> Attack {
     script.options.monitor = false;
     let mut attack = Attack::start(script);
     attack.simulation.run_until_ms(900);
-    attack.drop_packets(is_vote_packet);
+    attack.drop_packets(is_vote_for_other_node);
     attack
 }
 
