@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use clap::ValueEnum;
+use nuhaven_proto::roster::Budget;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -19,6 +20,8 @@ use crate::scenario::{
     Network, Operation, Publication, Scenario, ScenarioArguments, assign_roles, create_rng, get_min_voter_count,
 };
 
+/// Above the honest load. Floods fill it, so a larger one only makes a schedule slower to simulate.
+const BUDGET: Budget = Budget { messages_per_second: 600, bytes_per_second: 2 << 20 };
 const DAY_MICROS: i64 = 86_400_000_000;
 
 /// A fault together with the action that ends it.
@@ -120,7 +123,7 @@ impl Schedule {
         let publications = generator.build_publications();
         generator.actions.sort_by_key(|(at, _)| *at);
         Self {
-            scenario: Scenario::from_parts(&arguments, roles, publications, Vec::new()),
+            scenario: Scenario { budget: BUDGET, ..Scenario::from_parts(&arguments, roles, publications, Vec::new()) },
             options: generator.options,
             actions: generator.actions.into_iter().map(|(at, action)| (Duration::from_millis(at), action)).collect(),
             features,
