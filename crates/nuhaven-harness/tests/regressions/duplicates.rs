@@ -53,6 +53,20 @@ fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
     }
 }
 
+/// An honest sender does this when its client retries after the sender has pruned the first copy.
+#[test]
+fn second_copy_within_one_incarnation_is_an_alias() {
+    let mut run = Script::new(10).with_byzantine(BYZANTINE..10, "silent").start_run();
+    let first = run.inject_message(BYZANTINE, 1, create_content(UPDATE));
+    run.run_for(TOTALITY_MS);
+    run.inject_successor(first, create_content(UPDATE));
+    run.run_for(TOTALITY_MS);
+    for node in run.list_honest_nodes() {
+        let originals = Vec::from_iter(run.iter_deliveries(node).map(|delivery| delivery.notes.duplicate_of));
+        assert_eq!(originals, [None, Some(first.id)], "node {node}");
+    }
+}
+
 #[test]
 fn reused_key_with_other_content_is_not_an_alias() {
     let mut run = Script::new(10).with_byzantine(BYZANTINE..10, "silent").start_run();

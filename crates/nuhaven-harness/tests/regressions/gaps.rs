@@ -94,3 +94,47 @@ fn gap_is_recorded_after_the_timeout_and_delays_no_other_sender() {
     assert_eq!(run.get_publication(RETURNING, REPLY).notes.unverified_links, 1);
     assert!(run.is_ready(RETURNING));
 }
+
+/// Restarts [`RETURNING`] when 3 of 10 nodes retain a history of 4 senders with 4 incarnations each, in which each
+/// message cites another sender. Returns the run and the number of publications.
+fn restart_after_many_incarnations() -> (Run, usize) {
+    const SENDERS: [usize; 4] = [1, 2, 3, 4];
+    const INCARNATION_COUNT: u64 = 4;
+    const INCARNATION_MS: u64 = 12_000;
+    const MESSAGES_PER_INCARNATION: u64 = 900;
+    const LINK_DISTANCE: u32 = 201;
+    let mut script = Script::new(10).with_retention(100_000, &[7, 8, 9]);
+    // The byte limit determines how far a catch-up fetches ahead.
+    script.arguments.retention_bytes = Some(32 << 20);
+    let mut publication_count = 0_u32;
+    for start_ms in (0..INCARNATION_COUNT).map(|incarnation| incarnation * INCARNATION_MS + 1000) {
+        for (index, &sender) in (0..MESSAGES_PER_INCARNATION).zip(SENDERS.iter().cycle()) {
+            let link = publication_count.checked_sub(LINK_DISTANCE);
+            publication_count = script.add_publication(start_ms + 8 * index, sender, link.as_slice()) + 1;
+        }
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    for _ in 0..INCARNATION_COUNT {
+        run.run_for(INCARNATION_MS);
+        run.apply_operations(&[Kill, Restart], &SENDERS);
+    }
+    run.run_until(RESTART_MS);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    (run, publication_count as usize)
+}
+
+#[test]
+fn long_incarnations_that_a_minority_retains_are_not_a_gap() {
+    let (mut run, publication_count) = restart_after_many_incarnations();
+    run.run_for(2 * GAP_TIMEOUT_MS);
+    assert_eq!(run.list_gaps(RETURNING), []);
+    assert_eq!(run.list_publications(RETURNING).len(), publication_count);
+}
+
+#[test]
+fn long_incarnations_that_a_minority_retains_arrive_within_the_totality_limit() {
+    let (mut run, publication_count) = restart_after_many_incarnations();
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(RETURNING).len(), publication_count);
+}

@@ -107,3 +107,19 @@ fn api_lists_an_unverified_link_only_under_unverified_links() {
         assert_eq!(record["links"], json!([true_link.id.to_string()]));
     }
 }
+
+#[test]
+fn link_to_a_retained_message_before_a_gap_is_verified() {
+    let mut script = Script::new(10).with_retention(20_000, &[0]);
+    let retained = script.add_publication(1000, 1, &[]);
+    script.add_publication(10_000, 1, &[]);
+    let reply = script.add_publication(150_000, 0, &[retained]);
+    let mut run = script.start_run();
+    run.run_until(5000);
+    run.apply_operations(&[Kill], &[0]);
+    run.run_until(70_000);
+    run.apply_operations(&[Restart], &[0]);
+    run.run_until(150_000 + TOTALITY_MS);
+    assert_eq!(run.list_gaps(0).len(), 1, "precondition: the second message is a gap");
+    assert_eq!(run.get_publication(0, reply).notes.unverified_links, 0);
+}

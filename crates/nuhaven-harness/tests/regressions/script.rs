@@ -117,9 +117,20 @@ impl Run {
     /// Signs `content` as the first message of an `incarnation` of `sender`, and sends it to every honest node.
     pub fn inject_message(&mut self, sender: usize, incarnation: u32, content: Content) -> MessageRef {
         let slot = Slot { sender: MemberId(sender as u16), seq: Seq::new(1, incarnation, 0) };
+        self.inject_draft(Draft { slot, content, ..Draft::default() })
+    }
+
+    /// Signs `content` as the message after `prev` in its incarnation, and sends it to every honest node.
+    pub fn inject_successor(&mut self, prev: MessageRef, content: Content) -> MessageRef {
+        let slot = prev.slot.with_index(prev.slot.end());
+        self.inject_draft(Draft { slot, prev: Some(prev), content, ..Draft::default() })
+    }
+
+    fn inject_draft(&mut self, draft: Draft) -> MessageRef {
+        let slot = draft.slot;
         let federation = self.simulation.roster().roster().federation;
-        let draft = Draft { federation, slot, content, ..Draft::default() };
-        let message = draft.sign(&self.simulation.scenario().derive_key(sender)).unwrap();
+        let draft = Draft { federation, ..draft };
+        let message = draft.sign(&self.simulation.scenario().derive_key(slot.sender.index())).unwrap();
         for node in self.list_honest_nodes() {
             let (receiver, bytes) = (MemberId(node as u16), message.bytes().clone());
             self.simulation.inject_packet(Packet { sender: slot.sender, receiver, class: Class::Inject, bytes });
