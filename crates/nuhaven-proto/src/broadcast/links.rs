@@ -32,7 +32,9 @@ impl LinkCheck {
             } else if let Poll::Ready(id) = poll_delivered_id(frontier, history, header.slot().sender, link.slot) {
                 self.checked_links |= 1 << index;
                 // The frontier has the last id of a gap too, whose message was never delivered.
-                self.unverified_links |= u64::from(id != Some(link.id) || history.is_pruned(link.slot)) << index;
+                let is_last = frontier.get_next_index(link.slot) == link.slot.end();
+                self.unverified_links |=
+                    u64::from(id != Some(link.id) || (is_last && history.is_pruned(link.slot))) << index;
                 self.has_mismatch |= id.is_some_and(|id| id != link.id);
             } else {
                 self.is_complete = false;
