@@ -76,7 +76,7 @@ impl Engine {
         for Target { slot, id } in targets {
             let lookup = if !self.broadcast.frontier().contains(slot) {
                 self.broadcast.find_stored(slot, id).map(Lookup::Message)
-            } else if slot.index() < self.durability.log().storage.get_retention_floor(slot) {
+            } else if self.is_pruned(slot) {
                 None
             } else {
                 Some(id.map_or(Lookup::Delivery(slot), |id| Lookup::Message(MessageRef { slot, id })))
@@ -86,6 +86,13 @@ impl Engine {
                 None => self.responder.refuse(peer, slot),
             }
         }
+    }
+
+    /// The floor includes gaps, before which a slot may be retained.
+    fn is_pruned(&mut self, slot: Slot) -> bool {
+        let storage = &mut self.durability.log().storage;
+        slot.index() < storage.get_retention_floor(slot)
+            && storage.try_look_up(Lookup::Id(slot)).is_ok_and(|found| found.get_reference().is_none())
     }
 
     pub(super) fn send_responses(&mut self, queues: &dyn SendQueues) {
