@@ -71,6 +71,7 @@ impl Engine {
         self.revocations.retain(|&member, _| roster.get_active(member).is_none());
         for member in previous.active_ids().filter(|&member| roster.get_active(member).is_none()) {
             self.revocations.insert(member, (self.get_roster_summary(), self.now.monotonic + REVOCATION_GRACE_PERIOD));
+            self.relay.handle_detach(member);
             self.advertise_revocation(member, self.get_roster_summary());
         }
         let voters = self.broadcast.samples().voters().sample(&mut self.rng, ROSTER_GOSSIP_FANOUT);
