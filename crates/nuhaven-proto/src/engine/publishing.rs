@@ -179,7 +179,9 @@ impl Engine {
             get_spread(&self.broadcast, &self.publisher, reference)
         });
         for (reference, route, nonce) in retries.into_iter().take(MAX_RETRIES_PER_PASS) {
-            if let Some(message) = (room > 0).then(|| self.durability.log().storage.read_message(reference)).flatten() {
+            if let Some(message) =
+                (room > 0).then(|| self.publisher.read_for_sending(self.durability.log(), reference.slot.seq)).flatten()
+            {
                 room = room.saturating_sub(self.inject_message(message, Some((route, nonce))));
             }
         }

@@ -295,7 +295,7 @@ impl Publisher {
     pub fn poll_sendable(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         while self.closed_client_ids.pop_front_if(|(batch, _)| *batch <= durable_batch).is_some() {}
         let pending = self.outbox.first_unsent().filter(|pending| pending.batch <= durable_batch)?;
-        let (seq, stored_reference) = (pending.header.slot().seq, pending.get_stored_reference());
+        let seq = pending.header.slot().seq;
         let echo_window = context.broadcast.get_window(self.member_id);
         let has_room = self.window.has_room(self.outbox.in_flight_cost)
             && echo_window.has_room(self.outbox.in_flight, self.outbox.count_other_chains(seq), WINDOW_DIVISOR);
@@ -310,8 +310,14 @@ impl Publisher {
             return None;
         }
         self.outbox.record_sending(context.now.monotonic, seq, context.limits.get_cost(pending.header.message_size()));
-        let message = context.log.storage.read_message(stored_reference);
-        self.outbox.get_mut(seq)?.is_damaged = message.is_none();
+        self.read_for_sending(context.log, seq)
+    }
+
+    /// Records whether the log's copies are damaged.
+    pub fn read_for_sending(&mut self, log: &mut Log, seq: Seq) -> Option<Message> {
+        let pending = self.outbox.get_mut(seq)?;
+        let message = log.storage.read_message(pending.get_stored_reference());
+        pending.is_damaged = message.is_none();
         message
     }
 
