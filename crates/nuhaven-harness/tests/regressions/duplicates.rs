@@ -24,17 +24,19 @@ fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
     let mut script = Script::new(10).with_byzantine(BYZANTINE..10, "silent");
     let update = script.add_publication(100, 0, &[]);
     let mut run = script.start_run();
-    run.apply_operations(&[Partition], &[0, 1]);
+    run.apply_operations(&[Partition], &[0]);
     run.run_until(1000);
+    let first_id = run.simulation.get_engine(0).list_pending()[0].id();
+    let first_copy = run.simulation.get_engine(0).read_pending(first_id).unwrap();
     // Nodes echo a fork only if its incarnation is clearly later than the one that it skips.
     run.simulation.apply_action(&Action::SetClock { node: 0, offset_micros: 3 * 3_600_000_000 });
     run.apply_operations(&[Wipe, Heal, Restart], &[0]);
-    // Node 1 holds the first copy, and is unreachable until the sender has recovered and signed the retry.
-    run.set_reachability(|sender, receiver| sender != 1 && receiver != 1);
+    // The first copy is delayed until the sender has recovered.
     while !run.is_ready(0) {
         assert!(run.get_time_ms() < 1000 + TOTALITY_MS, "precondition: node 0 recovers");
         run.run_for(1);
     }
+    run.send_message(&first_copy);
     // Only the first copy can spread, and the sender learns nothing of it before its client's next retry.
     run.set_reachability(|sender, receiver| sender != 0 && receiver != 0);
     run.run_for(TOTALITY_MS);

@@ -8,7 +8,7 @@ use nuhaven_harness::scenario::{
 };
 use nuhaven_harness::simulator::{Action, Options, Packet, Simulation};
 use nuhaven_proto::engine::NodeState;
-use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_store::{Delivery, Entry, EntryBody, ReadOptions};
@@ -131,11 +131,17 @@ impl Run {
         let federation = self.simulation.roster().roster().federation;
         let draft = Draft { federation, ..draft };
         let message = draft.sign(&self.simulation.scenario().derive_key(slot.sender.index())).unwrap();
+        self.send_message(&message);
+        message.header().reference()
+    }
+
+    /// Sends `message` from its sender to every honest node.
+    pub fn send_message(&mut self, message: &Message) {
+        let sender = message.header().slot().sender;
         for node in self.list_honest_nodes() {
             let (receiver, bytes) = (MemberId(node as u16), message.bytes().clone());
-            self.simulation.inject_packet(Packet { sender: slot.sender, receiver, class: Class::Inject, bytes });
+            self.simulation.inject_packet(Packet { sender, receiver, class: Class::Inject, bytes });
         }
-        message.header().reference()
     }
 
     /// Includes aliases.

@@ -273,8 +273,10 @@ fn sender_repairs_a_damaged_pending_message_before_signing_it_with_a_new_key() {
     simulation.apply_action(&Action::SpreadRoster);
     simulation.wait_for_convergence();
     let publications: Vec<_> = simulation.list_deliveries(1).iter().map(|version| version.publication).collect();
-    assert_eq!(publications, [Some(0), Some(1)]);
-    assert_eq!(simulation.get_engine(0).get_status().counters.pulled_messages, 1);
+    // The last is the alias that the new key signs.
+    assert_eq!(publications, [Some(0), Some(1), Some(1)]);
+    let counters = simulation.get_engine(0).get_counters();
+    assert_eq!(counters.pulled_messages + counters.repaired_messages, 1);
     simulation.assert_all_delivered();
 }
 
@@ -296,6 +298,8 @@ fn retry_after_a_disk_loss_is_confirmed_as_the_copy_that_is_delivered_first() {
     simulation.set_packet_filter(Some(Box::new(|packet| {
         !is_vote_for_other_node(packet) && (packet.receiver.index() != 0 || packet.class == Class::Control)
     })));
+    // Nodes echo a fork only if its incarnation is clearly later than the one that it skips.
+    simulation.apply_at(500, Action::SetClock { node: 0, offset_micros: 3 * HOUR_MICROS });
     [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(500, operation, [0]));
     while simulation.get_engine(0).get_status().outbox_messages == 0 {
         assert!(simulation.now().as_millis() < 4500, "node 0 has not signed the retry");

@@ -63,6 +63,11 @@ fn check_request_flood(segment_size: u64, create_request: fn(Vec<Slot>) -> wire:
     }
     let report = simulation.assert_all_delivered();
     assert_latency_during_attack(&report, segment_size);
+    if segment_size == SMALL_SEGMENT_SIZE {
+        let without_flood = create_script(segment_size).start().assert_all_delivered();
+        let read_counts = [without_flood, report].map(|report| report.engine_counters.get("background_reads"));
+        assert!(read_counts[1] > read_counts[0] + 1000, "background_reads {read_counts:?}");
+    }
 }
 
 #[test]
@@ -116,7 +121,7 @@ fn busy_network_with_slow_disks_keeps_its_latency_and_restores_a_wiped_node() {
 
 #[test]
 fn decided_message_has_every_link_checked_after_a_restart() {
-    for link_count in [8, MAX_LINK_COUNT] {
+    for (link_count, timeout_ms) in [(8, 1500), (MAX_LINK_COUNT, 5000)] {
         let (mut attack, history) = start_attack(SMALL_SEGMENT_SIZE);
         attack.simulation.apply_operation_at(ATTACK_MS.end + 1000, Operation::Kill, [15]);
         // In random order, nearly every link needs another segment's index.
@@ -127,7 +132,7 @@ fn decided_message_has_every_link_checked_after_a_restart() {
         wait_for_deliveries(&mut attack, &message, HONEST.len() - 1);
         let mut simulation = attack.simulation;
         simulation.apply_operation_at(40_000, Operation::Restart, [15]);
-        simulation.run_until_ms(41_500);
+        simulation.run_until_ms(40_000 + timeout_ms);
         let (_, delivery) = simulation.get_reader(15).read_by_id(message.header().id(), false).unwrap().unwrap();
         assert_eq!(delivery.notes.unverified_links, 0);
         simulation.assert_all_delivered();

@@ -152,7 +152,8 @@ fn assert_rotation_delivers_displaced_messages_once(mut attack: Attack) {
             Vec::from_iter(attack.simulation.list_deliveries(node).iter().map(|version| version.publication));
         assert_eq!(publications, [Some(0), None, None, Some(1), Some(2), Some(3), Some(4)], "node {node}");
     }
-    attack.simulation.run_for(Duration::from_secs(35));
+    // Two originals are echoed and superseded, and one such message is released every 40 s.
+    attack.simulation.run_for(Duration::from_secs(35 + 2 * 40));
     assert_eq!(attack.simulation.get_reader(OWNER).get_statistics().open_message_count, 0);
 }
 
@@ -187,8 +188,9 @@ fn message_is_not_signed_a_third_time_after_its_replacement_is_pruned() {
     simulation.apply_action(&Action::SpreadRoster);
     simulation.set_packet_filter(None);
     simulation.run_until_ms(15_000);
-    let replacement = simulation.list_deliveries(OWNER).remove(0);
-    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, 4);
+    // The new key signs only a copy of the last message.
+    let replacement = simulation.list_deliveries(OWNER).pop().unwrap();
+    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, 1);
     assert_eq!(simulation.get_reader(OWNER).find_by_id(replacement.id).unwrap(), None);
     [Kill, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(15_000, operation, [OWNER]));
     simulation.run_until_ms(20_000);
