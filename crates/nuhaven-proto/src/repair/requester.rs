@@ -15,7 +15,7 @@ const PUSH_DELAYS: [Duration; 3] = [Duration::from_millis(300), Duration::from_m
 /// second copy through it. Pulls then wait this much longer, for as long as such pushes arrive.
 const QUEUED_PUSH_DELAY: Duration = Duration::from_millis(700);
 const LATE_SHARE_GAIN: f64 = 1.0 / 64.0;
-/// The window is what has arrived within a round trip plus this time, so it follows the link's speed.
+/// The window is what has arrived within a round trip plus this time, or two round trips, so it follows the link's speed.
 const WINDOW_TIME: Duration = Duration::from_millis(200);
 const MIN_WINDOW: f64 = 48.0;
 const MAX_WINDOW: f64 = 4096.0;
@@ -81,6 +81,8 @@ pub struct Requester {
     searched: BTreeSet<Slot>,
     search_position: (usize, Slot),
     sources: BTreeMap<MemberId, Source>,
+    /// The last peer that served what another had refused. It is asked after every refusal.
+    holder: Option<MemberId>,
     failed_holes: MemberTable<Bucket>,
     in_flight_count: usize,
     /// Arrivals, decaying over a round trip plus [`WINDOW_TIME`].
@@ -143,6 +145,9 @@ impl Requester {
     /// Returns whether `peer` was asked for the message.
     pub fn handle_response(&mut self, now: Duration, peer: MemberId, slot: Slot) -> bool {
         let Some(sent_at) = self.finish_request(now, peer, slot, false) else { return false };
+        if self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 0) {
+            self.holder = Some(peer);
+        }
         self.response_times.record(now - sent_at);
         self.sources.entry(peer).or_default().record_time(now - sent_at);
         true
@@ -253,7 +258,7 @@ impl Requester {
         find_target: impl Fn(Slot) -> Option<Target>,
     ) -> BTreeMap<MemberId, Vec<Target>> {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
-        self.window /= 1.0 + elapsed.div_duration_f64(round_trip_time + WINDOW_TIME);
+        self.window /= 1.0 + elapsed.div_duration_f64(round_trip_time + WINDOW_TIME.max(round_trip_time));
         let (window, mut requests, mut peers) =
             (self.window.clamp(MIN_WINDOW, MAX_WINDOW) as usize, BTreeMap::new(), Vec::new());
         if self.in_flight_count > 0 || self.timeout.is_zero() {
@@ -281,7 +286,9 @@ impl Requester {
             let Some(pull) = self.pulls.get_mut(&slot).filter(|_| peer_count > 0) else { continue };
             // Each attempt takes the next peers of the ranking.
             let offset = first_peer + usize::from(pull.attempt_count) * usize::from(pull.attempt_count - 1) / 2;
-            for &peer in peers.iter().cycle().skip(offset).take(peers.len().min(peer_count as usize)) {
+            let holder = peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
+            let others = peers.iter().cycle().skip(offset).take(peers.len()).filter(|&peer| Some(peer) != holder);
+            for &peer in holder.into_iter().chain(others).take(peer_count as usize) {
                 self.sources.entry(peer).or_default().requests.push_back((slot, now));
                 requests.entry(peer).or_insert_with(Vec::new).push(target);
                 (pull.request_count, self.in_flight_count) = (pull.request_count + 1, self.in_flight_count + 1);
