@@ -146,7 +146,10 @@ impl Engine {
                 .votes
                 .drain(..)
                 .for_each(|(reference, votes)| log.append(Record::Votes(reference, votes)));
-            self.broadcast.changes.discarded.drain(..).for_each(|reference| log.append(Record::Discard(reference)));
+            for reference in self.broadcast.changes.discarded.drain(..) {
+                log.append(Record::Discard(reference));
+                log.request_sync();
+            }
             while let Some(delivery) = self.broadcast.poll_delivery(&mut LogHistory::new(
                 self.durability.log(),
                 &mut self.lookups,
