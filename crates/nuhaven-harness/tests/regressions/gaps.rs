@@ -138,3 +138,43 @@ fn long_incarnations_that_a_minority_retains_arrive_within_the_totality_limit() 
     run.run_for(TOTALITY_MS);
     assert_eq!(run.list_publications(RETURNING).len(), publication_count);
 }
+
+#[test]
+fn catch_up_time_does_not_grow_with_the_number_of_pruned_incarnations() {
+    check_catch_up_times(100_000);
+}
+
+#[test]
+fn catch_up_time_does_not_grow_with_the_number_of_retained_incarnations() {
+    check_catch_up_times(86_400_000);
+}
+
+fn check_catch_up_times(max_age_ms: u64) {
+    const INCARNATION_MS: u64 = 3000;
+    const MESSAGE_COUNT: u64 = 600;
+    let catch_up_times_ms = [2, 8, 16].map(|incarnation_count| {
+        let mut script = Script::new(10).with_retention(max_age_ms, &[7, 8, 9]);
+        script.arguments.retention_bytes = Some(32 << 20);
+        for index in 0..MESSAGE_COUNT * incarnation_count {
+            script.add_publication(
+                index / MESSAGE_COUNT * INCARNATION_MS + 1000 + index % MESSAGE_COUNT,
+                1 + index as usize % 3,
+                &[],
+            );
+        }
+        let mut run = script.start_run();
+        run.apply_operations(&[Kill], &[RETURNING]);
+        for _ in 0..incarnation_count {
+            run.run_for(INCARNATION_MS);
+            run.apply_operations(&[Kill, Restart], &[1, 2, 3]);
+        }
+        run.run_until(RESTART_MS);
+        run.apply_operations(&[Restart], &[RETURNING]);
+        while run.list_publications(RETURNING).len() < (MESSAGE_COUNT * incarnation_count) as usize {
+            assert!(run.get_time_ms() < RESTART_MS + GAP_TIMEOUT_MS, "incarnation_count {incarnation_count}");
+            run.run_for(100);
+        }
+        run.get_time_ms() - RESTART_MS
+    });
+    assert!(catch_up_times_ms.iter().all(|&time_ms| time_ms <= TOTALITY_MS), "catch_up_times_ms {catch_up_times_ms:?}");
+}
