@@ -41,8 +41,8 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    fn get_lookahead(&self, chain: &Chain) -> u32 {
-        MIN_LOOKAHEAD + (self.lookahead_count * u64::from(chain.backlog.voted) / self.voted.max(1)) as u32
+    fn get_lookahead(&self, backlog_count: u32) -> u32 {
+        MIN_LOOKAHEAD + (self.lookahead_count * u64::from(backlog_count) / self.voted.max(1)) as u32
     }
 }
 
@@ -65,6 +65,8 @@ pub struct Stall {
     pub voter_count: u16,
     /// Votes have arrived that only an explicit id would make count, or followers may hold the missing ones.
     pub needs_all_votes: bool,
+    /// It is delivered elsewhere, and fetches no further until a query has confirmed `undecided_tip`.
+    pub needs_confirmation: bool,
     /// The chain has been dormant.
     pub has_uncounted_votes: bool,
     pub changed_at: Duration,
@@ -81,6 +83,12 @@ impl Chain {
             None => Some(versions.clone().find(|version| !version.is_signed)?.id),
         };
         Some(Target { slot, id })
+    }
+
+    /// True from half of the lookahead, so that the query overlaps the rest of the fetch.
+    fn needs_confirmation(&self) -> bool {
+        (self.next_index + 2..self.ends.delivered).contains(&self.scanned_end)
+            && self.get_signed_end() >= self.next_index.midpoint(self.scanned_end)
     }
 
     /// Without a source, only the first and the last slot of a missing run below the floor are requested.
@@ -158,7 +166,9 @@ impl Broadcast {
         let (totals, chains) = (self.backlog, self.chains.values_mut().flatten());
         let pruned = chains.filter(|chain| chain.floor > chain.next_index);
         pruned
-            .flat_map(|chain| chain.list_pruned_targets(totals.get_lookahead(chain) as usize, &is_searching))
+            .flat_map(|chain| {
+                chain.list_pruned_targets(totals.get_lookahead(chain.backlog.voted) as usize, &is_searching)
+            })
             .collect()
     }
 
@@ -197,7 +207,11 @@ impl Broadcast {
         if chain.ends.voted <= start.max(chain.scanned_end) {
             return;
         }
-        let end = chain.ends.voted.min(start + chain.extra_lookahead + totals.get_lookahead(chain));
+        // The sender's later chains wait for this one, so their backlog counts for it too.
+        let may_borrow = self.version_count < MAX_CATCH_UP_VERSIONS;
+        let later = self.chains[chain.first.sender].iter().filter(|other| may_borrow && other.first > chain.first);
+        let backlog_count = later.fold(chain.backlog.voted, |sum, other| sum.saturating_add(other.backlog.voted));
+        let end = chain.ends.voted.min(start + chain.extra_lookahead + totals.get_lookahead(backlog_count));
         for index in start.max(chain.scanned_end)..end {
             let certainty = if index < chain.ends.committed { Certainty::Committed } else { Certainty::Voted };
             self.changes.missing.extend(chain.find_target(index).map(|target| (target.slot, certainty)));
@@ -208,7 +222,9 @@ impl Broadcast {
     /// Lists the chains that have delivered nothing for `timeout`, that most members have pruned, or that lack votes since they were dormant.
     pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
         let is_stalled = move |chain: &&Chain| {
-            self.now >= chain.advanced_at + timeout || chain.uncounted_end.max(chain.floor) > chain.next_index
+            self.now >= chain.advanced_at + timeout
+                || chain.uncounted_end.max(chain.floor) > chain.next_index
+                || chain.needs_confirmation()
         };
         self.chains.values().flatten().filter(is_stalled).map(|chain| self.describe_stall(chain))
     }
@@ -258,6 +274,7 @@ impl Broadcast {
                 .max()
                 .unwrap_or(0),
             needs_all_votes: chain.uncounted_end > chain.next_index || heads.clone().any(needs_all_votes),
+            needs_confirmation: chain.needs_confirmation(),
             has_uncounted_votes: chain.uncounted_end > chain.next_index,
             changed_at: chain.changed_at,
         }

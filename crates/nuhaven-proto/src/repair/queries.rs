@@ -47,6 +47,7 @@ struct Inquiry {
     claimants_due_at: Duration,
     sample_due_at: Duration,
     sample_query_count: u32,
+    has_asked_committee: bool,
     /// A bit for each voter number that has answered for the head, ever and since the last query.
     answered: [Vec<u64>; 2],
     answer_count: u16,
@@ -78,10 +79,13 @@ impl Queries {
     pub fn plan_queries(&mut self, now: Duration, limits: &Limits, samples: &Samples, input: QueryInput<'_>) -> bool {
         let QueryInput { stall, claims, is_fetching } = input;
         let (head, tip) = (stall.head, stall.undecided_tip);
+        let needs_confirmation = stall.needs_confirmation && tip.is_some();
         let claimant_count = claims.iter().filter(|claim| claim.get_ends().voted > head.index()).count();
         let may_have_honest_vote = stall.ends.voted > head.index()
             || claimant_count + usize::from(stall.voter_count) >= samples.get_min_feedback_threshold().into();
-        if !(may_have_honest_vote || stall.needs_all_votes) || is_fetching || (stall.is_head_complete && tip.is_none())
+        if !(may_have_honest_vote || stall.needs_all_votes)
+            || (is_fetching && !needs_confirmation)
+            || (stall.is_head_complete && tip.is_none())
         {
             return false;
         }
@@ -113,6 +117,12 @@ impl Queries {
             }
             has_room
         };
+        if needs_confirmation && !std::mem::replace(&mut inquiry.has_asked_committee, true) {
+            let committee = samples.voters().iter().filter(|voter| voter.is_in_committee);
+            committee.for_each(|voter| _ = request_slots(voter.member, [None, tip], usize::MAX));
+            inquiry.claimants_due_at = now + QUERY_INTERVAL;
+            return false;
+        }
         if now >= inquiry.sample_due_at && (stall.needs_all_votes || (is_committed && !stall.is_head_complete)) {
             samples.voters().iter().for_each(|voter| _ = request_slots(voter.member, [Some(head), tip], usize::MAX));
             inquiry.sample_query_count += 1;
