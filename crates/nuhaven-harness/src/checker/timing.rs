@@ -176,7 +176,7 @@ impl<'a> TimingChecker<'a> {
                     .or_insert_with(|| compute_search_times(scenario, history, outages, first_times, observed, due_at));
                 search_time = search_time.max(times[index]);
             }
-            let deadline = due_at.saturating_add(search_time);
+            let deadline = self.compute_search_deadline(due_at, search_time);
             let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
             if used_ms > summary.max_totality_ms {
                 summary.max_totality_ms = used_ms;
@@ -199,6 +199,22 @@ impl<'a> TimingChecker<'a> {
                 summary.violations.add(if is_lost { Promise::Durability } else { Promise::Totality }, message);
             }
         }
+    }
+
+    /// A search starts again when its node returns, and may progress when any other does.
+    fn compute_search_deadline(&self, due_at: Duration, search_time: Duration) -> Duration {
+        if search_time.is_zero() {
+            return due_at;
+        }
+        let mut outages: Vec<_> = self
+            .outages
+            .iter()
+            .flatten()
+            .filter(|outage| outage.end != NEVER)
+            .map(|outage| (*outage, TOTALITY_LIMIT + search_time))
+            .collect();
+        outages.sort_unstable_by_key(|(outage, _)| outage.start);
+        compute_deadline(due_at.saturating_add(search_time - TOTALITY_LIMIT), &outages)
     }
 
     /// Returns the time from which the totality limit of the version at `index` runs.
