@@ -280,6 +280,11 @@ impl Broadcast {
         }
     }
 
+    /// Returns whether the chain of `slot` has had no new vote, message or delivery for `timeout`.
+    pub fn is_unchanged(&self, slot: Slot, timeout: Duration) -> bool {
+        self.get_chain(slot).is_none_or(|chain| self.now >= chain.changed_at + timeout)
+    }
+
     /// Returns whether no honest member has voted in the chain of `slot` for `timeout`.
     pub fn is_withheld(&self, slot: Slot, timeout: Duration) -> bool {
         self.get_chain(slot)

@@ -15,6 +15,9 @@ use crate::types::{MessageId, MessageRef, Seq};
 /// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
 /// log record is damaged.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// In the first case, its chain must have had no vote for this long. In a network that is merely slow both copies would
+/// be delivered, and a node that has pruned the first cannot mark the second as an alias.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Publisher {
     /// Adds this node's lost messages that peers have supplied, as far as they continue what it has.
@@ -183,5 +186,6 @@ fn is_roster_depleted(context: &Context<'_>, header: &Header) -> bool {
     let current = context.rosters.current().roster();
     let roster =
         context.rosters.get(header.slot().seq.roster_version()).filter(|roster| roster.version < current.version);
-    roster.is_some_and(|roster| roster.active_ids().any(|member| current.get_active(member).is_none()))
+    context.broadcast.is_unchanged(header.slot(), VOTE_TIMEOUT)
+        && roster.is_some_and(|roster| roster.active_ids().any(|member| current.get_active(member).is_none()))
 }
