@@ -67,8 +67,8 @@ pub fn create_chain_votes(tip: &MessageRef, votes: Votes) -> ChainVotes {
 }
 
 fn encode_prefix(position: StreamPosition, delivered_count: u64) -> Vec<u8> {
-    /// An empty frame ends with one byte for the count of each list.
-    const LIST_COUNT: usize = 5;
+    /// An empty frame ends with one byte each for its chains, steps and explicit votes.
+    const LIST_COUNT: usize = 3;
     let mut buffer = Frame { position, delivered_count, ..Frame::default() }.encode_body();
     buffer.truncate(buffer.len() - LIST_COUNT);
     buffer

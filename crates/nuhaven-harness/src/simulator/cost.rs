@@ -52,7 +52,7 @@ impl Work {
             Self::WireBytes => 0.58,
             Self::Handshakes => 180_000.0,
             Self::ReceivedFrames => 1900.0,
-            Self::ReceivedFrameBytes => 17.0,
+            Self::ReceivedFrameBytes => 23.4,
             Self::PullRequests => 3000.0,
             Self::ControlPackets => 2000.0,
             Self::ControlBytes => 13.0,

@@ -6,7 +6,7 @@ use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::{Record, Recovered, Storage};
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
-use nuhaven_proto::wire::{self, Frame, StreamPosition, TagKey};
+use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamPosition, TagKey, TagSize};
 use rustc_hash::FxHashMap;
 
 use super::network::Packet;
@@ -67,6 +67,26 @@ struct StreamState {
     tips: FxHashMap<MemberId, MessageRef>,
     /// The last frame without its tags, and the ids that they bind.
     last_frame: (StreamPosition, Vec<u8>, Vec<MessageId>),
+    /// The last decoded frame, and the contexts before and after it.
+    contexts: (StreamPosition, PendingSenders, PendingSenders),
+}
+
+impl StreamState {
+    /// A frame after one that was not sent has an empty context.
+    fn decode_frame(&mut self, bytes: &[u8], tag_size: TagSize) -> Option<Frame> {
+        let (position, (last_position, before, after)) = (Frame::peek_position(bytes)?, &mut self.contexts);
+        let is_new = position != *last_position;
+        if is_new {
+            let is_next = position == StreamPosition { number: last_position.number + 1, ..*last_position };
+            *before = if is_next { after.clone() } else { PendingSenders::default() };
+        }
+        let (mut frame, mut pending) = (Frame::default(), before.clone());
+        frame.decode_from(bytes, tag_size, &mut pending)?;
+        if is_new {
+            (*last_position, *after) = (position, pending);
+        }
+        Some(frame)
+    }
 }
 
 #[derive(Default)]
@@ -212,14 +232,15 @@ impl Monitor {
             if bytes != expected {
                 self.add_violation(Promise::Consistency, format_args!("sent two different frames at {position:?}"));
             }
-        } else if let Some(mut frame) = Frame::decode(bytes, key.size()) {
+        } else if let Some(mut frame) = stream.decode_frame(bytes, key.size()) {
             // After a frame that was not sent, no subscriber can resolve steps until it has a merged frame.
             let is_next = position == StreamPosition { number: stream.position.number + 1, ..stream.position };
             if is_merged || is_next {
                 let ids = self.check_frame_votes(&mut stream.tips, &frame, &key);
                 stream.position = position;
                 if !is_merged {
-                    stream.last_frame = (position, frame.encode_body(), ids);
+                    let body_size = bytes.len() - frame.tags.len() * key.size().byte_count();
+                    stream.last_frame = (position, bytes[..body_size].to_vec(), ids);
                 }
             } else {
                 frame.steps = Default::default();

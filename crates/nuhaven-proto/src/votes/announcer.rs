@@ -12,7 +12,7 @@ use crate::member_table::MemberTable;
 use crate::topology::mix;
 use crate::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
 use crate::wire::{ChainVotes, Frame, FrameRequest, MAX_FRAME_PARTS, MergedFrame, Packet};
-use crate::wire::{Step, StreamKind, StreamPosition, TagKey};
+use crate::wire::{PendingSenders, Step, StreamKind, StreamPosition, TagKey};
 
 /// An element takes at most 44 bytes, so a part fits in a packet.
 const MAX_PART_ELEMENTS: usize = 2048;
@@ -58,11 +58,14 @@ struct Stream {
     position: StreamPosition,
     /// Each sender's chains in ascending order.
     entries: MemberTable<SmallVec<[Entry; 1]>>,
+    /// The context after the frame at `position`.
+    pending: PendingSenders,
 }
 
 impl Stream {
     fn new(kind: StreamKind, stream: u32) -> Self {
-        Self { position: StreamPosition { kind, stream, number: 1 }, entries: MemberTable::default() }
+        let (entries, pending) = Default::default();
+        Self { position: StreamPosition { kind, stream, number: 1 }, entries, pending }
     }
 
     fn update_entry(
@@ -125,6 +128,8 @@ impl Stream {
 
     fn merge_frames(&self, since_number: u64) -> Vec<Draft> {
         let mut drafts = vec![Draft::default()];
+        // A stream of reports has only tip steps, whose encoding needs no context.
+        drafts[0].frame.snapshot = (self.position.kind == StreamKind::Votes).then(|| self.pending.clone());
         for entry in self.entries.values().flatten().filter(|entry| entry.frame_number > since_number) {
             for vote in entry.branch.map(Ok).into_iter().chain(entry.explicit.iter().map(Err)) {
                 if drafts.last().is_some_and(|draft| draft.count_elements() == MAX_PART_ELEMENTS) {
@@ -265,7 +270,7 @@ impl Announcer {
             stream.position.number += 1;
             (draft.frame.position, draft.frame.delivered_count) = (stream.position, self.delivered_count);
             draft.frame.sent_at_ms = now.as_millis() as u16;
-            let mut body = draft.frame.encode_body();
+            let mut body = draft.frame.encode_next_body(&mut stream.pending);
             if restarts_stream {
                 stream.position.stream = mix(u64::from(stream.position.stream) + 1) as u32;
             }
@@ -289,6 +294,9 @@ impl Announcer {
             if is_voting || !is_votes {
                 let subscribers = self.subscribers.iter().filter(|(_, subscriber)| subscriber.kind == kind);
                 self.last_byte_count += send_frame(&draft, &body, subscribers, transmits);
+            } else {
+                // No subscriber has the context of an unsent frame, so it may be dropped with its obsolete senders.
+                stream.pending = PendingSenders::default();
             }
         }
     }

@@ -10,7 +10,9 @@ use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::sample::{Samples, Voter};
 use crate::types::MemberId;
-use crate::wire::{Frame, FrameRequest, MergedFrame, StreamKind, StreamPosition, TagKey, TagSeed, TagSize};
+use crate::wire::{
+    Frame, FrameRequest, MergedFrame, PendingSenders, StreamKind, StreamPosition, TagKey, TagSeed, TagSize,
+};
 
 /// Frames that overtake a merged frame wait for it, up to this size per voter.
 const MAX_WAITING_BYTES: usize = 16 << 10;
@@ -45,6 +47,7 @@ struct Subscription {
     /// The number of a merged frame that is applied in part, and a bit for each applied part.
     partial: Option<(u64, u64)>,
     tips: Tips,
+    pending: PendingSenders,
     waiting_frames: Vec<(u64, Bytes)>,
     /// Frames after `position` are known to be lost.
     is_behind: bool,
@@ -307,11 +310,11 @@ impl Subscriptions {
         binder: &mut Binder,
         table: &mut impl VersionTable,
     ) -> FrameResult {
-        if self.frame.decode_from(bytes, self.tag_size).is_none() {
+        let Subscription { tips, pending, .. } = &mut self.subscriptions[usize::from(voter.number)];
+        if self.frame.decode_from(bytes, self.tag_size, pending).is_none() {
             return FrameResult::Malformed;
         }
-        let (frame, names, tips) =
-            (&self.frame, &mut self.names, &mut self.subscriptions[usize::from(voter.number)].tips);
+        let (frame, names) = (&self.frame, &mut self.names);
         let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
         binder.start_frame(table, voter);
         if frame.tags.len() >= MIN_PREFETCHED_TIPS {

@@ -128,6 +128,21 @@ fn one_request_permits_a_bounded_number_of_incomplete_streams() {
 }
 
 #[test]
+fn bitmap_after_a_lost_frame_selects_the_announced_sender() {
+    let mut link = Link::new(10, |_| 7);
+    let headers = [1, 2, 3].map(|sender| create_chain(create_slot(sender, 1, 0), None, 2, 0));
+    headers.iter().for_each(|chain| link.node.store_headers(chain));
+    link.announce(&headers.each_ref().map(|chain| create_announcement(&chain[0], [1; 4])), false);
+    assert_eq!(link.apply_rules().len(), 3);
+    for (chain, is_lost) in [(&headers[2], false), (&headers[0], true), (&headers[1], false)] {
+        link.announce(&[create_announcement(&chain[1], [2, 2, 1, 1])], is_lost);
+    }
+    assert_eq!(link.repair_streams(), 7);
+    link.announce(&[create_announcement(&headers[0][1], [2, 2, 2, 1])], false);
+    assert_eq!(link.apply_rules(), [headers[0][1].reference()]);
+}
+
+#[test]
 fn votes_for_another_version_never_count() {
     let mut link = Link::new(10, |_| 9);
     let [held, other] = [0, 1].map(|variant| create_chain(create_slot(1, 1, 0), None, 2, variant));

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | Head | kind (1 byte), stream (4 bytes), number, [`Frame::delivered_count`], [`Frame::sent_at_ms`] (2 bytes) |
 //! | [`Frame::chains`] | count; each: sender gap, flags (1 byte), roster version if it differs from the previous one, incarnation (4 bytes), tip index, and for each flagged vote kind the tip's end minus that kind's end |
-//! | [`Frame::steps`], three times | count; each: 6 bits of sender gap and 2 bits of value, then the excess of either over its maximum |
+//! | [`Frame::snapshot`], [`Frame::steps`] | a bit stream, padded to whole bytes; see the module `steps` |
 //! | [`Frame::explicit`] | count; each: sender, seq (8 bytes), id (32 bytes), votes (1 byte) |
 //! | [`Frame::tags`] | 2 or 8 bytes each |
 //!
@@ -16,11 +16,9 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use super::TagSize;
-use crate::roster::MAX_MEMBER_COUNT;
-use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
+use super::steps::{PendingSenders, Step, decode_steps, encode_steps, to_index, to_member_id};
+use crate::types::{MessageId, MessageRef, Seq, Slot, Votes};
 
-const MAX_INLINE_GAP: u64 = 63;
-const MAX_INLINE_VALUE: u64 = 3;
 const CURRENT_FLAG: u8 = 16;
 const VERSION_FLAG: u8 = 32;
 
@@ -62,14 +60,7 @@ pub struct ChainVotes {
     pub is_current: bool,
 }
 
-/// A change relative to the voter's tip in the sender's current chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Step {
-    pub sender: MemberId,
-    pub value: u32,
-}
-
-/// `chains` and each list of steps are sorted by sender.
+/// The encoder needs `chains` and each list of steps sorted by sender. The decoder puts pending senders first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Frame {
     pub position: StreamPosition,
@@ -78,6 +69,8 @@ pub struct Frame {
     /// The voter's monotonic clock, wrapping.
     pub sent_at_ms: u16,
     pub chains: Vec<ChainVotes>,
+    /// Replaces the subscriber's [`PendingSenders`], which lost frames have made obsolete.
+    pub snapshot: Option<PendingSenders>,
     /// List 0 advances tips by `value + 1`, with [`StreamKind::tip_votes`]. Lists 1 and 2 hold ready and commit votes
     /// for the index that is `value` below the tip.
     pub steps: [Vec<Step>; 3],
@@ -88,14 +81,25 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// The result does not depend on earlier frames.
     pub fn encode(&self, tag_size: TagSize) -> Bytes {
-        let mut buffer = self.encode_body();
+        self.encode_next(tag_size, &mut PendingSenders::default())
+    }
+
+    /// Encodes the next frame of the stream with the context `pending`, and updates that.
+    pub fn encode_next(&self, tag_size: TagSize, pending: &mut PendingSenders) -> Bytes {
+        let mut buffer = self.encode_next_body(pending);
         self.tags.iter().for_each(|&tag| buffer.put_uint_le(tag, tag_size.byte_count()));
         buffer.into()
     }
 
-    /// Encodes everything but the tags.
+    /// Like [`Self::encode`], without the tags.
     pub fn encode_body(&self) -> Vec<u8> {
+        self.encode_next_body(&mut PendingSenders::default())
+    }
+
+    /// Like [`Self::encode_next`], without the tags.
+    pub fn encode_next_body(&self, pending: &mut PendingSenders) -> Vec<u8> {
         let mut buffer = vec![self.position.kind as u8];
         buffer.put_u32_le(self.position.stream);
         put_varint(&mut buffer, self.position.number);
@@ -106,7 +110,7 @@ impl Frame {
         for chain in &self.chains {
             encode_chain(&mut buffer, chain, std::mem::replace(&mut previous, chain.tip));
         }
-        self.steps.iter().for_each(|steps| encode_steps(&mut buffer, steps));
+        encode_steps(&mut buffer, &self.steps, self.snapshot.as_ref(), pending);
         put_varint(&mut buffer, self.explicit.len() as u64);
         for (MessageRef { slot, id }, votes) in &self.explicit {
             put_varint(&mut buffer, slot.sender.0.into());
@@ -117,13 +121,15 @@ impl Frame {
         buffer
     }
 
+    /// Decodes a frame that does not depend on earlier ones.
     pub fn decode(bytes: &[u8], tag_size: TagSize) -> Option<Self> {
         let mut frame = Self::default();
-        frame.decode_from(bytes, tag_size).map(|()| frame)
+        frame.decode_from(bytes, tag_size, &mut PendingSenders::default()).map(|()| frame)
     }
 
-    /// Replaces the contents and keeps the allocations. After a failure the contents are arbitrary.
-    pub fn decode_from(&mut self, mut bytes: &[u8], tag_size: TagSize) -> Option<()> {
+    /// Decodes the next frame of the stream with the context `pending`, and updates that. Keeps the allocations of
+    /// `self`. After a failure the contents of both are arbitrary.
+    pub fn decode_from(&mut self, mut bytes: &[u8], tag_size: TagSize, pending: &mut PendingSenders) -> Option<()> {
         let bytes = &mut bytes;
         (self.position, self.delivered_count) = (decode_position(bytes)?, get_varint(bytes)?);
         self.sent_at_ms = bytes.try_get_u16_le().ok()?;
@@ -132,7 +138,7 @@ impl Frame {
             let previous = self.chains.last().map(|chain| chain.tip).unwrap_or_default();
             self.chains.push(decode_chain(bytes, previous)?);
         }
-        self.steps.iter_mut().try_for_each(|steps| decode_steps(bytes, steps))?;
+        *bytes = decode_steps(bytes, &mut self.steps, &mut self.snapshot, pending)?;
         self.explicit.clear();
         for _ in 0..get_varint(bytes)? {
             let slot = Slot { sender: to_member_id(get_varint(bytes)?)?, seq: Seq(bytes.try_get_u64_le().ok()?) };
@@ -196,58 +202,6 @@ fn decode_chain(bytes: &mut &[u8], previous: Slot) -> Option<ChainVotes> {
     (version <= Seq::MAX_ROSTER_VERSION).then_some(ChainVotes { tip, ends, is_current: flags & CURRENT_FLAG != 0 })
 }
 
-fn encode_steps(buffer: &mut Vec<u8>, steps: &[Step]) {
-    put_varint(buffer, steps.len() as u64);
-    let mut previous = 0;
-    for step in steps {
-        let gap = u64::from(step.sender.0.wrapping_sub(std::mem::replace(&mut previous, step.sender.0)));
-        let value = u64::from(step.value);
-        buffer.put_u8((gap.min(MAX_INLINE_GAP) << 2 | value.min(MAX_INLINE_VALUE)) as u8);
-        let excesses = [gap.checked_sub(MAX_INLINE_GAP), value.checked_sub(MAX_INLINE_VALUE)];
-        excesses.into_iter().flatten().for_each(|excess| put_varint(buffer, excess));
-    }
-}
-
-fn decode_steps(bytes: &mut &[u8], steps: &mut Vec<Step>) -> Option<()> {
-    let count = usize::try_from(get_varint(bytes)?).ok().filter(|&count| count <= bytes.len())?;
-    steps.resize(count, Step { sender: MemberId(0), value: 0 });
-    let (input, mut offset, mut sender) = (*bytes, 0, 0);
-    for step in steps {
-        let head = u64::from(*input.get(offset)?);
-        offset += 1;
-        sender += read_field(input, &mut offset, head >> 2, MAX_INLINE_GAP)?;
-        *step = Step {
-            sender: to_member_id(sender)?,
-            value: to_index(read_field(input, &mut offset, head & 3, MAX_INLINE_VALUE)?)?,
-        };
-    }
-    *bytes = &input[offset..];
-    Some(())
-}
-
-/// Which fields have an excess is unpredictable, so one of a single byte is read without a branch.
-#[inline(always)]
-fn read_field(input: &[u8], offset: &mut usize, inline: u64, maximum: u64) -> Option<u64> {
-    let has_excess = inline == maximum;
-    let excess = input.get(*offset).map_or(0x80, |&byte| u64::from(byte)) * u64::from(has_excess);
-    if excess >= 0x80 {
-        let mut rest = input.get(*offset..)?;
-        let excess = get_varint(&mut rest)?;
-        *offset = input.len() - rest.len();
-        return Some(inline + excess);
-    }
-    *offset += usize::from(has_excess);
-    Some(inline + excess)
-}
-
-fn to_member_id(value: u64) -> Option<MemberId> {
-    (value < MAX_MEMBER_COUNT as u64).then_some(MemberId(value as u16))
-}
-
-fn to_index(value: u64) -> Option<u32> {
-    (value <= Seq::MAX_INDEX.into()).then_some(value as u32)
-}
-
 fn put_varint(buffer: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         buffer.put_u8(value as u8 | 0x80);
@@ -272,6 +226,7 @@ fn get_varint(bytes: &mut &[u8]) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::MemberId;
 
     fn create_frame() -> Frame {
         let create_chain = |sender, version, ends| ChainVotes {
@@ -290,6 +245,7 @@ mod tests {
                 create_chain(3, 2, [301, 7, 0, 0]),
                 create_chain(900, 2, [0; 4]),
             ],
+            snapshot: Some(PendingSenders::default()),
             steps: [steps.to_vec(), Vec::new(), steps[1..].to_vec()],
             explicit: vec![(MessageRef { slot: create_chain(5, 1, [0; 4]).tip, id: MessageId([7; 32]) }, Votes::READY)],
             tags: (1000..1007).collect(),

@@ -3,14 +3,17 @@
 //! [`Class::Vote`](crate::types::Class::Vote) carries a [`Frame`], [`Class::Control`](crate::types::Class::Control) a
 //! [`Packet`] in the `postcard` encoding, and the other classes a [`RoutedMessage`].
 
+mod bits;
 mod frame;
 mod routed;
+mod steps;
 mod tag;
 
 use bytes::Bytes;
-pub use frame::{ChainVotes, Frame, Step, StreamKind, StreamPosition};
+pub use frame::{ChainVotes, Frame, StreamKind, StreamPosition};
 pub use routed::{Reroute, RoutedMessage};
 use serde::{Deserialize, Serialize};
+pub use steps::{PendingSenders, Step};
 pub use tag::{TagKey, TagSeed, TagSize};
 
 use crate::roster::{RosterDigest, RosterPacket};
@@ -119,7 +122,7 @@ pub struct MergedFrame {
     pub since_number: u64,
     pub part_index: u8,
     pub part_count: u8,
-    /// An encoded [`Frame`] without steps.
+    /// An encoded [`Frame`] without steps. That of part 0 has a [`Frame::snapshot`].
     pub frame: Bytes,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuhaven_proto::types::{MemberId, MessageRef, Slot, Votes};
 use nuhaven_proto::wire::{
-    Answer, ChainVotes, Frame, FrameRequest, MergedFrame, Step, StreamKind, StreamPosition, TagKey,
+    Answer, ChainVotes, Frame, FrameRequest, MergedFrame, PendingSenders, Step, StreamKind, StreamPosition, TagKey,
 };
 
 use super::traffic::Traffic;
@@ -36,6 +36,7 @@ pub struct Voter {
     /// Indexed by sender.
     chains: Vec<ChainState>,
     position: StreamPosition,
+    pending: PendingSenders,
     /// `None` while the node does not subscribe.
     key: Option<TagKey>,
     delivered_count: u64,
@@ -121,7 +122,7 @@ impl Voter {
         (frame.position, frame.delivered_count) = (self.position, self.delivered_count);
         frame.sent_at_ms = time.as_millis() as u16;
         frame.tags.append(&mut step_tags);
-        Some(frame.encode(key.size()))
+        Some(frame.encode_next(key.size(), &mut self.pending))
     }
 
     /// Subscribes the node, and returns the parts of its merged frame.
@@ -134,6 +135,7 @@ impl Voter {
         let build_part = |part_index: u8| {
             let mut frame =
                 Frame { position: self.position, delivered_count: self.delivered_count, ..Frame::default() };
+            frame.snapshot = (part_index == 0 && self.position.kind == StreamKind::Votes).then(|| self.pending.clone());
             let tips = tips.iter().skip(usize::from(part_index) * CHAINS_PER_PART).take(CHAINS_PER_PART);
             tips.for_each(|&(tip, ends)| push_chain(&mut frame, &key, tip, ends));
             MergedFrame { since_number, part_index, part_count, frame: frame.encode(key.size()) }
