@@ -11,6 +11,7 @@ use crate::scenario::{Outage, Scenario, get_min_voter_count};
 struct Holdings {
     is_missing: Vec<bool>,
     is_retained: Vec<bool>,
+    has_restarted: bool,
 }
 
 /// Returns, for each version, the time that searches add if it is due at `observed` at `deadline`.
@@ -34,7 +35,8 @@ pub(super) fn compute_search_times(
         holdings.is_missing.iter().enumerate().map(|(index, is_missing)| *is_missing && is_pruned(index)).collect()
     };
     // A restarted node votes only after its search.
-    let searching_count = reachable.iter().filter(|holdings| list_searched(holdings).contains(&true)).count();
+    let searching_count =
+        reachable.iter().filter(|holdings| holdings.has_restarted && list_searched(holdings).contains(&true)).count();
     if searching_count > 0 && reachable.len() - searching_count < get_min_voter_count(scenario.node_count()) {
         return vec![GAP_TIMEOUT + TOTALITY_LIMIT; first_times.len()];
     }
@@ -49,6 +51,7 @@ fn list_holdings(history: &History, node: &NodeHistory, time: Duration) -> Holdi
     let is_skipped = |slot| gaps.find_position(slot).is_some_and(|position| position < deliveries.len());
     let mut holdings = Holdings {
         is_missing: versions.iter().map(|version| !is_skipped(version.slot)).collect(),
+        has_restarted: node.start_times.first().is_some_and(|started_at| *started_at <= time),
         is_retained: vec![false; versions.len()],
     };
     let observation = node.oldest_retained.iter().find(|(at, _)| *at >= time);

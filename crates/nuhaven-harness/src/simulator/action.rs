@@ -211,12 +211,12 @@ impl Simulation {
     }
 
     fn start_node(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
+        let (at, node) = (self.now(), &mut self.nodes[index]);
         if node.process.is_some() {
             return;
         }
         match node.start_process(self.time, &self.environment) {
-            Ok(()) => {}
+            Ok(()) => node.client.iter_mut().for_each(|client| client.history.start_times.push(at)),
             Err(_) if node.is_disk_full => {}
             Err(error) => node.violations.add(Promise::Liveness, format_args!("node {index} failed to start: {error}")),
         }
