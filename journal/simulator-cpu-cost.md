@@ -64,3 +64,19 @@ quiet sender's p99 was 35 s at twice and 86 s at four times the capacity (simula
 node's expense, until 7ed7c2d bounded that. The model charges nothing for a refusal. Whether that explains all of the difference was not measured.
 
 The real transport also showed that a satellite node of that engine missed its catch-up limit, which the transport model had hidden.
+
+## Calibration with the rebuilt engine
+
+The same settings at 6db673f. A run of the released binary before each round gave 93, 101 and 86 µs, so measurements are scaled by 105.5 / 93.4.
+No run had a following node, so a follower's cost is an extrapolation. be27c95 made frames 27% smaller and multiplied the cost of a frame byte by 1.375.
+
+| Members, messages/s, MTU, vote and batch interval | Measured cores | Model |
+|---|---|---|
+| 3,000, 2,000, 60,000, 125 and 20 ms | 0.216, 0.209, 0.196 | 0.200 |
+| 3,000, 2,000, 1,500, 125 and 20 ms | 0.205, 0.201, 0.196 | 0.203 |
+| 3,000, 2,000, 60,000, 250 and 40 ms | 0.156, 0.158, 0.173 | 0.163 |
+| 3,000, 500, 1,500, 125 and 20 ms | 0.100, 0.107, 0.096 | 0.103 |
+| 512, 2,000, 60,000, 250 and 40 ms | 0.109, 0.111, 0.102 | 0.106 |
+| 40, 2,000, 1,500, 40 and 20 ms | 0.128, 0.111, 0.107 | 0.122 |
+| 40, 700, 1,500, 40 and 20 ms | 0.079, 0.068, 0.073 | 0.072 |
+| 40, 100, 1,500, 40 and 20 ms | 0.049, 0.043, 0.040 | 0.044 |

@@ -1,0 +1,37 @@
+# Fault schedules on the rebuilt engine
+
+## Problem
+
+The first 200 schedules on the rebuilt engine had 36 failures. Most were faults of the checks: the totality limit did not allow for the 60 s
+search before a gap, and the vote monitor applied a rotated subscriber's tag key too early. The rest, and the scripted tests, showed these mechanisms.
+
+| Symptom | Mechanism | Fix |
+|---|---|---|
+| Nothing of a sender is delivered after its key rotation | It signed reroutes with the new key. Relays checked them with the message's key and banned it | A reroute names its roster version |
+| The same, by reading | A chain of a replaced key has no votes until it is complete, so a lost part causes no pull | The sender sends it again up to the first message of the new key |
+| A message stays at 2 echoes forever | Liars echoed to the sender alone, which took that as proof that others would pull | It sends again after 1.5 s without an echo quorum |
+| An update is delivered twice | The lookup of its idempotency key ran only after a fork, and that delivery was the fork | Every delivery looks up its key. Adding only this case was not enough: unequal retention repeats keys within one chain |
+| A false gap of one slot; 15 slots per 1.5 s from a holder | Pruned slots were requested on the arrival of their successor | The missing runs are listed again every 100 ms |
+| Gaps 5 s apart | A chain searched only for its head | It searches from its first incomplete slot, and one search covers a whole run |
+| Catch-up takes 50 s with 16 incarnations | Each share of the lookahead waited for a stall timeout and a delayed query | The committee is asked when half is fetched, and later chains lend their share |
+| Senders sign their outbox three times | Any stall of 3 s after a revocation counted as a roster without a quorum | The chain must have had no vote for 10 s |
+
+## The pull window on a satellite link
+
+The test's limit is about 17.3 s. Single runs; a later run with the same window and a newer transport and engine took 18.1 s.
+
+| Window | Catch-up |
+|---|---|
+| A round trip plus 200 ms | 18.0 s |
+| 1.5 round trips | 17.6 s |
+| 2 round trips (kept) | 17.3 s |
+
+In that later run the first pull leaves after about 2 s, the link is full for 12 s, and the last 2% of the messages take 2 s.
+
+## What remains
+
+- A chain that is signed again can be delivered in both copies. A node that has pruned or skipped the first cannot mark the second as an alias.
+- A restarted node does not vote during its search, and every served message restarts the 60 s. A hostile holder of pruned history can prolong that.
+- After a slow link recovers, a repair took 6 s. The probable cause is the pull timeout, which follows the median of the last 127 responses.
+- A long catch-up that fits in the lookahead delivers almost nothing until its last message arrives.
+- Lending lookahead can exceed a quarter of a small retention. It stops at 150,000 versions.
