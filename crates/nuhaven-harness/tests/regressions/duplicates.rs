@@ -10,7 +10,7 @@ use reqwest::blocking::RequestBuilder;
 
 use crate::network::{Network, RequestExt};
 use crate::prepared_log::{read_records, sign_message, start_with_deliveries};
-use crate::script::{Script, TOTALITY_MS};
+use crate::script::{Run, Script, TOTALITY_MS};
 
 const BYZANTINE: usize = 9;
 const UPDATE: &str = "Route 9 is closed";
@@ -19,17 +19,14 @@ fn create_content(payload: &'static str) -> Content {
     Content { key_hash: KeyHash::from_key(b"key"), payload: payload.into(), ..Content::default() }
 }
 
-#[test]
-fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
-    let mut script = Script::new(10).with_byzantine(BYZANTINE..10, "silent");
-    let update = script.add_publication(100, 0, &[]);
+/// Node 0 loses its first message with its disk, and signs its client's retry while the others deliver the first copy.
+fn run_retry_after_disk_loss(script: &Script, offset_micros: i64) -> Run {
     let mut run = script.start_run();
     run.apply_operations(&[Partition], &[0]);
     run.run_until(1000);
     let first_id = run.simulation.get_engine(0).list_pending()[0].id();
     let first_copy = run.simulation.get_engine(0).read_pending(first_id).unwrap();
-    // Nodes echo a fork only if its incarnation is clearly later than the one that it skips.
-    run.simulation.apply_action(&Action::SetClock { node: 0, offset_micros: 3 * 3_600_000_000 });
+    run.simulation.apply_action(&Action::SetClock { node: 0, offset_micros });
     run.apply_operations(&[Wipe, Heal, Restart], &[0]);
     // The first copy is delayed until the sender has recovered.
     while !run.is_ready(0) {
@@ -42,6 +39,15 @@ fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
     run.run_for(TOTALITY_MS);
     run.set_reachability(|_, _| true);
     run.run_for(2 * TOTALITY_MS);
+    run
+}
+
+#[test]
+fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
+    let mut script = Script::new(10).with_byzantine(BYZANTINE..10, "silent");
+    let update = script.add_publication(100, 0, &[]);
+    // Nodes echo a fork only if its incarnation is clearly later than the one that it skips.
+    let mut run = run_retry_after_disk_loss(&script, 3 * 3_600_000_000);
 
     let links: Vec<_> = run.iter_deliveries(0).map(|delivery| delivery.header.reference()).collect();
     assert_eq!(links.len(), 2, "precondition: both copies are decided");
@@ -52,6 +58,17 @@ fn retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve() {
         let originals = Vec::from_iter(run.iter_deliveries(node).map(|delivery| delivery.notes.duplicate_of));
         assert_eq!(originals, [None, Some(run.get_publication(node, update).header.id()), None], "node {node}");
         assert_eq!(run.find_delivery(node, reply.id).unwrap().notes.unverified_links, 0, "node {node}");
+    }
+}
+
+/// The retry forks the history in a nearby incarnation, which nodes refuse to echo.
+#[test]
+fn retry_immediately_after_a_disk_loss_is_one_message_and_blocks_no_later_update() {
+    let mut script = Script::new(10);
+    let expected = [100, 4000, 9000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+    let run = run_retry_after_disk_loss(&script, 0);
+    for node in run.list_honest_nodes() {
+        assert_eq!(run.list_publications(node), expected, "node {node}");
     }
 }
 
