@@ -43,7 +43,7 @@ Each was traced in the record before the checker changed.
 
 ## Runs
 
-These are all runs, on loopback, with data in memory except in the rehearsals, on 32 shared cores at a load average of 25 to 60. Times are noisy, and `SIGKILL` does not test fsync.
+These are all runs, on loopback, with data in memory except in the rehearsals, on 32 shared cores at a load average of 20 to 65. Times are noisy, and `SIGKILL` does not test fsync.
 
 | Schedule | Arguments of `local` |
 |---|---|
@@ -53,6 +53,7 @@ These are all runs, on loopback, with data in memory except in the rehearsals, o
 | Rotations | `--nodes 7 --rate 200 --duration 100 --fault-kinds rotate isolate-rotate revoke quota kill-all --fault-interval 3` |
 | Disk losses | `--nodes 7 --rate 100 --duration 100 --fault-kinds kill isolate-wipe restore kill-all-wipe rotate immediate-wipe isolate-rotate revoke --fault-interval 2` |
 | Tiny logs | `--nodes 7 --duration 100 --retention-mib 0 4 2 8 --fault-kinds kill pause starve rotate kill-all revoke --fault-interval 4` |
+| Mixed | `--rate 150 --duration 120 --retention-mib 0 6 4 0 12 --fault-kinds kill restore isolate-rotate kill-all-wipe revoke starve isolate-wipe --fault-interval 5` |
 | True gaps | `--nodes 7 --rate 150 --duration 150 --retention-mib 12 8 16 --fault-kinds wipe --fault-interval 75` |
 | Upgrade | `--upgrade-from` release 0.1.0, `--duration 60 --fault-kinds kill rotate kill-all wipe` |
 | Rehearsal | The commands for several machines: 15 nodes, 200/s, 140 s, retention as above, 9 faults with pauses for partitions |
@@ -72,3 +73,22 @@ These are all runs, on loopback, with data in memory except in the rehearsals, o
 | Drafts of the fixes of 1 to 3 | Retention | 7102 | 24,113 | 9.83 s | 1.12 s | **Finding 5** |
 | The same | True gaps | 7104 | 19,964 | 2.09 s | 0.10 s | Pass |
 | The same | Tiny logs | 7109 | 29,627 | 0.55 s | 0.15 s | Checker fault; the same record then passed |
+| b12cc6c | Mixed | 8211 | 16,592 | 8.21 s | 0.15 s | **Time limits**; passed once 5 was fixed |
+| b12cc6c | `--nodes 30 --rate 60 --duration 120` | 8212 | 7,176 | 1.13 s | 0.13 s | Pass |
+| 5616e97, all five fixed | Mixed | 8211 | 16,993 | 2.80 s | 0.15 s | Pass |
+| 5616e97 | Retention | 7102 | 24,895 | 3.91 s | 0.18 s | Pass |
+| 5616e97 | Rehearsal | 7107 | 25,325 | 4.53 s | 0.21 s | Pass |
+| be27c95 | Upgrade | 9301 | 16,572 | 2.83 s | 0.21 s | Pass |
+| be27c95 | True gaps, `--fault-kinds quota rotate wipe quota quota quota --fault-interval 22` | 9302 | 21,801 | 1.41 s | 0.10 s | Pass |
+| be27c95 | Retention | 9303 | 24,627 | 4.74 s | 0.16 s | Pass |
+
+**The margin after a wipe is thin.** With small retention the node was `ready` after up to 3.3 s, and the recorder then needed over a second to read its log again.
+The default rate is 200/s for 130 s instead of 300/s for 90 s, which keeps that log about as long. No run produced a `late` record, so only the checker's unit tests cover its acceptance.
+
+## Review of changed fault tests
+
+| Change | Verdict, by reading |
+|---|---|
+| The lifecycle test reads aliases | Stricter. It rejects every repeated payload. |
+| The rotation tests accept one alias directly after its original | As strict for clients, who still get each update once and in order. |
+| The retry after a disk loss sets the clock 3 hours ahead | Needed for two decided copies, **but it dropped the case of an unchanged clock**. A new test covers that, and passes. |
