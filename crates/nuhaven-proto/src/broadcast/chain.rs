@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::links::LinkCheck;
 use super::tally::{Electorate, Planes, Tally};
+use super::voter_ends::VoterEnds;
 use crate::config::Window;
 use crate::message::Header;
 use crate::sample::{Sample, Samples};
@@ -112,6 +113,7 @@ pub struct Chain {
     /// The stored, undecided versions.
     pub window_usage: Window,
     pub ends: Ends,
+    pub voter_ends: VoterEnds,
     /// What this chain contributes to the totals of the backlog.
     pub backlog: Ends,
     /// Missing slots below this have been reported.
@@ -290,6 +292,10 @@ impl Chain {
         mut bits: u64,
     ) -> bool {
         let masks = Electorate { sample: self.sample.as_deref(), samples }.get_masks(word);
+        let index = self.versions[position].index;
+        if index >= self.ends.voted && (index - self.next_index) as usize > position {
+            self.voter_ends.record_votes(word, bits & masks.votes, index + 1);
+        }
         let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
             bits = self.versions[position].tally.add(masks, planes, bits);

@@ -23,6 +23,7 @@ mod rules;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod voter_ends;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

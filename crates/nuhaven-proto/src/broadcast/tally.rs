@@ -39,7 +39,7 @@ pub struct Electorate<'a> {
 pub struct WordMasks {
     word: usize,
     word_count: usize,
-    votes: u64,
+    pub votes: u64,
     reports: u64,
     committee: u64,
 }

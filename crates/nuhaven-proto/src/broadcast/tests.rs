@@ -37,6 +37,17 @@ fn vote_covers_the_ancestors_once_a_hole_is_filled() {
 }
 
 #[test]
+fn votes_on_both_sides_of_a_hole_show_that_an_earlier_hole_exists_elsewhere() {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 5, 0));
+    let voters = node.list_voters();
+    [0, 2, 4].into_iter().for_each(|index| node.store_headers(&chain[index..=index]));
+    count_votes(&mut node, &voters[..2], &chain[2], Votes::ECHO);
+    assert_eq!(node.broadcast.changes.missing, []);
+    count_votes(&mut node, &voters[2..3], &chain[4], Votes::ECHO);
+    assert_eq!(node.broadcast.changes.missing, [(chain[1].slot(), Certainty::Voted)]);
+}
+
+#[test]
 fn threshold_of_a_small_old_roster_does_not_apply_to_the_current_sample() {
     let (mut node, mut binder) = (TestNode::new(50), Binder::default());
     let old_roster = Roster { version: 0, ..Roster::clone(&create_roster(5)) };
