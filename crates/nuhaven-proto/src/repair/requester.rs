@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Median, Rate};
 use crate::member_table::MemberTable;
+use crate::topology::mix;
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 
@@ -266,7 +267,7 @@ impl Requester {
             self.timeout = (response_time * 5 / 2 + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
             self.expire_requests(now);
         }
-        let mut first_peer = 0;
+        let (mut first_peer, mut near_peers) = (0, Vec::new());
         while self.in_flight_count < window
             && let Some((slot, certainty)) = self.pop_due(now)
         {
@@ -275,7 +276,10 @@ impl Requester {
                 continue;
             };
             if peers.is_empty() {
-                peers = self.rank_peers(list_peers());
+                near_peers = list_peers();
+                peers = self.rank_peers(near_peers.clone());
+                near_peers.sort_unstable();
+                near_peers.truncate((near_peers.len() / 2).max(PEERS_PER_WINDOW));
             }
             let peer_count = self.start_attempt(slot, certainty);
             let peer_window =
@@ -284,11 +288,18 @@ impl Requester {
                 |peer: &MemberId| self.sources.get(peer).is_some_and(|source| source.requests.len() >= peer_window);
             first_peer += peers[first_peer.min(peers.len())..].iter().take_while(|peer| is_full(peer)).count();
             let Some(pull) = self.pulls.get_mut(&slot).filter(|_| peer_count > 0) else { continue };
-            // Each attempt takes the next peers of the ranking.
-            let offset = first_peer + usize::from(pull.attempt_count) * usize::from(pull.attempt_count - 1) / 2;
-            let holder = peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
-            let others = peers.iter().cycle().skip(offset).take(peers.len()).filter(|&peer| Some(peer) != holder);
-            for &peer in holder.into_iter().chain(others).take(peer_count as usize) {
+            // Attackers can take all the top ranks by serving their own messages, so retries ignore the ranking.
+            let attempt_count = usize::from(pull.attempt_count);
+            let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
+                + attempt_count * (attempt_count - 1) / 2;
+            let preferred = match attempt_count {
+                1 => peers.get(first_peer).or(peers.first()),
+                _ => peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder),
+            };
+            let others = (0..near_peers.len()).map(|index| &near_peers[(offset + index) % near_peers.len()].1);
+            for &peer in
+                preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).take(peer_count as usize)
+            {
                 self.sources.entry(peer).or_default().requests.push_back((slot, now));
                 requests.entry(peer).or_insert_with(Vec::new).push(target);
                 (pull.request_count, self.in_flight_count) = (pull.request_count + 1, self.in_flight_count + 1);
