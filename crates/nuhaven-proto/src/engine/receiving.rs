@@ -54,7 +54,11 @@ impl Engine {
             (_, admission) => admission,
         };
         if duty == Duty::Receive && class == Class::Push {
-            self.requester.record_push(now, reference.slot.index() < self.broadcast.get_ends(reference.slot).voted);
+            self.requester.record_push(
+                now,
+                peer,
+                reference.slot.index() < self.broadcast.get_ends(reference.slot).voted,
+            );
         }
         let should_verify = match admission {
             Admission::Refused => false,

@@ -12,11 +12,12 @@ use crate::wire::{MAX_PULL_TARGETS, Target};
 
 /// How long a push may still take, by [`Certainty`].
 const PUSH_DELAYS: [Duration; 3] = [Duration::from_millis(300), Duration::from_millis(60), Duration::ZERO];
-/// While most pushes arrive after their votes, this node's own link or CPU is the bottleneck, and a pull would bring a
-/// second copy through it. Pulls then wait this much longer, for as long as such pushes arrive.
+/// While the pushes of most parents arrive after their votes, this node's own link or CPU is the bottleneck, and a
+/// pull would bring a second copy through it. Pulls then wait this much longer, for as long as such pushes arrive.
 const QUEUED_PUSH_DELAY: Duration = Duration::from_millis(700);
-const LATE_SHARE_GAIN: f64 = 1.0 / 64.0;
 /// The window is what has arrived within a round trip plus this time, or two round trips, so it follows the link's speed.
+const LATE_SHARE_GAIN: f64 = 1.0 / 4.0;
+const PUSHER_LIFETIME: Duration = Duration::from_secs(4);
 const WINDOW_TIME: Duration = Duration::from_millis(200);
 const MIN_WINDOW: f64 = 48.0;
 const MAX_WINDOW: f64 = 4096.0;
@@ -89,7 +90,9 @@ pub struct Requester {
     /// Arrivals, decaying over a round trip plus [`WINDOW_TIME`].
     window: f64,
     polled_at: Duration,
-    late_push_share: f64,
+    /// The time of the last push from each parent, and the share of its pushes that are late. It can replay any number.
+    pushers: BTreeMap<MemberId, (Duration, f64)>,
+    are_most_pushers_late: bool,
     pushed_at: Duration,
     response_times: Median,
     timeout: Duration,
@@ -117,8 +120,9 @@ impl Requester {
         self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 1)
     }
 
-    pub fn record_push(&mut self, now: Duration, is_late: bool) {
-        self.late_push_share += (f64::from(u8::from(is_late)) - self.late_push_share) * LATE_SHARE_GAIN;
+    pub fn record_push(&mut self, now: Duration, peer: MemberId, is_late: bool) {
+        let (pushed_at, late_share) = self.pushers.entry(peer).or_default();
+        (*pushed_at, *late_share) = (now, *late_share + (f64::from(u8::from(is_late)) - *late_share) * LATE_SHARE_GAIN);
         self.pushed_at = now;
     }
 
@@ -203,7 +207,7 @@ impl Requester {
         if let Some((_, slot)) = self.retries.pop_front_if(|(due_at, _)| *due_at <= now) {
             return Some((slot, None));
         }
-        let are_pushes_queued = self.late_push_share > 0.5 && now < self.pushed_at + QUEUED_PUSH_DELAY / 4;
+        let are_pushes_queued = self.are_most_pushers_late && now < self.pushed_at + QUEUED_PUSH_DELAY / 4;
         let now = if are_pushes_queued { now.saturating_sub(QUEUED_PUSH_DELAY) } else { now };
         let get_due_time = |certainty: Certainty| {
             self.queues[certainty as usize].front().map(|&(due_at, _)| due_at).filter(|&due_at| due_at <= now)
@@ -267,6 +271,9 @@ impl Requester {
             self.timeout = (response_time * 5 / 2 + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
             self.expire_requests(now);
         }
+        self.pushers.retain(|_, (pushed_at, _)| now < *pushed_at + PUSHER_LIFETIME);
+        let late_share_sum: f64 = self.pushers.values().map(|(_, late_share)| late_share).sum();
+        self.are_most_pushers_late = 2.0 * late_share_sum > self.pushers.len() as f64;
         let (mut first_peer, mut near_peers) = (0, Vec::new());
         while self.in_flight_count < window
             && let Some((slot, certainty)) = self.pop_due(now)
