@@ -125,6 +125,9 @@ pub struct Chain {
     pub has_source: bool,
     /// The time of the last delivery, or of the chain's creation.
     pub advanced_at: Duration,
+    /// The slots below `awaited_end` have been undelivered since this time, however often the head has moved.
+    pub awaited_since: Duration,
+    pub awaited_end: u32,
     pub changed_at: Duration,
     pub released_at: Duration,
     pub is_changed: bool,
@@ -363,6 +366,9 @@ impl Chain {
         }
         while self.versions.front().is_some_and(|version| version.index <= last_index) {
             self.remove_version(0);
+        }
+        if last_index + 1 >= self.awaited_end {
+            (self.awaited_since, self.awaited_end) = (now, self.ends.voted);
         }
         (self.next_index, self.last_id, self.advanced_at, self.extra_lookahead) = (last_index + 1, last_id, now, 0);
         self.mark_slot_changed(self.next_index);

@@ -106,7 +106,9 @@ impl Broadcast {
         let steps = apply_rules(&facts, quorums);
         let version = &chain.versions[position];
         if steps.decide && !version.is_decided {
-            self.changes.decision_times.extend(version.details.as_ref().map(|details| self.now - details.received_at));
+            // Each backlog gives about one sample, so that a few slow chains do not determine the median.
+            let details = version.details.as_ref().filter(|_| version.index + 1 >= chain.awaited_end);
+            self.changes.decision_times.extend(details.map(|details| self.now - details.received_at));
             chain.decide_with_ancestors(position);
         }
         let allowed =

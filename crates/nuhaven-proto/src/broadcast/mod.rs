@@ -325,7 +325,14 @@ impl Broadcast {
             chains.reserve_exact(1);
             chains.insert(
                 index,
-                Chain { first: slot.chain(), next_index, last_id, advanced_at: self.now, ..Chain::default() },
+                Chain {
+                    first: slot.chain(),
+                    next_index,
+                    last_id,
+                    advanced_at: self.now,
+                    awaited_since: self.now,
+                    ..Chain::default()
+                },
             );
             index
         });

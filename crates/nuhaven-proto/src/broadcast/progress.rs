@@ -219,10 +219,10 @@ impl Broadcast {
         chain.scanned_end = chain.scanned_end.max(end);
     }
 
-    /// Lists the chains that have delivered nothing for `timeout`, that most members have pruned, or that lack votes since they were dormant.
+    /// Lists the chains in which a slot has waited for `timeout`, that most members have pruned, or that lack votes since they were dormant.
     pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
         let is_stalled = move |chain: &&Chain| {
-            self.now >= chain.advanced_at + timeout
+            self.now >= chain.awaited_since + timeout
                 || chain.uncounted_end.max(chain.floor) > chain.next_index
                 || chain.needs_confirmation()
         };
