@@ -116,6 +116,7 @@ impl Subscriptions {
     }
 
     /// Returns the highest [`Frame::delivered_count`] that so many voters have sent that one of them is honest.
+    /// A voting node needs a quorum instead, or attackers that favor a few honest nodes would stop the votes of all others.
     pub fn get_reported_count(&self, samples: &Samples) -> u64 {
         let select = |threshold: u16, is_counted: fn(&&Voter) -> bool| {
             let subscriptions = samples
@@ -126,7 +127,11 @@ impl Subscriptions {
             let mut counts: Vec<_> = subscriptions.map(|subscription| subscription.delivered_count).collect();
             counts.len().checked_sub(threshold.into()).map_or(0, |rank| *counts.select_nth_unstable(rank).1)
         };
-        let by_sample = select(samples.current().thresholds.feedback_threshold, |voter| voter.is_in_current_sample);
+        let thresholds = samples.current().thresholds;
+        if self.kind == StreamKind::Votes {
+            return select(thresholds.commit_threshold, |voter| voter.is_in_current_sample);
+        }
+        let by_sample = select(thresholds.feedback_threshold, |voter| voter.is_in_current_sample);
         by_sample.max(select(samples.committee().report_threshold, |voter| voter.is_in_committee))
     }
 
