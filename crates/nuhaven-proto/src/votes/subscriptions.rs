@@ -166,12 +166,20 @@ impl Subscriptions {
         let per_second = (limits.uplink_rate / 2.0).max(MIN_MERGED_RATE);
         let (rate, kind, mut requests) =
             (Rate::new(per_second, per_second * MERGED_BURST_SECONDS), self.kind, Vec::new());
-        for &voter in voters.iter().rev().filter(|voter| kind == StreamKind::Votes || voter.is_in_committee) {
+        let has_base =
+            |subscription: &Subscription| subscription.position.kind == kind && subscription.position.number > 0;
+        let expected = voters.iter().rev().filter(|voter| kind == StreamKind::Votes || voter.is_in_committee);
+        let due = expected.filter_map(|&voter| {
             let subscription = self.get_subscription(voter);
-            let has_base = subscription.position.kind == kind && subscription.position.number > 0;
-            if (has_base && !subscription.is_behind) || now < subscription.request_at {
-                continue;
-            }
+            let is_due = (!has_base(subscription) || subscription.is_behind) && now >= subscription.request_at;
+            is_due.then_some((subscription.request_at, voter))
+        });
+        // Liars can be due again at once, so the voter that was asked longest ago goes first.
+        let mut due: Vec<_> = due.collect();
+        due.sort_by_key(|&(request_at, _)| request_at);
+        for (_, voter) in due {
+            let subscription = self.get_subscription(voter);
+            let has_base = has_base(subscription);
             let Some(round_trip_time) = get_round_trip_time(voter.member) else { continue };
             let since = if has_base { subscription.position } else { StreamPosition { kind, ..Default::default() } };
             let lost_count =
@@ -331,7 +339,8 @@ impl Subscriptions {
             }
             let next_index = if chain.ends[3] > 0 { table.get_next_index(chain.tip) } else { 0 };
             if chain.tip.index() >= next_index {
-                binder.add_tip(table, voter, chain.tip, tag, None);
+                let highest_kind = chain.ends.iter().rposition(|&end| end == chain.tip.end());
+                binder.add_tip(table, voter, chain.tip, tag, highest_kind);
             }
             for (kind, end) in chain.ends.into_iter().enumerate().filter(|&(_, end)| end > next_index) {
                 binder.add_index(table, voter, chain.tip.with_index(end - 1), kind);
