@@ -228,29 +228,35 @@ impl Injector {
             (timeout * (1 << injection.attempt_count.min(MAX_BACKOFF_EXPONENT))).min(MAX_TIMEOUT.max(timeout))
         };
         // Hostile relays can return a message to its sender alone.
-        let is_blocked = now >= first.sent_at.max(self.blocking_since) + get_timeout(first) + 2 * limits.vote_interval;
+        let due_at = (first.sent_at + get_timeout(first)).max(self.blocking_since + timeout / 3);
+        let is_blocked = now >= due_at + 2 * limits.vote_interval;
         let suspect_route = is_blocked.then_some(first.route);
+        // The other returns may then be false too, and each would block the chain for another timeout.
+        let is_return_false = is_blocked && first.has_returned;
         // A message of a replaced key gets no echo until a node has all up to the first one of the current key.
         let last_version = self.pending.keys().next_back().map(|seq| seq.roster_version());
         let last_blocking_seq = self.pending.keys().copied().find(|seq| Some(seq.roster_version()) == last_version);
         let is_overdue = |injection: &&Injection| {
             (is_blocked && Some(injection.reference.slot.seq) <= last_blocking_seq)
                 || (now >= injection.sent_at + get_timeout(injection)
-                    && (!injection.has_returned || suspect_route == Some(injection.route)))
+                    && (!injection.has_returned || is_return_false || suspect_route == Some(injection.route)))
         };
         let overdue: Vec<_> = self
             .pending
             .values()
             .filter(is_overdue)
-            .map(|injection| (injection.reference, injection.route, injection.rotation))
+            .map(|injection| {
+                let has_failed = !injection.has_returned || suspect_route == Some(injection.route);
+                (injection.reference, injection.route, has_failed.then_some(injection.rotation))
+            })
             .collect();
         for &(_, route, rotation) in &overdue {
             let is_usual = self.get_usual_route(topology, topology.get_stripe(route)) == route;
             let stripe = &mut self.stripes[topology.get_stripe(route)];
-            if is_usual && stripe.rotation == rotation {
+            if is_usual && Some(stripe.rotation) == rotation {
                 stripe.avoided_until = now + AVOIDANCE_TIME * (1 << stripe.failure_count);
                 (stripe.rotation, stripe.failure_count) =
-                    (rotation + 1, (stripe.failure_count + 1).min(MAX_BACKOFF_EXPONENT));
+                    (stripe.rotation + 1, (stripe.failure_count + 1).min(MAX_BACKOFF_EXPONENT));
             }
         }
         overdue
