@@ -153,7 +153,10 @@ impl Requester {
         if self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 0) {
             self.holder = Some(peer);
         }
-        self.response_times.record(now - sent_at);
+        // After a burst, the copies from the slowest peers arrive last, and would alone determine the timeout.
+        if self.pulls.contains_key(&slot) {
+            self.response_times.record(now - sent_at);
+        }
         self.sources.entry(peer).or_default().record_time(now - sent_at);
         true
     }
