@@ -71,7 +71,8 @@ impl Node {
     /// Like [`Self::start`], for a node that subscribes to the votes of its whole sample.
     pub fn start_voting() -> (Self, Message) {
         let (mut node, message) = Self::start();
-        node.run_steps(500);
+        // Requests that no voter answers must not keep the later voters from being asked.
+        node.run_steps(200);
         assert!(node.voters.iter().all(|voter| node.requests[voter].since.kind == StreamKind::Votes));
         (node, message)
     }
