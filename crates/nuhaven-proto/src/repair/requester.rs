@@ -34,6 +34,8 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(40);
 /// After this many refused attempts a message is searched for among all members, and a hole is given up.
 const MAX_REFUSALS: u8 = 4;
 const MAX_HOLE_ATTEMPTS: u8 = 2;
+/// Any sender can cause holes, so they have a small window of their own.
+const MAX_OPEN_HOLES: usize = 96;
 /// Requested holes per sender that no pull has filled. The holes of a flood wait in the relays' queues, so no peer has them.
 const FAILED_HOLE_RATE: Rate = Rate::new(8.0, 32.0);
 /// A search asks every member once in this many calls of [`Requester::search`].
@@ -85,6 +87,7 @@ pub struct Requester {
     sources: BTreeMap<MemberId, Source>,
     /// The last peer that served what another had refused. It is asked after every refusal.
     holder: Option<MemberId>,
+    open_holes: Vec<Slot>,
     failed_holes: MemberTable<Bucket>,
     in_flight_count: usize,
     /// Arrivals, decaying over a round trip plus [`WINDOW_TIME`].
@@ -217,6 +220,7 @@ impl Requester {
         };
         let due = [Certainty::Committed, Certainty::Voted, Certainty::Hole]
             .into_iter()
+            .filter(|&certainty| certainty != Certainty::Hole || self.open_holes.len() < MAX_OPEN_HOLES)
             .filter_map(|certainty| Some((certainty == Certainty::Hole, get_due_time(certainty)?, certainty)));
         let (_, _, certainty) = due.min()?;
         let (_, slot) = self.queues[certainty as usize].pop_front()?;
@@ -240,6 +244,7 @@ impl Requester {
             if pull.attempt_count > 0 {
                 return 0;
             }
+            self.open_holes.extend((pull.certainty == Certainty::Hole).then_some(slot));
         }
         let Some(pull) = self.pulls.get_mut(&slot).filter(|pull| pull.request_count == 0) else { return 0 };
         let is_hole = pull.certainty == Certainty::Hole;
@@ -278,7 +283,8 @@ impl Requester {
         let late_share_sum: f64 = self.pushers.values().map(|(_, late_share)| late_share).sum();
         self.are_most_pushers_late = 2.0 * late_share_sum > self.pushers.len() as f64;
         let (mut first_peer, mut near_peers) = (0, Vec::new());
-        while self.in_flight_count < window
+        self.open_holes.retain(|slot| self.pulls.get(slot).is_some_and(|pull| pull.certainty == Certainty::Hole));
+        while self.in_flight_count < window + usize::from(MAX_HOLE_ATTEMPTS) * self.open_holes.len()
             && let Some((slot, certainty)) = self.pop_due(now)
         {
             let Some(target) = find_target(slot) else {
