@@ -157,7 +157,7 @@ def build_tests(workspace: Path) -> dict[str, str]:
         file.write("static MUTATION: std::sync::LazyLock<String> =")
         file.write('std::sync::LazyLock::new(|| std::env::var("MUTATION").unwrap_or_default());')
     # The profile setting gives the mutated crates their own artifacts, while the built dependencies are reused.
-    command = "cargo test --locked --no-run --workspace --message-format json-render-diagnostics".split()
+    command = ["cargo", "test", "--locked", "--no-run", "--workspace", "--message-format", "json-render-diagnostics"]
     command += ["--config", "profile.dev.package.nuhaven-proto.debug=false"]
     command += [f"--test={target}" for target in {mutation.test.split("::")[0] for mutation in MUTATIONS}]
     environment = {"CARGO_TARGET_DIR": str(REPOSITORY / "target"), **os.environ, "CARGO_INCREMENTAL": "0"}
