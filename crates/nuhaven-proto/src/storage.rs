@@ -9,9 +9,6 @@ use crate::frontier::Frontier;
 use crate::message::{Evidence, Header, Message};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 
-/// With more ready votes in undelivered slots, the log reads them from disk, and [`Recovered`] lists only their slots.
-pub const MAX_RESIDENT_READY_VOTES: usize = 65_536;
-
 /// The engine's view of the log.
 ///
 /// No method waits for a write. Appends take effect in order, a crash keeps a prefix of them, and every read sees
@@ -45,10 +42,6 @@ pub trait Storage: Send {
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
 
-    /// Returns the versions of `slot` with a ready vote, and all their votes. It sees only durable records.
-    /// It reads a file only above [`MAX_RESIDENT_READY_VOTES`].
-    fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)>;
-
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 
@@ -69,8 +62,6 @@ pub enum Lookup {
     Message(MessageRef),
     /// The message of the retained delivery in a slot.
     Delivery(Slot),
-    /// The result of [`Storage::list_ready_versions`].
-    ReadyVersions(Slot),
 }
 
 /// The result of a [`Lookup`].
@@ -82,7 +73,6 @@ pub enum Found {
     NothingBefore(u64),
     Reference(MessageRef),
     Message(Box<Message>),
-    Versions(Vec<(MessageRef, Votes)>),
 }
 
 impl Found {
@@ -92,10 +82,6 @@ impl Found {
 
     pub fn get_id(&self) -> Option<MessageId> {
         self.get_reference().map(|reference| reference.id)
-    }
-
-    pub fn into_versions(self) -> Vec<(MessageRef, Votes)> {
-        if let Self::Versions(versions) = self { versions } else { Vec::new() }
     }
 
     pub fn into_message(self) -> Option<Message> {
@@ -218,14 +204,12 @@ pub struct Gap {
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
     pub frontier: Frontier,
-    /// Headers of the open messages, sorted by reference. A log with many ready votes omits the headers of those.
+    /// Headers of the open messages, sorted by reference. A log with many omits those that have a vote.
     pub messages: Vec<Header>,
     /// Headers of the messages of [`Record::Displaced`].
     pub displaced_messages: Vec<Header>,
     /// This node's votes in undelivered slots, sorted by reference.
     pub votes: Vec<(MessageRef, Votes)>,
-    /// The versions that `votes` omits, as one sorted element each. [`Storage::list_ready_versions`] returns them.
-    pub omitted_votes: BTreeMap<MemberId, Vec<Seq>>,
     pub origins: BTreeMap<MessageRef, Origin>,
     pub evidence: Vec<Evidence>,
     /// In append order.

@@ -128,7 +128,6 @@ impl Reader {
                 .read_open_message(reference)
                 .or_else(|| shared.read_delivered_message(shared.find_and_load_index(slot), Some(id)))
                 .into(),
-            Lookup::ReadyVersions(slot) => Found::Versions(shared.list_ready_versions(slot)),
             Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot), None).into(),
         };
         Some(FinishedLookup { owner, lookup, found })

@@ -10,7 +10,7 @@ use std::sync::{OnceLock, atomic::AtomicU64};
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{NotInMemory, to_displaced_reference};
-use nuhaven_proto::types::{MessageId, MessageRef, Slot, Votes};
+use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::block::{BlockFile, BlockReader};
@@ -141,10 +141,6 @@ impl Shared {
         self.read_stored_entries(segment.positions())?.into_iter().flatten().for_each(|entry| index.push(entry));
         index.insert_pending_items();
         Ok(index)
-    }
-
-    pub fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        self.state.read().log.open_versions.list_ready_versions(slot)
     }
 
     pub fn find_open_location(&self, reference: MessageRef) -> Option<Location> {

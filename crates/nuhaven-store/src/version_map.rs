@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::checkpoint::Snapshot;
-use crate::record::{CompactVote, Location, ORIGIN_BITS, packed_reference};
+use crate::record::{CompactVote, Location, packed_reference};
 
 /// Limits the versions that an insertion moves in a long backlog.
 const INDEXES_PER_BUCKET: u32 = 1024;
@@ -172,14 +172,6 @@ impl VersionMap {
 
     pub fn messages(&self) -> impl Iterator<Item = (MessageRef, Location)> {
         self.versions().filter_map(|StoredVersion(reference, location, _)| Some((reference, location?)))
-    }
-
-    pub fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        let bucket = self.buckets.get(get_bucket_key(slot));
-        (bucket.into_iter().flat_map(|bucket| bucket.range(find_versions(bucket, slot.seq, slot.seq))))
-            .filter(|version| version.votes.contains(Votes::READY))
-            .map(|version| (MessageRef { slot, id: version.id }, version.votes.without(ORIGIN_BITS)))
-            .collect()
     }
 
     pub fn get_location(&self, reference: MessageRef) -> Option<Location> {

@@ -8,7 +8,7 @@ use nuhaven_proto::message::Message;
 use nuhaven_proto::storage::{
     Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, Storage, to_displaced_reference,
 };
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot, Votes};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
 use crate::index::{Key, terms::list_header_terms};
@@ -243,7 +243,6 @@ impl Storage for Writer {
                     .into()
             }
             Lookup::Message(reference) => self.try_read_message(reference)?.into(),
-            Lookup::ReadyVersions(slot) => Found::Versions(self.list_ready_versions(slot)),
             Lookup::Delivery(slot) => {
                 self.try_find_by_slot(slot)?.map_or(Ok(None), |reference| self.try_read_message(reference))?.into()
             }
@@ -263,10 +262,6 @@ impl Storage for Writer {
         let log = &self.shared.state.read().log;
         let durable_floor = log.pruned_floors.get_floor(slot).max(log.gap_floors.get_floor(slot));
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
-    }
-
-    fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        self.shared.list_ready_versions(slot)
     }
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {

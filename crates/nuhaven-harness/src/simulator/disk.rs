@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot, Votes};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot};
 use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer};
 use parking_lot::Mutex;
 
@@ -200,10 +200,6 @@ impl Storage for ObservedStorage {
 
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {
         self.writer.get_retention_floor(slot)
-    }
-
-    fn list_ready_versions(&self, slot: Slot) -> Vec<(MessageRef, Votes)> {
-        self.writer.list_ready_versions(slot)
     }
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {
