@@ -1,0 +1,84 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. Figures belong to the commit
+that an entry names. [The manual](../README.md#documentation) describes the present product.
+
+## Current decisions
+
+### Protocol
+
+| Entry | Subject |
+|---|---|
+| [vote-binding](vote-binding.md) | Binding votes to ids: group hashes or per-link tags |
+| [vote-tag-bounds](vote-tag-bounds.md) | The margin that short tags cost |
+| [threshold-search](threshold-search.md) | Computing the thresholds at every start |
+| [dissemination](dissemination.md) | Relay trees, injection and pull |
+| [dissemination-erasure-coding](dissemination-erasure-coding.md) | Trees instead of erasure coding |
+| [signature-verification](signature-verification.md) | The vectorized batch verifier |
+| [slow-disks](slow-disks.md) | A lookup thread for old history |
+| [stolen-key](stolen-key.md) | Which pending messages a node signs again |
+| [roster-transfer](roster-transfer.md) | Roster format and transfer |
+| [roster-forks](roster-forks.md) | Detecting and ending a fork |
+
+### Transport and storage
+
+| Entry | Subject |
+|---|---|
+| [transport](transport.md) | One Noise transport over UDP |
+| [congestion-control](congestion-control.md) | Sharing a link with TCP |
+| [transport-paths](transport-paths.md) | Routes, packet sizes and name lookups |
+| [transport-cost](transport-cost.md) | CPU time per packet |
+| [storage-write-path](storage-write-path.md) | CPU time per write |
+| [storage-indexes](storage-indexes.md) | Indexes whose memory does not grow with history |
+| [storage-recovery](storage-recovery.md) | Telling a torn write from damage |
+| [storage-sectors](storage-sectors.md) | Log format 2: sectors, clocks and full disks |
+| [storage-scale](storage-scale.md) | Many open messages, and searches |
+
+### Node and clients
+
+| Entry | Subject |
+|---|---|
+| [node-driver](node-driver.md) | Wake-ups, allocator and failed writes |
+| [api-timings](api-timings.md) | Delivery streams |
+| [api-limits](api-limits.md) | Limits that one client cannot exhaust |
+| [alias-records](alias-records.md) | An update that was signed twice |
+| [offline-queue](offline-queue.md) | Accepting updates while the node may not sign |
+| [client-failover](client-failover.md) | Checkpoints |
+| [subscriber-acknowledgement](subscriber-acknowledgement.md) | When a record counts as seen |
+| [console-feed](console-feed.md) | The console's list |
+| [packaging](packaging.md) | The systemd unit |
+
+### Tests and measurements
+
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md) | Deterministic simulation |
+| [simulator-cpu-cost](simulator-cpu-cost.md) | The real transport and CPU time in the simulator |
+| [simulator-memory](simulator-memory.md) | Fitting 3,000 nodes on one machine |
+| [rebuilt-engine-faults](rebuilt-engine-faults.md) | What the fault schedules found |
+| [attacks](attacks.md) | Attacks that have an effect |
+| [history-checker](history-checker.md) | Checking every delivery on many hosts |
+| [promise-check](promise-check.md) | An independent check of the promises |
+| [promise-check-retention](promise-check-retention.md) | The same under retention and roster changes |
+| [overload-measurements](overload-measurements.md) | Benchmarks that show overload |
+| [peers](peers.md) | Comparing with gossipsub and iroh-gossip |
+
+## The first engine
+
+These entries describe the engine up to commit 15639e2, which voted per message. Their mechanisms have been replaced, and their failures
+are the reasons for the present design.
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first working system |
+| [benchmarks](benchmarks.md) | Benchmarks on one machine |
+| [real-process-faults](real-process-faults.md) | Faults and attacks on real processes |
+| [full-scale](full-scale.md) | Thousands of real nodes |
+| [full-size-latency](full-size-latency.md) | Simulated latency at 3,000 nodes |
+| [cpu](cpu.md) | CPU time per delivery |
+| [cpu-overload](cpu-overload.md) | Collapse under a lack of CPU |
+| [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
+| [fair-budget](fair-budget.md), [send-window](send-window.md) | Sharing the budget, and senders' backlogs |
+| [relay-load](relay-load.md), [full-uplinks](full-uplinks.md) | Saturated relays and uplinks |
+| [memory-bounds](memory-bounds.md) | Memory that peers can cause |
+| [totality-tail](totality-tail.md) | The slowest deliveries |
