@@ -203,8 +203,8 @@ fn feedback_spreads_ready_despite_evidence_and_another_echo() {
     let (mut attack, first, second) = start_attack();
     let echo_count = offer_below_echo_threshold(&mut attack, &first);
     let ready_count = usize::from(attack.thresholds().feedback_threshold) - 1;
-    attack.offer_message(&second, echo_count..HONEST_COUNT);
     attack.send_votes(&first, Votes::ECHO, BYZANTINE, 0..ready_count);
+    attack.offer_message(&second, echo_count..HONEST_COUNT);
     assert_eq!(attack.count_votes(&second), [HONEST_COUNT - echo_count, 0, 0]);
     attack.send_evidence(&first, &second, HONEST);
     assert_eq!(attack.count_votes(&first), [echo_count, ready_count, 0]);
