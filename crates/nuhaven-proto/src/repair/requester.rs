@@ -304,14 +304,12 @@ impl Requester {
                 |peer: &MemberId| self.sources.get(peer).is_some_and(|source| source.requests.len() >= peer_window);
             first_peer += peers[first_peer.min(peers.len())..].iter().take_while(|peer| is_full(peer)).count();
             let Some(pull) = self.pulls.get_mut(&slot).filter(|_| peer_count > 0) else { continue };
-            // Attackers can take all the top ranks by serving their own messages, so retries ignore the ranking.
+            // Attackers can take all the top ranks by serving their own messages, so an attempt asks one peer by rank.
             let attempt_count = usize::from(pull.attempt_count);
             let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
                 + attempt_count * (attempt_count - 1) / 2;
-            let preferred = match attempt_count {
-                1 => peers.get(first_peer).or(peers.first()),
-                _ => peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder),
-            };
+            let holder = peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
+            let preferred = holder.or(peers.iter().cycle().nth(first_peer + attempt_count - 1));
             let others = (0..near_peers.len()).map(|index| &near_peers[(offset + index) % near_peers.len()].1);
             for &peer in
                 preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).take(peer_count as usize)
