@@ -211,12 +211,14 @@ impl Injector {
     }
 
     /// Returns the overdue messages, each with a new route.
+    #[expect(clippy::too_many_arguments)]
     pub fn list_retries(
         &mut self,
         now: Duration,
         limits: &Limits,
         topology: &Topology,
         round_trip_time: Duration,
+        is_network_slow: bool,
         rng: &mut ChaCha12Rng,
         get_spread: impl Fn(MessageRef) -> Spread,
     ) -> Vec<(MessageRef, Route, u32)> {
@@ -228,11 +230,12 @@ impl Injector {
             (timeout * (1 << injection.attempt_count.min(MAX_BACKOFF_EXPONENT))).min(MAX_TIMEOUT.max(timeout))
         };
         // Hostile relays can return a message to its sender alone.
-        let due_at = (first.sent_at + get_timeout(first)).max(self.blocking_since + timeout / 3);
+        let echo_timeout = if is_network_slow { get_timeout(first) } else { timeout / 3 };
+        let due_at = (first.sent_at + get_timeout(first)).max(self.blocking_since + echo_timeout);
         let is_blocked = now >= due_at + 2 * limits.vote_interval;
         let suspect_route = is_blocked.then_some(first.route);
         // The other returns may then be false too, and each would block the chain for another timeout.
-        let is_return_false = is_blocked && first.has_returned;
+        let is_return_false = is_blocked && first.has_returned && !is_network_slow;
         // A message of a replaced key gets no echo until a node has all up to the first one of the current key.
         let last_version = self.pending.keys().next_back().map(|seq| seq.roster_version());
         let last_blocking_seq = self.pending.keys().copied().find(|seq| Some(seq.roster_version()) == last_version);

@@ -354,10 +354,11 @@ impl Relay {
         &mut self,
         now: Duration,
         round_trip_time: Duration,
+        is_network_slow: bool,
         rng: &mut ChaCha12Rng,
         get_spread: impl Fn(MessageRef) -> Spread,
     ) -> Vec<(MessageRef, Route, u32)> {
-        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, rng, get_spread)
+        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, is_network_slow, rng, get_spread)
     }
 
     pub fn handle_attach(&mut self, now: Duration, peer: MemberId) {
