@@ -13,7 +13,7 @@ const MIN_RELAY_UPLINK: u64 = 10_000_000;
 /// The rate that calculations assume for a faster or unpaced uplink.
 const MAX_UPLINK: u64 = 1_250_000_000;
 /// Above this sample size, the margin of short tags is under 3% of the sample.
-const MAX_LONG_TAG_SAMPLE_SIZE: u16 = crate::roster::MAX_MEMBER_COUNT as u16;
+const MAX_LONG_TAG_SAMPLE_SIZE: u16 = 200;
 /// The probability that, in one equivocator's chain, any node miscounts more votes than its margin.
 const MAX_MISCOUNT_PROBABILITY: f64 = 1e-12;
 
@@ -168,7 +168,7 @@ mod tests {
 
     #[test]
     fn margin_is_five_votes_at_full_size_and_zero_with_long_tags() {
-        assert_eq!(compute_tag_margin(TagSize::Short, 3000, 512), 5);
+        assert_eq!(compute_tag_margin(choose_tag_size(512), 3000, 512), 5);
         assert_eq!(compute_tag_margin(choose_tag_size(200), 300, 200), 0);
     }
 

@@ -1,6 +1,6 @@
 //! Invariants of an honest node that its client cannot observe, checked on its log records and its packets.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::Header;
@@ -233,21 +233,16 @@ impl Monitor {
                 self.add_violation(Promise::Consistency, format_args!("sent two different frames at {position:?}"));
             }
         } else if let Some(mut frame) = stream.decode_frame(bytes, key.size()) {
-            let body_size = bytes.len() - frame.tags.len() * key.size().byte_count();
             // After a frame that was not sent, no subscriber can resolve steps until it has a merged frame.
             let is_next = position == StreamPosition { number: stream.position.number + 1, ..stream.position };
             if is_merged || is_next {
-                self.convert_groups(stream.tips.clone(), &mut frame, &key);
-                let mut ids = self.check_frame_votes(&mut stream.tips, &frame, &key);
-                ids.retain(|_| frame.groups.is_none());
+                let ids = self.check_frame_votes(&mut stream.tips, &frame, &key);
                 stream.position = position;
                 if !is_merged {
+                    let body_size = bytes.len() - frame.tags.len() * key.size().byte_count();
                     stream.last_frame = (position, bytes[..body_size].to_vec(), ids);
                 }
             } else {
-                // A group with a tip step cannot be resolved.
-                frame.chains.retain(|_| frame.groups.is_none() || frame.steps[0].is_empty());
-                self.convert_groups(FxHashMap::default(), &mut frame, &key);
                 frame.steps = Default::default();
                 self.check_frame_votes(&mut FxHashMap::default(), &frame, &key);
             }
@@ -255,33 +250,6 @@ impl Monitor {
             self.add_violation(Promise::Liveness, format_args!("sent a malformed vote frame"));
         }
         self.streams[position.kind as usize] = stream;
-    }
-
-    /// Sets the tags of `frame` to those of the durable versions that match its group hashes, and all others to 0.
-    fn convert_groups(&self, mut tips: FxHashMap<MemberId, MessageRef>, frame: &mut Frame, key: &TagKey) {
-        let Some(groups) = &frame.groups else { return };
-        for chain in frame.chains.iter().filter(|chain| chain.is_current) {
-            tips.entry(chain.tip.sender).or_default().slot = chain.tip;
-        }
-        let step_slots = frame.steps[0].iter().map(|step| {
-            let tip = tips.get(&step.sender).copied().unwrap_or_default().slot;
-            tip.with_index(tip.end() + step.value)
-        });
-        let slots: Vec<_> = frame.chains.iter().map(|chain| chain.tip).chain(step_slots).enumerate().collect();
-        frame.tags = vec![0; slots.len()];
-        for (group, hash) in groups.split_tips(&slots).iter().zip(&groups.hashes) {
-            let mut guesses = vec![Vec::new()];
-            for (_, slot) in group {
-                let voted_ids = self.durable.iter_versions(*slot).map(|(reference, _)| &reference.id);
-                let ids: BTreeSet<_> = voted_ids.chain(self.durable.delivered_ids.get(slot)).collect();
-                guesses =
-                    guesses.iter().flat_map(|guess| ids.iter().map(|&&id| [&guess[..], &[id]].concat())).collect();
-            }
-            let ids = guesses.iter().find(|&ids| wire::compute_group_hash(groups.salt, ids) == *hash);
-            for (&(index, _), id) in group.iter().zip(ids.into_iter().flatten()) {
-                frame.tags[index] = key.compute_tag(id);
-            }
-        }
     }
 
     /// Binds the votes as a subscriber does. Returns the ids of the tags.

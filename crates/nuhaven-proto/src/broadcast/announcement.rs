@@ -26,8 +26,6 @@ pub struct Announcement {
     pub explicit: Vec<(MessageRef, Votes)>,
     /// A gap has replaced slots that this node voted in, so it no longer knows which branch it is on.
     pub restarts_stream: bool,
-    /// Too few members have voted for the tip of `branch` to show that others hold it.
-    pub is_rare: bool,
 }
 
 impl Broadcast {
@@ -62,7 +60,6 @@ impl Broadcast {
         // At start-up, chains are announced before their first evaluation.
         let is_forked = self.forked_chains.contains(&first) || self.is_forked(first);
         let (mut branch, mut explicit) = (delivered.filter(|_| !is_forked), Vec::new());
-        let mut is_rare = false;
         if let Some(chain) = self.get_chain(first) {
             let (mut ends, mut length) = ([chain.next_index; 4], 0);
             for (position, version) in chain.versions.iter().enumerate().take_while(|_| !is_forked) {
@@ -80,14 +77,12 @@ impl Broadcast {
                 length += 1;
             }
             if length > 0 {
-                let tally = &chain.versions[chain.get_tally_position(length - 1)].tally;
-                is_rare = tally.get_voter_count(0) < self.samples().get_min_feedback_threshold();
                 branch = Some(Branch { tip: chain.get_reference(length - 1), ends });
             }
             explicit = chain.list_vote_tips(length, Seq::MAX_INDEX);
         }
         explicit.extend(tip.filter(|_| is_forked).map(|tip| (tip, Votes::DELIVERED)));
-        Announcement { chain: first, delivered, branch, explicit, is_rare, restarts_stream: self.has_skipped_votes }
+        Announcement { chain: first, delivered, branch, explicit, restarts_stream: self.has_skipped_votes }
     }
 
     /// Returns this node's votes up to `slot`, for a query of `peer`.

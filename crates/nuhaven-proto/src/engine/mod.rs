@@ -190,7 +190,7 @@ impl Engine {
             usage: Usage::default(),
             allowances: Allowances::default(),
             payloads: Payloads::new(verifier),
-            announcer: Announcer::new(rng.random(), rng.random()),
+            announcer: Announcer::new(rng.random()),
             subscriptions: Subscriptions::new(key.sample_secret(), samples.tag_size()),
             binder: Binder::new(rng.random()),
             broadcast: Broadcast::new(member_id, roster, samples, std::mem::take(&mut recovered.frontier)),
@@ -329,8 +329,6 @@ impl Engine {
             }
             Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),
             _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
-            Packet::Ids(_) => self.voter_inputs.push((peer, VoterInput::Packet(now, Box::new(packet)))),
-            Packet::IdRequest(tips) => self.send_reply(peer, &Packet::Ids(self.announcer.find_ids(&tips))),
             Packet::Probe(probe) => self.handle_probe(peer, &probe),
             Packet::FrameRequest(request) => drop(self.frame_requests.insert(peer, request)),
             Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
@@ -371,7 +369,6 @@ impl Engine {
         let is_idle = self.now.monotonic >= self.timers.active_at + IDLE_TIMEOUT
             && (self.liveness.is_disconnected()
                 || (self.recovery.is_none() && self.requester.is_idle() && !self.relay.has_injections()))
-            && !self.binder.has_waiting_groups()
             && self.responder.is_idle()
             && !self.relay.has_queued_pushes()
             && !self.liveness.has_requests();

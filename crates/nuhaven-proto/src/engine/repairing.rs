@@ -61,9 +61,6 @@ impl Engine {
         }
         self.counters.frame_requests += frame_requests.len() as u64;
         frame_requests.into_iter().for_each(|(peer, request)| self.send_packet(peer, &Packet::FrameRequest(request)));
-        for (peer, tips) in self.binder.poll_id_requests(now) {
-            self.send_packet(peer, &Packet::IdRequest(tips));
-        }
     }
 
     pub(super) fn send_pulls(&mut self, pulls: BTreeMap<MemberId, Vec<Target>>) {

@@ -73,7 +73,6 @@ impl Engine {
         }
         let (now, mut inputs) = (self.now.monotonic, std::mem::take(&mut self.voter_inputs));
         self.timers.counted_at = now;
-        self.binder.set_time(now);
         let mut late_members = Vec::new();
         // Neighboring voters share cache lines. The sort is stable, so each voter's inputs stay in order.
         inputs.sort_by_key(|&(peer, _)| self.broadcast.samples().get_voter(peer).map(|voter| voter.word()));
@@ -90,10 +89,6 @@ impl Engine {
                     }
                     (Packet::Answers(answers), Some(voter)) => {
                         self.handle_answers(voter, &answers);
-                        continue;
-                    }
-                    (Packet::Ids(ids), Some(voter)) => {
-                        self.binder.handle_ids(&mut self.broadcast, voter, &ids);
                         continue;
                     }
                     (Packet::ProbeReply(reply), _) => {

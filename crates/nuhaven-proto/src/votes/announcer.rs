@@ -1,6 +1,6 @@
 //! Encodes this node's durable votes and deliveries as frames for its subscribers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,15 +11,13 @@ use crate::durability::Durable;
 use crate::member_table::MemberTable;
 use crate::topology::mix;
 use crate::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
-use crate::wire::{ChainVotes, Frame, FrameRequest, GroupHashes, MAX_FRAME_PARTS, MergedFrame, Packet};
+use crate::wire::{ChainVotes, Frame, FrameRequest, MAX_FRAME_PARTS, MergedFrame, Packet};
 use crate::wire::{PendingSenders, Step, StreamKind, StreamPosition, TagKey};
 
 /// An element takes at most 44 bytes, so a part fits in a packet.
 const MAX_PART_ELEMENTS: usize = 2048;
 /// A larger frame would need many datagrams, none of which is repaired. Subscribers get a merged frame instead.
 const MAX_FRAME_SIZE: usize = 32 << 10;
-/// Subscribers can fetch the ids of so many frames.
-const MAX_RECENT_FRAMES: usize = 128;
 
 /// The announced state of a chain.
 #[derive(Default)]
@@ -38,8 +36,6 @@ struct Draft {
     frame: Frame,
     chain_ids: Vec<MessageId>,
     step_ids: Vec<MessageId>,
-    /// The tips of chains and of steps, and whether each is rare.
-    tips: [Vec<(MessageRef, bool)>; 2],
 }
 
 impl Draft {
@@ -64,14 +60,12 @@ struct Stream {
     entries: MemberTable<SmallVec<[Entry; 1]>>,
     /// The context after the frame at `position`.
     pending: PendingSenders,
-    /// The sorted tips of recent frames.
-    recent_tips: VecDeque<(StreamPosition, Vec<MessageRef>)>,
 }
 
 impl Stream {
     fn new(kind: StreamKind, stream: u32) -> Self {
-        let (entries, pending, recent_tips) = Default::default();
-        Self { position: StreamPosition { kind, stream, number: 1 }, entries, pending, recent_tips }
+        let (entries, pending) = Default::default();
+        Self { position: StreamPosition { kind, stream, number: 1 }, entries, pending }
     }
 
     fn update_entry(
@@ -154,12 +148,12 @@ impl Stream {
 
 struct Subscriber {
     kind: StreamKind,
+    key: TagKey,
     renewed_at: Duration,
 }
 
 pub struct Announcer {
     streams: [Stream; 2],
-    salt_secret: [u8; 32],
     subscribers: BTreeMap<MemberId, Subscriber>,
     /// Votes have changed without a frame being sent.
     has_unsent_votes: bool,
@@ -171,11 +165,10 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    pub fn new(stream: u32, salt_secret: [u8; 32]) -> Self {
+    pub fn new(stream: u32) -> Self {
         let streams = [StreamKind::Votes, StreamKind::Reports].map(|kind| Stream::new(kind, stream));
         Self {
             streams,
-            salt_secret,
             subscribers: BTreeMap::new(),
             has_unsent_votes: false,
             last_byte_count: 0,
@@ -226,16 +219,6 @@ impl Announcer {
         self.subscribers.retain(|&member, _| is_member(member));
     }
 
-    /// Returns the ids of those `tips` that are in recent frames.
-    pub fn find_ids(&self, tips: &[(StreamPosition, Slot)]) -> Vec<(StreamPosition, MessageRef)> {
-        let find_id = |&(position, slot): &(StreamPosition, Slot)| {
-            let (_, tips) =
-                self.streams[position.kind as usize].recent_tips.iter().rfind(|frame| frame.0 == position)?;
-            Some((position, tips[tips.binary_search_by_key(&slot, |tip| tip.slot).ok()?]))
-        };
-        tips.iter().filter_map(find_id).collect()
-    }
-
     /// Subscribes `peer`, and returns the parts of its merged frame.
     pub fn handle_request(&mut self, now: Duration, peer: MemberId, request: &FrameRequest) -> Vec<Packet> {
         let (kind, key) = (request.since.kind, TagKey::new(request.tag_seed, request.tag_size));
@@ -252,7 +235,7 @@ impl Announcer {
             Packet::MergedFrame(MergedFrame { since_number, part_index, part_count, frame: frame.into() })
         };
         let packets = (0..).zip(drafts).map(encode_part).collect();
-        self.subscribers.insert(peer, Subscriber { kind, renewed_at: now });
+        self.subscribers.insert(peer, Subscriber { kind, key, renewed_at: now });
         packets
     }
 
@@ -270,17 +253,13 @@ impl Announcer {
         for stream in &mut self.streams {
             let (kind, mut draft) = (stream.position.kind, Draft::default());
             stream.retire_replaced_chains(&announcements);
-            for Announcement { chain, delivered, branch, explicit, is_rare, .. } in &announcements {
+            for Announcement { chain, delivered, branch, explicit, .. } in &announcements {
                 match kind {
                     StreamKind::Votes => stream.update_entry(&mut draft, *chain, *branch, explicit),
                     StreamKind::Reports if delivered.is_some() => {
                         stream.update_entry(&mut draft, *chain, *delivered, &[])
                     }
                     StreamKind::Reports => {}
-                }
-                let (branch, is_rare) = if kind == StreamKind::Votes { (branch, *is_rare) } else { (delivered, false) };
-                for (tips, ids) in draft.tips.iter_mut().zip([&draft.chain_ids, &draft.step_ids]) {
-                    tips.extend(branch.filter(|_| tips.len() < ids.len()).map(|branch| (branch.tip, is_rare)));
                 }
             }
             let is_votes = kind == StreamKind::Votes;
@@ -291,21 +270,11 @@ impl Announcer {
             stream.position.number += 1;
             (draft.frame.position, draft.frame.delivered_count) = (stream.position, self.delivered_count);
             draft.frame.sent_at_ms = now.as_millis() as u16;
-            let (mut tips, is_rare): (Vec<_>, _) = draft.tips.concat().into_iter().unzip();
-            let salt = blake3::keyed_hash(&self.salt_secret, &(2 * stream.position.number + kind as u64).to_le_bytes());
-            let salt = u64::from_le_bytes(*salt.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-            let ids: Vec<_> = tips.iter().map(|tip| tip.id).collect();
-            draft.frame.groups = (!ids.is_empty()).then(|| GroupHashes::new(salt, is_rare, &ids));
-            tips.sort_unstable();
-            if stream.recent_tips.len() == MAX_RECENT_FRAMES {
-                stream.recent_tips.pop_front();
-            }
-            stream.recent_tips.push_back((stream.position, tips));
             let mut body = draft.frame.encode_next_body(&mut stream.pending);
             if restarts_stream {
                 stream.position.stream = mix(u64::from(stream.position.stream) + 1) as u32;
             }
-            if restarts_stream || body.len() > MAX_FRAME_SIZE {
+            if restarts_stream || body.len() + 8 * (draft.chain_ids.len() + draft.step_ids.len()) > MAX_FRAME_SIZE {
                 // An empty frame after a skipped number makes every subscriber request a merged frame.
                 stream.position.number += 1;
                 draft = Draft {
@@ -324,15 +293,32 @@ impl Announcer {
             }
             if is_voting || !is_votes {
                 let subscribers = self.subscribers.iter().filter(|(_, subscriber)| subscriber.kind == kind);
-                let bytes = Bytes::from(body);
-                for (&peer, _) in subscribers {
-                    self.last_byte_count += bytes.len();
-                    transmits.push(Transmit { peer, class: Class::Vote, bytes: bytes.clone() });
-                }
+                self.last_byte_count += send_frame(&draft, &body, subscribers, transmits);
             } else {
                 // No subscriber has the context of an unsent frame, so it may be dropped with its obsolete senders.
                 stream.pending = PendingSenders::default();
             }
         }
     }
+}
+
+/// Returns the bytes of all copies, which share one allocation.
+fn send_frame<'a>(
+    draft: &Draft,
+    body: &[u8],
+    subscribers: impl Iterator<Item = (&'a MemberId, &'a Subscriber)> + Clone,
+    transmits: &mut Vec<Transmit>,
+) -> usize {
+    let tag_count = draft.chain_ids.len() + draft.step_ids.len();
+    let get_size = |subscriber: &Subscriber| body.len() + tag_count * subscriber.key.size().byte_count();
+    let mut buffer = Vec::with_capacity(subscribers.clone().map(|(_, subscriber)| get_size(subscriber)).sum());
+    for (_, subscriber) in subscribers.clone() {
+        buffer.extend_from_slice(body);
+        draft.append_tags(&subscriber.key, &mut buffer);
+    }
+    let (byte_count, mut buffer) = (buffer.len(), Bytes::from(buffer));
+    for (&peer, subscriber) in subscribers {
+        transmits.push(Transmit { peer, class: Class::Vote, bytes: buffer.split_to(get_size(subscriber)) });
+    }
+    byte_count
 }

@@ -1,16 +1,12 @@
 //! Binds a voter's indexes to message ids. A vote is counted only in one of three cases:
 //!
 //! 1. It names the id.
-//! 2. It has a tag or a group hash that matches the only known version of its slot. That version and its ancestors are then *on the
+//! 2. It has a tag that matches the only known version of its slot. That version and its ancestors are then *on the
 //!    branch* of the voter's stream.
 //! 3. It is a bare index, and the version there is on that branch.
 
-mod groups;
-
 use std::collections::BTreeMap;
 
-pub use groups::GroupHead;
-use groups::WaitingGroups;
 use smallvec::SmallVec;
 
 use super::ballots::{Ballot, Ballots, MATCH_PLANE, SlotState};
@@ -83,7 +79,6 @@ struct VoterState {
     epoch: u16,
     claim_usage: ClaimUsage,
     unknown_id_count: usize,
-    group_count: usize,
 }
 
 #[derive(Default)]
@@ -97,7 +92,6 @@ pub struct Binder {
     changed_ids: Vec<MessageRef>,
     member_count: usize,
     ballots: Ballots,
-    groups: WaitingGroups,
 }
 
 impl Binder {
@@ -118,8 +112,6 @@ impl Binder {
     pub fn start_stream(&mut self, table: &mut impl VersionTable, voter: Voter, key: TagKey) {
         self.start_frame(table, voter);
         self.ballots.remove_voter(voter);
-        self.groups.remove_voter(voter);
-        self.get_state(voter).group_count = 0;
         let state = self.get_state(voter);
         if state.epoch > 0 {
             table.clear_branches(voter);
@@ -240,7 +232,6 @@ impl Binder {
         }
         ballots.reset(self.voters.len().div_ceil(64));
         self.ballots = ballots;
-        self.retry_late_claims(table);
     }
 
     pub fn bind_explicit(&mut self, table: &mut impl VersionTable, voter: Voter, reference: MessageRef, votes: Votes) {
@@ -312,7 +303,6 @@ impl Binder {
 
     /// Binds the waiting votes that the new `versions` allow.
     pub fn retry_claims(&mut self, table: &mut impl VersionTable, versions: &mut Vec<MessageRef>) {
-        self.handle_new_versions(table, versions);
         for &reference in versions.iter() {
             for (voter, votes) in self.unknown_ids.remove(&reference).into_iter().flatten() {
                 self.get_state(voter).unknown_id_count -= 1;

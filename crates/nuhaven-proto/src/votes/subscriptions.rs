@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::binder::GroupHead;
 use super::tips::{ChainNames, Tips};
 use super::{Binder, VersionTable};
 use crate::config::Limits;
@@ -329,40 +328,28 @@ impl Subscriptions {
             return FrameResult::Malformed;
         }
         let (frame, names) = (&self.frame, &mut self.names);
-        let tip_count = frame.chains.len() + frame.steps[0].len();
-        let (mut tags, mut hashed_tips) = (frame.tags.iter().copied(), Vec::with_capacity(tip_count));
+        let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
         binder.start_frame(table, voter);
-        if tip_count >= MIN_PREFETCHED_TIPS {
+        if frame.tags.len() >= MIN_PREFETCHED_TIPS {
             tips.prefetch();
         }
-        for chain in &frame.chains {
+        for (chain, &tag) in frame.chains.iter().zip(chain_tags) {
             if chain.is_current {
                 tips.set_tip(names, chain.tip);
             }
             let next_index = if chain.ends[3] > 0 { table.get_next_index(chain.tip) } else { 0 };
-            let highest_kind = chain.ends.iter().rposition(|&end| end == chain.tip.end());
-            match tags.next() {
-                Some(tag) if chain.tip.index() >= next_index => {
-                    binder.add_tip(table, voter, chain.tip, tag, highest_kind)
-                }
-                Some(_) => {}
-                None => hashed_tips.push((chain.tip, highest_kind)),
+            if chain.tip.index() >= next_index {
+                let highest_kind = chain.ends.iter().rposition(|&end| end == chain.tip.end());
+                binder.add_tip(table, voter, chain.tip, tag, highest_kind);
             }
             for (kind, end) in chain.ends.into_iter().enumerate().filter(|&(_, end)| end > next_index) {
                 binder.add_index(table, voter, chain.tip.with_index(end - 1), kind);
             }
         }
         let tip_kind = frame.position.kind.tip_votes().0.trailing_zeros() as usize;
-        for step in &frame.steps[0] {
-            match (tips.advance_tip(names, step.sender, step.value + 1), tags.next()) {
-                (Some(tip), Some(tag)) => binder.add_tip(table, voter, tip, tag, Some(tip_kind)),
-                (Some(tip), None) => hashed_tips.push((tip, Some(tip_kind))),
-                (None, _) => {}
-            }
-        }
-        if let Some(groups) = &frame.groups {
-            for (tips, &hash) in groups.split_tips(&hashed_tips).into_iter().zip(&groups.hashes) {
-                binder.add_group(table, GroupHead { voter, position: frame.position, salt: groups.salt, hash }, tips);
+        for (step, &tag) in frame.steps[0].iter().zip(step_tags) {
+            if let Some(tip) = tips.advance_tip(names, step.sender, step.value + 1) {
+                binder.add_tip(table, voter, tip, tag, Some(tip_kind));
             }
         }
         for (kind, steps) in frame.steps.iter().enumerate().skip(1) {

@@ -26,7 +26,7 @@ impl Link {
     fn new(member_count: u16, voter_count: impl Fn(&TestNode) -> u16) -> Self {
         let node = TestNode::new(member_count);
         let voters = node.list_voters().into_iter().take(voter_count(&node).into());
-        let voters = voters.map(|voter| (voter, Announcer::new(1, [0; 32]))).collect();
+        let voters = voters.map(|voter| (voter, Announcer::new(1))).collect();
         let mut subscriptions = Subscriptions::new([0; 32], node.broadcast.samples().tag_size());
         subscriptions.set_kind(StreamKind::Votes);
         let mut link = Self {
@@ -161,7 +161,7 @@ fn voter_that_echoed_one_version_and_delivered_another_after_a_restart_does_not_
     link.node.store_headers(&echoed[..1]);
     link.announce(&[create_announcement(&echoed[0], [1, 0, 0, 0])], false);
     for (voter, announcer) in &mut link.voters {
-        *announcer = Announcer::new(2, [0; 32]);
+        *announcer = Announcer::new(2);
         announcer.announce(
             Duration::ZERO,
             Durable::assume(vec![create_announcement(&delivered[1], [2, 1, 1, 1])]),
@@ -174,18 +174,26 @@ fn voter_that_echoed_one_version_and_delivered_another_after_a_restart_does_not_
 }
 
 #[test]
-fn group_with_an_unknown_tip_counts_once_the_voter_supplies_its_id() {
-    let mut link = Link::new(10, |_| 7);
-    let chains = [1, 2].map(|sender| create_chain(create_slot(sender, 1, 0), None, 1, 0));
-    link.node.store_headers(&chains[0]);
-    link.announce(&chains.each_ref().map(|chain| create_announcement(&chain[0], [1, 1, 1, 0])), false);
-    assert_eq!(link.apply_rules(), []);
-    let requests = link.binder.poll_id_requests(link.now);
-    for (voter, announcer) in &link.voters {
-        link.binder.handle_ids(&mut link.node.broadcast, *voter, &announcer.find_ids(&requests[&voter.member]));
+fn short_tags_need_the_margin_and_explicit_ids_do_not() {
+    let chain = create_chain(create_slot(1, 1, 0), None, 1, 0);
+    for missing_count in [0, 1] {
+        let mut link = Link::new(400, |node| {
+            let samples = node.broadcast.samples();
+            assert!(samples.tag_margin() > 1);
+            samples.current().thresholds.commit_threshold + samples.tag_margin() - missing_count
+        });
+        link.node.store_headers(&chain);
+        link.announce(&[create_announcement(&chain[0], [1, 0, 1, 0])], false);
+        assert_eq!(link.apply_rules().len(), usize::from(1 - missing_count));
+        assert_eq!(
+            link.node.broadcast.list_stalls(Duration::ZERO).filter(|stall| stall.needs_all_votes).count(),
+            missing_count.into()
+        );
+        for (voter, _) in &link.voters {
+            link.binder.bind_explicit(&mut link.node.broadcast, *voter, chain[0].reference(), Votes::COMMIT);
+        }
+        assert_eq!(link.apply_rules().len(), missing_count.into());
     }
-    link.binder.count_ballots(&mut link.node.broadcast);
-    assert_eq!(link.apply_rules(), [chains[0][0].reference()]);
 }
 
 #[test]

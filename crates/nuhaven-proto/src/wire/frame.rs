@@ -8,7 +8,6 @@
 //! | [`Frame::chains`] | count; each: sender gap, flags (1 byte), roster version if it differs from the previous one, incarnation (4 bytes), tip index, and for each flagged vote kind the tip's end minus that kind's end |
 //! | [`Frame::snapshot`], [`Frame::steps`] | a bit stream, padded to whole bytes; see the module `steps` |
 //! | [`Frame::explicit`] | count; each: sender, seq (8 bytes), id (32 bytes), votes (1 byte) |
-//! | [`Frame::groups`] | salt (8 bytes), a bit for each tip, hashes |
 //! | [`Frame::tags`] | 2 or 8 bytes each |
 //!
 //! Only the tags differ between subscribers.
@@ -16,12 +15,10 @@
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
+use super::TagSize;
 use super::steps::{PendingSenders, Step, decode_steps, encode_steps, to_index, to_member_id};
-use super::{GroupHashes, TagSize};
 use crate::types::{MessageId, MessageRef, Seq, Slot, Votes};
 
-/// Added to the kind.
-const GROUPS_FLAG: u8 = 2;
 const CURRENT_FLAG: u8 = 16;
 const VERSION_FLAG: u8 = 32;
 
@@ -81,8 +78,6 @@ pub struct Frame {
     pub explicit: Vec<(MessageRef, Votes)>,
     /// One for each element of `chains`, then one for each tip step.
     pub tags: Vec<u64>,
-    /// Binds the same tips instead of `tags`.
-    pub groups: Option<GroupHashes>,
 }
 
 impl Frame {
@@ -105,7 +100,7 @@ impl Frame {
 
     /// Like [`Self::encode_next`], without the tags.
     pub fn encode_next_body(&self, pending: &mut PendingSenders) -> Vec<u8> {
-        let mut buffer = vec![self.position.kind as u8 | (u8::from(self.groups.is_some()) * GROUPS_FLAG)];
+        let mut buffer = vec![self.position.kind as u8];
         buffer.put_u32_le(self.position.stream);
         put_varint(&mut buffer, self.position.number);
         put_varint(&mut buffer, self.delivered_count);
@@ -123,7 +118,6 @@ impl Frame {
             buffer.put_slice(&id.0);
             buffer.put_u8(votes.0);
         }
-        self.groups.iter().for_each(|groups| groups.encode(&mut buffer));
         buffer
     }
 
@@ -136,7 +130,6 @@ impl Frame {
     /// Decodes the next frame of the stream with the context `pending`, and updates that. Keeps the allocations of
     /// `self`. After a failure the contents of both are arbitrary.
     pub fn decode_from(&mut self, mut bytes: &[u8], tag_size: TagSize, pending: &mut PendingSenders) -> Option<()> {
-        let has_groups = bytes.first()? & GROUPS_FLAG != 0;
         let bytes = &mut bytes;
         (self.position, self.delivered_count) = (decode_position(bytes)?, get_varint(bytes)?);
         self.sent_at_ms = bytes.try_get_u16_le().ok()?;
@@ -154,11 +147,6 @@ impl Frame {
             self.explicit.push((MessageRef { slot, id }, Votes(bytes.try_get_u8().ok()?)));
         }
         self.tags.clear();
-        self.groups = None;
-        if has_groups {
-            self.groups = Some(GroupHashes::decode(bytes, self.chains.len() + self.steps[0].len())?);
-            return Some(());
-        }
         match tag_size {
             TagSize::Short => self.tags.extend(bytes.as_chunks().0.iter().map(|&tag| u16::from_le_bytes(tag) as u64)),
             TagSize::Long => self.tags.extend(bytes.as_chunks().0.iter().map(|&tag| u64::from_le_bytes(tag))),
@@ -182,7 +170,7 @@ impl Frame {
 }
 
 fn decode_position(bytes: &mut &[u8]) -> Option<StreamPosition> {
-    let kind = *[StreamKind::Votes, StreamKind::Reports].get(usize::from(bytes.try_get_u8().ok()? & !GROUPS_FLAG))?;
+    let kind = *[StreamKind::Votes, StreamKind::Reports].get(usize::from(bytes.try_get_u8().ok()?))?;
     Some(StreamPosition { kind, stream: bytes.try_get_u32_le().ok()?, number: get_varint(bytes)? })
 }
 
@@ -261,7 +249,6 @@ mod tests {
             steps: [steps.to_vec(), Vec::new(), steps[1..].to_vec()],
             explicit: vec![(MessageRef { slot: create_chain(5, 1, [0; 4]).tip, id: MessageId([7; 32]) }, Votes::READY)],
             tags: (1000..1007).collect(),
-            groups: None,
         }
     }
 

@@ -5,14 +5,12 @@
 
 mod bits;
 mod frame;
-mod group;
 mod routed;
 mod steps;
 mod tag;
 
 use bytes::Bytes;
 pub use frame::{ChainVotes, Frame, StreamKind, StreamPosition};
-pub use group::{GroupHash, GroupHashes, compute_group_hash};
 pub use routed::{Reroute, RoutedMessage};
 use serde::{Deserialize, Serialize};
 pub use steps::{PendingSenders, Step};
@@ -53,9 +51,6 @@ pub enum Packet {
         known: Vec<(MemberId, u16)>,
     },
     Roster(RosterPacket),
-    /// Asks for the ids of tips in recent frames.
-    IdRequest(Vec<(StreamPosition, Slot)>),
-    Ids(Vec<(StreamPosition, MessageRef)>),
 }
 
 impl Packet {
@@ -70,8 +65,6 @@ impl Packet {
     fn is_within_limits(&self) -> bool {
         match self {
             Self::MergedFrame(merged) => merged.part_index < merged.part_count && merged.part_count <= MAX_FRAME_PARTS,
-            Self::IdRequest(tips) => tips.len() <= MAX_QUERY_SLOTS,
-            Self::Ids(tips) => tips.len() <= MAX_QUERY_SLOTS,
             Self::Query(slots) => slots.len() <= MAX_QUERY_SLOTS,
             Self::Answers(answers) => answers.len() <= MAX_QUERY_SLOTS && answers.iter().all(Answer::is_valid),
             Self::Pull(targets) => targets.len() <= MAX_PULL_TARGETS,

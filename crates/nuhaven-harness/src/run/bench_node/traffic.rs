@@ -20,8 +20,6 @@ const LINK_DELAY_RANGE: Duration = Duration::from_millis(70);
 /// Time from a root until most members hold a message, and for most votes to cross a link.
 const QUORUM_ARRIVAL_DELAY: Duration = Duration::from_millis(150);
 const QUORUM_LINK_DELAY: Duration = Duration::from_millis(50);
-/// Time from a root until a member has counted the echoes of an eighth of its sample, estimated from the delays here.
-const FIRST_ECHOES_DELAY: Duration = Duration::from_millis(190);
 /// Spread of the times at which different members see one quorum.
 const QUORUM_JITTER: Duration = Duration::from_millis(40);
 
@@ -147,13 +145,6 @@ impl Traffic {
             + self.draw_link_delay(Delay::RootLink, member, stripe)
             + self.draw_link_delay(Delay::BranchLink, member, stripe)
             + self.draw_delay(Delay::Batching, [member.index(), index], self.batch_interval * 2)
-    }
-
-    /// Returns whether `voter` has counted few echoes for `slot` when it sends the frame that arrives at `time`.
-    pub fn is_rare(&self, voter: MemberId, slot: Slot, time: Duration) -> bool {
-        time < self.get_root_time(self.by_slot[&slot])
-            + FIRST_ECHOES_DELAY
-            + self.draw_link_delay(Delay::VoterLink, voter, 0)
     }
 
     fn get_root_time(&self, index: usize) -> Duration {

@@ -5,8 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuhaven_proto::types::{MemberId, MessageRef, Slot, Votes};
 use nuhaven_proto::wire::{
-    Answer, ChainVotes, Frame, FrameRequest, GroupHashes, MergedFrame, PendingSenders, Step, StreamKind,
-    StreamPosition, TagKey,
+    Answer, ChainVotes, Frame, FrameRequest, MergedFrame, PendingSenders, Step, StreamKind, StreamPosition, TagKey,
 };
 
 use super::traffic::Traffic;
@@ -99,18 +98,17 @@ impl Voter {
     /// Returns a frame with the votes that are due at `time`, if there are any and the node subscribes.
     pub fn build_frame(&mut self, traffic: &Traffic, member: MemberId, time: Duration) -> Option<Bytes> {
         let changes = self.cast_votes(traffic, member, time);
-        let (key, mut frame, mut tips) = (self.key.as_ref()?, Frame::default(), [Vec::new(), Vec::new()]);
+        let (key, mut frame, mut step_tags) = (self.key.as_ref()?, Frame::default(), Vec::new());
         for (sender, former_ends) in changes {
             let Some((tip, ends)) = self.get_tip(traffic, sender) else { continue };
             let former_ends = self.to_stream_ends(former_ends);
             if former_ends[0] == 0 {
-                frame.chains.push(ChainVotes { tip: tip.slot, ends, is_current: true });
-                tips[0].push(tip);
+                push_chain(&mut frame, key, tip, ends);
                 continue;
             }
             if ends[0] > former_ends[0] {
                 frame.steps[0].push(Step { sender, value: ends[0] - former_ends[0] - 1 });
-                tips[1].push(tip);
+                step_tags.push(key.compute_tag(&tip.id));
             }
             for kind in (1..3).filter(|&kind| self.position.kind == StreamKind::Votes && ends[kind] > former_ends[kind])
             {
@@ -123,9 +121,7 @@ impl Voter {
         self.position.number += 1;
         (frame.position, frame.delivered_count) = (self.position, self.delivered_count);
         frame.sent_at_ms = time.as_millis() as u16;
-        let (is_rare, ids): (_, Vec<_>) =
-            tips.iter().flatten().map(|tip| (traffic.is_rare(member, tip.slot, time), tip.id)).unzip();
-        frame.groups = Some(GroupHashes::new(rand::random(), is_rare, &ids));
+        frame.tags.append(&mut step_tags);
         Some(frame.encode_next(key.size(), &mut self.pending))
     }
 
