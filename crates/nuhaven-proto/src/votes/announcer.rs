@@ -286,7 +286,7 @@ impl Announcer {
                     },
                     ..Draft::default()
                 };
-                body = draft.frame.encode_body();
+                (body, stream.pending) = (draft.frame.encode_body(), PendingSenders::default());
             }
             if is_votes {
                 self.has_unsent_votes = !is_voting;
