@@ -30,6 +30,17 @@ In that later run the first pull leaves after about 2 s, the link is full for 12
 
 ## What remains
 
+Of 1,367 new schedules at ad2fe9a (seeds from 2,001), 489 had a node start following and 24 failed. In 11 the monitor could not decode
+the frames after a gap, because the step context survived the empty frame that restarts a stream; resetting it removed that failure in the nine that were run again. The other 13 are not traced:
+
+| Violation | Seeds |
+|---|---|
+| Totality, up to 1.2 s late | 2274, 2368, 2545, 2679, 2776 |
+| Totality, 4 to 55 s late or never, with pruning | 2016, 2245, 2451, 2660 |
+| A repeated or late update, with pruning | 2657, 3148 |
+| A client's cursor is pruned after a flipped bit | 2783 |
+
+Known limits:
 - A chain that is signed again can be delivered in both copies. A node that has pruned or skipped the first cannot mark the second as an alias.
 - A restarted node does not vote during its search, and every served message restarts the 60 s. A hostile holder of pruned history can prolong that.
 - After a slow link recovers, a repair took 6 s. The probable cause is the pull timeout, which follows the median of the last 127 responses.
