@@ -16,10 +16,6 @@ impl<T: Default> MemberTable<T> {
         (0..).map(MemberId).zip(&self.values)
     }
 
-    pub fn as_slice(&self) -> &[T] {
-        &self.values
-    }
-
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.values.iter()
     }

@@ -14,6 +14,7 @@ use crate::config::Window;
 use crate::message::Header;
 use crate::sample::{Sample, Samples};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
+use crate::votes::BallotWord;
 
 #[derive(Default)]
 pub struct Version {
@@ -284,6 +285,13 @@ impl Chain {
         if self.is_dormant { self.versions[position].root_position as usize } else { position }
     }
 
+    /// Returns the version's end if it is beyond both a hole and the end that an honest member has voted for.
+    #[inline]
+    fn get_end_beyond_hole(&self, position: usize) -> Option<u32> {
+        let index = self.versions[position].index;
+        (index >= self.ends.voted && (index - self.next_index) as usize > position).then_some(index + 1)
+    }
+
     /// Counts the voters `bits` of `word` for a version and its ancestors. Returns whether any of them is new.
     #[inline]
     pub fn count_votes(
@@ -295,9 +303,8 @@ impl Chain {
         mut bits: u64,
     ) -> bool {
         let masks = Electorate { sample: self.sample.as_deref(), samples }.get_masks(word);
-        let index = self.versions[position].index;
-        if index >= self.ends.voted && (index - self.next_index) as usize > position {
-            self.voter_ends.record_votes(word, bits & masks.votes, index + 1);
+        if let Some(end) = self.get_end_beyond_hole(position) {
+            self.voter_ends.record_votes(word, bits & masks.votes, end);
         }
         let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
@@ -308,6 +315,37 @@ impl Chain {
             self.mark_changed(position);
             (next, is_new) = (self.find_prev(position), true);
         }
+        is_new
+    }
+
+    /// Counts `words` for a version and its ancestors above `stop_position`, and leaves in `words` what remains to be
+    /// counted there. Returns whether any vote is new.
+    pub fn count_ballot(
+        &mut self,
+        position: usize,
+        stop_position: Option<usize>,
+        samples: &Samples,
+        words: &mut [BallotWord],
+    ) -> bool {
+        if let Some(end) = self.get_end_beyond_hole(position) {
+            for (word, planes) in words.iter().enumerate() {
+                let mask = Electorate { sample: self.sample.as_deref(), samples }.get_masks(word).votes;
+                self.voter_ends.record_votes(word, planes.iter().fold(0, |all_bits, bits| all_bits | bits) & mask, end);
+            }
+        }
+        let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
+        while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
+            if !self.versions[position].tally.add_ballot(Electorate { sample: self.sample.as_deref(), samples }, words)
+            {
+                return is_new;
+            }
+            self.mark_changed(position);
+            (next, is_new) = (self.find_prev(position), true);
+            if next.is_some() && next == stop_position {
+                return true;
+            }
+        }
+        words.fill(BallotWord::default());
         is_new
     }
 

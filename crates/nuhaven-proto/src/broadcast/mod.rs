@@ -46,7 +46,7 @@ use crate::roster::{Roster, RosterHistory};
 use crate::sample::{Samples, Voter};
 use crate::storage::Gap;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
-use crate::votes::{BoundVotes, Located, VersionTable};
+use crate::votes::{BoundBallot, BoundVotes, Located, VersionTable};
 
 /// What the caller must act on.
 #[derive(Default)]
@@ -429,6 +429,16 @@ impl VersionTable for Broadcast {
             let has_one_tally = last_position > 0 && !chain.is_forked && chain.get_tally_position(last_position) == 0;
             let versions = chain.versions.iter_mut().take(if has_one_tally { 1 } else { usize::MAX });
             versions.for_each(|version| version.tally.clear_branch(voter));
+        }
+    }
+
+    fn count_ballot(&mut self, ballot: BoundBallot<'_, VersionHandle>) {
+        let (handle, next_handle, words) = ballot.into_parts();
+        let chain = &mut self.chains[handle.sender][handle.chain_index];
+        if chain.count_ballot(handle.position, next_handle.map(|next| next.position), &self.samples, words)
+            && !std::mem::replace(&mut chain.is_changed, true)
+        {
+            self.changed_chains.push(chain.first);
         }
     }
 

@@ -3,6 +3,7 @@
 use super::rules::Counts;
 use crate::sample::{Sample, Samples, Voter};
 use crate::types::Votes;
+use crate::votes::BallotWord;
 
 /// A tally is eight bitmaps over the voters: four for the [`Votes`], three for the echoes, readies and commits that came
 /// with an explicit id, and one for the voters on whose stream's branch the version lies. This selects some of them.
@@ -91,6 +92,52 @@ impl Tally {
             }
         }
         all_new_bits
+    }
+
+    /// Sets the bits of `ballot_words`, and clears those in `ballot_words` that were set already. Returns whether any remain.
+    pub fn add_ballot(&mut self, electorate: Electorate, ballot_words: &mut [BallotWord]) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("popcnt") {
+            #[target_feature(enable = "popcnt")]
+            fn add_with_popcnt(tally: &mut Tally, electorate: Electorate, ballot_words: &mut [BallotWord]) -> bool {
+                tally.add_words(electorate, ballot_words)
+            }
+            // SAFETY: the processor has the feature.
+            return unsafe { add_with_popcnt(self, electorate, ballot_words) };
+        }
+        self.add_words(electorate, ballot_words)
+    }
+
+    #[inline(always)]
+    fn add_words(&mut self, electorate: Electorate, ballot_words: &mut [BallotWord]) -> bool {
+        if ballot_words.len() > self.words.len() && ballot_words.as_flattened().iter().any(|&bits| bits != 0) {
+            self.grow(electorate.samples.word_count().max(ballot_words.len()));
+        }
+        let (mut counters, mut all_new_bits) = (self.counters, 0);
+        for (index, (Word(word), ballot_word)) in self.words.iter_mut().zip(ballot_words).enumerate() {
+            let (masks, [branch, echoes, readies, commits, reports]) = (electorate.get_masks(index), *ballot_word);
+            let mut set_bits = |plane: usize, bits: u64| {
+                let new_bits = bits & !word[plane];
+                (word[plane], all_new_bits) = (word[plane] | bits, all_new_bits | new_bits);
+                new_bits
+            };
+            *ballot_word = [
+                set_bits(BRANCH_PLANE, branch),
+                set_bits(0, echoes | reports),
+                set_bits(1, readies | reports),
+                set_bits(2, commits | reports),
+                set_bits(REPORT_PLANE, reports),
+            ];
+            for plane in 0..REPORT_PLANE {
+                counters[plane] += (ballot_word[1 + plane] & masks.votes).count_ones() as u16;
+            }
+            if reports != 0 {
+                counters[REPORT_PLANE] += (ballot_word[1 + REPORT_PLANE] & masks.reports).count_ones() as u16;
+                counters[7] += (ballot_word[1 + REPORT_PLANE] & masks.committee).count_ones() as u16;
+            }
+        }
+        self.counters = counters;
+        all_new_bits != 0
     }
 
     #[cold]

@@ -1,6 +1,7 @@
 //! Collects the votes of many frames by slot, so that a slot is looked up once and its voters are counted 64 at a time.
 //! This is the engine's hottest loop: a full-size node at peak gets 1.8 million indexes per second.
 
+use super::tips::SlotKey;
 use crate::sample::Voter;
 use crate::types::{MessageId, Slot};
 
@@ -9,7 +10,10 @@ pub const PLANE_COUNT: usize = 5;
 pub const MATCH_PLANE: usize = 0;
 /// Slots beyond this wait for the next pass.
 const MAX_BALLOTS: usize = 8192;
-const TABLE_BITS: u32 = 15;
+const TABLE_BITS: u32 = 14;
+
+/// The bits of 64 voters in each plane.
+pub type BallotWord = [u64; PLANE_COUNT];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotState {
@@ -23,39 +27,84 @@ pub enum SlotState {
 pub struct Ballot {
     pub slot: Slot,
     pub state: SlotState,
-    table_index: u16,
+}
+
+/// An open-addressing hash table of positions of ballots.
+#[derive(Default)]
+struct PositionTable {
+    /// `u16::MAX` is an empty entry.
+    entries: Vec<u16>,
+    used_indexes: Vec<u16>,
+}
+
+impl PositionTable {
+    fn new() -> Self {
+        Self { entries: vec![u16::MAX; 1 << TABLE_BITS], used_indexes: Vec::new() }
+    }
+
+    /// Returns the position of the element of `values` that matches, or else the index of an empty entry.
+    #[inline(always)]
+    fn find<T>(&self, hash: u64, values: &[T], is_match: impl Fn(&T) -> bool) -> Result<usize, usize> {
+        let mut index = (hash >> (64 - TABLE_BITS)) as usize;
+        loop {
+            let position = usize::from(self.entries[index]);
+            if is_match(values.get(position).ok_or(index)?) {
+                return Ok(position);
+            }
+            index = (index + 1) % (1 << TABLE_BITS);
+        }
+    }
+
+    fn insert(&mut self, index: usize, position: usize) {
+        self.entries[index] = position as u16;
+        self.used_indexes.push(index as u16);
+    }
+
+    fn clear(&mut self) {
+        self.used_indexes.drain(..).for_each(|index| self.entries[usize::from(index)] = u16::MAX);
+    }
 }
 
 #[derive(Default)]
 pub struct Ballots {
-    /// An open-addressing hash table of positions in `ballots`, plus one.
-    table: Vec<u16>,
+    by_slot: PositionTable,
+    /// A cache of `by_slot` for steps, which saves resolving their keys.
+    by_key: PositionTable,
     /// Odd and secret, so that voters cannot choose colliding slots.
     multipliers: [u64; 2],
     ballots: Vec<Ballot>,
-    /// For each ballot and plane, `word_count` words.
-    words: Vec<u64>,
-    word_count: usize,
+    /// For each ballot that is in `by_key`, its key.
+    keys: Vec<SlotKey>,
+    /// For each 64 voters, a word per ballot.
+    words: Vec<Vec<BallotWord>>,
 }
 
 impl Ballots {
     pub fn new(seed: [u64; 2]) -> Self {
-        Self { table: vec![0; 1 << TABLE_BITS], multipliers: seed.map(|multiplier| multiplier | 1), ..Self::default() }
+        let multipliers = seed.map(|multiplier| multiplier | 1);
+        Self { by_slot: PositionTable::new(), by_key: PositionTable::new(), multipliers, ..Self::default() }
     }
 
     /// Removes all ballots.
     pub fn reset(&mut self, word_count: usize) {
-        self.ballots.drain(..).for_each(|ballot| self.table[usize::from(ballot.table_index)] = 0);
-        self.words.clear();
-        self.word_count = word_count;
+        self.by_slot.clear();
+        self.by_key.clear();
+        self.ballots.clear();
+        self.keys.clear();
+        self.words.iter_mut().for_each(Vec::clear);
+        self.words.resize_with(word_count, Vec::new);
+    }
+
+    pub fn clear_keys(&mut self) {
+        self.by_key.clear();
     }
 
     pub fn word_count(&self) -> usize {
-        self.word_count
+        self.words.len()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.ballots.len() >= MAX_BALLOTS
+    pub fn has_room(&self, ballot_count: usize) -> bool {
+        self.ballots.len() + ballot_count <= MAX_BALLOTS
     }
 
     pub fn ballots(&self) -> &[Ballot] {
@@ -65,42 +114,57 @@ impl Ballots {
     /// Returns the position of the ballot of `slot`, or the argument for [`Self::insert`].
     #[inline(always)]
     pub fn find(&self, slot: Slot) -> Result<usize, usize> {
-        let hash = slot.seq.0.wrapping_add(u64::from(slot.sender.0).wrapping_mul(self.multipliers[0]));
-        let mut index = ((hash ^ hash >> 29).wrapping_mul(self.multipliers[1]) >> (64 - TABLE_BITS)) as usize;
-        loop {
-            let position = usize::from(self.table[index]).checked_sub(1).ok_or(index)?;
-            if self.ballots[position].slot == slot {
-                return Ok(position);
-            }
-            index = (index + 1) % (1 << TABLE_BITS);
-        }
+        let hash = slot.seq.0.wrapping_add(u64::from(slot.sender.0).wrapping_mul(self.multipliers[1]));
+        self.by_slot.find(self.compute_hash(hash), &self.ballots, |ballot| ballot.slot == slot)
+    }
+
+    /// Returns the position of the ballot of `key`, or the argument for [`Self::insert_key`].
+    #[inline(always)]
+    pub fn find_key(&self, key: SlotKey) -> Result<usize, usize> {
+        self.by_key.find(self.compute_hash(key.0), &self.keys, |&other| other == key)
+    }
+
+    /// With a single multiplication, some multipliers would map consecutive indexes to one run of entries.
+    #[inline(always)]
+    fn compute_hash(&self, value: u64) -> u64 {
+        let hash = value.wrapping_mul(self.multipliers[0]);
+        (hash ^ hash >> 32).wrapping_mul(self.multipliers[1])
     }
 
     pub fn insert(&mut self, table_index: usize, slot: Slot, state: SlotState) -> usize {
-        self.ballots.push(Ballot { slot, state, table_index: table_index as u16 });
-        self.words.resize(self.ballots.len() * PLANE_COUNT * self.word_count, 0);
-        self.table[table_index] = self.ballots.len() as u16;
+        self.by_slot.insert(table_index, self.ballots.len());
+        self.ballots.push(Ballot { slot, state });
+        self.keys.push(SlotKey::default());
+        self.words.iter_mut().for_each(|words| words.push(BallotWord::default()));
         self.ballots.len() - 1
+    }
+
+    pub fn insert_key(&mut self, table_index: usize, key: SlotKey, position: usize) {
+        self.by_key.insert(table_index, position);
+        self.keys[position] = key;
+    }
+
+    /// Returns the ballots, and each one's word for `voter`.
+    #[inline(always)]
+    pub fn get_words_mut(&mut self, voter: Voter) -> (&[Ballot], &mut [BallotWord]) {
+        (&self.ballots, &mut self.words[voter.word()])
     }
 
     #[inline(always)]
     pub fn set_bit(&mut self, position: usize, plane: usize, voter: Voter) {
-        self.words[(position * self.word_count + voter.word()) * PLANE_COUNT + plane] |= voter.bit();
+        self.words[voter.word()][position][plane] |= voter.bit();
     }
 
     pub fn clear_bit(&mut self, position: usize, plane: usize, voter: Voter) {
-        self.words[(position * self.word_count + voter.word()) * PLANE_COUNT + plane] &= !voter.bit();
+        self.words[voter.word()][position][plane] &= !voter.bit();
     }
 
-    /// Lists the index and the bits of the plane's words that are not zero.
-    pub fn list_words(&self, position: usize, plane: usize) -> impl Iterator<Item = (usize, u64)> + '_ {
-        let get_word = move |word| (word, self.words[(position * self.word_count + word) * PLANE_COUNT + plane]);
-        (0..self.word_count).map(get_word).filter(|&(_, bits)| bits != 0)
+    #[inline(always)]
+    pub fn get_word(&self, position: usize, word: usize) -> BallotWord {
+        self.words[word][position]
     }
 
     pub fn remove_voter(&mut self, voter: Voter) {
-        for position in 0..self.ballots.len() {
-            (0..PLANE_COUNT).for_each(|plane| self.clear_bit(position, plane, voter));
-        }
+        self.words[voter.word()].as_flattened_mut().iter_mut().for_each(|bits| *bits &= !voter.bit());
     }
 }

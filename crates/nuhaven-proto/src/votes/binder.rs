@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::ballots::{Ballot, Ballots, MATCH_PLANE, SlotState};
+use super::ballots::{Ballot, BallotWord, Ballots, MATCH_PLANE, SlotState};
 use super::claims::{ChainClaims, Claim, ClaimUsage};
+use super::tips::{ChainNames, SlotKey};
 use crate::broadcast::Ends;
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
@@ -18,6 +19,8 @@ use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::TagKey;
 
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
+/// The ballots of so many steps are looked up before any is written to, so that the lookups overlap in the processor.
+const STEP_BLOCK_SIZE: usize = 256;
 
 /// Votes that are known to be for one version. Only this module can construct them.
 pub struct BoundVotes<Handle> {
@@ -47,6 +50,21 @@ impl<Handle: Copy> BoundVotes<Handle> {
     }
 }
 
+/// The votes of all voters' streams that are known to be for one version. Only this module can construct them.
+pub struct BoundBallot<'a, Handle> {
+    version: Handle,
+    next_version: Option<Handle>,
+    words: &'a mut [BallotWord],
+}
+
+impl<'a, Handle> BoundBallot<'a, Handle> {
+    /// Returns the version, the version of the same chain that is counted next, and the bitmaps: the voters on whose
+    /// branch the version now lies, then those with each of [`Votes::KINDS`].
+    pub fn into_parts(self) -> (Handle, Option<Handle>, &'a mut [BallotWord]) {
+        (self.version, self.next_version, self.words)
+    }
+}
+
 pub enum Located<Handle> {
     /// Votes in the slot no longer matter.
     Decided,
@@ -70,6 +88,9 @@ pub trait VersionTable {
     fn clear_branches(&mut self, voter: Voter);
     /// Counts the votes for the version and its ancestors.
     fn count_votes(&mut self, votes: BoundVotes<Self::Handle>);
+    /// Counts the votes for the version and its ancestors, but stops before the next version. Leaves in the bitmaps the
+    /// votes that remain to be counted there, so that a pass visits each version of a chain once.
+    fn count_ballot(&mut self, ballot: BoundBallot<'_, Self::Handle>);
 }
 
 #[derive(Default)]
@@ -141,7 +162,7 @@ impl Binder {
 
     #[inline(never)]
     fn insert_ballot(&mut self, table: &mut impl VersionTable, table_index: usize, slot: Slot) -> usize {
-        if self.ballots.is_full() {
+        if !self.ballots.has_room(1) {
             self.count_ballots(table);
             return self.find_ballot(table, slot);
         }
@@ -154,7 +175,6 @@ impl Binder {
     }
 
     /// Collects a tip, and its vote if `kind` is an index into [`Votes::KINDS`].
-    #[inline(always)]
     pub fn add_tip(&mut self, table: &mut impl VersionTable, voter: Voter, tip: Slot, tag: u64, kind: Option<usize>) {
         let position = self.find_ballot(table, tip);
         kind.into_iter().for_each(|kind| self.ballots.set_bit(position, 1 + kind, voter));
@@ -191,6 +211,99 @@ impl Binder {
         self.ballots.set_bit(position, 1 + kind, voter);
     }
 
+    /// Must follow every change of the meaning of a [`SlotKey`].
+    pub(super) fn clear_keys(&mut self) {
+        self.ballots.clear_keys();
+    }
+
+    /// Returns the position of each key's ballot, or `u16::MAX` if it identifies no slot.
+    #[inline(never)]
+    fn find_ballots(
+        &mut self,
+        table: &mut impl VersionTable,
+        names: &ChainNames,
+        keys: &[SlotKey],
+    ) -> [u16; STEP_BLOCK_SIZE] {
+        if !self.ballots.has_room(keys.len()) {
+            self.count_ballots(table);
+        }
+        let mut positions = [0; STEP_BLOCK_SIZE];
+        for (position, &key) in positions.iter_mut().zip(keys) {
+            *position = match self.ballots.find_key(key) {
+                Ok(position) => position as u16,
+                Err(table_index) => self.insert_key(table, names, table_index, key),
+            };
+        }
+        positions
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn insert_key(
+        &mut self,
+        table: &mut impl VersionTable,
+        names: &ChainNames,
+        table_index: usize,
+        key: SlotKey,
+    ) -> u16 {
+        let Some(slot) = names.resolve_key(key) else { return u16::MAX };
+        let position = self.find_ballot(table, slot);
+        self.ballots.insert_key(table_index, key, position);
+        position as u16
+    }
+
+    /// Like [`Self::add_tip`], for each element of `keys` and `tags`.
+    #[inline(never)]
+    pub(super) fn add_tips(
+        &mut self,
+        table: &mut impl VersionTable,
+        voter: Voter,
+        names: &ChainNames,
+        keys: &[SlotKey],
+        tags: &[u64],
+        kind: usize,
+    ) {
+        let (tag_key, mut unbound_tips) =
+            (self.voters[usize::from(voter.number)].key.clone(), SmallVec::<[_; 16]>::new());
+        for (keys, tags) in keys.chunks(STEP_BLOCK_SIZE).zip(tags.chunks(STEP_BLOCK_SIZE)) {
+            let positions = self.find_ballots(table, names, keys);
+            let (ballots, words) = self.ballots.get_words_mut(voter);
+            for (position, &tag) in positions.iter().map(|&position| usize::from(position)).zip(tags) {
+                let (Some(ballot), Some(word)) = (ballots.get(position), words.get_mut(position)) else { continue };
+                word[1 + kind] |= voter.bit();
+                match &ballot.state {
+                    SlotState::Single(id) if tag_key.compute_tag(id) == tag => word[MATCH_PLANE] |= voter.bit(),
+                    SlotState::Decided => {}
+                    state => unbound_tips.push((ballot.slot, tag, *state != SlotState::Unbindable)),
+                }
+            }
+            for (tip, tag, is_mismatch) in unbound_tips.drain(..) {
+                self.add_unbound_tip(table, voter, tip, tag, Some(kind), is_mismatch);
+            }
+        }
+    }
+
+    /// Like [`Self::add_index`], for each element of `keys`.
+    #[inline(never)]
+    pub(super) fn add_indexes(
+        &mut self,
+        table: &mut impl VersionTable,
+        voter: Voter,
+        names: &ChainNames,
+        keys: &[SlotKey],
+        kind: usize,
+    ) {
+        for keys in keys.chunks(STEP_BLOCK_SIZE) {
+            let positions = self.find_ballots(table, names, keys);
+            let (_, words) = self.ballots.get_words_mut(voter);
+            for &position in &positions[..keys.len()] {
+                if let Some(word) = words.get_mut(usize::from(position)) {
+                    word[1 + kind] |= voter.bit();
+                }
+            }
+        }
+    }
+
     /// Counts the collected votes that are bound, and keeps the rest as claims. No version may be inserted or
     /// delivered between their collection and this call.
     pub fn count_ballots(&mut self, table: &mut impl VersionTable) {
@@ -203,35 +316,48 @@ impl Binder {
             .filter(|(_, ballot)| ballot.state != SlotState::Decided)
             .map(|(position, Ballot { slot, .. })| (slot, position))
             .collect();
-        order.sort_unstable();
+        order.sort_unstable_by_key(|&(slot, _)| u128::from(slot.sender.0) << 64 | u128::from(slot.seq.0));
+        let mut bound_words = vec![BallotWord::default(); ballots.word_count()];
         for chain in order.chunk_by(|first, second| first.0.chain() == second.0.chain()) {
             let (first, next_index) = (chain[0].0, table.get_next_index(chain[0].0));
             for claim in self.get_claims(first).iter().filter(|claim| claim.mismatch_end > next_index) {
                 chain.iter().for_each(|&(_, position)| ballots.clear_bit(position, MATCH_PLANE, claim.voter));
             }
             // A match puts the ancestors on the branch too, so the highest slot goes first.
-            for &(slot, position) in chain.iter().rev() {
-                let version = if let Located::Single(version) = table.locate_slot(slot) { Some(version) } else { None };
-                for (version, voters) in version.into_iter().cycle().zip(ballots.list_words(position, MATCH_PLANE)) {
-                    table.count_votes(BoundVotes { version, voters, votes: Votes::NONE, has_explicit_id: false });
-                }
-                for (kind, votes) in Votes::KINDS.into_iter().enumerate() {
-                    for (word, bits) in ballots.list_words(position, 1 + kind) {
-                        let mut unbound_bits =
-                            version.map_or(bits, |version| count_on_branch(table, version, word, bits, votes));
-                        while unbound_bits != 0 {
-                            let voter = self.voters[64 * word + unbound_bits.trailing_zeros() as usize].voter;
-                            self.find_or_insert_claim(table, voter, slot, votes)
-                                .into_iter()
-                                .for_each(|claim| claim.add_votes(slot.end(), votes));
-                            unbound_bits &= unbound_bits - 1;
-                        }
+            let mut next_version = chain.last().and_then(|&(slot, _)| locate_single(table, slot));
+            for (rank, &(slot, position)) in chain.iter().enumerate().rev() {
+                let version = next_version;
+                next_version = chain[..rank].last().and_then(|&(slot, _)| locate_single(table, slot));
+                for (word, bound) in bound_words.iter_mut().enumerate() {
+                    let planes = ballots.get_word(position, word);
+                    let branch_bits = version.map_or(0, |version| {
+                        table.get_branch_bits(version, word) | planes[MATCH_PLANE] | bound[MATCH_PLANE]
+                    });
+                    bound.iter_mut().zip(planes).for_each(|(bound, bits)| *bound |= bits & branch_bits);
+                    if planes.iter().fold(0, |all_bits, bits| all_bits | bits) & !branch_bits != 0 {
+                        self.add_unbound_indexes(table, slot, word, planes.map(|bits| bits & !branch_bits));
                     }
+                }
+                if let Some(version) = version {
+                    table.count_ballot(BoundBallot { version, next_version, words: &mut bound_words });
                 }
             }
         }
         ballots.reset(self.voters.len().div_ceil(64));
         self.ballots = ballots;
+    }
+
+    #[inline(never)]
+    fn add_unbound_indexes(&mut self, table: &impl VersionTable, slot: Slot, word: usize, planes: BallotWord) {
+        for (mut bits, votes) in planes.into_iter().skip(1).zip(Votes::KINDS) {
+            while bits != 0 {
+                let voter = self.voters[64 * word + bits.trailing_zeros() as usize].voter;
+                if let Some(claim) = self.find_or_insert_claim(table, voter, slot, votes) {
+                    claim.add_votes(slot.end(), votes);
+                }
+                bits &= bits - 1;
+            }
+        }
     }
 
     pub fn bind_explicit(&mut self, table: &mut impl VersionTable, voter: Voter, reference: MessageRef, votes: Votes) {
@@ -399,6 +525,10 @@ impl Binder {
         let chains = self.chains.values().flatten();
         chains.flat_map(|chain| chain.claims().iter().map(|claim| (claim.voter.member, chain.chain, claim.get_ends())))
     }
+}
+
+fn locate_single<T: VersionTable>(table: &T, slot: Slot) -> Option<T::Handle> {
+    if let Located::Single(version) = table.locate_slot(slot) { Some(version) } else { None }
 }
 
 fn retain_open_claims(

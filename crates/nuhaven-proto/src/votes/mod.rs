@@ -18,6 +18,7 @@ mod tests;
 mod tips;
 
 pub use announcer::Announcer;
-pub use binder::{Binder, BoundVotes, Located, VersionTable};
+pub use ballots::BallotWord;
+pub use binder::{Binder, BoundBallot, BoundVotes, Located, VersionTable};
 pub use claims::Claim;
 pub use subscriptions::{FrameResult, Subscriptions};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::tips::{ChainNames, Tips};
+use super::tips::{ChainNames, SlotKey, Tips};
 use super::{Binder, VersionTable};
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
@@ -17,7 +17,6 @@ use crate::wire::{
 /// Frames that overtake a merged frame wait for it, up to this size per voter.
 const MAX_WAITING_BYTES: usize = 16 << 10;
 const MAX_WAITING_FRAMES: usize = 32;
-const MIN_PREFETCHED_TIPS: usize = 32;
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const UNSUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,14 +67,15 @@ pub struct Subscriptions {
     subscriptions: Vec<Subscription>,
     names: ChainNames,
     frame: Frame,
+    keys: Vec<SlotKey>,
     bucket: Bucket,
 }
 
 impl Subscriptions {
     pub fn new(sample_secret: [u8; 32], tag_size: TagSize) -> Self {
-        let (subscriptions, names, frame, bucket) = Default::default();
+        let (subscriptions, names, frame, keys, bucket) = Default::default();
         let secret = blake3::derive_key("nuhaven 2 tag seeds", &sample_secret);
-        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, names, frame, bucket }
+        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, names, frame, keys, bucket }
     }
 
     pub fn set_kind(&mut self, kind: StreamKind) {
@@ -327,15 +327,12 @@ impl Subscriptions {
         if self.frame.decode_from(bytes, self.tag_size, pending).is_none() {
             return FrameResult::Malformed;
         }
-        let (frame, names) = (&self.frame, &mut self.names);
+        let (frame, names, keys) = (&self.frame, &mut self.names, &mut self.keys);
         let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
         binder.start_frame(table, voter);
-        if frame.tags.len() >= MIN_PREFETCHED_TIPS {
-            tips.prefetch();
-        }
         for (chain, &tag) in frame.chains.iter().zip(chain_tags) {
-            if chain.is_current {
-                tips.set_tip(names, chain.tip);
+            if chain.is_current && tips.set_tip(names, chain.tip) {
+                binder.clear_keys();
             }
             let next_index = if chain.ends[3] > 0 { table.get_next_index(chain.tip) } else { 0 };
             if chain.tip.index() >= next_index {
@@ -347,17 +344,13 @@ impl Subscriptions {
             }
         }
         let tip_kind = frame.position.kind.tip_votes().0.trailing_zeros() as usize;
-        for (step, &tag) in frame.steps[0].iter().zip(step_tags) {
-            if let Some(tip) = tips.advance_tip(names, step.sender, step.value + 1) {
-                binder.add_tip(table, voter, tip, tag, Some(tip_kind));
-            }
-        }
+        keys.clear();
+        keys.extend(frame.steps[0].iter().map(|step| tips.advance_tip(step.sender, step.value + 1)));
+        binder.add_tips(table, voter, names, keys, step_tags, tip_kind);
         for (kind, steps) in frame.steps.iter().enumerate().skip(1) {
-            for step in steps {
-                if let Some(tip) = tips.get_tip(names, step.sender).filter(|tip| tip.index() >= step.value) {
-                    binder.add_index(table, voter, tip.with_index(tip.index() - step.value), kind);
-                }
-            }
+            keys.clear();
+            keys.extend(steps.iter().map(|step| tips.get_key(step.sender, step.value)));
+            binder.add_indexes(table, voter, names, keys, kind);
         }
         frame.explicit.iter().for_each(|&(reference, votes)| binder.bind_explicit(table, voter, reference, votes));
         FrameResult::Applied

@@ -14,28 +14,46 @@ pub struct Tips(MemberTable<u32>);
 #[derive(Default)]
 pub struct ChainNames(MemberTable<SmallVec<[(Seq, u16); 1]>>);
 
-impl Tips {
-    /// A frame at peak touches most of the table, which no cache holds between two frames.
-    pub fn prefetch(&self) {
-        let tips = self.0.as_slice();
-        crate::prefetch::prefetch_bytes(tips.as_ptr().cast(), size_of_val(tips));
-    }
+/// A sender and a tip, which identify a slot until [`Tips::set_tip`] reuses a name. The default identifies none.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct SlotKey(pub u64);
 
-    #[inline]
-    pub fn get_tip(&self, names: &ChainNames, sender: MemberId) -> Option<Slot> {
-        let tip = self.0[sender];
-        let (seq, _) = names.0[sender].get(get_position(tip)?)?;
+impl SlotKey {
+    #[inline(always)]
+    fn new(sender: MemberId, tip: u32) -> Self {
+        Self(u64::from(sender.0) << 32 | u64::from(tip))
+    }
+}
+
+impl ChainNames {
+    pub fn resolve_key(&self, key: SlotKey) -> Option<Slot> {
+        let (sender, tip) = (MemberId((key.0 >> 32) as u16), key.0 as u32);
+        let (seq, _) = self.0[sender].get(get_position(tip)?)?;
         Some(Slot { sender, seq: seq.with_index(tip & Seq::MAX_INDEX) })
     }
+}
 
-    #[inline]
-    pub fn advance_tip(&mut self, names: &ChainNames, sender: MemberId, distance: u32) -> Option<Slot> {
-        let tip = self.get_tip(names, sender).filter(|tip| tip.index() + distance <= Seq::MAX_INDEX)?;
-        self.0[sender] += distance;
-        Some(tip.with_index(tip.index() + distance))
+impl Tips {
+    /// Returns the key of the slot that is `distance` below the tip.
+    #[inline(always)]
+    pub fn get_key(&self, sender: MemberId, distance: u32) -> SlotKey {
+        let tip = self.0[sender];
+        SlotKey::new(sender, if tip & Seq::MAX_INDEX >= distance { tip - distance } else { 0 })
     }
 
-    pub fn set_tip(&mut self, names: &mut ChainNames, tip: Slot) {
+    /// Returns the key of the new tip.
+    #[inline(always)]
+    pub fn advance_tip(&mut self, sender: MemberId, distance: u32) -> SlotKey {
+        let tip = self.0[sender];
+        if get_position(tip).is_none() || (tip & Seq::MAX_INDEX) + distance > Seq::MAX_INDEX {
+            return SlotKey::default();
+        }
+        self.0[sender] = tip + distance;
+        SlotKey::new(sender, tip + distance)
+    }
+
+    /// Returns whether it has reused the name of another chain, which invalidates earlier keys.
+    pub fn set_tip(&mut self, names: &mut ChainNames, tip: Slot) -> bool {
         let (names, seq) = (&mut names.0[tip.sender], tip.chain().seq);
         if let Some(position) = get_position(self.0[tip.sender]) {
             names[position].1 -= 1;
@@ -45,8 +63,10 @@ impl Tips {
             names.push((seq, 0));
             names.len() - 1
         });
+        let is_reused = names[position].0 != seq;
         names[position] = (seq, names[position].1 + 1);
         self.0[tip.sender] = (position as u32 + 1) << Seq::INDEX_BITS | tip.index();
+        is_reused
     }
 
     pub fn clear(&mut self, names: &mut ChainNames) {
