@@ -17,6 +17,8 @@ use crate::wire::{Frame, Packet};
 const VOTE_UPLINK_SHARE: f64 = 0.3;
 /// Below the full vote interval, the interval grows by this for each chain in the last frame.
 const INTERVAL_PER_CHAIN: Duration = Duration::from_millis(5);
+/// It grows by this for each further message of a chain, so that a few busy senders get large batches too.
+const INTERVAL_PER_ANCESTOR: Duration = Duration::from_micros(500);
 /// A subscriber asks again for a merged frame that a slow uplink has no room for.
 const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(400);
 
@@ -195,7 +197,8 @@ impl Engine {
 
     /// It is shorter while there is little to batch, and longer if the uplink cannot carry the frames.
     fn get_vote_interval(&self) -> Duration {
-        let by_load = (INTERVAL_PER_CHAIN * self.announcer.last_element_count as u32)
+        let by_load = (INTERVAL_PER_CHAIN * self.announcer.last_element_count as u32
+            + INTERVAL_PER_ANCESTOR * self.announcer.last_ancestor_count)
             .clamp(self.limits.min_vote_interval, self.limits.vote_interval);
         by_load.max(Duration::from_secs_f64(
             self.announcer.last_byte_count as f64 / (self.limits.uplink_rate * VOTE_UPLINK_SHARE),

@@ -160,6 +160,8 @@ pub struct Announcer {
     /// The size of the last frames, for all subscribers together.
     pub last_byte_count: usize,
     pub last_element_count: usize,
+    /// The slots that the tip steps of the last frame have covered besides their tips.
+    pub last_ancestor_count: u32,
     /// See [`Frame::delivered_count`].
     pub delivered_count: u64,
 }
@@ -173,6 +175,7 @@ impl Announcer {
             has_unsent_votes: false,
             last_byte_count: 0,
             last_element_count: 0,
+            last_ancestor_count: 0,
             delivered_count: 0,
         }
     }
@@ -263,6 +266,9 @@ impl Announcer {
                 }
             }
             let is_votes = kind == StreamKind::Votes;
+            if is_votes {
+                self.last_ancestor_count = draft.frame.steps[0].iter().map(|step| step.value).sum();
+            }
             let restarts_stream = is_votes && announcements.iter().any(|announcement| announcement.restarts_stream);
             if draft.count_elements() == 0 && !restarts_stream && !(is_votes && self.has_unsent_votes) {
                 continue;
