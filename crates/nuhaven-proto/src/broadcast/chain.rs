@@ -157,8 +157,20 @@ impl Chain {
     /// Returns the positions of the versions at `index`.
     #[inline]
     pub fn find_slot(&self, index: u32) -> Range<usize> {
+        let (Some(first), Some(last)) = (self.versions.front(), self.versions.back()) else { return 0..0 };
+        let length = self.versions.len();
+        let is_only_version =
+            |position| !self.is_forked && self.versions.get(position).is_some_and(|version| version.index == index);
+        // The first guess holds before the first hole, and the second after the last.
         let guess = index.wrapping_sub(self.next_index) as usize;
-        if !self.is_forked && self.versions.get(guess).is_some_and(|version| version.index == index) {
+        if is_only_version(guess) {
+            return guess..guess + 1;
+        }
+        if !(first.index..=last.index).contains(&index) {
+            return if index < first.index { 0..0 } else { length..length };
+        }
+        let guess = (length - 1).wrapping_sub((last.index - index) as usize);
+        if is_only_version(guess) {
             return guess..guess + 1;
         }
         let start = self.versions.partition_point(|version| version.index < index);
@@ -201,8 +213,14 @@ impl Chain {
 
     /// Returns the end of the run of slots from the head that have a signed version.
     pub fn get_signed_end(&self) -> u32 {
-        let signed = self.versions.iter().filter(|version| version.is_signed);
-        signed.fold(self.next_index, |end, version| end + u32::from(version.index == end))
+        let mut end = self.next_index;
+        for version in &self.versions {
+            if version.index > end {
+                break;
+            }
+            end += u32::from(version.is_signed && version.index == end);
+        }
+        end
     }
 
     /// Returns the position of the version, which inherits what its known descendants imply.
@@ -254,12 +272,12 @@ impl Chain {
             self.versions[position].follows_previous = follows_previous;
         }
         if self.is_dormant {
-            self.update_roots();
+            self.update_roots(position.saturating_sub(1));
         }
     }
 
-    fn update_roots(&mut self) {
-        for position in 0..self.versions.len() {
+    fn update_roots(&mut self, first_position: usize) {
+        for position in first_position..self.versions.len() {
             let root = self.find_prev(position).map_or(position as u32, |prev| self.versions[prev].root_position);
             self.versions[position].root_position = root;
         }
@@ -415,7 +433,7 @@ impl Chain {
     /// Frees the tallies and headers that the next delivery does not need.
     pub fn make_dormant(&mut self) {
         self.is_dormant = true;
-        self.update_roots();
+        self.update_roots(0);
         let mut root_count = 0;
         for (position, version) in self.versions.iter_mut().enumerate() {
             let is_root = version.root_position as usize == position;

@@ -21,6 +21,7 @@ use crate::wire::TagKey;
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
 /// The ballots of so many steps are looked up before any is written to, so that the lookups overlap in the processor.
 const STEP_BLOCK_SIZE: usize = 256;
+const RETRY_CACHE_SIZE: usize = 16;
 
 /// Votes that are known to be for one version. Only this module can construct them.
 pub struct BoundVotes<Handle> {
@@ -65,6 +66,7 @@ impl<'a, Handle> BoundBallot<'a, Handle> {
     }
 }
 
+#[derive(Clone, Copy)]
 pub enum Located<Handle> {
     /// Votes in the slot no longer matter.
     Decided,
@@ -449,9 +451,15 @@ impl Binder {
             let Ok(index) = self.search_chain(slot) else { continue };
             let next_index = table.get_next_index(slot);
             let chain = &mut self.chains[slot.sender][index];
-            retain_open_claims(chain, &mut self.voters, next_index, |claim, key| {
-                retry_claim(table, claim, key, slot, next_index)
-            });
+            let mut retry = ChainRetry::new(table, slot);
+            let is_valid = |claim: &&mut Claim| claim.epoch == self.voters[usize::from(claim.voter.number)].epoch;
+            for claim in chain.claims_mut().iter_mut().filter(is_valid) {
+                retry.bind_tips(claim, &self.voters[usize::from(claim.voter.number)].key, next_index);
+            }
+            retry.count_votes();
+            chain.claims_mut().iter_mut().filter(is_valid).for_each(|claim| retry.bind_indexes(claim));
+            retry.count_votes();
+            retain_open_claims(chain, &mut self.voters, next_index, |_| {});
             if chain.claims().is_empty() {
                 self.chains[slot.sender].remove(index);
             }
@@ -467,7 +475,7 @@ impl Binder {
         for chains in self.chains.values_mut() {
             chains.retain_mut(|chain| {
                 let next_index = table.get_next_index(chain.chain);
-                retain_open_claims(chain, &mut self.voters, next_index, |claim, _| update_voter(&mut claim.voter));
+                retain_open_claims(chain, &mut self.voters, next_index, |claim| update_voter(&mut claim.voter));
                 !chain.claims().is_empty()
             });
         }
@@ -535,13 +543,13 @@ fn retain_open_claims(
     chain: &mut ChainClaims,
     voters: &mut [VoterState],
     next_index: u32,
-    mut update_claim: impl FnMut(&mut Claim, &TagKey),
+    mut update_claim: impl FnMut(&mut Claim),
 ) {
     let sender = chain.chain.sender;
     chain.retain_claims(|claim| {
         let state = &mut voters[usize::from(claim.voter.number)];
         if claim.epoch == state.epoch {
-            update_claim(claim, &state.key);
+            update_claim(claim);
         }
         let end = claim.get_ends().voted.max(claim.tip_ends[1]);
         let is_open = (claim.epoch == state.epoch && end > next_index) || claim.mismatch_end > next_index;
@@ -552,53 +560,76 @@ fn retain_open_claims(
     });
 }
 
-/// Counts the bare indexes of the voters on whose branch `version` lies, and returns the other voters.
-#[inline]
-fn count_on_branch<T: VersionTable>(table: &mut T, version: T::Handle, word: usize, bits: u64, votes: Votes) -> u64 {
-    let bound_bits = bits & table.get_branch_bits(version, word);
-    if bound_bits != 0 {
-        table.count_votes(BoundVotes { version, voters: (word, bound_bits), votes, has_explicit_id: false });
-    }
-    bits & !bound_bits
+/// Binds the claims of one chain. Most voters claim the same few slots, so their votes are counted together.
+struct ChainRetry<'a, T: VersionTable> {
+    table: &'a mut T,
+    chain: Slot,
+    /// A direct-mapped cache of [`VersionTable::locate_slot`], by the slot's end.
+    located: [(u32, Located<T::Handle>); RETRY_CACHE_SIZE],
+    uncounted: Vec<(u32, BoundVotes<T::Handle>)>,
 }
 
-/// Returns false if the votes must wait.
-fn try_bind_index(table: &mut impl VersionTable, voter: Voter, slot: Slot, votes: Votes) -> bool {
-    match table.locate_slot(slot) {
-        Located::Decided => true,
-        Located::Single(version) => count_on_branch(table, version, voter.word(), voter.bit(), votes) == 0,
-        Located::Unknown | Located::Several => false,
+impl<'a, T: VersionTable> ChainRetry<'a, T> {
+    fn new(table: &'a mut T, chain: Slot) -> Self {
+        Self { table, chain, located: [(0, Located::Unknown); RETRY_CACHE_SIZE], uncounted: Vec::new() }
     }
-}
 
-fn retry_claim(table: &mut impl VersionTable, claim: &mut Claim, key: &TagKey, chain: Slot, next_index: u32) {
-    let (voter, mut bound_end) = (claim.voter, 0);
-    for (end, tag) in claim.tip_ends.iter_mut().zip(claim.tags).filter(|(end, _)| **end > 0) {
-        match table.locate_slot(chain.with_index(*end - 1)) {
-            Located::Decided => {}
-            Located::Single(version) if claim.mismatch_end <= next_index => {
-                if key.compute_tag(table.get_id(version)) == tag {
-                    let kinds = claim.ends.iter().zip(Votes::KINDS).filter(|&(kind_end, _)| *kind_end >= *end);
-                    let votes = kinds.fold(Votes::NONE, |votes, (_, kind)| votes | kind);
-                    for votes in [Votes::NONE, votes] {
-                        table.count_votes(BoundVotes {
-                            version,
-                            voters: (voter.word(), voter.bit()),
-                            votes,
-                            has_explicit_id: false,
-                        });
-                    }
-                    bound_end = *end;
-                } else {
-                    claim.mismatch_end = *end;
-                }
-            }
-            _ => continue,
+    fn locate_end(&mut self, end: u32) -> Located<T::Handle> {
+        let entry = &mut self.located[end as usize % RETRY_CACHE_SIZE];
+        if entry.0 != end {
+            *entry = (end, self.table.locate_slot(self.chain.with_index(end - 1)));
         }
-        *end = 0;
+        entry.1
     }
-    for (end, kind) in claim.ends.iter_mut().zip(Votes::KINDS).filter(|(end, _)| **end > 0) {
-        if *end == bound_end || try_bind_index(table, voter, chain.with_index(*end - 1), kind) {
+
+    fn add_votes(&mut self, end: u32, version: T::Handle, voter: Voter, votes: Votes) {
+        let mut recent = self.uncounted.iter_mut().rev().take(RETRY_CACHE_SIZE);
+        match recent.find(|(other_end, bound)| (*other_end, bound.voters.0, bound.votes) == (end, voter.word(), votes))
+        {
+            Some((_, bound)) => bound.voters.1 |= voter.bit(),
+            None => {
+                let voters = (voter.word(), voter.bit());
+                self.uncounted.push((end, BoundVotes { version, voters, votes, has_explicit_id: false }));
+            }
+        }
+    }
+
+    fn count_votes(&mut self) {
+        self.uncounted.drain(..).for_each(|(_, bound)| self.table.count_votes(bound));
+    }
+
+    fn bind_tips(&mut self, claim: &mut Claim, key: &TagKey, next_index: u32) {
+        for (end, tag) in claim.tip_ends.iter_mut().zip(claim.tags).filter(|(end, _)| **end > 0) {
+            match self.locate_end(*end) {
+                Located::Decided => {}
+                Located::Single(version) if claim.mismatch_end <= next_index => {
+                    if key.compute_tag(self.table.get_id(version)) == tag {
+                        let kinds = claim.ends.iter().zip(Votes::KINDS).filter(|&(kind_end, _)| *kind_end >= *end);
+                        let votes = kinds.fold(Votes::NONE, |votes, (_, kind)| votes | kind);
+                        self.add_votes(*end, version, claim.voter, Votes::NONE);
+                        self.add_votes(*end, version, claim.voter, votes);
+                        claim.ends = claim.ends.map(|kind_end| if kind_end == *end { 0 } else { kind_end });
+                    } else {
+                        claim.mismatch_end = *end;
+                    }
+                }
+                _ => continue,
+            }
+            *end = 0;
+        }
+    }
+
+    /// The votes of [`Self::bind_tips`] must be counted first, since they extend the branches.
+    fn bind_indexes(&mut self, claim: &mut Claim) {
+        let voter = claim.voter;
+        for (end, kind) in claim.ends.iter_mut().zip(Votes::KINDS).filter(|(end, _)| **end > 0) {
+            match self.locate_end(*end) {
+                Located::Decided => {}
+                Located::Single(version) if self.table.get_branch_bits(version, voter.word()) & voter.bit() != 0 => {
+                    self.add_votes(*end, version, voter, kind);
+                }
+                _ => continue,
+            }
             *end = 0;
         }
     }
