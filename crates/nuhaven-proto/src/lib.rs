@@ -5,6 +5,7 @@
 
 mod broadcast;
 pub mod config;
+mod cpu_features;
 mod durability;
 pub mod engine;
 mod flow;

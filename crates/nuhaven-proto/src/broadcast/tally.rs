@@ -1,6 +1,7 @@
 //! Counts one vote of each kind per voter, for one version.
 
 use super::rules::Counts;
+use crate::cpu_features::run_with_cpu_features;
 use crate::sample::{Sample, Samples, Voter};
 use crate::types::Votes;
 use crate::votes::BallotWord;
@@ -96,16 +97,10 @@ impl Tally {
 
     /// Sets the bits of `ballot_words`, and clears those in `ballot_words` that were set already. Returns whether any remain.
     pub fn add_ballot(&mut self, electorate: Electorate, ballot_words: &mut [BallotWord]) -> bool {
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("popcnt") {
-            #[target_feature(enable = "popcnt")]
-            fn add_with_popcnt(tally: &mut Tally, electorate: Electorate, ballot_words: &mut [BallotWord]) -> bool {
-                tally.add_words(electorate, ballot_words)
-            }
-            // SAFETY: the processor has the feature.
-            return unsafe { add_with_popcnt(self, electorate, ballot_words) };
-        }
-        self.add_words(electorate, ballot_words)
+        run_with_cpu_features(
+            #[inline(always)]
+            || self.add_words(electorate, ballot_words),
+        )
     }
 
     #[inline(always)]

@@ -72,6 +72,22 @@ impl<'a> BitReader<'a> {
         Some((bits >> (width + 1) & mask) + mask)
     }
 
+    /// Reads a code for each one in `bitmap`, and passes that bit's index and the code's value to `handle_code`.
+    #[inline(always)]
+    pub fn read_codes(&mut self, mut bitmap: u64, mut handle_code: impl FnMut(usize, u64) -> Option<()>) -> Option<()> {
+        while bitmap != 0 {
+            let (mut bits, mut bit_count) = (self.peek_bits(), 0);
+            while bitmap != 0 && bit_count + 2 * bits.trailing_zeros() < MAX_BIT_COUNT {
+                let width = bits.trailing_zeros();
+                let mask = (1 << width) - 1;
+                handle_code(bitmap.trailing_zeros() as usize, (bits >> (width + 1) & mask) + mask)?;
+                (bits, bit_count, bitmap) = (bits >> (2 * width + 1), bit_count + 2 * width + 1, bitmap & (bitmap - 1));
+            }
+            self.bit_offset += (bit_count > 0).then_some(bit_count as usize)?;
+        }
+        Some(())
+    }
+
     /// Fills `offsets` with the offsets of the next ones, and advances past the last of them.
     #[inline(always)]
     pub fn read_one_offsets(&mut self, offsets: &mut [usize]) -> Option<()> {

@@ -188,16 +188,18 @@ fn encode_chain(buffer: &mut Vec<u8>, &ChainVotes { tip, ends, is_current }: &Ch
     lags.into_iter().filter(|&lag| lag > 0).for_each(|lag| put_varint(buffer, lag.into()));
 }
 
+#[inline(always)]
 fn decode_chain(bytes: &mut &[u8], previous: Slot) -> Option<ChainVotes> {
     let sender = to_member_id(get_varint(bytes)? + u64::from(previous.sender.0))?;
     let flags = bytes.try_get_u8().ok()?;
     let version =
         if flags & VERSION_FLAG == 0 { previous.seq.roster_version() } else { get_varint(bytes)?.try_into().ok()? };
     let (incarnation, index) = (bytes.try_get_u32_le().ok()?, to_index(get_varint(bytes)?)?);
-    let mut ends = [index + 1; 4];
-    for kind in (0..4).filter(|kind| flags >> kind & 1 == 1) {
-        ends[kind] = ends[kind].checked_sub(get_varint(bytes)?.try_into().ok()?)?;
-    }
+    let mut decode_end = |kind: u8| {
+        let lag = if flags >> kind & 1 == 1 { get_varint(bytes)?.try_into().ok()? } else { 0 };
+        (index + 1).checked_sub(lag)
+    };
+    let ends = [decode_end(0)?, decode_end(1)?, decode_end(2)?, decode_end(3)?];
     let tip = Slot { sender, seq: Seq::new(version, incarnation, index) };
     (version <= Seq::MAX_ROSTER_VERSION).then_some(ChainVotes { tip, ends, is_current: flags & CURRENT_FLAG != 0 })
 }

@@ -12,6 +12,7 @@
 //! 0 makes it a bitmap. *Values* come in blocks of 56: a bitmap of those above 0, and a code of each of these minus one.
 
 use super::bits::{BitReader, BitWriter, MAX_BIT_COUNT};
+use crate::cpu_features::run_with_cpu_features;
 use crate::prefetch::prefetch_value;
 use crate::roster::MAX_MEMBER_COUNT;
 use crate::types::{MemberId, Seq};
@@ -47,6 +48,7 @@ impl PartialEq for SenderList {
 }
 
 impl SenderList {
+    #[inline(always)]
     fn insert_senders(&mut self, steps: &[Step]) {
         let Some(max_sender) = steps.iter().map(|step| step.sender.0).max() else { return };
         let mut length = self.senders.len();
@@ -64,6 +66,7 @@ impl SenderList {
     }
 
     /// Removes the senders at the ascending `positions` whose element of `steps` reaches the tip.
+    #[inline(always)]
     fn remove_senders(&mut self, positions: &[usize], steps: &[Step]) {
         let (mut length, senders, membership) = (self.senders.len(), &mut self.senders[..], &mut self.membership[..]);
         for (&position, &Step { sender, value }) in positions.iter().zip(steps).rev() {
@@ -90,6 +93,7 @@ impl SenderList {
 }
 
 impl PendingSenders {
+    #[inline(always)]
     fn record_steps(&mut self, kind: usize, positions: &[usize], steps: &[Step]) {
         if kind > 0 {
             self.0[kind - 1].remove_senders(positions, steps);
@@ -146,7 +150,7 @@ pub fn decode_steps<'a>(
     snapshot: &mut Option<PendingSenders>,
     pending: &mut PendingSenders,
 ) -> Option<&'a [u8]> {
-    let (mut reader, mut positions, mut senders) = (BitReader::new(bytes), Vec::new(), Vec::new());
+    let mut reader = BitReader::new(bytes);
     prefetch_value(bytes);
     for list in &pending.0 {
         prefetch_value(&list.senders[..list.senders.len().min(bytes.len())]);
@@ -157,6 +161,17 @@ pub fn decode_steps<'a>(
         *pending = PendingSenders([read_sender_list(&mut reader)?, read_sender_list(&mut reader)?]);
         *snapshot = Some(pending.clone());
     }
+    let size = run_with_cpu_features(
+        #[inline(always)]
+        || read_lists(reader, lists, pending),
+    )?;
+    bytes.get(size.max(get_min_size(lists))..)
+}
+
+/// Returns the size of the input up to the end of the lists.
+#[inline(always)]
+fn read_lists(mut reader: BitReader, lists: &mut [Vec<Step>; 3], pending: &mut PendingSenders) -> Option<usize> {
+    let [mut positions, mut senders] = [(); 2].map(|()| Vec::with_capacity(lists[0].capacity()));
     for (kind, steps) in lists.iter_mut().enumerate() {
         steps.clear();
         if kind > 0 {
@@ -169,7 +184,7 @@ pub fn decode_steps<'a>(
         read_values(&mut reader, steps).filter(|()| steps.len() <= MAX_MEMBER_COUNT)?;
         pending.record_steps(kind, &positions, steps);
     }
-    bytes.get(reader.count_read_bytes().max(get_min_size(lists))..)
+    Some(reader.count_read_bytes())
 }
 
 #[inline(always)]
@@ -190,11 +205,8 @@ fn read_length(reader: &mut BitReader) -> Option<usize> {
 #[inline(always)]
 fn read_values(reader: &mut BitReader, steps: &mut [Step]) -> Option<()> {
     for block in steps.chunks_mut(MAX_BIT_COUNT as usize) {
-        let mut bits = reader.read_bits(block.len() as u32);
-        while bits != 0 {
-            block[bits.trailing_zeros() as usize].value = to_index(reader.read_code()? + 1)?;
-            bits &= bits - 1;
-        }
+        let bitmap = reader.read_bits(block.len() as u32);
+        reader.read_codes(bitmap, |index, code| to_index(code + 1).map(|value| block[index].value = value))?;
     }
     Some(())
 }

@@ -46,18 +46,30 @@ impl TagKey {
 
     #[inline]
     pub fn compute_tag(&self, id: &MessageId) -> u64 {
+        self.compute_hash(id) >> (64 - 8 * self.size.byte_count())
+    }
+
+    #[inline(always)]
+    fn compute_hash(&self, id: &MessageId) -> u64 {
         let limbs = id.0.as_chunks().0;
         let get_term = |index: usize| self.words[index].wrapping_add(u64::from_le_bytes(limbs[index]).into());
         let products = get_term(0).wrapping_mul(get_term(1)).wrapping_add(get_term(2).wrapping_mul(get_term(3)));
-        ((products.wrapping_add(self.words[4]) >> 64) as u64) >> (64 - 8 * self.size.byte_count())
+        (products.wrapping_add(self.words[4]) >> 64) as u64
     }
 
     /// Appends the tags of `ids`, which complete a frame body.
     pub fn append_tags(&self, ids: &[MessageId], buffer: &mut Vec<u8>) {
-        let tags = ids.iter().map(|id| self.compute_tag(id));
+        let start = buffer.len();
+        buffer.resize(start + ids.len() * self.size.byte_count(), 0);
         match self.size {
-            TagSize::Short => buffer.extend(tags.flat_map(|tag| (tag as u16).to_le_bytes())),
-            TagSize::Long => buffer.extend(tags.flat_map(u64::to_le_bytes)),
+            TagSize::Short => self.write_tags::<2>(ids, buffer[start..].as_chunks_mut().0),
+            TagSize::Long => self.write_tags::<8>(ids, buffer[start..].as_chunks_mut().0),
+        }
+    }
+
+    fn write_tags<const SIZE: usize>(&self, ids: &[MessageId], tags: &mut [[u8; SIZE]]) {
+        for (tag, id) in tags.iter_mut().zip(ids) {
+            tag.copy_from_slice(&self.compute_hash(id).to_le_bytes()[8 - SIZE..]);
         }
     }
 }
