@@ -12,10 +12,6 @@ pub struct MemberTable<T> {
 }
 
 impl<T: Default> MemberTable<T> {
-    pub fn iter(&self) -> impl Iterator<Item = (MemberId, &T)> {
-        (0..).map(MemberId).zip(&self.values)
-    }
-
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.values.iter()
     }

@@ -5,7 +5,9 @@ const CACHE_LINE_SIZE: usize = 64;
 /// Starts loading the cache lines of `value`, so that their latencies overlap. Has no effect on other CPUs than x86-64.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    // The mask changes no bit. It tells the compiler how many lines an aligned value has.
+    let start = std::ptr::from_ref(value).cast::<i8>().map_addr(|address| address & !(align_of_val(value) - 1));
+    prefetch_bytes(start, size_of_val(value));
 }
 
 /// Like [`prefetch_value`]. `start` need not be valid for reads.

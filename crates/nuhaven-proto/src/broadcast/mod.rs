@@ -423,6 +423,11 @@ impl VersionTable for Broadcast {
         chain.versions[chain.get_tally_position(handle.position)].tally.get_branch_bits(word)
     }
 
+    #[inline]
+    fn prefetch_votes(&self, handle: VersionHandle) {
+        self.chains[handle.sender][handle.chain_index].versions[handle.position].tally.prefetch_words();
+    }
+
     fn clear_branches(&mut self, voter: Voter) {
         for chain in self.chains.values_mut().flatten() {
             let last_position = chain.versions.len().saturating_sub(1);

@@ -143,6 +143,11 @@ impl Tally {
         self.words = words.into();
     }
 
+    #[inline]
+    pub fn prefetch_words(&self) {
+        crate::prefetch::prefetch_value(&self.words[..]);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.words.is_empty()
     }

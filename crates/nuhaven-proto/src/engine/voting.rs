@@ -77,8 +77,14 @@ impl Engine {
         self.timers.counted_at = now;
         let mut late_members = Vec::new();
         // Neighboring voters share cache lines. The sort is stable, so each voter's inputs stay in order.
-        inputs.sort_by_key(|&(peer, _)| self.broadcast.samples().get_voter(peer).map(|voter| voter.word()));
-        for (peer, input) in inputs.drain(..) {
+        inputs.sort_by_cached_key(|&(peer, _)| self.broadcast.samples().get_voter(peer).map(|voter| voter.number));
+        let mut remaining = inputs.drain(..);
+        while let Some((peer, input)) = remaining.next() {
+            if let Some((next_peer, VoterInput::Frame(bytes))) = remaining.as_slice().first()
+                && let Some(voter) = self.broadcast.samples().get_voter(*next_peer)
+            {
+                self.subscriptions.prefetch_frame(voter, bytes);
+            }
             let result = match (input, self.broadcast.samples().get_voter(peer)) {
                 (VoterInput::Frame(bytes), Some(voter)) => {
                     self.liveness.record_frame(now, peer);
@@ -107,6 +113,7 @@ impl Engine {
                 FrameResult::FirstMerged | FrameResult::Applied | FrameResult::Deferred => {}
             }
         }
+        drop(remaining);
         self.voter_inputs = inputs;
         self.binder.count_ballots(&mut self.broadcast);
         for (chain, ends) in self.binder.take_honest_ends(self.broadcast.samples()) {

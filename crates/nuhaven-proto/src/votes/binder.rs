@@ -5,6 +5,7 @@
 //!    branch* of the voter's stream.
 //! 3. It is a bare index, and the version there is on that branch.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
@@ -21,6 +22,7 @@ use crate::wire::TagKey;
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
 /// The ballots of so many steps are looked up before any is written to, so that the lookups overlap in the processor.
 const STEP_BLOCK_SIZE: usize = 256;
+const PREFETCH_DISTANCE: usize = 3;
 const RETRY_CACHE_SIZE: usize = 16;
 
 /// Votes that are known to be for one version. Only this module can construct them.
@@ -87,6 +89,8 @@ pub trait VersionTable {
     fn get_id(&self, handle: Self::Handle) -> &MessageId;
     /// Returns one word of the bitmap of voters on whose branch the version lies.
     fn get_branch_bits(&self, handle: Self::Handle, word: usize) -> u64;
+    /// Starts loading the version's bitmaps.
+    fn prefetch_votes(&self, handle: Self::Handle);
     fn clear_branches(&mut self, voter: Voter);
     /// Counts the votes for the version and its ancestors.
     fn count_votes(&mut self, votes: BoundVotes<Self::Handle>);
@@ -316,20 +320,20 @@ impl Binder {
             .copied()
             .enumerate()
             .filter(|(_, ballot)| ballot.state != SlotState::Decided)
-            .map(|(position, Ballot { slot, .. })| (slot, position))
+            .map(|(position, Ballot { slot, .. })| (slot, position, locate_single(table, slot)))
             .collect();
-        order.sort_unstable_by_key(|&(slot, _)| u128::from(slot.sender.0) << 64 | u128::from(slot.seq.0));
+        // A match puts the ancestors on the branch too, so the highest slot goes first.
+        order.sort_unstable_by_key(|&(slot, ..)| Reverse(u128::from(slot.sender.0) << 64 | u128::from(slot.seq.0)));
+        let mut upcoming = order.iter().skip(PREFETCH_DISTANCE).map(|&(.., version)| version);
         let mut bound_words = vec![BallotWord::default(); ballots.word_count()];
         for chain in order.chunk_by(|first, second| first.0.chain() == second.0.chain()) {
             let (first, next_index) = (chain[0].0, table.get_next_index(chain[0].0));
             for claim in self.get_claims(first).iter().filter(|claim| claim.mismatch_end > next_index) {
-                chain.iter().for_each(|&(_, position)| ballots.clear_bit(position, MATCH_PLANE, claim.voter));
+                chain.iter().for_each(|&(_, position, _)| ballots.clear_bit(position, MATCH_PLANE, claim.voter));
             }
-            // A match puts the ancestors on the branch too, so the highest slot goes first.
-            let mut next_version = chain.last().and_then(|&(slot, _)| locate_single(table, slot));
-            for (rank, &(slot, position)) in chain.iter().enumerate().rev() {
-                let version = next_version;
-                next_version = chain[..rank].last().and_then(|&(slot, _)| locate_single(table, slot));
+            for (rank, &(slot, position, version)) in chain.iter().enumerate() {
+                upcoming.next().flatten().into_iter().for_each(|version| table.prefetch_votes(version));
+                let next_version = chain.get(rank + 1).and_then(|&(.., version)| version);
                 for (word, bound) in bound_words.iter_mut().enumerate() {
                     let planes = ballots.get_word(position, word);
                     let branch_bits = version.map_or(0, |version| {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::tips::{ChainNames, SlotKey, Tips};
+use super::tips::{ChainNames, SlotKey, TipTable};
 use super::{Binder, VersionTable};
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
+use crate::prefetch::prefetch_value;
 use crate::sample::{Samples, Voter};
 use crate::types::MemberId;
 use crate::wire::{
@@ -45,7 +46,6 @@ struct Subscription {
     position: StreamPosition,
     /// The number of a merged frame that is applied in part, and a bit for each applied part.
     partial: Option<(u64, u64)>,
-    tips: Tips,
     pending: PendingSenders,
     waiting_frames: Vec<(u64, Bytes)>,
     /// Frames after `position` are known to be lost.
@@ -65,6 +65,7 @@ pub struct Subscriptions {
     kind: StreamKind,
     /// Indexed by [`Voter::number`].
     subscriptions: Vec<Subscription>,
+    tips: TipTable,
     names: ChainNames,
     frame: Frame,
     keys: Vec<SlotKey>,
@@ -73,9 +74,9 @@ pub struct Subscriptions {
 
 impl Subscriptions {
     pub fn new(sample_secret: [u8; 32], tag_size: TagSize) -> Self {
-        let (subscriptions, names, frame, keys, bucket) = Default::default();
+        let (subscriptions, tips, names, frame, keys, bucket) = Default::default();
         let secret = blake3::derive_key("nuhaven 2 tag seeds", &sample_secret);
-        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, names, frame, keys, bucket }
+        Self { secret, tag_size, kind: StreamKind::Reports, subscriptions, tips, names, frame, keys, bucket }
     }
 
     pub fn set_kind(&mut self, kind: StreamKind) {
@@ -203,6 +204,15 @@ impl Subscriptions {
         requests
     }
 
+    /// Starts loading what [`Self::handle_frame`] reads first.
+    pub fn prefetch_frame(&self, voter: Voter, bytes: &[u8]) {
+        if let Some(subscription) = self.subscriptions.get(usize::from(voter.number)) {
+            prefetch_value(subscription);
+            prefetch_value(bytes);
+            subscription.pending.prefetch_senders(bytes.len());
+        }
+    }
+
     pub fn handle_frame(
         &mut self,
         now: Duration,
@@ -271,7 +281,7 @@ impl Subscriptions {
             return FrameResult::Deferred;
         }
         if merged.since_number == 0 && partial.is_none() {
-            subscription.tips.clear(&mut self.names);
+            self.tips.get_tips(voter).clear(&mut self.names);
             subscription.position = StreamPosition { number: 0, ..position };
             binder.start_stream(table, voter, TagKey::new(tag_seed, self.tag_size));
         }
@@ -323,12 +333,15 @@ impl Subscriptions {
         binder: &mut Binder,
         table: &mut impl VersionTable,
     ) -> FrameResult {
-        let Subscription { tips, pending, .. } = &mut self.subscriptions[usize::from(voter.number)];
+        let pending = &mut self.subscriptions[usize::from(voter.number)].pending;
         if self.frame.decode_from(bytes, self.tag_size, pending).is_none() {
             return FrameResult::Malformed;
         }
         let (frame, names, keys) = (&self.frame, &mut self.names, &mut self.keys);
         let (chain_tags, step_tags) = frame.tags.split_at(frame.chains.len());
+        let mut tips = self.tips.get_tips(voter);
+        frame.chains.iter().for_each(|chain| tips.prefetch_tip(chain.tip.sender));
+        frame.steps[0].iter().for_each(|step| tips.prefetch_tip(step.sender));
         binder.start_frame(table, voter);
         for (chain, &tag) in frame.chains.iter().zip(chain_tags) {
             if chain.is_current && tips.set_tip(names, chain.tip) {
@@ -346,6 +359,7 @@ impl Subscriptions {
         let tip_kind = frame.position.kind.tip_votes().0.trailing_zeros() as usize;
         keys.clear();
         keys.extend(frame.steps[0].iter().map(|step| tips.advance_tip(step.sender, step.value + 1)));
+        frame.steps[1..].iter().flatten().for_each(|step| tips.prefetch_tip(step.sender));
         binder.add_tips(table, voter, names, keys, step_tags, tip_kind);
         for (kind, steps) in frame.steps.iter().enumerate().skip(1) {
             keys.clear();

@@ -3,11 +3,36 @@
 use smallvec::SmallVec;
 
 use crate::member_table::MemberTable;
+use crate::prefetch::prefetch_value;
+use crate::sample::Voter;
 use crate::types::{MemberId, Seq, Slot};
 
-/// One voter's tips. Each is an index, and above it one more than a position in [`ChainNames`], or 0.
+/// The tips of so many voters for one sender fill a cache line.
+const GROUP_SIZE: usize = 16;
+
+/// Each tip is an index, and above it one more than a position in [`ChainNames`], or 0.
 #[derive(Default)]
-pub struct Tips(MemberTable<u32>);
+#[repr(align(64))]
+struct TipGroup([u32; GROUP_SIZE]);
+
+/// The tips of all voters, which no cache holds between two passes. The frames of one pass name mostly the same senders,
+/// so voters with consecutive numbers share their cache misses.
+#[derive(Default)]
+pub struct TipTable(Vec<MemberTable<TipGroup>>);
+
+/// One voter's tips.
+pub struct Tips<'a> {
+    groups: &'a mut MemberTable<TipGroup>,
+    number: usize,
+}
+
+impl TipTable {
+    pub fn get_tips(&mut self, voter: Voter) -> Tips<'_> {
+        let number = usize::from(voter.number);
+        self.0.resize_with(self.0.len().max(number / GROUP_SIZE + 1), MemberTable::default);
+        Tips { groups: &mut self.0[number / GROUP_SIZE], number }
+    }
+}
 
 /// The chains of each sender that are current for some voter, with the number of those voters. It lets a tip take
 /// 4 bytes: there are 1.5 million at full size.
@@ -33,29 +58,44 @@ impl ChainNames {
     }
 }
 
-impl Tips {
+impl Tips<'_> {
+    #[inline(always)]
+    pub fn prefetch_tip(&self, sender: MemberId) {
+        prefetch_value(&self.groups[sender]);
+    }
+
+    #[inline(always)]
+    fn get_tip(&self, sender: MemberId) -> u32 {
+        self.groups[sender].0[self.number % GROUP_SIZE]
+    }
+
+    #[inline(always)]
+    fn store_tip(&mut self, sender: MemberId, tip: u32) {
+        self.groups[sender].0[self.number % GROUP_SIZE] = tip;
+    }
+
     /// Returns the key of the slot that is `distance` below the tip.
     #[inline(always)]
     pub fn get_key(&self, sender: MemberId, distance: u32) -> SlotKey {
-        let tip = self.0[sender];
+        let tip = self.get_tip(sender);
         SlotKey::new(sender, if tip & Seq::MAX_INDEX >= distance { tip - distance } else { 0 })
     }
 
     /// Returns the key of the new tip.
     #[inline(always)]
     pub fn advance_tip(&mut self, sender: MemberId, distance: u32) -> SlotKey {
-        let tip = self.0[sender];
+        let tip = self.get_tip(sender);
         if get_position(tip).is_none() || (tip & Seq::MAX_INDEX) + distance > Seq::MAX_INDEX {
             return SlotKey::default();
         }
-        self.0[sender] = tip + distance;
+        self.store_tip(sender, tip + distance);
         SlotKey::new(sender, tip + distance)
     }
 
     /// Returns whether it has reused the name of another chain, which invalidates earlier keys.
     pub fn set_tip(&mut self, names: &mut ChainNames, tip: Slot) -> bool {
         let (names, seq) = (&mut names.0[tip.sender], tip.chain().seq);
-        if let Some(position) = get_position(self.0[tip.sender]) {
+        if let Some(position) = get_position(self.get_tip(tip.sender)) {
             names[position].1 -= 1;
         }
         let existing = names.iter().position(|&(name, _)| name == seq);
@@ -65,13 +105,13 @@ impl Tips {
         });
         let is_reused = names[position].0 != seq;
         names[position] = (seq, names[position].1 + 1);
-        self.0[tip.sender] = (position as u32 + 1) << Seq::INDEX_BITS | tip.index();
+        self.store_tip(tip.sender, (position as u32 + 1) << Seq::INDEX_BITS | tip.index());
         is_reused
     }
 
     pub fn clear(&mut self, names: &mut ChainNames) {
-        for (sender, &tip) in std::mem::take(&mut self.0).iter() {
-            if let Some(position) = get_position(tip) {
+        for (sender, group) in (0..).map(MemberId).zip(self.groups.values_mut()) {
+            if let Some(position) = get_position(std::mem::take(&mut group.0[self.number % GROUP_SIZE])) {
                 names.0[sender][position].1 -= 1;
             }
         }

@@ -93,6 +93,14 @@ impl SenderList {
 }
 
 impl PendingSenders {
+    /// Starts loading up to `max_count` senders of each list.
+    pub(crate) fn prefetch_senders(&self, max_count: usize) {
+        for list in &self.0 {
+            prefetch_value(&list.senders[..list.senders.len().min(max_count)]);
+            prefetch_value(&list.membership[..]);
+        }
+    }
+
     #[inline(always)]
     fn record_steps(&mut self, kind: usize, positions: &[usize], steps: &[Step]) {
         if kind > 0 {
@@ -151,11 +159,6 @@ pub fn decode_steps<'a>(
     pending: &mut PendingSenders,
 ) -> Option<&'a [u8]> {
     let mut reader = BitReader::new(bytes);
-    prefetch_value(bytes);
-    for list in &pending.0 {
-        prefetch_value(&list.senders[..list.senders.len().min(bytes.len())]);
-        prefetch_value(&list.membership[..]);
-    }
     *snapshot = None;
     if reader.read_bits(1) == 1 {
         *pending = PendingSenders([read_sender_list(&mut reader)?, read_sender_list(&mut reader)?]);
