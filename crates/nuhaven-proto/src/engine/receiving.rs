@@ -53,7 +53,8 @@ impl Engine {
             (Duty::Ignore, Admission::Store | Admission::HeaderOnly) => Admission::Known,
             (_, admission) => admission,
         };
-        if duty == Duty::Receive && class == Class::Push {
+        // Any sender can make every parent push a rerouted copy late.
+        if duty == Duty::Receive && class == Class::Push && routed.reroute.is_none() {
             self.requester.record_push(
                 now,
                 peer,
