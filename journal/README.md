@@ -61,6 +61,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 | [promise-check](promise-check.md) | An independent check of the promises |
 | [promise-check-retention](promise-check-retention.md) | The same under retention and roster changes |
 | [overload-measurements](overload-measurements.md) | Benchmarks that show overload |
+| [attacks-on-chain-votes](attacks-on-chain-votes.md) | Attacks on the rebuilt engine, and their fixes |
 | [peers](peers.md) | Comparing with gossipsub and iroh-gossip |
 
 ## The first engine
