@@ -30,8 +30,8 @@ In that later run the first pull leaves after about 2 s, the link is full for 12
 
 ## What remains
 
-Of 1,367 new schedules at ad2fe9a (seeds from 2,001), 489 had a node start following and 24 failed. In 11 the monitor could not decode
-the frames after a gap, because the step context survived the empty frame that restarts a stream; resetting it removed that failure in the nine that were run again. The other 13 are not traced:
+Of 1,367 new schedules at ad2fe9a (seeds from 2,001), 489 had a node start following and 24 failed. In 12 the monitor could not decode
+the frames after a gap, because the step context survived the empty frame that restarts a stream; resetting it removed that failure in the nine that were run again. The other 12 are not traced:
 
 | Violation | Seeds |
 |---|---|
@@ -39,6 +39,8 @@ the frames after a gap, because the step context survived the empty frame that r
 | Totality, 4 to 55 s late or never, with pruning | 2016, 2245, 2451, 2660 |
 | A repeated or late update, with pruning | 2657, 3148 |
 | A client's cursor is pruned after a flipped bit | 2783 |
+
+At 4a8096f, 3 of 523 further schedules failed (4082 and 4140 in totality, 4274 with a late update), and 2 did not finish in 60 s.
 
 Known limits:
 - A chain that is signed again can be delivered in both copies. A node that has pruned or skipped the first cannot mark the second as an alias.
