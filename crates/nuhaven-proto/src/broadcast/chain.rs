@@ -129,6 +129,9 @@ pub struct Chain {
     /// The slots below `awaited_end` have been undelivered since this time, however often the head has moved.
     pub awaited_since: Duration,
     pub awaited_end: u32,
+    /// The same for the slots that an honest member has committed.
+    pub committed_since: Duration,
+    pub awaited_committed_end: u32,
     pub changed_at: Duration,
     pub released_at: Duration,
     pub is_changed: bool,
@@ -307,7 +310,7 @@ impl Chain {
     #[inline]
     fn get_end_beyond_hole(&self, position: usize) -> Option<u32> {
         let index = self.versions[position].index;
-        (index >= self.ends.voted && (index - self.next_index) as usize > position).then_some(index + 1)
+        (index >= self.ends.voted && self.has_hole_before(position)).then_some(index + 1)
     }
 
     /// Counts the voters `bits` of `word` for a version and its ancestors. Returns whether any of them is new.

@@ -68,6 +68,9 @@ impl Broadcast {
             if chain.is_forked {
                 self.forked_chains.insert(first);
             }
+            if chain.has_hole() {
+                self.chains_with_holes.insert(first);
+            }
             chain.ends.voted = chain.voter_ends.find_honest_end(quorums.votes.feedback_threshold, chain.ends.voted);
             self.update_progress(&mut chain);
             if !chain.versions.is_empty() || chain.ends.voted > chain.next_index {

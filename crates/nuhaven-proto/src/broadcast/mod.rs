@@ -17,6 +17,7 @@ mod announcement;
 mod chain;
 mod evaluation;
 mod evidence;
+mod holes;
 mod links;
 mod progress;
 mod rules;
@@ -79,6 +80,7 @@ pub struct Broadcast {
     unannounced_chains: Vec<Slot>,
     /// Chains in which this node's votes may not lie on one branch.
     forked_chains: BTreeSet<Slot>,
+    chains_with_holes: BTreeSet<Slot>,
     has_skipped_votes: bool,
     backlog: Backlog,
     version_count: usize,
@@ -101,6 +103,7 @@ impl Broadcast {
             waiters: BTreeSet::new(),
             unannounced_chains: Vec::new(),
             forked_chains: BTreeSet::new(),
+            chains_with_holes: BTreeSet::new(),
             has_skipped_votes: false,
             backlog: Backlog::default(),
             version_count: 0,

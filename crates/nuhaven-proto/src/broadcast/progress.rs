@@ -13,10 +13,9 @@ use crate::wire::Target;
 const MIN_LOOKAHEAD: u32 = 32;
 /// A chain whose fetched messages nobody can confirm fetches this many more at a time, to reach one that somebody can.
 const LOOKAHEAD_STEP: u32 = 1024;
-/// The slots before an arrived message that are requested without any vote for them.
-const MAX_HOLE_SIZE: u32 = 16;
 /// They take about 90 MB.
 const MAX_CATCH_UP_VERSIONS: usize = 150_000;
+const VOTE_ROUND_COUNT: u32 = 3;
 /// Bounds the walk from a blocked message to the cause.
 const MAX_DEPENDENCY_DEPTH: usize = 256;
 
@@ -85,6 +84,12 @@ impl Chain {
         Some(Target { slot, id })
     }
 
+    /// Other members may deliver and cite the head at any time, so it has only the last round's part of the timeout.
+    fn awaits_commits(&self) -> bool {
+        self.next_index < self.awaited_committed_end
+            && self.versions.front().is_some_and(|head| head.index == self.next_index && !head.is_decided)
+    }
+
     /// True from half of the lookahead, so that the query overlaps the rest of the fetch.
     fn needs_confirmation(&self) -> bool {
         (self.next_index + 2..self.ends.delivered).contains(&self.scanned_end)
@@ -143,15 +148,6 @@ impl Broadcast {
         ends.max(Ends::from_delivered(self.frontier.get_next_index(slot)))
     }
 
-    /// Reports the slots before an arrived message that no vote accounts for.
-    pub fn report_hole(&mut self, slot: Slot) {
-        let Some(chain) = self.search_chain(slot).ok().map(|index| &self.chains[slot.sender][index]) else { return };
-        let start = chain.next_index.max(chain.ends.voted);
-        let indexes = (start.max(slot.index().saturating_sub(MAX_HOLE_SIZE))..slot.index()).rev();
-        let hole = indexes.take_while(|&index| chain.find_target(index).is_some());
-        self.changes.missing.extend(hole.map(|index| (slot.with_index(index), Certainty::Hole)));
-    }
-
     /// Records that most members have pruned up to `last`.
     pub fn raise_floor(&mut self, last: Slot) {
         if self.get_chain(last).is_some_and(|chain| chain.floor < last.end()) {
@@ -203,6 +199,9 @@ impl Broadcast {
             *total -= u64::from(std::mem::replace(counted, end.saturating_sub(chain.next_index)));
             *total += u64::from(*counted);
         }
+        if chain.next_index >= chain.awaited_committed_end {
+            (chain.committed_since, chain.awaited_committed_end) = (self.now, chain.ends.committed);
+        }
         let start = chain.next_index.max(chain.floor);
         if chain.ends.voted <= start.max(chain.scanned_end) {
             return;
@@ -223,6 +222,7 @@ impl Broadcast {
     pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
         let is_stalled = move |chain: &&Chain| {
             self.now >= chain.awaited_since + timeout
+                || (self.now >= chain.committed_since + timeout / VOTE_ROUND_COUNT && chain.awaits_commits())
                 || chain.uncounted_end.max(chain.floor) > chain.next_index
                 || chain.needs_confirmation()
         };
@@ -283,12 +283,6 @@ impl Broadcast {
     /// Returns whether the chain of `slot` has had no new vote, message or delivery for `timeout`.
     pub fn is_unchanged(&self, slot: Slot, timeout: Duration) -> bool {
         self.get_chain(slot).is_none_or(|chain| self.now >= chain.changed_at + timeout)
-    }
-
-    /// Returns whether no honest member has voted in the chain of `slot` for `timeout`.
-    pub fn is_withheld(&self, slot: Slot, timeout: Duration) -> bool {
-        self.get_chain(slot)
-            .is_some_and(|chain| self.now >= chain.advanced_at + timeout && chain.ends.voted <= chain.next_index)
     }
 
     /// Returns whether a long catch-up has accumulated so many pushed messages that it must fetch the rest later.

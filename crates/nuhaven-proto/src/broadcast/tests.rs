@@ -48,6 +48,17 @@ fn votes_on_both_sides_of_a_hole_show_that_an_earlier_hole_exists_elsewhere() {
 }
 
 #[test]
+fn first_unrequested_holes_of_each_chain_are_listed_in_turn() {
+    let mut node = TestNode::new(10);
+    let [first, second] = [1, 2].map(|sender| create_chain(create_slot(sender, 1, 0), None, 7, 0));
+    [&first[2..3], &first[6..], &second[1..]].into_iter().for_each(|headers| node.store_headers(headers));
+    node.apply_rules();
+    let holes = node.broadcast.list_holes(Duration::from_secs(1), |_| 2, |slot| slot == first[0].slot());
+    assert!(holes.iter().map(|&(_, slot)| slot).eq([&first[1], &second[0], &first[3]].map(Header::slot)));
+    assert_eq!(node.broadcast.list_holes(Duration::ZERO, |_| 2, |_| false), []);
+}
+
+#[test]
 fn threshold_of_a_small_old_roster_does_not_apply_to_the_current_sample() {
     let (mut node, mut binder) = (TestNode::new(50), Binder::default());
     let old_roster = Roster { version: 0, ..Roster::clone(&create_roster(5)) };

@@ -356,7 +356,6 @@ impl Engine {
     fn run_batch(&mut self, queues: &dyn SendQueues) {
         self.accept_arrivals();
         self.forward_messages(queues);
-        self.report_holes();
         self.check_suspects();
         self.answer_frame_requests(queues);
         self.apply_voter_inputs();
@@ -381,6 +380,7 @@ impl Engine {
         if self.timers.stall_check.try_fire(now, STALL_CHECK_INTERVAL) {
             self.check_stalls();
         }
+        self.request_holes();
         self.maintain_connectivity();
         self.maintain_recovery();
         self.maintain_relay();

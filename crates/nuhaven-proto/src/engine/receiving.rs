@@ -135,18 +135,6 @@ impl Engine {
         }
     }
 
-    /// Reports the slots that the new messages of this batch have skipped.
-    pub(super) fn report_holes(&mut self) {
-        let inserted = std::mem::take(&mut self.broadcast.changes.inserted);
-        for reference in &inserted {
-            // The descendants of a withheld message cause no requests.
-            if !self.broadcast.is_withheld(reference.slot, 2 * self.limits.stall_timeout) {
-                self.broadcast.report_hole(reference.slot);
-            }
-        }
-        self.broadcast.changes.inserted = inserted;
-    }
-
     fn has_forged_reroute(&self, RoutedMessage { message, reroute }: &RoutedMessage) -> bool {
         reroute.as_ref().is_some_and(|reroute| {
             let sender = self

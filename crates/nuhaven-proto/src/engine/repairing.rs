@@ -63,6 +63,14 @@ impl Engine {
         frame_requests.into_iter().for_each(|(peer, request)| self.send_packet(peer, &Packet::FrameRequest(request)));
     }
 
+    pub(super) fn request_holes(&mut self) {
+        let (now, requester) = (self.now.monotonic, &self.requester);
+        let get_limit = |sender| requester.get_hole_limit(now, sender);
+        let holes =
+            self.broadcast.list_holes(2 * self.limits.stall_timeout, get_limit, |slot| requester.is_pulling(slot));
+        self.requester.set_holes(now, holes);
+    }
+
     pub(super) fn send_pulls(&mut self, pulls: BTreeMap<MemberId, Vec<Target>>) {
         for (peer, targets) in pulls {
             self.counters.pull_requests += targets.len() as u64;

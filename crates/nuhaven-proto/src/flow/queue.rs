@@ -15,6 +15,9 @@ const USAGE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// that run at the whole budget have full uplinks, which delays every sender.
 const IDLE_SHARE: f64 = 0.8;
 
+/// It covers the time between two polls.
+const MIN_BURST_SHARE: f64 = 0.25;
+
 /// A message's claim on a queue.
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
@@ -150,22 +153,26 @@ impl<T> FairQueue<T> {
         Some((share, item))
     }
 
-    /// Returns the next item that `rate` allows. Obsolete items are dropped without waiting for it.
-    pub fn pop(
-        &mut self,
-        now: Duration,
-        rate: Rate,
-        is_uplink_idle: bool,
-        is_obsolete: impl Fn(&T) -> bool,
-    ) -> Option<T> {
+    /// Returns the next item that `rate` allows. Obsolete items are dropped without waiting for it. `uplink_load` is at
+    /// most 0 for an idle uplink, and 1 for a full one.
+    ///
+    /// A sender may use as much of the burst and of the uplink's queue as it has left of its quota. The heaviest sender
+    /// thus gets all remaining throughput, but cannot keep both exhausted, which would delay the others at every hop.
+    pub fn pop(&mut self, now: Duration, rate: Rate, uplink_load: f64, is_obsolete: impl Fn(&T) -> bool) -> Option<T> {
         let rates = [rate, Rate::new(rate.per_second * IDLE_SHARE, rate.burst)];
         loop {
-            let ((is_borrowing, _), sender) = self.iter_ranks().min()?;
+            let ((is_borrowing, usage_bits), sender) = self.iter_ranks().min()?;
             let (share, item) = &self.lanes[&sender].items[0];
             let is_obsolete = is_obsolete(item);
             if !is_obsolete {
-                let [has_budget, is_idle] = [0, 1].map(|index| self.buckets[index].try_take(now, rates[index], 0.0));
-                if !has_budget || (is_borrowing && !(is_idle && is_uplink_idle)) {
+                let quota_left = (1.0 - f64::from_bits(usage_bits) / USAGE_TIME_CONSTANT.as_secs_f64()).max(0.0);
+                let quota_left = if is_borrowing { 0.0 } else { quota_left };
+                let [load, idle_load] =
+                    [0, 1].map(|index| self.buckets[index].drain(now, rates[index].per_second) / rate.burst);
+                if load >= quota_left.max(MIN_BURST_SHARE)
+                    || uplink_load > quota_left
+                    || (is_borrowing && idle_load >= 1.0)
+                {
                     return None;
                 }
                 self.buckets
@@ -198,8 +205,20 @@ mod tests {
         for share in (0..10).rev().map(|index| create_share(0, index, 100.0, 1.0)).chain([hub, large, small]) {
             assert_eq!(queue.push(share, (share.slot.sender.0, share.slot.index()), f64::INFINITY), 0);
         }
-        let served = std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 9400.0), true, |_| false));
-        assert_eq!(served.collect::<Vec<_>>(), [(3, 0), (2, 0), (1, 0), (0, 0), (0, 1)]);
+        let served = std::iter::from_fn(|| queue.pop(Duration::ZERO, Rate::new(1.0, 1e6), 0.0, |_| false));
+        assert_eq!(served.take(5).collect::<Vec<_>>(), [(3, 0), (2, 0), (1, 0), (0, 0), (0, 1)]);
+    }
+
+    #[test]
+    fn sender_near_its_quota_leaves_the_burst_and_the_uplink_queue_to_others() {
+        let (mut queue, rate) = (FairQueue::default(), Rate::new(1.0, 2000.0));
+        let count_served = |queue: &mut FairQueue<()>, uplink_load| {
+            std::iter::from_fn(|| queue.pop(Duration::ZERO, rate, uplink_load, |_| false)).count()
+        };
+        (0..100).for_each(|index| _ = queue.push(create_share(0, index, 100.0, 3500.0), (), f64::INFINITY));
+        assert_eq!([0.5, 0.0].map(|uplink_load| count_served(&mut queue, uplink_load)), [0, 5]);
+        (0..100).for_each(|index| _ = queue.push(create_share(1, index, 100.0, 1e6), (), f64::INFINITY));
+        assert_eq!([1.1, 0.5].map(|uplink_load| count_served(&mut queue, uplink_load)), [0, 15]);
     }
 
     #[test]
@@ -210,7 +229,7 @@ mod tests {
                 queue.push(create_share(0, index, 100.0, weight), (), f64::INFINITY);
             }
             let served = (0..1000)
-                .filter_map(|ms| queue.pop(Duration::from_millis(ms), Rate::new(10_000.0, 20.0), true, |_| false));
+                .filter_map(|ms| queue.pop(Duration::from_millis(ms), Rate::new(10_000.0, 20.0), 0.0, |_| false));
             assert!(served.count().abs_diff(expected_count) <= 1);
         }
     }

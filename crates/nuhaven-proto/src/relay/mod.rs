@@ -282,20 +282,15 @@ impl Relay {
         is_delivered: impl Fn(Slot) -> bool,
         transmits: &mut Vec<Transmit>,
     ) -> Vec<Arrival> {
-        let [max_idle_backlog, max_backlog] = [Duration::ZERO, MAX_UPLINK_BACKLOG].map(|time| {
-            if self.accepts_children {
-                self.limits.get_uplink_bytes(time + 2 * self.limits.batch_interval)
-            } else {
-                usize::MAX
-            }
-        });
+        let [idle_backlog, queue_size] =
+            [2 * self.limits.batch_interval, MAX_UPLINK_BACKLOG].map(|time| self.limits.get_uplink_bytes(time) as f64);
+        let get_load = |backlog| if self.accepts_children { (backlog as f64 - idle_backlog) / queue_size } else { 0.0 };
         let rate = Rate::new(self.get_stripe_rate(), self.get_stripe_bytes(BURST_SECONDS));
         let max_queued_bytes = self.get_stripe_bytes(CHILD_QUEUE_SECONDS) as usize;
         let (mut backlog, mut arrivals) = (queues.add_to_backlog(transmits), Vec::new());
         let is_obsolete = |forward: &Forward| is_delivered(forward.slot);
-        while backlog < max_backlog
-            && let Some(Forward { bytes, route, to_roots, to_children, arrival, .. }) =
-                self.queue.pop(now, rate, backlog <= max_idle_backlog, is_obsolete)
+        while let Some(Forward { bytes, route, to_roots, to_children, arrival, .. }) =
+            self.queue.pop(now, rate, get_load(backlog), is_obsolete)
         {
             arrivals.extend(arrival);
             let is_root = self.topology.get_home_route(self.member_id) == route;

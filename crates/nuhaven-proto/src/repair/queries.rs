@@ -19,7 +19,8 @@ use crate::wire::{Answer, Floor};
 const MAX_QUERY_RATE: f64 = 40_000.0;
 const UPLINK_BYTES_PER_QUERY: f64 = 50.0;
 /// Voters asked per second. In a slow network every chain stalls, and queries must then add few packets to the frames.
-const VOTER_RATE: Rate = Rate::new(200.0, 100.0);
+/// Chains with an honest commit have the second rate, so that chains which never advance cannot delay them.
+const VOTER_RATES: [Rate; 2] = [Rate::new(100.0, 100.0), Rate::new(300.0, 300.0)];
 /// A voter is asked this often about an unchanged claim.
 const MAX_QUERIES_PER_CLAIM: u8 = 2;
 /// Per round, in chains that no honest member is known to have delivered. Liars have claims in every chain.
@@ -70,7 +71,7 @@ pub struct Queries {
     /// The answers that each member may still send.
     expected_counts: MemberTable<usize>,
     bucket: Bucket,
-    voter_bucket: Bucket,
+    voter_buckets: [Bucket; 2],
     gap_at: Option<Duration>,
 }
 
@@ -101,9 +102,10 @@ impl Queries {
         if std::mem::replace(&mut inquiry.tip, tip) != tip && is_delivered {
             claims.iter_mut().for_each(|claim| claim.query_count = 0);
         }
+        let voter_bucket = &mut self.voter_buckets[usize::from(is_committed)];
         let per_second = MAX_QUERY_RATE.min(limits.uplink_rate / UPLINK_BYTES_PER_QUERY);
         if !self.bucket.try_take(now, Rate::new(per_second, per_second / 2.0), 0.0)
-            || !self.voter_bucket.try_take(now, VOTER_RATE, 0.0)
+            || !voter_bucket.try_take(now, VOTER_RATES[usize::from(is_committed)], 0.0)
         {
             inquiry.sample_due_at =
                 inquiry.sample_due_at.max(now + QUERY_INTERVAL * u32::from(inquiry.claimants_due_at.is_zero()));
@@ -111,6 +113,7 @@ impl Queries {
         }
         let mut request_slots = |member: MemberId, slots: [Option<Slot>; 2], limit: usize| {
             let requests = self.requests.entry(member).or_default();
+            voter_bucket.add(f64::from(u8::from(requests.is_empty())), f64::INFINITY);
             let has_room = requests.len() < limit;
             for slot in slots.into_iter().flatten().filter(|_| has_room) {
                 self.bucket.add(f64::from(u8::from(requests.insert(slot))), f64::INFINITY);
@@ -151,7 +154,6 @@ impl Queries {
         let requests = std::mem::take(&mut self.requests).into_iter().filter(|(_, slots)| !slots.is_empty());
         let record_request = |(member, slots): (MemberId, BTreeSet<Slot>)| {
             self.expected_counts[member] = self.expected_counts[member].min(MAX_QUERY_RATE as usize) + slots.len();
-            self.voter_bucket.add(1.0, f64::INFINITY);
             (member, slots.into_iter().collect())
         };
         requests.map(record_request).collect()

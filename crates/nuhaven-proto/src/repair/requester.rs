@@ -109,6 +109,22 @@ impl Requester {
         }
     }
 
+    /// Replaces the waiting holes. Each comes with the time since which it is known.
+    pub fn set_holes(&mut self, now: Duration, holes: Vec<(Duration, Slot)>) {
+        let holes = holes.into_iter().map(|(known_at, slot)| (known_at + PUSH_DELAYS[Certainty::Hole as usize], slot));
+        self.queues[Certainty::Hole as usize] = holes.filter(|&(due_at, _)| due_at <= now).collect();
+    }
+
+    /// Returns how many holes of `sender` may be requested now.
+    pub fn get_hole_limit(&self, now: Duration, sender: MemberId) -> usize {
+        let mut bucket = self.failed_holes[sender];
+        (FAILED_HOLE_RATE.burst - bucket.drain(now, FAILED_HOLE_RATE.per_second)) as usize
+    }
+
+    pub fn is_pulling(&self, slot: Slot) -> bool {
+        self.pulls.contains_key(&slot)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.pulls.is_empty() && self.queues.iter().all(VecDeque::is_empty)
     }
