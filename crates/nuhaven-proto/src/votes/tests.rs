@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Announcer, Binder, FrameResult, Subscriptions};
+use super::{Announcer, Binder, FrameResult, Subscriptions, VersionTable};
 use crate::broadcast::{Announcement, Branch};
 use crate::config::Limits;
 use crate::durability::Durable;
@@ -204,4 +204,22 @@ fn merged_frame_of_several_parts_carries_every_chain() {
     link.node.store_headers(&headers);
     link.announce(&headers.iter().map(|header| create_announcement(header, [1; 4])).collect::<Vec<_>>(), false);
     assert_eq!((link.repair_streams(), link.apply_rules().len()), (7, headers.len()));
+}
+
+#[test]
+fn steps_of_two_incarnations_in_one_pass_count_in_their_own_chains() {
+    let mut link = Link::new(10, |_| 1);
+    let chains = [1, 2].map(|incarnation| create_chain(create_slot(1, incarnation, 0), None, 2, 0));
+    chains.iter().for_each(|chain| link.node.store_headers(chain));
+    let ((voter, announcer), broadcast, mut transmits) = (&mut link.voters[0], &mut link.node.broadcast, Vec::new());
+    for header in chains.iter().flatten() {
+        let announcements = vec![create_announcement(header, [header.slot().end(), 0, 0, 0])];
+        announcer.announce(Duration::ZERO, Durable::assume(announcements), true, &mut transmits);
+        link.subscriptions.handle_frame(link.now, *voter, transmits.pop().unwrap().bytes, &mut link.binder, broadcast);
+    }
+    link.binder.count_ballots(broadcast);
+    for chain in &chains {
+        let version = broadcast.locate_version(chain[1].reference()).unwrap();
+        assert_eq!(broadcast.get_branch_bits(version, voter.word()), voter.bit());
+    }
 }
