@@ -96,6 +96,7 @@ impl Context {
     }
 }
 
+#[inline(always)]
 pub fn find_earliest(deadlines: impl IntoIterator<Item = Option<Duration>>) -> Option<Duration> {
     deadlines.into_iter().flatten().min()
 }

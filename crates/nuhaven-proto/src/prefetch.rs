@@ -5,20 +5,23 @@ const CACHE_LINE_SIZE: usize = 64;
 /// Starts loading the cache lines of `value`, so that their latencies overlap. Has no effect on other CPUs than x86-64.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    // The mask changes no bit. It tells the compiler how many lines an aligned value has.
-    let start = std::ptr::from_ref(value).cast::<i8>().map_addr(|address| address & !(align_of_val(value) - 1));
-    prefetch_bytes(start, size_of_val(value));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
 /// Like [`prefetch_value`]. `start` need not be valid for reads.
 #[inline(always)]
 pub fn prefetch_bytes(start: *const i8, size: usize) {
     for offset in (0..size + start.addr() % CACHE_LINE_SIZE).step_by(CACHE_LINE_SIZE) {
-        let _address = start.wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on the program's state.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address)
-        };
+        prefetch_line(start.wrapping_add(offset));
     }
+}
+
+/// Starts loading the cache line at `_address`, which need not be valid for reads.
+#[inline(always)]
+pub fn prefetch_line<T>(_address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on the program's state.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast())
+    };
 }

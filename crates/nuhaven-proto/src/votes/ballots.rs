@@ -2,6 +2,7 @@
 //! This is the engine's hottest loop: a full-size node at peak gets 1.8 million indexes per second.
 
 use super::tips::SlotKey;
+use crate::prefetch::prefetch_line;
 use crate::sample::Voter;
 use crate::types::{MessageId, Slot};
 
@@ -118,10 +119,17 @@ impl Ballots {
         self.by_slot.find(self.compute_hash(hash), &self.ballots, |ballot| ballot.slot == slot)
     }
 
-    /// Returns the position of the ballot of `key`, or the argument for [`Self::insert_key`].
+    /// Returns the position of the ballot of `key`, or the index of an empty entry.
     #[inline(always)]
-    pub fn find_key(&self, key: SlotKey) -> Result<usize, usize> {
+    fn find_key(&self, key: SlotKey) -> Result<usize, usize> {
         self.by_key.find(self.compute_hash(key.0), &self.keys, |&other| other == key)
+    }
+
+    /// Fills `positions` up to the first key that is not inserted, and returns that key's index.
+    #[inline(never)]
+    pub fn find_keys(&self, keys: &[SlotKey], positions: &mut [u16]) -> Option<usize> {
+        let mut pairs = keys.iter().zip(positions);
+        pairs.position(|(&key, target)| self.find_key(key).map(|position| *target = position as u16).is_err())
     }
 
     /// With a single multiplication, some multipliers would map consecutive indexes to one run of entries.
@@ -139,9 +147,11 @@ impl Ballots {
         self.ballots.len() - 1
     }
 
-    pub fn insert_key(&mut self, table_index: usize, key: SlotKey, position: usize) {
-        self.by_key.insert(table_index, position);
-        self.keys[position] = key;
+    pub fn insert_key(&mut self, key: SlotKey, position: usize) {
+        if let Err(table_index) = self.find_key(key) {
+            self.by_key.insert(table_index, position);
+            self.keys[position] = key;
+        }
     }
 
     /// Returns the ballots, and each one's word for `voter`.
@@ -162,6 +172,11 @@ impl Ballots {
     #[inline(always)]
     pub fn get_word(&self, position: usize, word: usize) -> BallotWord {
         self.words[word][position]
+    }
+
+    #[inline(always)]
+    pub fn prefetch_words(&self, position: usize) {
+        self.words.iter().for_each(|words| prefetch_line(&words[position][PLANE_COUNT / 2]));
     }
 
     pub fn remove_voter(&mut self, voter: Voter) {

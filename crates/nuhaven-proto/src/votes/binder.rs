@@ -233,29 +233,17 @@ impl Binder {
         if !self.ballots.has_room(keys.len()) {
             self.count_ballots(table);
         }
-        let mut positions = [0; STEP_BLOCK_SIZE];
-        for (position, &key) in positions.iter_mut().zip(keys) {
-            *position = match self.ballots.find_key(key) {
-                Ok(position) => position as u16,
-                Err(table_index) => self.insert_key(table, names, table_index, key),
-            };
+        let (mut positions, mut index) = ([u16::MAX; STEP_BLOCK_SIZE], 0);
+        while let Some(found_count) = self.ballots.find_keys(&keys[index..], &mut positions[index..]) {
+            index += found_count;
+            if let Some(slot) = names.resolve_key(keys[index]) {
+                let position = self.find_ballot(table, slot);
+                self.ballots.insert_key(keys[index], position);
+                positions[index] = position as u16;
+            }
+            index += 1;
         }
         positions
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn insert_key(
-        &mut self,
-        table: &mut impl VersionTable,
-        names: &ChainNames,
-        table_index: usize,
-        key: SlotKey,
-    ) -> u16 {
-        let Some(slot) = names.resolve_key(key) else { return u16::MAX };
-        let position = self.find_ballot(table, slot);
-        self.ballots.insert_key(table_index, key, position);
-        position as u16
     }
 
     /// Like [`Self::add_tip`], for each element of `keys` and `tags`.
@@ -324,7 +312,7 @@ impl Binder {
             .collect();
         // A match puts the ancestors on the branch too, so the highest slot goes first.
         order.sort_unstable_by_key(|&(slot, ..)| Reverse(u128::from(slot.sender.0) << 64 | u128::from(slot.seq.0)));
-        let mut upcoming = order.iter().skip(PREFETCH_DISTANCE).map(|&(.., version)| version);
+        let mut upcoming = order.iter().skip(PREFETCH_DISTANCE);
         let mut bound_words = vec![BallotWord::default(); ballots.word_count()];
         for chain in order.chunk_by(|first, second| first.0.chain() == second.0.chain()) {
             let (first, next_index) = (chain[0].0, table.get_next_index(chain[0].0));
@@ -332,7 +320,10 @@ impl Binder {
                 chain.iter().for_each(|&(_, position, _)| ballots.clear_bit(position, MATCH_PLANE, claim.voter));
             }
             for (rank, &(slot, position, version)) in chain.iter().enumerate() {
-                upcoming.next().flatten().into_iter().for_each(|version| table.prefetch_votes(version));
+                if let Some(&(_, position, Some(version))) = upcoming.next() {
+                    ballots.prefetch_words(position);
+                    table.prefetch_votes(version);
+                }
                 let next_version = chain.get(rank + 1).and_then(|&(.., version)| version);
                 for (word, bound) in bound_words.iter_mut().enumerate() {
                     let planes = ballots.get_word(position, word);

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::member_table::MemberTable;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::prefetch_line;
 use crate::sample::Voter;
 use crate::types::{MemberId, Seq, Slot};
 
@@ -61,7 +61,7 @@ impl ChainNames {
 impl Tips<'_> {
     #[inline(always)]
     pub fn prefetch_tip(&self, sender: MemberId) {
-        prefetch_value(&self.groups[sender]);
+        prefetch_line(&self.groups[sender]);
     }
 
     #[inline(always)]

@@ -38,7 +38,7 @@ pub struct PendingSenders([SenderList; 2]);
 #[derive(Clone, Debug, Default, Eq)]
 struct SenderList {
     senders: Vec<MemberId>,
-    membership: Vec<u8>,
+    membership: Vec<u32>,
 }
 
 impl PartialEq for SenderList {
@@ -52,15 +52,15 @@ impl SenderList {
     fn insert_senders(&mut self, steps: &[Step]) {
         let Some(max_sender) = steps.iter().map(|step| step.sender.0).max() else { return };
         let mut length = self.senders.len();
-        self.membership.resize(self.membership.len().max(usize::from(max_sender / 8) + 1), 0);
+        self.membership.resize(self.membership.len().max(usize::from(max_sender / 32) + 1), 0);
         self.senders.reserve_exact(steps.len());
         self.senders.resize(length + steps.len(), MemberId(0));
         let (senders, membership) = (&mut self.senders[..], &mut self.membership[..]);
         for &Step { sender, .. } in steps {
-            let (byte, bit) = (&mut membership[sender.index() / 8], 1 << (sender.0 % 8));
+            let (word, bit) = (&mut membership[sender.index() / 32], 1 << (sender.0 % 32));
             senders[length] = sender;
-            length += usize::from(*byte & bit == 0);
-            *byte |= bit;
+            length += usize::from(*word & bit == 0);
+            *word |= bit;
         }
         self.senders.truncate(length);
     }
@@ -72,7 +72,7 @@ impl SenderList {
         for (&position, &Step { sender, value }) in positions.iter().zip(steps).rev() {
             length -= usize::from(value == 0);
             senders[position] = senders[std::hint::select_unpredictable(value == 0, length, position)];
-            membership[sender.index() / 8] ^= u8::from(value == 0) << (sender.0 % 8);
+            membership[sender.index() / 32] ^= u32::from(value == 0) << (sender.0 % 32);
         }
         self.senders.truncate(length);
     }
