@@ -156,8 +156,8 @@ impl<T> FairQueue<T> {
     /// Returns the next item that `rate` allows. Obsolete items are dropped without waiting for it. `uplink_load` is at
     /// most 0 for an idle uplink, and 1 for a full one.
     ///
-    /// A sender may use as much of the burst and of the uplink's queue as it has left of its quota. The heaviest sender
-    /// thus gets all remaining throughput, but cannot keep both exhausted, which would delay the others at every hop.
+    /// The burst, the uplink's queue and the budget above [`IDLE_SHARE`] are open to a sender in proportion to what it
+    /// has left of its quota. If the heaviest sender could keep them exhausted, the others would wait at every hop.
     pub fn pop(&mut self, now: Duration, rate: Rate, uplink_load: f64, is_obsolete: impl Fn(&T) -> bool) -> Option<T> {
         let rates = [rate, Rate::new(rate.per_second * IDLE_SHARE, rate.burst)];
         loop {
@@ -171,7 +171,7 @@ impl<T> FairQueue<T> {
                     [0, 1].map(|index| self.buckets[index].drain(now, rates[index].per_second) / rate.burst);
                 if load >= quota_left.max(MIN_BURST_SHARE)
                     || uplink_load > quota_left
-                    || (is_borrowing && idle_load >= 1.0)
+                    || idle_load >= 1.0 + 2.0 * quota_left
                 {
                     return None;
                 }
