@@ -296,6 +296,14 @@ impl Broadcast {
         behind.map(|chain| chain.first.with_index(chain.ends.delivered - 1))
     }
 
+    /// Returns the longest time for which a chain has awaited a missing message with an honest commit vote.
+    pub fn compute_missing_time(&self) -> Duration {
+        let is_missing =
+            |chain: &&Chain| chain.ends.committed > chain.next_index && chain.find_target(chain.next_index).is_some();
+        let since = self.chains.values().flatten().filter(is_missing).map(|chain| chain.awaited_since).min();
+        since.map_or(Duration::ZERO, |since| self.now.saturating_sub(since))
+    }
+
     /// Returns whether an earlier chain of the slot's sender lacks messages that are delivered elsewhere.
     pub fn has_earlier_backlog(&self, slot: Slot) -> bool {
         self.chains[slot.sender]

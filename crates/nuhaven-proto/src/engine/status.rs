@@ -55,18 +55,14 @@ impl Engine {
 
     pub fn get_status(&self) -> Status {
         let (now, (outbox_messages, outbox_bytes)) = (self.now.monotonic, self.publisher.get_outbox_size());
-        let lag = match self.state() {
-            NodeState::Ready => Some(self.following.get_lag(now))
-                .filter(|&lag| lag > self.limits.stall_timeout && self.broadcast.backlog().delivered > 0),
-            _ => Some(now - self.timers.ready_at),
-        };
+        let (lag, backlog_messages) = self.compute_lag();
         Status {
             state: self.state(),
             mode: self.mode(),
             problems: self.list_problems(),
             is_throttled: self.state() == NodeState::Ready && self.publisher.get_send_delay(now) > Some(THROTTLE_DELAY),
-            lag: lag.unwrap_or_default(),
-            backlog_messages: lag.map_or(0, |_| self.broadcast.backlog().delivered),
+            lag,
+            backlog_messages,
             sample_size: self.sample().len(),
             responsive_sample_size: self.liveness.responsive_count(),
             subscriber_count: self.announcer.subscriber_count(),
@@ -76,6 +72,20 @@ impl Engine {
             cache_bytes: self.relay.queued_bytes(),
             counters: self.get_counters(),
         }
+    }
+
+    /// Returns for how long, and by how many messages, this node is behind.
+    fn compute_lag(&self) -> (Duration, u64) {
+        let (now, backlog) = (self.now.monotonic, self.broadcast.backlog());
+        if self.state() != NodeState::Ready {
+            return (now - self.timers.ready_at, backlog.delivered);
+        }
+        // A delivery alone causes no frame, so only commit votes show the last messages before an idle period.
+        let lags = [
+            (self.following.get_lag(now), backlog.delivered.max(backlog.committed)),
+            (self.broadcast.compute_missing_time(), backlog.committed),
+        ];
+        lags.into_iter().filter(|&(lag, count)| lag > self.limits.stall_timeout && count > 0).max().unwrap_or_default()
     }
 
     pub fn get_counters(&self) -> Counters {
