@@ -125,8 +125,8 @@ MUTATIONS = [
     Mutation(
         "follower's threshold for the whole sample",
         "broadcast/tally.rs",
-        "masks.committee",
-        "masks.reports",
+        "get_word(self.samples.committee_bitmap())",
+        "u64::MAX",
         "binding::reports_from_outside_the_committee_require_the_feedback_threshold",
     ),
     Mutation(
