@@ -119,6 +119,8 @@ pub struct Chain {
     pub backlog: Ends,
     /// Missing slots below this have been reported.
     pub scanned_end: u32,
+    /// Those below this have been reported as committed.
+    pub scanned_committed_end: u32,
     pub extra_lookahead: u32,
     /// Most members have pruned the slots below this.
     pub floor: u32,

@@ -203,6 +203,11 @@ impl Broadcast {
             (chain.committed_since, chain.awaited_committed_end) = (self.now, chain.ends.committed);
         }
         let start = chain.next_index.max(chain.floor);
+        // A missing slot is reported again once it is committed, so that it overtakes those that are not.
+        let committed_start = std::mem::replace(&mut chain.scanned_committed_end, chain.ends.committed);
+        for index in start.max(committed_start)..chain.ends.committed.min(chain.scanned_end) {
+            self.changes.missing.extend(chain.find_target(index).map(|target| (target.slot, Certainty::Committed)));
+        }
         if chain.ends.voted <= start.max(chain.scanned_end) {
             return;
         }

@@ -224,21 +224,17 @@ impl Requester {
         expired.into_iter().for_each(|slot| self.end_request(slot, now, false));
     }
 
-    /// Returns the next due slot: retries first, and holes last.
+    /// Returns the next due slot: retries first, and then by descending [`Certainty`].
     fn pop_due(&mut self, now: Duration) -> Option<(Slot, Option<Certainty>)> {
         if let Some((_, slot)) = self.retries.pop_front_if(|(due_at, _)| *due_at <= now) {
             return Some((slot, None));
         }
         let are_pushes_queued = self.are_most_pushers_late && now < self.pushed_at + QUEUED_PUSH_DELAY / 4;
         let now = if are_pushes_queued { now.saturating_sub(QUEUED_PUSH_DELAY) } else { now };
-        let get_due_time = |certainty: Certainty| {
-            self.queues[certainty as usize].front().map(|&(due_at, _)| due_at).filter(|&due_at| due_at <= now)
-        };
-        let due = [Certainty::Committed, Certainty::Voted, Certainty::Hole]
+        let certainty = [Certainty::Committed, Certainty::Voted, Certainty::Hole]
             .into_iter()
             .filter(|&certainty| certainty != Certainty::Hole || self.open_holes.len() < MAX_OPEN_HOLES)
-            .filter_map(|certainty| Some((certainty == Certainty::Hole, get_due_time(certainty)?, certainty)));
-        let (_, _, certainty) = due.min()?;
+            .find(|&certainty| self.queues[certainty as usize].front().is_some_and(|&(due_at, _)| due_at <= now))?;
         let (_, slot) = self.queues[certainty as usize].pop_front()?;
         if certainty == Certainty::Committed {
             self.queued_committed.remove(&slot);
