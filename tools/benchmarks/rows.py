@@ -62,6 +62,8 @@ def measure_starved_node(options: Options) -> None:
     command = f"bench-node --duration {options.duration}"
     unlimited = options.run_harness(command)
     print_figures(unlimited)
+    if "engine_following_starts" in unlimited["counters_per_second"] or unlimited["latency_ms"]["p99"] > MAX_P99_MS:
+        sys.exit("the node fell behind without a limit, so cpu_cores is not that of a voter; use a less busy machine")
     for cpu_share in (0.6, 0.45):
         report = options.run_harness(f"{command} --cpu-limit {cpu_share * unlimited['cpu_cores']:.3f}")
         print_figures(report, cpu_share=cpu_share)

@@ -1,6 +1,7 @@
 //! Group sync: owns the log, and holds every output that must wait for its records.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::storage::{Record, Storage};
 
@@ -32,6 +33,7 @@ impl<T> Durable<T> {
 #[derive(Default)]
 struct Batch<T> {
     number: u64,
+    started_at: Duration,
     message_bytes: usize,
     outputs: T,
 }
@@ -43,6 +45,7 @@ pub struct Durability<T> {
     in_flight: VecDeque<Batch<T>>,
     in_flight_bytes: usize,
     last_durable: u64,
+    min_sync_time: Option<Duration>,
 }
 
 /// The write side of the log.
@@ -76,7 +79,14 @@ impl Log {
 impl<T: Default> Durability<T> {
     pub fn new(storage: Box<dyn Storage>) -> Self {
         let log = Log { storage, open_batch: 1, message_bytes: 0, is_sync_requested: false };
-        Self { log, outputs: T::default(), in_flight: VecDeque::new(), in_flight_bytes: 0, last_durable: 0 }
+        Self {
+            log,
+            outputs: T::default(),
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            last_durable: 0,
+            min_sync_time: None,
+        }
     }
 
     /// Wraps a value that derives only from what the log held at start-up.
@@ -103,13 +113,18 @@ impl<T: Default> Durability<T> {
         self.log.is_sync_requested
     }
 
-    pub fn start_requested_sync(&mut self) {
+    pub fn start_requested_sync(&mut self, now: Duration) {
         if std::mem::take(&mut self.log.is_sync_requested) {
             let (number, message_bytes) =
                 (self.log.storage.commit_batch(), std::mem::take(&mut self.log.message_bytes));
             self.log.open_batch = number + 1;
             self.in_flight_bytes += message_bytes;
-            self.in_flight.push_back(Batch { number, message_bytes, outputs: std::mem::take(&mut self.outputs) });
+            self.in_flight.push_back(Batch {
+                number,
+                started_at: now,
+                message_bytes,
+                outputs: std::mem::take(&mut self.outputs),
+            });
         }
     }
 
@@ -121,10 +136,21 @@ impl<T: Default> Durability<T> {
         self.last_durable
     }
 
-    pub fn poll_durable(&mut self) -> Option<Durable<T>> {
+    pub fn poll_durable(&mut self, now: Duration) -> Option<Durable<T>> {
         let batch = self.in_flight.pop_front_if(|batch| batch.number <= self.last_durable)?;
         self.in_flight_bytes -= batch.message_bytes;
+        self.min_sync_time = Some((now - batch.started_at).min(self.min_sync_time.unwrap_or(Duration::MAX)));
         Some(Durable(batch.outputs))
+    }
+
+    pub fn min_sync_time(&self) -> Duration {
+        self.min_sync_time.unwrap_or_default()
+    }
+
+    /// Returns how long the oldest unfinished sync has taken.
+    pub fn get_sync_delay(&self, now: Duration) -> Duration {
+        let oldest = self.in_flight.iter().find(|batch| batch.number > self.last_durable);
+        oldest.map_or(Duration::ZERO, |batch| now - batch.started_at)
     }
 
     /// True while the disk has failed or is seconds behind.
@@ -139,5 +165,68 @@ impl<T: Default> Durability<T> {
 
     fn get_unsynced_bytes(&self) -> usize {
         self.in_flight_bytes + self.log.message_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{Content, Draft, Message};
+    use crate::storage::{Found, Lookup, LookupOwner, NotInMemory};
+    use crate::test_support::{create_key, create_slot};
+    use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
+
+    /// Numbers the batches and keeps no record.
+    #[derive(Default)]
+    struct NullStorage {
+        batch_count: u64,
+    }
+
+    impl Storage for NullStorage {
+        fn append(&mut self, _: Record<'_>) {}
+        fn commit_batch(&mut self) -> u64 {
+            self.batch_count += 1;
+            self.batch_count
+        }
+        fn read_message(&mut self, _: MessageRef) -> Option<Message> {
+            None
+        }
+        fn get_delivered_id(&mut self, _: Slot) -> Option<MessageId> {
+            None
+        }
+        fn find_by_key(&mut self, _: MemberId, _: KeyHash) -> Option<MessageRef> {
+            None
+        }
+        fn try_look_up(&mut self, _: Lookup) -> Result<Found, NotInMemory> {
+            Err(NotInMemory)
+        }
+        fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
+        fn cancel_lookups(&mut self, _: &[LookupOwner]) {}
+        fn get_retention_floor(&mut self, _: Slot) -> u32 {
+            0
+        }
+        fn take_damaged(&mut self) -> Vec<MessageRef> {
+            Vec::new()
+        }
+    }
+
+    #[test]
+    fn input_stops_when_32_mib_wait_for_the_disk() {
+        let content = Content { payload: vec![0; 64 << 10].into(), ..Content::default() };
+        let message = Draft { slot: create_slot(0, 1, 0), content, ..Draft::default() }.sign(&create_key(0)).unwrap();
+        let mut durability = Durability::<()>::new(Box::<NullStorage>::default());
+        for expected in [(false, false), (true, false), (true, true)] {
+            (0..200).for_each(|_| durability.log().append(Record::Message(&message)));
+            assert_eq!((durability.is_congested(), durability.is_backlogged()), expected);
+            durability.start_requested_sync(Duration::ZERO);
+            assert_eq!((durability.is_congested(), durability.is_backlogged()), expected);
+        }
+        for (batch, expected) in [(1, (true, false)), (2, (false, false))] {
+            durability.handle_durable(batch);
+            assert!(
+                durability.poll_durable(Duration::ZERO).is_some() && durability.poll_durable(Duration::ZERO).is_none()
+            );
+            assert_eq!((durability.is_congested(), durability.is_backlogged()), expected);
+        }
     }
 }

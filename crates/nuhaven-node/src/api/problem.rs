@@ -85,7 +85,7 @@ impl From<PublishError> for ApiError {
             PublishError::QuotaExceeded { retry_after, .. } => {
                 Self::new(429, "quota_exceeded", error).with_retry_after(retry_after)
             }
-            PublishError::OutboxFull { .. } => Self::new(429, "outbox_full", error),
+            PublishError::OutboxFull { .. } | PublishError::Overloaded => Self::new(429, "outbox_full", error),
         }
     }
 }

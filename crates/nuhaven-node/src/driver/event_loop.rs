@@ -5,13 +5,14 @@ use std::{thread, time::Duration};
 
 use nuhaven_client::types::{Heartbeat, NodeProblem, NodeState};
 use nuhaven_net::Endpoint;
-use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol};
+use nuhaven_proto::engine::{self, Engine, Event, Output, Protocol, PublishError};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
+use super::held_publishes::{HeldPublishes, Publish};
 use super::huge_pages::HugePageSwitch;
 use super::problems::{self, ProblemLog};
 use super::waiters::{PublishOutcome, Waiters};
@@ -20,6 +21,8 @@ use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
 
 /// Keeps a burst of client requests from delaying peer traffic.
 const MAX_JOBS_PER_ITERATION: usize = 256;
+/// All held requests at once would overload the node again.
+const MAX_RETRIED_PUBLISHES_PER_ITERATION: usize = 2;
 const HEARTBEAT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RECEIVE_TIME: Duration = Duration::from_millis(250);
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -33,6 +36,7 @@ pub struct EventLoop {
     now: Now,
     output: Output,
     waiters: Waiters,
+    held_publishes: HeldPublishes,
     read_interval: ReadInterval,
     huge_pages: HugePageSwitch,
     problem_log: ProblemLog,
@@ -67,6 +71,7 @@ impl EventLoop {
             now: clock.now(),
             output: Output::default(),
             waiters: Waiters::default(),
+            held_publishes: HeldPublishes::default(),
             read_interval: ReadInterval::default(),
             huge_pages: HugePageSwitch::default(),
             problem_log: ProblemLog::default(),
@@ -84,18 +89,35 @@ impl EventLoop {
 
     /// Replies when the message is saved, or when `timeout` has passed and the message is on disk.
     pub fn publish(&mut self, content: Content, timeout: Duration, reply: oneshot::Sender<PublishOutcome>) {
+        self.submit_publish(Publish::new(self.now.monotonic, content, timeout, reply));
+    }
+
+    fn submit_publish(&mut self, publish: Publish) {
         if self.shared.storage_failure.get().is_some() {
-            return drop(reply.send(PublishOutcome::StorageFailed));
+            return drop(publish.reply.send(PublishOutcome::StorageFailed));
         }
-        match self.protocol.engine().publish(self.now, content) {
-            Ok(published) => self.waiters.insert(published, self.now.monotonic + timeout, reply),
-            Err(error) => drop(reply.send(PublishOutcome::Refused(error))),
+        let (refused, error) = match self.protocol.engine().publish(self.now, publish.content.clone()) {
+            Ok(published) => return self.waiters.insert(published, publish.deadline, publish.reply),
+            Err(error @ PublishError::Overloaded) => (self.held_publishes.try_hold(self.now.monotonic, publish), error),
+            Err(error) => (Some(publish), error),
+        };
+        if let Some(publish) = refused {
+            drop(publish.reply.send(PublishOutcome::Refused(error)));
+        }
+    }
+
+    fn retry_held_publishes(&mut self) {
+        let times = std::iter::repeat_n(Duration::MAX, MAX_RETRIED_PUBLISHES_PER_ITERATION);
+        for time in times.chain(std::iter::repeat(self.now.monotonic)) {
+            let Some(publish) = self.held_publishes.pop_due(time) else { break };
+            self.submit_publish(publish);
         }
     }
 
     /// Makes every waiting publish reply within `timeout`.
     pub fn limit_publish_timeouts(&mut self, timeout: Duration) {
         self.waiters.limit_deadlines(self.now.monotonic + timeout);
+        self.held_publishes.limit_deadlines(self.now.monotonic + timeout);
     }
 
     fn create_heartbeat(&mut self, status: &engine::Status) -> Heartbeat {
@@ -139,16 +161,13 @@ impl EventLoop {
             self.now = self.clock.now();
             // A node that cannot write leaves the network, as if it had crashed, and keeps answering clients.
             let is_online = self.shared.storage_failure.get().is_none();
-            let durable_batch = self.shared.durable_batch.load(Ordering::Acquire);
-            let has_new_batch = durable_batch > self.engine().durable_batch();
-            if has_new_batch {
-                self.engine().handle_durable(durable_batch);
-            }
             let has_more_packets = is_online && self.receive_packets();
+            let durable_batch = self.poll_disk();
             lookups
                 .try_iter()
                 .take(MAX_FINISHED_LOOKUPS)
                 .for_each(|result| self.protocol.engine().handle_lookup(self.now, result));
+            self.retry_held_publishes();
             let mut job_count = 0;
             for job in std::iter::from_fn(|| jobs.try_recv().ok()).take(MAX_JOBS_PER_ITERATION) {
                 job(&mut self);
@@ -159,10 +178,6 @@ impl EventLoop {
                 self.waiters.handle_timeouts(self.now.monotonic, durable_batch);
             } else {
                 self.waiters.handle_storage_failure(durable_batch);
-            }
-            if has_new_batch {
-                let end = self.reader.get_end_cursor();
-                self.shared.log_end.send_if_modified(|cursor| std::mem::replace(cursor, end) != end);
             }
             self.refresh_heartbeat();
             if has_more_packets || job_count == MAX_JOBS_PER_ITERATION {
@@ -177,6 +192,18 @@ impl EventLoop {
                 self.wait_for_input(is_online);
             }
         }
+    }
+
+    /// Returns the last durable batch. Call it after reading the socket: on a node without spare CPU, the previous
+    /// iteration's sync ends during that time.
+    fn poll_disk(&mut self) -> u64 {
+        let durable_batch = self.shared.durable_batch.load(Ordering::Acquire);
+        if durable_batch > self.engine().durable_batch() {
+            self.engine().handle_durable(durable_batch);
+            let end = self.reader.get_end_cursor();
+            self.shared.log_end.send_if_modified(|cursor| std::mem::replace(cursor, end) != end);
+        }
+        durable_batch
     }
 
     /// Empties the socket, so that a node without enough CPU runs larger batches and sees how far behind it is.
@@ -233,7 +260,8 @@ impl EventLoop {
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
         let status = self.engine().get_status();
         self.problem_log.record_changes(self.now.monotonic, self.list_problems(&status), status.is_throttled);
-        self.huge_pages.record_backlog(status.backlog_messages);
+        let is_overloaded = state == NodeState::Ready && self.engine().is_overloaded();
+        self.huge_pages.record_load(self.now.monotonic, status.backlog_messages, is_overloaded);
         let heartbeat = self.create_heartbeat(&status);
         self.shared.heartbeat.send_replace(heartbeat);
     }

@@ -1,6 +1,7 @@
 //! The engine, disk and lookup threads, and the handle through which HTTP tasks reach them.
 
 mod event_loop;
+mod held_publishes;
 mod huge_pages;
 mod problems;
 mod waiters;

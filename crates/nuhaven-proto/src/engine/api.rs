@@ -93,6 +93,8 @@ pub enum PublishError {
         "the outbox holds {message_count} messages and {byte_count} bytes; its limits are {max_messages} and {max_bytes}"
     )]
     OutboxFull { message_count: usize, byte_count: usize, max_messages: usize, max_bytes: usize },
+    #[error("the node is overloaded and its send window is full, so its outbox grows only at the default quota")]
+    Overloaded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

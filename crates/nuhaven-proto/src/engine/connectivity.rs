@@ -147,7 +147,11 @@ impl Engine {
         } else {
             samples.current().thresholds.feedback_threshold
         };
-        self.following.set_transit_delay(now, self.transit_delays.compute_delay(now, honest_count.into()));
+        self.following.set_transit_delay(
+            now,
+            self.transit_delays.compute_delay(now, honest_count.into()),
+            self.counters.pushed_messages,
+        );
         let progress = Progress { pushed_count: self.counters.pushed_messages, reported_count, delivered_count };
         // Most of the committee answers unless most of the network is down, and then this node's votes are needed.
         let may_vote = self.recovery.is_none()
@@ -162,6 +166,11 @@ impl Engine {
         );
         if was_following != self.following.is_following() {
             self.subscriptions.set_kind(if was_following { StreamKind::Votes } else { StreamKind::Reports });
+            for voter in self.broadcast.samples().voters().to_vec() {
+                if self.subscriptions.try_unsubscribe(now, voter) {
+                    self.send_packet(voter.member, &Packet::Unsubscribe(StreamKind::Votes));
+                }
+            }
             self.broadcast.mark_all_changed();
             let (backlog, lag_ms) = (reported_count - delivered_count, self.following.get_lag(now).as_millis());
             match (was_following, self.recovery.is_some()) {

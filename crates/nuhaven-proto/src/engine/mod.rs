@@ -361,7 +361,7 @@ impl Engine {
         self.apply_voter_inputs();
         self.apply_rules();
         self.start_frame();
-        self.durability.start_requested_sync();
+        self.durability.start_requested_sync(self.now.monotonic);
     }
 
     fn get_maintenance_time(&self) -> Duration {

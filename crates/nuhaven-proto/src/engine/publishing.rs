@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::{Engine, Event, PublishError, PublishState, Published};
 use crate::broadcast::Admission;
 use crate::message::{Content, Header, Message};
-use crate::publisher::{Context, Publisher};
+use crate::publisher::{Context, Publisher, estimate_idle_latency};
 use crate::relay::Spread;
 use crate::topology::Route;
 use crate::types::{Class, KeyHash, MessageId, MessageRef, Now, SendQueues};
@@ -88,6 +88,12 @@ impl Engine {
 
     pub(super) fn run_publisher<T>(&mut self, function: impl FnOnce(&mut Publisher, &mut Context<'_>) -> T) -> T {
         let mut context = Context {
+            is_overloaded: self.is_overloaded(),
+            is_disconnected: self.liveness.is_disconnected(),
+            idle_latency: estimate_idle_latency(
+                self.liveness.median_round_trip_time(),
+                self.durability.min_sync_time(),
+            ),
             now: self.now,
             limits: &self.limits,
             rosters: &self.rosters,
@@ -100,6 +106,12 @@ impl Engine {
         let result = function(&mut self.publisher, &mut context);
         self.output.events.extend(self.publisher.replacements.drain(..).map(|(old, new)| Event::Replaced { old, new }));
         result
+    }
+
+    /// Returns whether this node's CPU, disk or link has no spare capacity.
+    pub fn is_overloaded(&self) -> bool {
+        !self.liveness.is_disconnected()
+            && self.following.is_overloaded(self.durability.get_sync_delay(self.now.monotonic))
     }
 
     fn check_outbox(&mut self) {

@@ -227,7 +227,7 @@ impl Engine {
 
     pub(super) fn release_durable_outputs(&mut self) {
         let now = self.now.monotonic;
-        while let Some(mut outputs) = self.durability.poll_durable() {
+        while let Some(mut outputs) = self.durability.poll_durable(now) {
             let announcements = outputs.take_part(|outputs| outputs.announcements.take());
             let outputs = outputs.into_inner();
             self.announcer.delivered_count += outputs.deliveries.len() as u64 + outputs.skipped_count;

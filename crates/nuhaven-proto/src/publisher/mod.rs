@@ -18,6 +18,7 @@ use std::time::Duration;
 use outbox::{Outbox, Pending};
 use rand_chacha::ChaCha12Rng;
 use send_window::SendWindow;
+pub use send_window::estimate_idle_latency;
 pub use signer::MAX_RANDOM_STEP;
 use signer::Signer;
 
@@ -25,14 +26,19 @@ use crate::broadcast::Broadcast;
 use crate::config::Limits;
 use crate::durability::Log;
 use crate::engine::{PublishError, PublishState, Published};
+use crate::flow::{Bucket, Rate};
 use crate::keys::{NodeKey, PublicKeys};
 use crate::message::{Content, Draft, Header, Message};
-use crate::roster::RosterHistory;
+use crate::roster::{Quota, RosterHistory};
 use crate::storage::{Origin, Record, Recovered};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
 const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
+/// For this long after an overload, an outbox of so many send windows grows only at this rate.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+const OVERLOAD_WINDOW_COUNT: f64 = 2.0;
+const OVERLOAD_RATE: Rate = Rate::new(Quota::DEFAULT.bytes_per_second as f64, 128e3);
 /// A sender has at most this fraction of its echo window in flight.
 const WINDOW_DIVISOR: u64 = 4;
 /// A message that is pending for this long may have reached no peer, so the log gets a second copy of it.
@@ -51,6 +57,11 @@ pub struct Context<'a> {
     pub adjust_timestamp: &'a dyn Fn(u64, &mut ChaCha12Rng) -> u64,
     /// When this node was last recovering, disconnected or paused.
     pub degraded_at: Duration,
+    /// See [`estimate_idle_latency`].
+    pub idle_latency: Duration,
+    /// Whether this node's CPU, disk or link has no spare capacity.
+    pub is_overloaded: bool,
+    pub is_disconnected: bool,
 }
 
 pub struct Publisher {
@@ -60,6 +71,8 @@ pub struct Publisher {
     signer: Signer,
     outbox: Outbox,
     window: SendWindow,
+    limited_until: Duration,
+    overload_bucket: Bucket,
     /// Messages of clients of which the log has only the votes, because they were damaged.
     damaged_client_ids: BTreeSet<MessageId>,
     /// Delivered messages of clients, and the batches that make the deliveries durable.
@@ -87,6 +100,8 @@ impl Publisher {
             signer: Signer::new(now.unix_micros, recovered.last_incarnation),
             outbox: Outbox::default(),
             window: SendWindow::default(),
+            limited_until: Duration::ZERO,
+            overload_bucket: Bucket::default(),
             damaged_client_ids: BTreeSet::new(),
             closed_client_ids: VecDeque::new(),
             next_mirror_seq: Seq(0),
@@ -229,7 +244,31 @@ impl Publisher {
                 max_bytes: MAX_OUTBOX_BYTES,
             });
         }
+        if !self.try_admit(context, content.payload.len()) {
+            return Err(PublishError::Overloaded);
+        }
         self.sign_message(context, content, timestamp_micros)
+    }
+
+    /// Storing what cannot be sent would take the CPU and the disk that the deliveries need. The limit lasts while it
+    /// refuses anything, because the refused requests would overload the node again.
+    fn try_admit(&mut self, context: &Context<'_>, payload_size: usize) -> bool {
+        let (now, limits) = (context.now.monotonic, context.limits);
+        let outbox_cost = (self.outbox.len() as f64 * limits.get_cost(0)).max(self.outbox.byte_count as f64);
+        let is_refused = !context.is_disconnected
+            && now < self.limited_until
+            && outbox_cost >= OVERLOAD_WINDOW_COUNT * self.get_window_size(context)
+            && !self.overload_bucket.try_take(now, OVERLOAD_RATE, limits.get_cost(payload_size));
+        if is_refused {
+            self.limited_until = now + OVERLOAD_MEMORY;
+        }
+        !is_refused
+    }
+
+    fn get_window_size(&self, context: &Context<'_>) -> f64 {
+        let oldest = self.outbox.range(..).find(|pending| !pending.is_displaced).and_then(Pending::sending);
+        let oldest_age = oldest.map_or(Duration::ZERO, |sending| context.now.monotonic - sending.at);
+        self.window.get_size(context.limits, oldest_age)
     }
 
     fn sign_message(
@@ -294,10 +333,14 @@ impl Publisher {
     /// Returns the next message that is durable and fits the windows.
     pub fn poll_sendable(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         while self.closed_client_ids.pop_front_if(|(batch, _)| *batch <= durable_batch).is_some() {}
+        self.window.set_idle_latency(context.idle_latency);
+        if context.is_overloaded {
+            self.limited_until = context.now.monotonic + OVERLOAD_MEMORY;
+        }
         let pending = self.outbox.first_unsent().filter(|pending| pending.batch <= durable_batch)?;
         let seq = pending.header.slot().seq;
         let echo_window = context.broadcast.get_window(self.member_id);
-        let has_room = self.window.has_room(self.outbox.in_flight_cost)
+        let has_room = self.outbox.in_flight_cost < self.get_window_size(context)
             && echo_window.has_room(self.outbox.in_flight, self.outbox.count_other_chains(seq), WINDOW_DIVISOR);
         // Messages of a replaced key get no echo before the first one of the current key has arrived.
         let is_awaited = || {

@@ -34,6 +34,7 @@ pub struct Following {
     /// Values of [`Progress::reported_count`] above the delivered count, and when each may have been reached.
     samples: VecDeque<(Duration, u64)>,
     updated_at: Duration,
+    pushed_count: u64,
     decision_times: Median,
     decided_at: Duration,
     /// The transit delay, and when it was last below [`CAUGHT_UP_LAG`].
@@ -54,6 +55,7 @@ impl Following {
             is_following: true,
             samples: VecDeque::new(),
             updated_at: now,
+            pushed_count: 0,
             decision_times: Median::default(),
             decided_at: now,
             transit_delay: (Duration::ZERO, now),
@@ -69,6 +71,11 @@ impl Following {
         self.is_following
     }
 
+    /// Returns whether this node's CPU, disk or link has no spare capacity, which in a slow network holds for voters too.
+    pub fn is_overloaded(&self, sync_delay: Duration) -> bool {
+        self.is_following || self.transit_delay.0.max(sync_delay) >= CAUGHT_UP_LAG
+    }
+
     /// Returns the median time from arrival to decision, or zero if this node has decided nothing lately.
     pub fn get_decision_time(&self, now: Duration) -> Duration {
         self.decision_times.compute().filter(|&time| now < self.decided_at + time.min(MIN_LAG)).unwrap_or_default()
@@ -79,7 +86,11 @@ impl Following {
         self.decided_at = self.updated_at;
     }
 
-    pub fn set_transit_delay(&mut self, now: Duration, delay: Duration) {
+    /// Call it before [`Self::update`], with the same [`Progress::pushed_count`].
+    pub fn set_transit_delay(&mut self, now: Duration, frame_delay: Duration, pushed_count: u64) {
+        // The socket is emptied for each batch, so its latest frames do not show how long the others have waited.
+        let is_busy = pushed_count >= std::mem::replace(&mut self.pushed_count, pushed_count) + MIN_BACKLOG;
+        let delay = if is_busy { frame_delay.max(now - self.updated_at) } else { frame_delay };
         // The time of a pause does not count.
         let since = self.transit_delay.1 + (now - self.updated_at).saturating_sub(TRANSIT_DELAY_TIME / 2);
         self.transit_delay = (delay, if delay < CAUGHT_UP_LAG { now } else { since });
@@ -163,6 +174,21 @@ mod tests {
                 self.following.update(self.now, *progress, Duration::from_millis(900), true);
             }
             self.following.is_following()
+        }
+    }
+
+    #[test]
+    fn node_follows_after_several_long_batches_but_not_after_one() {
+        let Observer { mut following, mut now, mut progress } = Observer::new();
+        following.set_transit_delay(now, Duration::ZERO, progress.pushed_count);
+        for expected in [false, true] {
+            now += Duration::from_millis(200);
+            let count = progress.pushed_count + 200;
+            progress = Progress { pushed_count: count, reported_count: count, delivered_count: count - 200 };
+            following.set_transit_delay(now, Duration::ZERO, count);
+            following.update(now, progress, Duration::from_millis(900), true);
+            assert_eq!(following.is_following(), expected);
+            assert!(following.is_overloaded(Duration::ZERO));
         }
     }
 

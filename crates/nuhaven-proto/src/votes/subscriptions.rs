@@ -24,9 +24,12 @@ const UNSUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The expected size of a merged frame, per member for a complete one and per frame for others.
 const BYTES_PER_CHAIN: f64 = 10.0;
 const BYTES_PER_LOST_FRAME: f64 = 2048.0;
-/// Merged frames are requested at half of the link's rate, and at least at this rate.
+/// Merged frames are requested at half of the link's rate, within these bounds.
 const MIN_MERGED_RATE: f64 = 1e6;
-const MERGED_BURST_SECONDS: f64 = 0.3;
+const MAX_MERGED_RATE: f64 = 12.5e6;
+/// One batch requests at most this much, so a node that lacks the CPU for them finds out before the rest is requested.
+const VOTES_BURST_TIME: Duration = Duration::from_millis(60);
+const MERGED_TRANSFER_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameResult {
@@ -51,6 +54,7 @@ struct Subscription {
     /// Frames after `position` are known to be lost.
     is_behind: bool,
     has_merged_votes: bool,
+    is_requested: bool,
     delivered_count: u64,
     /// Unanswered requests, and when to send the next.
     request_count: u32,
@@ -84,6 +88,15 @@ impl Subscriptions {
             self.subscriptions.iter_mut().for_each(|subscription| subscription.is_behind = true);
             self.reset_timeouts();
         }
+    }
+
+    /// Returns whether the voter was asked for a stream that is no longer expected, and must be told to stop it.
+    pub fn try_unsubscribe(&mut self, now: Duration, voter: Voter) -> bool {
+        let is_due = !self.is_expected(voter) && std::mem::take(&mut self.get_subscription(voter).is_requested);
+        if is_due {
+            self.get_subscription(voter).unsubscribe_at = now + UNSUBSCRIBE_INTERVAL;
+        }
+        is_due
     }
 
     /// Sends the outstanding requests again at once.
@@ -164,9 +177,11 @@ impl Subscriptions {
         voters: &[Voter],
         get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
     ) -> Vec<(MemberId, FrameRequest)> {
-        let per_second = (limits.uplink_rate / 2.0).max(MIN_MERGED_RATE);
+        let per_second = (limits.uplink_rate / 2.0).clamp(MIN_MERGED_RATE, MAX_MERGED_RATE);
+        // A follower decides nothing until its committee has answered.
+        let burst_time = if self.kind == StreamKind::Votes { VOTES_BURST_TIME } else { MERGED_TRANSFER_TIME };
         let (rate, kind, mut requests) =
-            (Rate::new(per_second, per_second * MERGED_BURST_SECONDS), self.kind, Vec::new());
+            (Rate::new(per_second, per_second * burst_time.as_secs_f64()), self.kind, Vec::new());
         let has_base =
             |subscription: &Subscription| subscription.position.kind == kind && subscription.position.number > 0;
         let expected = voters.iter().rev().filter(|voter| kind == StreamKind::Votes || voter.is_in_committee);
@@ -186,16 +201,20 @@ impl Subscriptions {
             let lost_count =
                 subscription.waiting_frames.last().map_or(1, |(number, _)| number.saturating_sub(since.number));
             let complete_size = BYTES_PER_CHAIN * limits.member_count as f64;
-            let size =
-                if has_base { complete_size.min(BYTES_PER_LOST_FRAME * lost_count as f64) } else { complete_size };
+            let size = if has_base && subscription.is_requested {
+                complete_size.min(BYTES_PER_LOST_FRAME * lost_count as f64)
+            } else {
+                complete_size
+            };
             if !self.bucket.try_take(now, rate, size) {
                 break;
             }
             let subscription = self.get_subscription(voter);
             let backoff = (MIN_REQUEST_TIMEOUT * (1 << subscription.request_count.min(4))).min(MAX_REQUEST_TIMEOUT);
-            let transfer_time = Duration::from_secs_f64(if has_base { 0.0 } else { MERGED_BURST_SECONDS });
+            let transfer_time = if has_base { Duration::ZERO } else { MERGED_TRANSFER_TIME };
             subscription.request_at = now + 2 * round_trip_time + backoff + transfer_time;
             subscription.request_count += 1;
+            subscription.is_requested = true;
             requests.push((
                 voter.member,
                 FrameRequest { since, tag_seed: self.get_tag_seed(voter.member), tag_size: self.tag_size },
