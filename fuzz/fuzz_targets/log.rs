@@ -48,7 +48,7 @@ fn append_chain(file_system: &MemoryFileSystem, sender: MemberId, message_count:
         if index + 1 < message_count {
             writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
         }
-        writer.commit_batch();
+        writer.start_sync();
         flusher.flush_batches()?;
         flusher.run_maintenance(Now::default())?;
     }

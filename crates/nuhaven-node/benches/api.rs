@@ -263,7 +263,7 @@ fn write_log(network: &Network, record_count: u32, size: usize) -> Result<()> {
         writer.append(Record::Message(&message));
         writer.append(Record::Delivery(message.header(), &notes));
         if index % 500 == 0 || index + 1 == record_count {
-            writer.commit_batch();
+            writer.start_sync();
             flusher.flush_batches()?;
         }
     }

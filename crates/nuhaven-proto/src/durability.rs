@@ -115,8 +115,7 @@ impl<T: Default> Durability<T> {
 
     pub fn start_requested_sync(&mut self, now: Duration) {
         if std::mem::take(&mut self.log.is_sync_requested) {
-            let (number, message_bytes) =
-                (self.log.storage.commit_batch(), std::mem::take(&mut self.log.message_bytes));
+            let (number, message_bytes) = (self.log.storage.start_sync(), std::mem::take(&mut self.log.message_bytes));
             self.log.open_batch = number + 1;
             self.in_flight_bytes += message_bytes;
             self.in_flight.push_back(Batch {
@@ -184,7 +183,7 @@ mod tests {
 
     impl Storage for NullStorage {
         fn append(&mut self, _: Record<'_>) {}
-        fn commit_batch(&mut self) -> u64 {
+        fn start_sync(&mut self) -> u64 {
             self.batch_count += 1;
             self.batch_count
         }

@@ -18,7 +18,7 @@ pub trait Storage: Send {
 
     /// Closes the current batch, starts its write and fsync, and returns its number. Numbers ascend from 1 in each
     /// process. The driver reports completion through `Engine::handle_durable`.
-    fn commit_batch(&mut self) -> u64;
+    fn start_sync(&mut self) -> u64;
 
     /// Reads an open or delivered message. `None` if it is unknown, pruned or damaged.
     fn read_message(&mut self, reference: MessageRef) -> Option<Message>;

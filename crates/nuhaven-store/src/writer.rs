@@ -190,7 +190,7 @@ impl Storage for Writer {
         self.operations.push_back(operation);
     }
 
-    fn commit_batch(&mut self) -> u64 {
+    fn start_sync(&mut self) -> u64 {
         self.evict_durable_batches();
         let mut queue = self.shared.queue.lock();
         if self.shared.failure.get().is_some() {

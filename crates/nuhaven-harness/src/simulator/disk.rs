@@ -163,8 +163,8 @@ impl Storage for ObservedStorage {
         }
     }
 
-    fn commit_batch(&mut self) -> u64 {
-        let batch = self.writer.commit_batch();
+    fn start_sync(&mut self) -> u64 {
+        let batch = self.writer.start_sync();
         let committed = &mut *self.committed.lock();
         committed.last_batch = batch;
         committed.byte_count += std::mem::take(&mut self.uncommitted_bytes);

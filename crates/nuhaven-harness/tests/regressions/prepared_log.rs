@@ -26,7 +26,7 @@ pub fn start_with_deliveries(node: &mut Node, deliveries: &[(&Message, DeliveryN
         writer.append(Record::Message(message));
         writer.append(Record::Delivery(message.header(), &DeliveryNotes { delivered_at_micros, ..notes.clone() }));
     }
-    writer.commit_batch();
+    writer.start_sync();
     flusher.flush_batches().unwrap();
     drop((writer, flusher));
     node.start();

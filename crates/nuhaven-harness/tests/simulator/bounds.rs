@@ -14,7 +14,7 @@ use crate::support::{BYZANTINE, HONEST, Script};
 const INCARNATION_STEP: u32 = 1 << 16 | 1;
 /// So many open chains fill a key's window.
 const CHAINS_PER_WINDOW: u32 = 16;
-/// Above this number of versions, a node's stalled chains become dormant.
+/// Above this number of versions, a node's stalled chains are compacted.
 const MAX_ACTIVE_VERSIONS: usize = 16_384;
 
 fn restart_node_0(attack: &mut Attack) {
@@ -150,7 +150,7 @@ fn full_window_survives_a_restart_and_stops_only_the_echo() {
 }
 
 #[test]
-fn dormant_chain_gets_every_vote_and_is_delivered() {
+fn compacted_chain_gets_every_vote_and_is_delivered() {
     let mut attack = Attack::start(Script::new());
     let online_count = require_node_0(&mut attack);
     let withheld = attack.sign_message(1, 1, |draft| draft.slot.sender.0 += 1);

@@ -111,7 +111,7 @@ MUTATIONS = [
     Mutation(
         "unlimited attempts to match a tag",
         "votes/binder.rs",
-        "ballots.clear_bit(position, MATCH_PLANE, claim.voter)",
+        "vote_table.clear_bit(position, MATCH_PLANE, claim.voter)",
         "",
         "binding::voter_gets_one_attempt_to_match_a_tag",
     ),
@@ -173,7 +173,7 @@ def run_test(executables: dict[str, str], test: str, mutation_name: str) -> str:
     target, path = test.split("::", 1)
     command, environment = [executables[target], "--exact", path], {**os.environ, "MUTATION": mutation_name}
     output = subprocess.run(command, env=environment, capture_output=True, text=True, check=False).stdout
-    match = re.search(rf"^test {path} \.\.\. (\w+)$", output, re.MULTILINE)
+    match = re.search_members(rf"^test {path} \.\.\. (\w+)$", output, re.MULTILINE)
     return match[1] if match else "missing"
 
 

@@ -68,6 +68,6 @@ pub fn append_records<'a>(node: &Node, records: impl IntoIterator<Item = Record<
     let config = nuhaven_store::Config::new(rand::random());
     let (mut writer, mut flusher, ..) = nuhaven_store::open(node.file_system.clone(), config).unwrap();
     records.into_iter().for_each(|record| writer.append(record));
-    writer.commit_batch();
+    writer.start_sync();
     flusher.flush_batches().unwrap();
 }

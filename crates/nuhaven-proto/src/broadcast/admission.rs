@@ -20,9 +20,9 @@ const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 64.0);
 const INCARNATION_COUNT_SCALE: f64 = 64.0;
 /// Every tip of a sender's history is in every complete merged frame. The limit applies to each roster version.
 const MAX_TIP_COUNT: usize = 16;
-/// Above this total, stalled chains become dormant.
+/// Above this total, stalled chains are compacted.
 const MAX_ACTIVE_VERSIONS: usize = 16_384;
-const DORMANCY_TIMEOUT: Duration = Duration::from_secs(5);
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A message without a vote is kept this long after it has become impossible to echo.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 /// Echoed messages of superseded incarnations leave a key's window at one window per this time.
@@ -49,7 +49,7 @@ fn get_key_state(sender: MemberId, key: Option<[u8; 32]>, roster: &Roster, evide
     match (key.filter(|key| !evidence.contains_key(key)), roster.get_active(sender)) {
         (Some(key), Some(member)) if member.keys.signing == key => KeyState::Current,
         (Some(_), Some(_)) => KeyState::Replaced,
-        _ => KeyState::Barred,
+        _ => KeyState::Ineligible,
     }
 }
 
@@ -67,7 +67,7 @@ impl Broadcast {
         }
         let is_needed = version.is_some() || chain.is_some_and(|chain| slot.index() < chain.ends.voted);
         let is_echo_possible = || {
-            get_key_state(slot.sender, Some(signing_key), &self.roster, &self.evidence) != KeyState::Barred
+            get_key_state(slot.sender, Some(signing_key), &self.roster, &self.evidence) != KeyState::Ineligible
                 && !self.is_superseded(slot)
         };
         if (is_needed || is_echo_possible()) && self.has_window_room(slot, signing_key) {
@@ -152,7 +152,7 @@ impl Broadcast {
         self.incarnation_buckets[sender].drain(self.now, INCARNATION_RATE.per_second / divisor)
     }
 
-    /// Makes stalled chains dormant, and discards messages that can never be echoed. Call it every few seconds.
+    /// Compacts stalled chains, and discards messages that can never be echoed. Call it every few seconds.
     pub fn release_memory(&mut self) {
         let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
         self.version_count = self.chains.values().flatten().map(|chain| chain.versions.len()).sum();
@@ -162,16 +162,16 @@ impl Broadcast {
             for chain in &mut chains {
                 let idle_time = self.now - chain.advanced_at;
                 if self.version_count > MAX_ACTIVE_VERSIONS
-                    && idle_time >= DORMANCY_TIMEOUT
-                    && (!chain.is_dormant || self.now < chain.changed_at + DORMANCY_TIMEOUT)
+                    && idle_time >= COMPACTION_TIMEOUT
+                    && (!chain.is_compacted || self.now < chain.changed_at + COMPACTION_TIMEOUT)
                 {
-                    chain.make_dormant();
+                    chain.compact_versions();
                 }
                 let discarded_count = self.changes.discarded.len();
                 let is_superseded = self.is_superseded(chain.first);
                 // The outbox needs this node's own messages until they are signed again.
-                let is_barred = chain.key_state == KeyState::Barred && sender != self.member_id;
-                if (is_superseded || is_barred) && self.now >= chain.changed_at + DISCARD_TIMEOUT {
+                let is_ineligible = chain.key_state == KeyState::Ineligible && sender != self.member_id;
+                if (is_superseded || is_ineligible) && self.now >= chain.changed_at + DISCARD_TIMEOUT {
                     self.discard_messages(chain, is_superseded && std::mem::take(&mut may_release));
                 }
                 chain.are_all_changed |= std::mem::take(&mut chain.is_rate_limited);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::links::LinkCheck;
-use super::tally::{Electorate, Planes, Tally};
+use super::tally::{Planes, Tally, VoterMasks};
 use super::voter_ends::VoterEnds;
 use crate::config::Window;
 use crate::message::Header;
@@ -24,7 +24,7 @@ pub struct Version {
     pub prev_id: Option<MessageId>,
     /// The preceding element of [`Chain::versions`] is its `prev`.
     follows_previous: bool,
-    /// In a dormant chain, the position of its first known ancestor.
+    /// In a compacted chain, the position of its first known ancestor.
     root_position: u32,
     /// A verified header has been seen. Otherwise only votes or a descendant have named the id.
     pub is_signed: bool,
@@ -39,7 +39,7 @@ pub struct Version {
     pub is_vouched: bool,
     /// Empty once it is decided.
     pub tally: Tally,
-    /// Absent without a header, and in most versions of a dormant chain.
+    /// Absent without a header, and in most versions of a compacted chain.
     pub details: Option<Box<Details>>,
 }
 
@@ -71,7 +71,7 @@ pub enum KeyState {
     Replaced,
     /// It is unknown, revoked or has equivocated.
     #[default]
-    Barred,
+    Ineligible,
 }
 
 /// Each is one more than an index that an honest node has reached.
@@ -143,8 +143,8 @@ pub struct Chain {
     /// A slot has had several versions.
     pub is_forked: bool,
     /// To save memory, only versions without a known `prev` have a tally.
-    pub is_dormant: bool,
-    /// Tallies below this lack the votes that arrived while the chain was dormant.
+    pub is_compacted: bool,
+    /// Tallies below this lack the votes that arrived while the chain was compacted.
     pub uncounted_end: u32,
     pub is_rate_limited: bool,
 }
@@ -276,7 +276,7 @@ impl Chain {
             let follows_previous = previous.index + 1 == version.index && Some(previous.id) == version.prev_id;
             self.versions[position].follows_previous = follows_previous;
         }
-        if self.is_dormant {
+        if self.is_compacted {
             self.update_roots(position.saturating_sub(1));
         }
     }
@@ -305,7 +305,7 @@ impl Chain {
     /// Returns the position of the version that holds the tally for the one at `position`.
     #[inline]
     pub fn get_tally_position(&self, position: usize) -> usize {
-        if self.is_dormant { self.versions[position].root_position as usize } else { position }
+        if self.is_compacted { self.versions[position].root_position as usize } else { position }
     }
 
     /// Returns the version's end if it is beyond both a hole and the end that an honest member has voted for.
@@ -325,7 +325,7 @@ impl Chain {
         word: usize,
         mut bits: u64,
     ) -> bool {
-        let masks = Electorate { sample: self.sample.as_deref(), samples }.get_masks(word);
+        let masks = VoterMasks { sample: self.sample.as_deref(), samples }.get_masks(word);
         if let Some(end) = self.get_end_beyond_hole(position) {
             self.voter_ends.record_votes(word, bits & masks.votes, end);
         }
@@ -343,7 +343,7 @@ impl Chain {
 
     /// Counts `words` for a version and its ancestors above `stop_position`, and leaves in `words` what remains to be
     /// counted there. Returns whether any vote is new.
-    pub fn count_ballot(
+    pub fn count_slot_votes(
         &mut self,
         position: usize,
         stop_position: Option<usize>,
@@ -352,13 +352,15 @@ impl Chain {
     ) -> bool {
         if let Some(end) = self.get_end_beyond_hole(position) {
             for (word, planes) in words.iter().enumerate() {
-                let mask = Electorate { sample: self.sample.as_deref(), samples }.get_masks(word).votes;
+                let mask = VoterMasks { sample: self.sample.as_deref(), samples }.get_masks(word).votes;
                 self.voter_ends.record_votes(word, planes.iter().fold(0, |all_bits, bits| all_bits | bits) & mask, end);
             }
         }
         let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
-            if !self.versions[position].tally.add_ballot(Electorate { sample: self.sample.as_deref(), samples }, words)
+            if !self.versions[position]
+                .tally
+                .add_slot_votes(VoterMasks { sample: self.sample.as_deref(), samples }, words)
             {
                 return is_new;
             }
@@ -382,10 +384,10 @@ impl Chain {
 
     /// Counts every vote again, after a change of the samples.
     pub fn recount_votes(&mut self, samples: &Samples) {
-        let electorate = Electorate { sample: self.sample.as_deref(), samples };
+        let voter_masks = VoterMasks { sample: self.sample.as_deref(), samples };
         for version in &mut self.versions {
             for (word, planes, bits) in std::mem::take(&mut version.tally).list_words() {
-                version.tally.add(electorate.get_masks(word), planes, bits);
+                version.tally.add(voter_masks.get_masks(word), planes, bits);
             }
         }
     }
@@ -422,7 +424,7 @@ impl Chain {
 
     /// Records a delivery or a gap that ends at `last_index`.
     pub fn advance(&mut self, now: Duration, last_index: u32, last_id: Option<MessageId>) {
-        if std::mem::take(&mut self.is_dormant) {
+        if std::mem::take(&mut self.is_compacted) {
             self.uncounted_end = self.versions.back().map_or(0, |version| version.index + 1);
         }
         while self.versions.front().is_some_and(|version| version.index <= last_index) {
@@ -436,8 +438,8 @@ impl Chain {
     }
 
     /// Frees the tallies and headers that the next delivery does not need.
-    pub fn make_dormant(&mut self) {
-        self.is_dormant = true;
+    pub fn compact_versions(&mut self) {
+        self.is_compacted = true;
         self.update_roots(0);
         let mut root_count = 0;
         for (position, version) in self.versions.iter_mut().enumerate() {

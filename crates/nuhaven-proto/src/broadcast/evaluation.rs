@@ -157,7 +157,7 @@ impl Broadcast {
             counts: version.tally.get_counts(self.samples.tag_margin()),
             is_stored: version.is_stored(),
             has_other_version: (chain.is_forked && chain.find_slot(version.index).len() > 1)
-                || (chain.key_state == KeyState::Barred && has_evidence()),
+                || (chain.key_state == KeyState::Ineligible && has_evidence()),
             prev,
             is_prev_of_decided: version.is_decided,
             ..Facts::default()

@@ -440,10 +440,10 @@ impl VersionTable for Broadcast {
         }
     }
 
-    fn count_ballot(&mut self, ballot: BoundBallot<'_, VersionHandle>) {
-        let (handle, next_handle, words) = ballot.into_parts();
+    fn count_slot_votes(&mut self, slot_votes: BoundBallot<'_, VersionHandle>) {
+        let (handle, next_handle, words) = slot_votes.into_parts();
         let chain = &mut self.chains[handle.sender][handle.chain_index];
-        if chain.count_ballot(handle.position, next_handle.map(|next| next.position), &self.samples, words)
+        if chain.count_slot_votes(handle.position, next_handle.map(|next| next.position), &self.samples, words)
             && !std::mem::replace(&mut chain.is_changed, true)
         {
             self.changed_chains.push(chain.first);

@@ -66,7 +66,7 @@ pub struct Stall {
     pub needs_all_votes: bool,
     /// It is delivered elsewhere, and fetches no further until a query has confirmed `undecided_tip`.
     pub needs_confirmation: bool,
-    /// The chain has been dormant.
+    /// The chain has been compacted.
     pub has_uncounted_votes: bool,
     pub changed_at: Duration,
 }
@@ -223,7 +223,7 @@ impl Broadcast {
         chain.scanned_end = chain.scanned_end.max(end);
     }
 
-    /// Lists the chains in which a slot has waited for `timeout`, that most members have pruned, or that lack votes since they were dormant.
+    /// Lists the chains in which a slot has waited for `timeout`, that most members have pruned, or that lack votes since they were compacted.
     pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
         let is_stalled = move |chain: &&Chain| {
             self.now >= chain.awaited_since + timeout
@@ -235,9 +235,9 @@ impl Broadcast {
     }
 
     fn describe_stall(&self, chain: &Chain) -> Stall {
-        // A dormant chain counts only the votes for its head.
+        // A compacted chain counts only the votes for its head.
         let is_head_signed = chain.versions.range(chain.find_slot(chain.next_index)).any(|version| version.is_signed);
-        let signed_end = if chain.is_dormant && chain.ends.committed <= chain.next_index {
+        let signed_end = if chain.is_compacted && chain.ends.committed <= chain.next_index {
             chain.next_index + u32::from(is_head_signed)
         } else {
             chain.get_signed_end()
@@ -255,7 +255,7 @@ impl Broadcast {
             let (facts, version) = (self.collect_vote_facts(chain, position), &chain.versions[position]);
             let facts_without_margin = Facts { counts: version.tally.get_counts(0), ..facts };
             apply_rules(&facts, &quorums) != apply_rules(&facts_without_margin, &quorums)
-                || (chain.key_state == KeyState::Barred && version.votes.contains(Votes::READY))
+                || (chain.key_state == KeyState::Ineligible && version.votes.contains(Votes::READY))
         };
         let tip_index =
             if is_head_signed { Some(signed_end - 1) } else { chain.versions.back().map(|version| version.index) };
@@ -335,7 +335,7 @@ impl Broadcast {
     pub fn has_delivery_report(&self, id: MessageId) -> bool {
         let chains = self.chains.values().flatten();
         let mut versions =
-            chains.flat_map(|chain| chain.versions.iter().take(if chain.is_dormant { 1 } else { usize::MAX }));
+            chains.flat_map(|chain| chain.versions.iter().take(if chain.is_compacted { 1 } else { usize::MAX }));
         versions.any(|version| version.id == id && (version.is_decided || version.tally.get_counts(0).reports > 0))
     }
 }

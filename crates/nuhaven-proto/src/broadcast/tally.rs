@@ -30,13 +30,13 @@ fn expand_report(votes: Votes) -> u8 {
 
 /// The voters that count in one chain.
 #[derive(Clone, Copy)]
-pub struct Electorate<'a> {
+pub struct VoterMasks<'a> {
     /// Of the chain's roster version. It counts the votes; the current sample and its committee count the reports.
     pub sample: Option<&'a Sample>,
     pub samples: &'a Samples,
 }
 
-/// One word of the bitmaps of an [`Electorate`].
+/// One word of the bitmaps of a [`VoterMasks`].
 #[derive(Clone, Copy)]
 pub struct WordMasks {
     word: usize,
@@ -46,7 +46,7 @@ pub struct WordMasks {
     committee: u64,
 }
 
-impl Electorate<'_> {
+impl VoterMasks<'_> {
     #[inline]
     pub fn get_masks(self, word: usize) -> WordMasks {
         let get_word = |bitmap: &[u64]| bitmap.get(word).copied().unwrap_or(0);
@@ -95,28 +95,28 @@ impl Tally {
         all_new_bits
     }
 
-    /// Sets the bits of `ballot_words`, and clears those in `ballot_words` that were set already. Returns whether any remain.
-    pub fn add_ballot(&mut self, electorate: Electorate, ballot_words: &mut [BallotWord]) -> bool {
+    /// Sets the bits of `slot_votes_words`, and clears those in `slot_votes_words` that were set already. Returns whether any remain.
+    pub fn add_slot_votes(&mut self, voter_masks: VoterMasks, slot_votes_words: &mut [BallotWord]) -> bool {
         run_with_cpu_features(
             #[inline(always)]
-            || self.add_words(electorate, ballot_words),
+            || self.add_words(voter_masks, slot_votes_words),
         )
     }
 
     #[inline(always)]
-    fn add_words(&mut self, electorate: Electorate, ballot_words: &mut [BallotWord]) -> bool {
-        if ballot_words.len() > self.words.len() && ballot_words.as_flattened().iter().any(|&bits| bits != 0) {
-            self.grow(electorate.samples.word_count().max(ballot_words.len()));
+    fn add_words(&mut self, voter_masks: VoterMasks, slot_votes_words: &mut [BallotWord]) -> bool {
+        if slot_votes_words.len() > self.words.len() && slot_votes_words.as_flattened().iter().any(|&bits| bits != 0) {
+            self.grow(voter_masks.samples.word_count().max(slot_votes_words.len()));
         }
         let (mut counters, mut all_new_bits) = (self.counters, 0);
-        for (index, (Word(word), ballot_word)) in self.words.iter_mut().zip(ballot_words).enumerate() {
-            let (masks, [branch, echoes, readies, commits, reports]) = (electorate.get_masks(index), *ballot_word);
+        for (index, (Word(word), slot_votes_word)) in self.words.iter_mut().zip(slot_votes_words).enumerate() {
+            let (masks, [branch, echoes, readies, commits, reports]) = (voter_masks.get_masks(index), *slot_votes_word);
             let mut set_bits = |plane: usize, bits: u64| {
                 let new_bits = bits & !word[plane];
                 (word[plane], all_new_bits) = (word[plane] | bits, all_new_bits | new_bits);
                 new_bits
             };
-            *ballot_word = [
+            *slot_votes_word = [
                 set_bits(BRANCH_PLANE, branch),
                 set_bits(0, echoes | reports),
                 set_bits(1, readies | reports),
@@ -124,11 +124,11 @@ impl Tally {
                 set_bits(REPORT_PLANE, reports),
             ];
             for plane in 0..REPORT_PLANE {
-                counters[plane] += (ballot_word[1 + plane] & masks.votes).count_ones() as u16;
+                counters[plane] += (slot_votes_word[1 + plane] & masks.votes).count_ones() as u16;
             }
             if reports != 0 {
-                counters[REPORT_PLANE] += (ballot_word[1 + REPORT_PLANE] & masks.reports).count_ones() as u16;
-                counters[7] += (ballot_word[1 + REPORT_PLANE] & masks.committee).count_ones() as u16;
+                counters[REPORT_PLANE] += (slot_votes_word[1 + REPORT_PLANE] & masks.reports).count_ones() as u16;
+                counters[7] += (slot_votes_word[1 + REPORT_PLANE] & masks.committee).count_ones() as u16;
             }
         }
         self.counters = counters;

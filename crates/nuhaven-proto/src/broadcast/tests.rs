@@ -115,7 +115,7 @@ fn restored_votes_on_two_branches_are_announced_with_their_ids() {
 }
 
 #[test]
-fn dormant_chain_frees_its_headers_and_still_decides_its_head() {
+fn compacted_chain_frees_its_headers_and_still_decides_its_head() {
     let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 16_400, 0));
     let voters = node.list_voters();
     node.store_headers(&chain);

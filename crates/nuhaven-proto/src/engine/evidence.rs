@@ -16,10 +16,10 @@ use crate::wire::Packet;
 
 const GOSSIP_FANOUT: usize = 10;
 const MAX_EVIDENCE_PER_REQUEST: usize = 32;
-const MAX_SUSPECTS: usize = 64;
+const MAX_CONFLICTING_HEADERS: usize = 64;
 
 /// An unverified header for an occupied slot, and the peer that sent it.
-pub type Suspect = (MemberId, Header);
+pub type ConflictingHeader = (MemberId, Header);
 
 fn create_packet(evidence: &Evidence) -> Packet {
     Packet::Evidence(evidence.first.bytes().clone(), evidence.second.bytes().clone())
@@ -36,20 +36,24 @@ impl Engine {
     }
 
     /// Compares `header` with the other version of its slot, now or when the log has been read.
-    pub(super) fn add_suspect(&mut self, peer: MemberId, header: &Header) {
+    pub(super) fn add_conflicting_header(&mut self, peer: MemberId, header: &Header) {
         if self.has_evidence(header.slot()) {
             return;
         }
         let history = &mut LogHistory::new(self.durability.log(), &mut self.lookups, Purpose::Query);
         match self.broadcast.poll_other_header(peer, header.reference(), history) {
             Poll::Ready(Some(other)) if self.verify_header(peer, header) => self.add_evidence(&other, header),
-            Poll::Pending if self.suspects.len() < MAX_SUSPECTS => self.suspects.push((peer, header.to_detached())),
+            Poll::Pending if self.conflicting_headers.len() < MAX_CONFLICTING_HEADERS => {
+                self.conflicting_headers.push((peer, header.to_detached()))
+            }
             _ => {}
         }
     }
 
-    pub(super) fn check_suspects(&mut self) {
-        std::mem::take(&mut self.suspects).iter().for_each(|(peer, header)| self.add_suspect(*peer, header));
+    pub(super) fn check_conflicting_headers(&mut self) {
+        std::mem::take(&mut self.conflicting_headers)
+            .iter()
+            .for_each(|(peer, header)| self.add_conflicting_header(*peer, header));
     }
 
     fn add_evidence(&mut self, first: &Header, second: &Header) {

@@ -148,7 +148,7 @@ pub struct Engine {
     recovery: Option<Recovery>,
 
     /// These wait for the log's background reader.
-    suspects: Vec<evidence::Suspect>,
+    conflicting_headers: Vec<evidence::ConflictingHeader>,
     deferred_queries: BTreeMap<MemberId, repairing::DeferredQuery>,
     /// Delivered messages whose log record must be repaired.
     damaged: BTreeSet<MessageRef>,
@@ -202,7 +202,7 @@ impl Engine {
             following: Following::new(now.monotonic),
             transit_delays: TransitDelays::default(),
             recovery: Some(Recovery::default()),
-            suspects: Vec::new(),
+            conflicting_headers: Vec::new(),
             deferred_queries: BTreeMap::new(),
             damaged: BTreeSet::new(),
             rng,
@@ -260,7 +260,7 @@ impl Engine {
                 broadcast.mark_unannounced(chain.last.chain());
             }
         }
-        self.announcer.announce(
+        self.announcer.send_frames(
             self.now.monotonic,
             self.durability.certify_recovered(broadcast.take_announcements()),
             false,
@@ -356,7 +356,7 @@ impl Engine {
     fn run_batch(&mut self, queues: &dyn SendQueues) {
         self.accept_arrivals();
         self.forward_messages(queues);
-        self.check_suspects();
+        self.check_conflicting_headers();
         self.answer_frame_requests(queues);
         self.apply_voter_inputs();
         self.apply_rules();

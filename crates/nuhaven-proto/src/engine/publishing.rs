@@ -146,7 +146,7 @@ impl Engine {
                 self.broadcast.insert_header(header.clone(), roster, true);
             }
             if admission == Admission::Occupied {
-                self.add_suspect(self.member_id, &header);
+                self.add_conflicting_header(self.member_id, &header);
             }
             let routed = RoutedMessage { message, reroute: None };
             let route = self.relay.find_better_route(self.now.monotonic, &routed, &mut self.rng);

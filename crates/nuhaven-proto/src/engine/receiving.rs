@@ -7,7 +7,7 @@ use crate::broadcast::Admission;
 use crate::flow::{Allowances, Share};
 use crate::message::Header;
 use crate::payloads::Arrival;
-use crate::relay::Duty;
+use crate::relay::PushAction;
 use crate::roster::Quota;
 use crate::storage::{Origin, Record};
 use crate::types::{Class, MemberId, SendQueues};
@@ -36,11 +36,11 @@ impl Engine {
             return;
         };
         let (header, reference) = (routed.message.header(), routed.message.header().reference());
-        let duty = match class {
-            _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => Duty::Refuse,
-            Class::Pull if self.requester.handle_response(now, peer, reference.slot) => Duty::Receive,
-            Class::Pull => Duty::Refuse,
-            _ => self.relay.screen_push(now, peer, class, &routed),
+        let push_action = match class {
+            _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,
+            Class::Pull if self.requester.handle_response(now, peer, reference.slot) => PushAction::Receive,
+            Class::Pull => PushAction::Refuse,
+            _ => self.relay.classify_push(now, peer, class, &routed),
         };
         let version =
             routed.reroute.as_ref().map_or(reference.slot.seq.roster_version(), |reroute| reroute.roster_version);
@@ -48,13 +48,13 @@ impl Engine {
         else {
             return self.roster_sync.handle_advertisement(now, peer, version, &self.rosters);
         };
-        let admission = match (duty, self.broadcast.check_admission(reference, signing_key)) {
-            (Duty::Refuse, _) => Admission::Refused,
-            (Duty::Ignore, Admission::Store | Admission::HeaderOnly) => Admission::Known,
+        let admission = match (push_action, self.broadcast.check_admission(reference, signing_key)) {
+            (PushAction::Refuse, _) => Admission::Refused,
+            (PushAction::Ignore, Admission::Store | Admission::HeaderOnly) => Admission::Known,
             (_, admission) => admission,
         };
         // Any sender can make every parent push a rerouted copy late.
-        if duty == Duty::Receive && class == Class::Push && routed.reroute.is_none() {
+        if push_action == PushAction::Receive && class == Class::Push && routed.reroute.is_none() {
             self.requester.record_push(
                 now,
                 peer,
@@ -64,10 +64,10 @@ impl Engine {
         let should_verify = match admission {
             Admission::Refused => false,
             Admission::Occupied => {
-                self.add_suspect(peer, header);
+                self.add_conflicting_header(peer, header);
                 self.damaged.contains(&reference)
             }
-            _ if duty == Duty::Forward => {
+            _ if push_action == PushAction::Forward => {
                 let share = self.get_share(header);
                 self.relay.try_admit(peer, share) && self.is_within_quota(header)
             }
@@ -181,7 +181,7 @@ impl Engine {
             _ => &mut self.counters.pushed_messages,
         } += 1;
         if admission == Admission::Occupied || (is_new && self.broadcast.is_forked(slot)) {
-            self.add_suspect(peer, message.header());
+            self.add_conflicting_header(peer, message.header());
         }
     }
 
@@ -189,7 +189,7 @@ impl Engine {
         let now = self.now.monotonic;
         let is_behind = self.following.is_following()
             && (self.following.start_count > 0 || self.following.get_lag(now) > self.limits.stall_timeout);
-        self.relay.maintain(now, is_behind, !self.broadcast.is_full_of_later_messages(), |member| {
+        self.relay.maintain_attachments(now, is_behind, !self.broadcast.is_full_of_later_messages(), |member| {
             self.liveness.estimate_round_trip_time(now, member).filter(|_| !self.payloads.is_banned(now, member))
         });
     }

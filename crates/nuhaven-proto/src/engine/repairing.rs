@@ -91,7 +91,7 @@ impl Engine {
             };
             match lookup {
                 Some(lookup) => self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup),
-                None => self.responder.refuse(peer, slot),
+                None => self.responder.refuse_pull(peer, slot),
             }
         }
     }
@@ -251,7 +251,8 @@ impl Engine {
         }
         let list_members =
             || self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id).collect();
-        let pulls = self.requester.search(now, list_members, |slot| find_target(&self.broadcast, &self.damaged, slot));
+        let pulls =
+            self.requester.search_members(now, list_members, |slot| find_target(&self.broadcast, &self.damaged, slot));
         self.send_pulls(pulls);
         for (head, last) in self.queries.list_failed_searches(now) {
             // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.

@@ -115,7 +115,7 @@ impl Engine {
         }
         drop(remaining);
         self.voter_inputs = inputs;
-        self.binder.count_ballots(&mut self.broadcast);
+        self.binder.count_table_votes(&mut self.broadcast);
         for (chain, ends) in self.binder.take_honest_ends(self.broadcast.samples()) {
             self.broadcast.raise_ends(chain, ends);
         }
@@ -232,7 +232,7 @@ impl Engine {
             let outputs = outputs.into_inner();
             self.announcer.delivered_count += outputs.deliveries.len() as u64 + outputs.skipped_count;
             if let Some(announcements) = announcements {
-                self.announcer.announce(
+                self.announcer.send_frames(
                     now,
                     announcements,
                     self.get_permission() == Permission::All,

@@ -29,7 +29,7 @@ pub struct Share {
     pub credit: f64,
 }
 
-struct Lane<T> {
+struct SenderQueue<T> {
     items: VecDeque<(Share, T)>,
     cost: f64,
 }
@@ -39,7 +39,7 @@ struct Lane<T> {
 type Rank = (bool, u64);
 
 pub struct FairQueue<T> {
-    lanes: BTreeMap<MemberId, Lane<T>>,
+    sender_queues: BTreeMap<MemberId, SenderQueue<T>>,
     usages: MemberTable<f64>,
     decayed_at: Duration,
     total_cost: f64,
@@ -53,14 +53,14 @@ pub struct FairQueue<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (lanes, usages, decayed_at, total_cost, buckets) = Default::default();
-        Self { lanes, usages, decayed_at, total_cost, buckets, burst_cost: f64::INFINITY, backlog_factor: 1.0 }
+        let (sender_queues, usages, decayed_at, total_cost, buckets) = Default::default();
+        Self { sender_queues, usages, decayed_at, total_cost, buckets, burst_cost: f64::INFINITY, backlog_factor: 1.0 }
     }
 }
 
 impl<T> FairQueue<T> {
     pub fn is_empty(&self) -> bool {
-        self.lanes.is_empty()
+        self.sender_queues.is_empty()
     }
 
     pub fn total_cost(&self) -> f64 {
@@ -95,15 +95,17 @@ impl<T> FairQueue<T> {
     }
 
     fn iter_ranks(&self) -> impl Iterator<Item = (Rank, MemberId)> + '_ {
-        self.lanes.iter().map(|(&sender, lane)| (self.get_rank(lane.items[0].0, lane.cost), sender))
+        self.sender_queues
+            .iter()
+            .map(|(&sender, sender_queue)| (self.get_rank(sender_queue.items[0].0, sender_queue.cost), sender))
     }
 
     /// Returns whether [`Self::push`] would keep the item.
     pub fn has_room(&self, share: Share, max_cost: f64) -> bool {
         self.total_cost < max_cost || {
-            let lane = self.lanes.get(&share.slot.sender);
-            let rank = self.get_rank(share, share.cost + lane.map_or(0.0, |lane| lane.cost));
-            lane.is_some_and(|lane| share.slot < lane.items[0].0.slot)
+            let sender_queue = self.sender_queues.get(&share.slot.sender);
+            let rank = self.get_rank(share, share.cost + sender_queue.map_or(0.0, |sender_queue| sender_queue.cost));
+            sender_queue.is_some_and(|sender_queue| share.slot < sender_queue.items[0].0.slot)
                 || self.iter_ranks().any(|(other, sender)| other > rank && sender != share.slot.sender)
         }
     }
@@ -118,9 +120,12 @@ impl<T> FairQueue<T> {
             self.add_refusal(dropped);
             dropped_count += 1;
         }
-        let lane = self.lanes.entry(share.slot.sender).or_insert(Lane { items: VecDeque::new(), cost: 0.0 });
-        lane.items.insert(lane.items.partition_point(|(other, _)| other.slot <= share.slot), (share, item));
-        (lane.cost, self.total_cost) = (lane.cost + share.cost, self.total_cost + share.cost);
+        let sender_queue =
+            self.sender_queues.entry(share.slot.sender).or_insert(SenderQueue { items: VecDeque::new(), cost: 0.0 });
+        sender_queue
+            .items
+            .insert(sender_queue.items.partition_point(|(other, _)| other.slot <= share.slot), (share, item));
+        (sender_queue.cost, self.total_cost) = (sender_queue.cost + share.cost, self.total_cost + share.cost);
         dropped_count
     }
 
@@ -133,9 +138,9 @@ impl<T> FairQueue<T> {
     }
 
     pub fn contains_slot(&self, slot: Slot) -> bool {
-        self.lanes
+        self.sender_queues
             .get(&slot.sender)
-            .is_some_and(|lane| lane.items.binary_search_by_key(&slot, |(share, _)| share.slot).is_ok())
+            .is_some_and(|sender_queue| sender_queue.items.binary_search_by_key(&slot, |(share, _)| share.slot).is_ok())
     }
 
     fn remove_item(
@@ -143,13 +148,13 @@ impl<T> FairQueue<T> {
         sender: MemberId,
         remove: impl Fn(&mut VecDeque<(Share, T)>) -> Option<(Share, T)>,
     ) -> Option<(Share, T)> {
-        let lane = self.lanes.get_mut(&sender)?;
-        let (share, item) = remove(&mut lane.items)?;
-        lane.cost -= share.cost;
-        if lane.items.is_empty() {
-            self.lanes.remove(&sender);
+        let sender_queue = self.sender_queues.get_mut(&sender)?;
+        let (share, item) = remove(&mut sender_queue.items)?;
+        sender_queue.cost -= share.cost;
+        if sender_queue.items.is_empty() {
+            self.sender_queues.remove(&sender);
         }
-        self.total_cost = if self.lanes.is_empty() { 0.0 } else { self.total_cost - share.cost };
+        self.total_cost = if self.sender_queues.is_empty() { 0.0 } else { self.total_cost - share.cost };
         Some((share, item))
     }
 
@@ -162,7 +167,7 @@ impl<T> FairQueue<T> {
         let rates = [rate, Rate::new(rate.per_second * IDLE_SHARE, rate.burst)];
         loop {
             let ((is_borrowing, usage_bits), sender) = self.iter_ranks().min()?;
-            let (share, item) = &self.lanes[&sender].items[0];
+            let (share, item) = &self.sender_queues[&sender].items[0];
             let is_obsolete = is_obsolete(item);
             if !is_obsolete {
                 let quota_left = (1.0 - f64::from_bits(usage_bits) / USAGE_TIME_CONSTANT.as_secs_f64()).max(0.0);

@@ -67,7 +67,7 @@ impl Children {
                 None => return false,
             }
         }
-        self.detach(member);
+        self.remove_child(member);
         self.children.extend(rank.map(|_| Child { member, role, rank, expires_at }));
         rank.is_some()
     }
@@ -95,7 +95,7 @@ impl Children {
         leaves.into_iter().skip(kept_count).for_each(|child| child.dismiss(now, packets));
     }
 
-    pub fn detach(&mut self, member: MemberId) {
+    pub fn remove_child(&mut self, member: MemberId) {
         self.children.retain(|child| child.member != member);
     }
 

@@ -233,7 +233,7 @@ impl Injector {
         let echo_timeout = if is_network_slow { get_timeout(first) } else { timeout / 3 };
         let due_at = (first.sent_at + get_timeout(first)).max(self.blocking_since + echo_timeout);
         let is_blocked = now >= due_at + 2 * limits.vote_interval;
-        let suspect_route = is_blocked.then_some(first.route);
+        let blocked_route = is_blocked.then_some(first.route);
         // The other returns may then be false too, and each would block the chain for another timeout.
         let is_return_false = is_blocked && first.has_returned && !is_network_slow;
         // A message of a replaced key gets no echo until a node has all up to the first one of the current key.
@@ -242,14 +242,14 @@ impl Injector {
         let is_overdue = |injection: &&Injection| {
             (is_blocked && Some(injection.reference.slot.seq) <= last_blocking_seq)
                 || (now >= injection.sent_at + get_timeout(injection)
-                    && (!injection.has_returned || is_return_false || suspect_route == Some(injection.route)))
+                    && (!injection.has_returned || is_return_false || blocked_route == Some(injection.route)))
         };
         let overdue: Vec<_> = self
             .pending
             .values()
             .filter(is_overdue)
             .map(|injection| {
-                let has_failed = !injection.has_returned || suspect_route == Some(injection.route);
+                let has_failed = !injection.has_returned || blocked_route == Some(injection.route);
                 (injection.reference, injection.route, has_failed.then_some(injection.rotation))
             })
             .collect();

@@ -59,7 +59,7 @@ struct Forward {
 
 /// What this node does with a pushed copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Duty {
+pub enum PushAction {
     /// The peer may not send it.
     Refuse,
     Receive,
@@ -179,7 +179,7 @@ impl Relay {
     }
 
     /// Classifies a pushed or injected copy before it is verified.
-    pub fn screen_push(&mut self, now: Duration, peer: MemberId, class: Class, routed: &RoutedMessage) -> Duty {
+    pub fn classify_push(&mut self, now: Duration, peer: MemberId, class: Class, routed: &RoutedMessage) -> PushAction {
         let (slot, route) = (routed.message.header().slot(), self.get_route(routed));
         let role = self.topology.get_role(self.member_id, route);
         let is_authorized = match role {
@@ -187,7 +187,7 @@ impl Relay {
             _ => class == Class::Push && self.parents.accept_push(now, &self.topology, peer, &mut self.packets),
         };
         if !is_authorized {
-            return Duty::Refuse;
+            return PushAction::Refuse;
         }
         if slot.sender == self.member_id {
             self.injector.record_return(now, &self.topology, slot.seq, route);
@@ -195,9 +195,13 @@ impl Relay {
         if role == Role::Leaf {
             let rate = Rate::new(self.get_stripe_rate() * INTAKE_FACTOR, self.get_stripe_bytes(QUEUE_SECONDS));
             let cost = self.limits.get_cost(routed.message.bytes().len());
-            return if self.intake_buckets[peer].try_take(now, rate, cost) { Duty::Receive } else { Duty::Refuse };
+            return if self.intake_buckets[peer].try_take(now, rate, cost) {
+                PushAction::Receive
+            } else {
+                PushAction::Refuse
+            };
         }
-        if self.find_recipients(class, routed) == (false, false) { Duty::Ignore } else { Duty::Forward }
+        if self.find_recipients(class, routed) == (false, false) { PushAction::Ignore } else { PushAction::Forward }
     }
 
     pub fn is_relay_of(&self, routed: &RoutedMessage) -> bool {
@@ -222,7 +226,7 @@ impl Relay {
         self.forwarded.iter().any(|forwarded| forwarded.contains_key(&get_attempt(routed)))
     }
 
-    /// Judges the parents by a copy of another member's message.
+    /// Scores the parents by a copy of another member's message.
     pub fn record_copy(&mut self, now: Duration, peer: MemberId, class: Class, routed: &RoutedMessage, is_first: bool) {
         let (MessageRef { slot, id }, route) = (routed.message.header().reference(), self.get_route(routed));
         let pusher = (class != Class::Pull).then_some(peer);
@@ -367,16 +371,16 @@ impl Relay {
     }
 
     pub fn handle_detach(&mut self, peer: MemberId) {
-        self.children.detach(peer);
+        self.children.remove_child(peer);
     }
 
     pub fn handle_peer_return(&mut self, now: Duration, peer: MemberId) {
-        self.parents.refresh(now, |member| member == peer);
+        self.parents.confirm_attachments(now, |member| member == peer);
     }
 
     pub fn handle_outage_end(&mut self, now: Duration) {
-        self.parents.refresh(now, |_| true);
-        self.parents.suspend_judgement(now);
+        self.parents.confirm_attachments(now, |_| true);
+        self.parents.suspend_scoring(now);
         self.injector.expire_all();
     }
 
@@ -385,7 +389,7 @@ impl Relay {
     }
 
     /// A node that is behind has no children. Without `needs_pushes` it has no parents either.
-    pub fn maintain(
+    pub fn maintain_attachments(
         &mut self,
         now: Duration,
         is_behind: bool,
@@ -397,7 +401,7 @@ impl Relay {
             self.children.dismiss_all(now, &mut self.packets);
         }
         if is_behind {
-            self.parents.suspend_judgement(now);
+            self.parents.suspend_scoring(now);
         }
         // A busy sender gives up the children that its own messages displace from its uplink.
         self.injected_bytes /=
@@ -407,7 +411,7 @@ impl Relay {
         self.children.remove_expired(now);
         self.queue.decay_usages(now);
         if needs_pushes {
-            self.parents.maintain(now, get_round_trip_time, &mut self.packets);
+            self.parents.maintain_attachments(now, get_round_trip_time, &mut self.packets);
         } else {
             self.parents.remove_parents(|_| true);
         }

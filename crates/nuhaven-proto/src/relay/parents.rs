@@ -31,7 +31,7 @@ const REPLACEMENT_RATE: Rate = Rate::new(1.0, 16.0);
 
 struct Parent {
     member: MemberId,
-    judged_from: Duration,
+    scored_from: Duration,
     refresh_at: Duration,
     unanswered_count: u8,
     fault_score: f32,
@@ -64,7 +64,7 @@ impl Feed {
 
     fn record_miss(&mut self, now: Duration, except: Option<MemberId>) {
         for parent in
-            self.parents.iter_mut().filter(|parent| now >= parent.judged_from && Some(parent.member) != except)
+            self.parents.iter_mut().filter(|parent| now >= parent.scored_from && Some(parent.member) != except)
         {
             parent.fault_score = (parent.fault_score + 1.0).min(2.0 * MAX_FAULT_SCORE);
         }
@@ -199,10 +199,10 @@ impl Parents {
         } else if let Some(parent) = feed.find_parent(peer) {
             (parent.refresh_at, parent.unanswered_count) = (now + REFRESH_INTERVAL, 0);
         } else if feed.needs_parent() && was_asked && feed.candidates.contains(&peer) {
-            let (judged_from, refresh_at) = (now + GRACE_PERIOD, now + REFRESH_INTERVAL);
+            let (scored_from, refresh_at) = (now + GRACE_PERIOD, now + REFRESH_INTERVAL);
             feed.parents.push(Parent {
                 member: peer,
-                judged_from,
+                scored_from,
                 refresh_at,
                 unanswered_count: 0,
                 fault_score: 0.0,
@@ -220,7 +220,7 @@ impl Parents {
     }
 
     /// Confirms the parents that `is_affected` selects, which may have restarted or dropped this node.
-    pub fn refresh(&mut self, now: Duration, is_affected: impl Fn(MemberId) -> bool) {
+    pub fn confirm_attachments(&mut self, now: Duration, is_affected: impl Fn(MemberId) -> bool) {
         for feed in self.feeds.iter_mut().filter(|feed| feed.candidates.iter().any(|&member| is_affected(member))) {
             feed.attach_at = feed.attach_at.min(now + ATTACH_TIMEOUT_MARGIN);
             for parent in feed.parents.iter_mut().filter(|parent| is_affected(parent.member)) {
@@ -230,11 +230,11 @@ impl Parents {
     }
 
     /// Pulls that start now are for older messages than the parents are responsible for.
-    pub fn suspend_judgement(&mut self, now: Duration) {
+    pub fn suspend_scoring(&mut self, now: Duration) {
         self.feeds
             .iter_mut()
             .flat_map(|feed| &mut feed.parents)
-            .for_each(|parent| parent.judged_from = now + GRACE_PERIOD);
+            .for_each(|parent| parent.scored_from = now + GRACE_PERIOD);
     }
 
     /// Forgets the parents that `is_affected` selects. They are detached at their next push.
@@ -243,7 +243,7 @@ impl Parents {
     }
 
     /// `get_round_trip_time` returns `None` for a member that cannot be a parent.
-    pub fn maintain(
+    pub fn maintain_attachments(
         &mut self,
         now: Duration,
         get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,

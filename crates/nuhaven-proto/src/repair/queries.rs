@@ -42,7 +42,7 @@ pub struct QueryInput<'a> {
 
 /// The queries of one chain since its head last moved.
 #[derive(Default)]
-struct Inquiry {
+struct ChainQueries {
     head: Slot,
     tip: Option<Slot>,
     claimants_due_at: Duration,
@@ -66,7 +66,7 @@ struct Search {
 
 #[derive(Default)]
 pub struct Queries {
-    inquiries: BTreeMap<Slot, Inquiry>,
+    queries_by_chain: BTreeMap<Slot, ChainQueries>,
     requests: BTreeMap<MemberId, BTreeSet<Slot>>,
     /// The answers that each member may still send.
     expected_counts: MemberTable<usize>,
@@ -90,16 +90,16 @@ impl Queries {
         {
             return false;
         }
-        let inquiry = self.inquiries.entry(head.chain()).or_default();
-        if inquiry.head != head {
+        let chain_queries = self.queries_by_chain.entry(head.chain()).or_default();
+        if chain_queries.head != head {
             let delay = if stall.has_uncounted_votes || tip.is_none() { Duration::ZERO } else { 2 * QUERY_INTERVAL };
             // Stored messages can divide a pruned run, and one search covers all parts.
-            let search = inquiry.search.take().filter(|search| head.index() < search.last_end);
+            let search = chain_queries.search.take().filter(|search| head.index() < search.last_end);
             let search = search.map(|search| Search { first_end: search.last_end, ..search });
-            *inquiry = Inquiry { head, search, sample_due_at: now + delay, ..Inquiry::default() };
+            *chain_queries = ChainQueries { head, search, sample_due_at: now + delay, ..ChainQueries::default() };
         }
         let (is_committed, is_delivered) = (stall.ends.committed > head.index(), stall.ends.delivered > head.index());
-        if std::mem::replace(&mut inquiry.tip, tip) != tip && is_delivered {
+        if std::mem::replace(&mut chain_queries.tip, tip) != tip && is_delivered {
             claims.iter_mut().for_each(|claim| claim.query_count = 0);
         }
         let voter_bucket = &mut self.voter_buckets[usize::from(is_committed)];
@@ -107,8 +107,9 @@ impl Queries {
         if !self.bucket.try_take(now, Rate::new(per_second, per_second / 2.0), 0.0)
             || !voter_bucket.try_take(now, VOTER_RATES[usize::from(is_committed)], 0.0)
         {
-            inquiry.sample_due_at =
-                inquiry.sample_due_at.max(now + QUERY_INTERVAL * u32::from(inquiry.claimants_due_at.is_zero()));
+            chain_queries.sample_due_at = chain_queries
+                .sample_due_at
+                .max(now + QUERY_INTERVAL * u32::from(chain_queries.claimants_due_at.is_zero()));
             return false;
         }
         let mut request_slots = |member: MemberId, slots: [Option<Slot>; 2], limit: usize| {
@@ -120,22 +121,22 @@ impl Queries {
             }
             has_room
         };
-        if needs_confirmation && !std::mem::replace(&mut inquiry.has_asked_committee, true) {
+        if needs_confirmation && !std::mem::replace(&mut chain_queries.has_asked_committee, true) {
             let committee = samples.voters().iter().filter(|voter| voter.is_in_committee);
             committee.for_each(|voter| _ = request_slots(voter.member, [None, tip], usize::MAX));
-            inquiry.claimants_due_at = now + QUERY_INTERVAL;
+            chain_queries.claimants_due_at = now + QUERY_INTERVAL;
             return false;
         }
-        if now >= inquiry.sample_due_at && (stall.needs_all_votes || (is_committed && !stall.is_head_complete)) {
+        if now >= chain_queries.sample_due_at && (stall.needs_all_votes || (is_committed && !stall.is_head_complete)) {
             samples.voters().iter().for_each(|voter| _ = request_slots(voter.member, [Some(head), tip], usize::MAX));
-            inquiry.sample_query_count += 1;
-            let exponent = inquiry.sample_query_count.min(MAX_BACKOFF_EXPONENTS[usize::from(is_committed)]);
-            inquiry.sample_due_at = now + QUERY_INTERVAL * (1 << exponent);
-            (inquiry.answered[1], inquiry.floors) = Default::default();
-            return inquiry.sample_query_count > 2 && is_delivered && stall.first_missing.is_none();
+            chain_queries.sample_query_count += 1;
+            let exponent = chain_queries.sample_query_count.min(MAX_BACKOFF_EXPONENTS[usize::from(is_committed)]);
+            chain_queries.sample_due_at = now + QUERY_INTERVAL * (1 << exponent);
+            (chain_queries.answered[1], chain_queries.floors) = Default::default();
+            return chain_queries.sample_query_count > 2 && is_delivered && stall.first_missing.is_none();
         }
-        if now >= inquiry.claimants_due_at && tip.is_some() {
-            inquiry.claimants_due_at = now + QUERY_INTERVAL;
+        if now >= chain_queries.claimants_due_at && tip.is_some() {
+            chain_queries.claimants_due_at = now + QUERY_INTERVAL;
             let limit = if is_delivered { usize::MAX } else { MAX_UNDELIVERED_SLOTS_PER_VOTER };
             for claim in claims.iter_mut().filter(|claim| claim.get_ends().voted > head.index()) {
                 // On another branch, the head is the only slot at which all its voters name the same id.
@@ -168,32 +169,32 @@ impl Queries {
     }
 
     pub fn record_answer(&mut self, voter: Voter, answer: &Answer) {
-        let Some(inquiry) = self.inquiries.get_mut(&answer.slot.chain()) else { return };
-        if inquiry.head != answer.slot || !voter.is_in_current_sample {
+        let Some(chain_queries) = self.queries_by_chain.get_mut(&answer.slot.chain()) else { return };
+        if chain_queries.head != answer.slot || !voter.is_in_current_sample {
             return;
         }
-        let [is_first, is_new] = inquiry.answered.each_mut().map(|words| {
+        let [is_first, is_new] = chain_queries.answered.each_mut().map(|words| {
             let (index, bit) = (usize::from(voter.number / 64), 1 << (voter.number % 64));
             words.resize(words.len().max(index + 1), 0);
             let word = words[index];
             std::mem::replace(&mut words[index], word | bit) & bit == 0
         });
-        inquiry.answer_count += u16::from(is_first);
+        chain_queries.answer_count += u16::from(is_first);
         if let Some(floor) = answer.floor.filter(|floor| is_new && floor.last_index >= answer.slot.index()) {
-            match inquiry.floors.iter_mut().find(|(other, _)| *other == floor) {
+            match chain_queries.floors.iter_mut().find(|(other, _)| *other == floor) {
                 Some((_, count)) => *count += 1,
-                None => inquiry.floors.push((floor, 1)),
+                None => chain_queries.floors.push((floor, 1)),
             }
         }
     }
 
     /// Returns whether a quorum has answered for `head` without confirming a version or reporting it as pruned.
     pub fn is_unconfirmed(&self, head: Slot, samples: &Samples) -> bool {
-        self.inquiries.get(&head.chain()).is_some_and(|inquiry| {
-            inquiry.head == head
-                && inquiry.sample_query_count > 1
-                && inquiry.answer_count >= samples.current().thresholds.commit_threshold
-                && inquiry.search.is_none()
+        self.queries_by_chain.get(&head.chain()).is_some_and(|chain_queries| {
+            chain_queries.head == head
+                && chain_queries.sample_query_count > 1
+                && chain_queries.answer_count >= samples.current().thresholds.commit_threshold
+                && chain_queries.search.is_none()
         })
     }
 
@@ -201,13 +202,14 @@ impl Queries {
     /// sender's preceding chain.
     pub fn list_floors(&mut self, now: Duration, samples: &Samples) -> Vec<(Slot, Option<Slot>)> {
         let (threshold, mut floors) = (samples.current().thresholds.feedback_threshold, Vec::new());
-        for inquiry in self.inquiries.values_mut().filter(|inquiry| !inquiry.floors.is_empty()) {
-            let Some(last) =
-                find_honest_maximum(&inquiry.floors, threshold, |floor| inquiry.head.with_index(floor.last_index))
-            else {
+        for chain_queries in self.queries_by_chain.values_mut().filter(|chain_queries| !chain_queries.floors.is_empty())
+        {
+            let Some(last) = find_honest_maximum(&chain_queries.floors, threshold, |floor| {
+                chain_queries.head.with_index(floor.last_index)
+            }) else {
                 continue;
             };
-            let search = inquiry.search.get_or_insert(Search {
+            let search = chain_queries.search.get_or_insert(Search {
                 first_end: last.end(),
                 last_end: 0,
                 progress_at: now,
@@ -215,15 +217,15 @@ impl Queries {
             });
             search.last_end = search.last_end.max(last.end());
             let mut id_counts = BTreeMap::<_, u16>::new();
-            for (floor, count) in &inquiry.floors {
+            for (floor, count) in &chain_queries.floors {
                 *id_counts.entry(floor.last_id.map(|id| (floor.last_index, id))).or_default() += count;
             }
             search.last_id =
                 id_counts.into_iter().rfind(|&(_, count)| count >= threshold).and_then(|(id, _)| id).or(search.last_id);
             // Honest members differ only in how much of the preceding chain they have delivered.
-            let chains = inquiry.floors.iter().filter_map(|(floor, _)| Some(floor.preceding?.chain()));
+            let chains = chain_queries.floors.iter().filter_map(|(floor, _)| Some(floor.preceding?.chain()));
             let preceding = chains.collect::<BTreeSet<_>>().into_iter().rev().find_map(|chain| {
-                find_honest_maximum(&inquiry.floors, threshold, |floor| {
+                find_honest_maximum(&chain_queries.floors, threshold, |floor| {
                     floor.preceding.filter(|slot| slot.chain() == chain)
                 })?
             });
@@ -234,13 +236,14 @@ impl Queries {
 
     /// Restarts the timeout of a search, since a member has served part of the pruned history.
     pub fn record_arrival(&mut self, now: Duration, slot: Slot) {
-        let search = self.inquiries.get_mut(&slot.chain()).and_then(|inquiry| inquiry.search.as_mut());
+        let search =
+            self.queries_by_chain.get_mut(&slot.chain()).and_then(|chain_queries| chain_queries.search.as_mut());
         search.filter(|search| slot.index() < search.first_end).into_iter().for_each(|search| search.progress_at = now);
     }
 
     /// Restarts every timeout, after an outage of this node.
     pub fn reset(&mut self) {
-        (self.inquiries, self.gap_at) = Default::default();
+        (self.queries_by_chain, self.gap_at) = Default::default();
     }
 
     /// Lists the heads whose search has timed out, with the last index and id of the chain if all of it is pruned.
@@ -251,9 +254,11 @@ impl Queries {
         let has_failed = |search: &&Search| {
             now >= search.progress_at + if follows_gap(search) { FURTHER_GAP_TIMEOUT } else { GAP_TIMEOUT }
         };
-        self.inquiries
+        self.queries_by_chain
             .values()
-            .filter_map(|inquiry| Some((inquiry.head, inquiry.search.as_ref().filter(has_failed)?.last_id)))
+            .filter_map(|chain_queries| {
+                Some((chain_queries.head, chain_queries.search.as_ref().filter(has_failed)?.last_id))
+            })
             .collect()
     }
 
@@ -262,9 +267,10 @@ impl Queries {
     }
 
     pub fn remove_finished(&mut self, is_delivered: impl Fn(Slot) -> bool) {
-        self.inquiries.retain(|_, inquiry| {
-            let last_index = inquiry.search.as_ref().map_or(inquiry.head.index(), |search| search.last_end - 1);
-            !is_delivered(inquiry.head.with_index(last_index))
+        self.queries_by_chain.retain(|_, chain_queries| {
+            let last_index =
+                chain_queries.search.as_ref().map_or(chain_queries.head.index(), |search| search.last_end - 1);
+            !is_delivered(chain_queries.head.with_index(last_index))
         });
     }
 }

@@ -67,7 +67,7 @@ impl Source {
         self.response_time = Some(self.response_time.map_or(time, |smoothed| (smoothed * 3 + time) / 4));
     }
 
-    fn remember(&mut self, request: (Slot, Duration)) {
+    fn record_expired_request(&mut self, request: (Slot, Duration)) {
         if self.expired_requests.len() >= MAX_PEER_WINDOW {
             self.expired_requests.pop_front();
         }
@@ -215,7 +215,7 @@ impl Requester {
         for source in self.sources.values_mut() {
             while let Some(request) = source.requests.pop_front_if(|(_, sent_at)| now >= *sent_at + self.timeout) {
                 source.record_time(2 * self.timeout);
-                source.remember(request);
+                source.record_expired_request(request);
                 expired.push(request.0);
             }
             while source.expired_requests.pop_front_if(|(_, sent_at)| now >= *sent_at + RESPONSE_LIFETIME).is_some() {}
@@ -351,11 +351,11 @@ impl Requester {
     /// Accepts responses to a request that is outside the window and is not repeated.
     pub fn expect_responses(&mut self, now: Duration, peer: MemberId, targets: &[Target]) {
         let source = self.sources.entry(peer).or_default();
-        targets.iter().for_each(|target| source.remember((target.slot, now)));
+        targets.iter().for_each(|target| source.record_expired_request((target.slot, now)));
     }
 
     /// Asks the next members for the messages that the usual peers do not have.
-    pub fn search(
+    pub fn search_members(
         &mut self,
         now: Duration,
         list_members: impl Fn() -> Vec<MemberId>,

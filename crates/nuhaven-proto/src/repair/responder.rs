@@ -35,7 +35,7 @@ struct Peer {
     /// Its position in the order of service.
     served_cost: u64,
     /// Cost that is added at its next turn.
-    unbilled_cost: u64,
+    deferred_cost: u64,
     reserved_bucket: Bucket,
 }
 
@@ -73,7 +73,7 @@ impl Responder {
         }
     }
 
-    pub fn refuse(&mut self, member: MemberId, slot: Slot) {
+    pub fn refuse_pull(&mut self, member: MemberId, slot: Slot) {
         self.unavailable.entry(member).or_default().push(slot);
     }
 
@@ -119,10 +119,10 @@ impl Responder {
             } else {
                 storage.start_lookups(LookupOwner { purpose: Purpose::Pull, member, number: 0 }, &[lookup]);
                 (peer.read_count, self.read_count) = (peer.read_count + 1, self.read_count + 1);
-                peer.unbilled_cost += READ_COST;
+                peer.deferred_cost += READ_COST;
             }
             let peer = &mut self.peers[member];
-            peer.served_cost += std::mem::take(&mut peer.unbilled_cost) + 1;
+            peer.served_cost += std::mem::take(&mut peer.deferred_cost) + 1;
             self.last_served_cost = self.last_served_cost.max(served_cost);
             self.order.extend((!peer.lookups.is_empty()).then_some((peer.served_cost, member)));
         }
@@ -152,12 +152,12 @@ impl Responder {
     ) -> usize {
         let Some(message) = found.into_message() else {
             if let Lookup::Delivery(slot) | Lookup::Message(crate::types::MessageRef { slot, .. }) = lookup {
-                self.refuse(peer, slot);
+                self.refuse_pull(peer, slot);
             }
             return 0;
         };
         let cost = limits.get_cost(message.bytes().len());
-        self.peers[peer].unbilled_cost += cost as u64;
+        self.peers[peer].deferred_cost += cost as u64;
         self.peers[peer].reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
         self.bucket.add(cost, f64::INFINITY);
         self.reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);

@@ -15,7 +15,7 @@ const MIN_BACKLOG: u64 = 64;
 /// A node votes again below this lag.
 const CAUGHT_UP_LAG: Duration = Duration::from_millis(150);
 /// A node that falls behind within this time after it has resumed voting then follows for [`BACKOFF_FACTOR`] times as long.
-const PROBATION_TIME: Duration = Duration::from_secs(10);
+const BACKOFF_RESET_TIME: Duration = Duration::from_secs(10);
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(64);
 const BACKOFF_FACTOR: u32 = 8;
@@ -40,7 +40,7 @@ pub struct Following {
     /// The transit delay, and when it was last below [`CAUGHT_UP_LAG`].
     transit_delay: (Duration, Duration),
     backoff: Duration,
-    /// While following, the earliest return; otherwise the end of the probation.
+    /// While following, the earliest return; otherwise the time at which the backoff resets.
     deadline: Duration,
     /// The progress at the start of the last period and of the present one, and the latter's time.
     periods: ([Progress; 2], Duration),
@@ -132,7 +132,7 @@ impl Following {
         let lag = lag + if now >= since + TRANSIT_DELAY_TIME { transit_delay } else { Duration::ZERO };
         if self.is_following {
             if may_vote && (self.has_frontier_stopped || (lag < CAUGHT_UP_LAG && now >= self.deadline)) {
-                (self.is_following, self.deadline) = (false, now + PROBATION_TIME);
+                (self.is_following, self.deadline) = (false, now + BACKOFF_RESET_TIME);
             }
         } else if lag > MIN_LAG && !self.has_frontier_stopped && Some(2 * lag) > self.decision_times.compute() {
             let backoff = if now < self.deadline { self.backoff * BACKOFF_FACTOR } else { Duration::ZERO };

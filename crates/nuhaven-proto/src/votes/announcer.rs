@@ -244,7 +244,7 @@ impl Announcer {
 
     /// Sends the next frame of each stream. Without `is_voting`, the stream of votes advances but is not sent, so that
     /// subscribers request its changes when they get the next frame.
-    pub fn announce(
+    pub fn send_frames(
         &mut self,
         now: Duration,
         announcements: Durable<Vec<Announcement>>,

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::ballots::{Ballot, BallotWord, Ballots, MATCH_PLANE, SlotState};
 use super::claims::{ChainClaims, Claim, ClaimUsage};
 use super::tips::{ChainNames, SlotKey};
+use super::vote_table::{BallotWord, MATCH_PLANE, SlotState, SlotVotes, VoteTable};
 use crate::broadcast::Ends;
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
@@ -20,7 +20,7 @@ use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::TagKey;
 
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
-/// The ballots of so many steps are looked up before any is written to, so that the lookups overlap in the processor.
+/// The vote_table of so many steps are looked up before any is written to, so that the lookups overlap in the processor.
 const STEP_BLOCK_SIZE: usize = 256;
 const PREFETCH_DISTANCE: usize = 3;
 const RETRY_CACHE_SIZE: usize = 16;
@@ -96,7 +96,7 @@ pub trait VersionTable {
     fn count_votes(&mut self, votes: BoundVotes<Self::Handle>);
     /// Counts the votes for the version and its ancestors, but stops before the next version. Leaves in the bitmaps the
     /// votes that remain to be counted there, so that a pass visits each version of a chain once.
-    fn count_ballot(&mut self, ballot: BoundBallot<'_, Self::Handle>);
+    fn count_slot_votes(&mut self, slot_votes: BoundBallot<'_, Self::Handle>);
 }
 
 #[derive(Default)]
@@ -118,12 +118,12 @@ pub struct Binder {
     unknown_ids: BTreeMap<MessageRef, SmallVec<[(Voter, Votes); 2]>>,
     changed_ids: Vec<MessageRef>,
     member_count: usize,
-    ballots: Ballots,
+    vote_table: VoteTable,
 }
 
 impl Binder {
     pub fn new(seed: [u64; 2]) -> Self {
-        Self { ballots: Ballots::new(seed), ..Self::default() }
+        Self { vote_table: VoteTable::new(seed), ..Self::default() }
     }
 
     pub fn set_member_count(&mut self, member_count: usize) {
@@ -138,7 +138,7 @@ impl Binder {
     /// Forgets the branches of the voter's previous stream. It must precede all other votes of a stream.
     pub fn start_stream(&mut self, table: &mut impl VersionTable, voter: Voter, key: TagKey) {
         self.start_frame(table, voter);
-        self.ballots.remove_voter(voter);
+        self.vote_table.remove_voter(voter);
         let state = self.get_state(voter);
         if state.epoch > 0 {
             table.clear_branches(voter);
@@ -156,37 +156,37 @@ impl Binder {
     /// Must precede the indexes of a frame.
     pub fn start_frame(&mut self, table: &mut impl VersionTable, voter: Voter) {
         self.get_state(voter).voter = voter;
-        if voter.word() >= self.ballots.word_count() {
-            self.count_ballots(table);
+        if voter.word() >= self.vote_table.word_count() {
+            self.count_table_votes(table);
         }
     }
 
     #[inline(always)]
-    fn find_ballot(&mut self, table: &mut impl VersionTable, slot: Slot) -> usize {
-        self.ballots.find(slot).unwrap_or_else(|table_index| self.insert_ballot(table, table_index, slot))
+    fn find_table_entry(&mut self, table: &mut impl VersionTable, slot: Slot) -> usize {
+        self.vote_table.find(slot).unwrap_or_else(|table_index| self.insert_table_entry(table, table_index, slot))
     }
 
     #[inline(never)]
-    fn insert_ballot(&mut self, table: &mut impl VersionTable, table_index: usize, slot: Slot) -> usize {
-        if !self.ballots.has_room(1) {
-            self.count_ballots(table);
-            return self.find_ballot(table, slot);
+    fn insert_table_entry(&mut self, table: &mut impl VersionTable, table_index: usize, slot: Slot) -> usize {
+        if !self.vote_table.has_room(1) {
+            self.count_table_votes(table);
+            return self.find_table_entry(table, slot);
         }
         let state = match table.locate_slot(slot) {
             Located::Decided => SlotState::Decided,
             Located::Single(version) => SlotState::Single(*table.get_id(version)),
             Located::Unknown | Located::Several => SlotState::Unbindable,
         };
-        self.ballots.insert(table_index, slot, state)
+        self.vote_table.insert(table_index, slot, state)
     }
 
     /// Collects a tip, and its vote if `kind` is an index into [`Votes::KINDS`].
     pub fn add_tip(&mut self, table: &mut impl VersionTable, voter: Voter, tip: Slot, tag: u64, kind: Option<usize>) {
-        let position = self.find_ballot(table, tip);
-        kind.into_iter().for_each(|kind| self.ballots.set_bit(position, 1 + kind, voter));
-        match &self.ballots.ballots()[position].state {
+        let position = self.find_table_entry(table, tip);
+        kind.into_iter().for_each(|kind| self.vote_table.set_bit(position, 1 + kind, voter));
+        match &self.vote_table.entries()[position].state {
             SlotState::Single(id) if self.voters[usize::from(voter.number)].key.compute_tag(id) == tag => {
-                self.ballots.set_bit(position, MATCH_PLANE, voter);
+                self.vote_table.set_bit(position, MATCH_PLANE, voter);
             }
             SlotState::Decided => {}
             state => self.add_unbound_tip(table, voter, tip, tag, kind, *state != SlotState::Unbindable),
@@ -213,32 +213,32 @@ impl Binder {
     /// Collects a bare index. `kind` is an index into [`Votes::KINDS`].
     #[inline(always)]
     pub fn add_index(&mut self, table: &mut impl VersionTable, voter: Voter, slot: Slot, kind: usize) {
-        let position = self.find_ballot(table, slot);
-        self.ballots.set_bit(position, 1 + kind, voter);
+        let position = self.find_table_entry(table, slot);
+        self.vote_table.set_bit(position, 1 + kind, voter);
     }
 
     /// Must follow every change of the meaning of a [`SlotKey`].
     pub(super) fn clear_keys(&mut self) {
-        self.ballots.clear_keys();
+        self.vote_table.clear_keys();
     }
 
-    /// Returns the position of each key's ballot, or `u16::MAX` if it identifies no slot.
+    /// Returns the position of each key's slot_votes, or `u16::MAX` if it identifies no slot.
     #[inline(never)]
-    fn find_ballots(
+    fn find_table_entries(
         &mut self,
         table: &mut impl VersionTable,
         names: &ChainNames,
         keys: &[SlotKey],
     ) -> [u16; STEP_BLOCK_SIZE] {
-        if !self.ballots.has_room(keys.len()) {
-            self.count_ballots(table);
+        if !self.vote_table.has_room(keys.len()) {
+            self.count_table_votes(table);
         }
         let (mut positions, mut index) = ([u16::MAX; STEP_BLOCK_SIZE], 0);
-        while let Some(found_count) = self.ballots.find_keys(&keys[index..], &mut positions[index..]) {
+        while let Some(found_count) = self.vote_table.find_keys(&keys[index..], &mut positions[index..]) {
             index += found_count;
             if let Some(slot) = names.resolve_key(keys[index]) {
-                let position = self.find_ballot(table, slot);
-                self.ballots.insert_key(keys[index], position);
+                let position = self.find_table_entry(table, slot);
+                self.vote_table.insert_key(keys[index], position);
                 positions[index] = position as u16;
             }
             index += 1;
@@ -260,15 +260,17 @@ impl Binder {
         let (tag_key, mut unbound_tips) =
             (self.voters[usize::from(voter.number)].key.clone(), SmallVec::<[_; 16]>::new());
         for (keys, tags) in keys.chunks(STEP_BLOCK_SIZE).zip(tags.chunks(STEP_BLOCK_SIZE)) {
-            let positions = self.find_ballots(table, names, keys);
-            let (ballots, words) = self.ballots.get_words_mut(voter);
+            let positions = self.find_table_entries(table, names, keys);
+            let (vote_table, words) = self.vote_table.get_words_mut(voter);
             for (position, &tag) in positions.iter().map(|&position| usize::from(position)).zip(tags) {
-                let (Some(ballot), Some(word)) = (ballots.get(position), words.get_mut(position)) else { continue };
+                let (Some(slot_votes), Some(word)) = (vote_table.get(position), words.get_mut(position)) else {
+                    continue;
+                };
                 word[1 + kind] |= voter.bit();
-                match &ballot.state {
+                match &slot_votes.state {
                     SlotState::Single(id) if tag_key.compute_tag(id) == tag => word[MATCH_PLANE] |= voter.bit(),
                     SlotState::Decided => {}
-                    state => unbound_tips.push((ballot.slot, tag, *state != SlotState::Unbindable)),
+                    state => unbound_tips.push((slot_votes.slot, tag, *state != SlotState::Unbindable)),
                 }
             }
             for (tip, tag, is_mismatch) in unbound_tips.drain(..) {
@@ -288,8 +290,8 @@ impl Binder {
         kind: usize,
     ) {
         for keys in keys.chunks(STEP_BLOCK_SIZE) {
-            let positions = self.find_ballots(table, names, keys);
-            let (_, words) = self.ballots.get_words_mut(voter);
+            let positions = self.find_table_entries(table, names, keys);
+            let (_, words) = self.vote_table.get_words_mut(voter);
             for &position in &positions[..keys.len()] {
                 if let Some(word) = words.get_mut(usize::from(position)) {
                     word[1 + kind] |= voter.bit();
@@ -300,33 +302,33 @@ impl Binder {
 
     /// Counts the collected votes that are bound, and keeps the rest as claims. No version may be inserted or
     /// delivered between their collection and this call.
-    pub fn count_ballots(&mut self, table: &mut impl VersionTable) {
-        let mut ballots = std::mem::take(&mut self.ballots);
-        let mut order: Vec<_> = ballots
-            .ballots()
+    pub fn count_table_votes(&mut self, table: &mut impl VersionTable) {
+        let mut vote_table = std::mem::take(&mut self.vote_table);
+        let mut order: Vec<_> = vote_table
+            .entries()
             .iter()
             .copied()
             .enumerate()
-            .filter(|(_, ballot)| ballot.state != SlotState::Decided)
-            .map(|(position, Ballot { slot, .. })| (slot, position, locate_single(table, slot)))
+            .filter(|(_, slot_votes)| slot_votes.state != SlotState::Decided)
+            .map(|(position, SlotVotes { slot, .. })| (slot, position, locate_single(table, slot)))
             .collect();
         // A match puts the ancestors on the branch too, so the highest slot goes first.
         order.sort_unstable_by_key(|&(slot, ..)| Reverse(u128::from(slot.sender.0) << 64 | u128::from(slot.seq.0)));
         let mut upcoming = order.iter().skip(PREFETCH_DISTANCE);
-        let mut bound_words = vec![BallotWord::default(); ballots.word_count()];
+        let mut bound_words = vec![BallotWord::default(); vote_table.word_count()];
         for chain in order.chunk_by(|first, second| first.0.chain() == second.0.chain()) {
             let (first, next_index) = (chain[0].0, table.get_next_index(chain[0].0));
             for claim in self.get_claims(first).iter().filter(|claim| claim.mismatch_end > next_index) {
-                chain.iter().for_each(|&(_, position, _)| ballots.clear_bit(position, MATCH_PLANE, claim.voter));
+                chain.iter().for_each(|&(_, position, _)| vote_table.clear_bit(position, MATCH_PLANE, claim.voter));
             }
             for (rank, &(slot, position, version)) in chain.iter().enumerate() {
                 if let Some(&(_, position, Some(version))) = upcoming.next() {
-                    ballots.prefetch_words(position);
+                    vote_table.prefetch_words(position);
                     table.prefetch_votes(version);
                 }
                 let next_version = chain.get(rank + 1).and_then(|&(.., version)| version);
                 for (word, bound) in bound_words.iter_mut().enumerate() {
-                    let planes = ballots.get_word(position, word);
+                    let planes = vote_table.get_word(position, word);
                     let branch_bits = version.map_or(0, |version| {
                         table.get_branch_bits(version, word) | planes[MATCH_PLANE] | bound[MATCH_PLANE]
                     });
@@ -336,12 +338,12 @@ impl Binder {
                     }
                 }
                 if let Some(version) = version {
-                    table.count_ballot(BoundBallot { version, next_version, words: &mut bound_words });
+                    table.count_slot_votes(BoundBallot { version, next_version, words: &mut bound_words });
                 }
             }
         }
-        ballots.reset(self.voters.len().div_ceil(64));
-        self.ballots = ballots;
+        vote_table.reset(self.voters.len().div_ceil(64));
+        self.vote_table = vote_table;
     }
 
     #[inline(never)]

@@ -6,19 +6,19 @@
 //! | `subscriptions` | Keeps each voter's frames in sequence, and requests what is lost |
 //! | `tips` | Resolves the steps of a frame to slots |
 //! | `binder` | Binds a voter's indexes to message ids |
-//! | `ballots`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
+//! | `vote_table`, `claims` | The votes of one pass by slot, and those that cannot be bound yet |
 
 mod announcer;
-mod ballots;
 mod binder;
 mod claims;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod tips;
+mod vote_table;
 
 pub use announcer::Announcer;
-pub use ballots::BallotWord;
 pub use binder::{Binder, BoundBallot, BoundVotes, Located, VersionTable};
 pub use claims::Claim;
 pub use subscriptions::{FrameResult, Subscriptions};
+pub use vote_table::BallotWord;

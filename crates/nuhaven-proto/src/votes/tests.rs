@@ -58,21 +58,21 @@ impl Link {
                 }
             }
         }
-        self.binder.count_ballots(&mut self.node.broadcast);
+        self.binder.count_table_votes(&mut self.node.broadcast);
         request_count
     }
 
     /// Returns the last frame.
-    fn announce(&mut self, announcements: &[Announcement], is_lost: bool) -> Bytes {
+    fn send_frames(&mut self, announcements: &[Announcement], is_lost: bool) -> Bytes {
         let mut transmits = Vec::new();
         for (voter, announcer) in &mut self.voters {
-            announcer.announce(Duration::ZERO, Durable::assume(announcements.to_vec()), true, &mut transmits);
+            announcer.send_frames(Duration::ZERO, Durable::assume(announcements.to_vec()), true, &mut transmits);
             if !is_lost {
                 let bytes = transmits.last().unwrap().bytes.clone();
                 self.subscriptions.handle_frame(self.now, *voter, bytes, &mut self.binder, &mut self.node.broadcast);
             }
         }
-        self.binder.count_ballots(&mut self.node.broadcast);
+        self.binder.count_table_votes(&mut self.node.broadcast);
         transmits.pop().unwrap().bytes
     }
 
@@ -94,8 +94,8 @@ fn create_announcement(tip: &Header, ends: [u32; 4]) -> Announcement {
 #[test]
 fn steps_count_once_their_tip_is_bound_and_a_merged_frame_replaces_lost_ones() {
     let (mut link, chain) = (Link::new(10, |_| 7), create_chain(create_slot(1, 1, 0), None, 9, 0));
-    link.announce(&[create_announcement(&chain[2], [3, 0, 0, 0])], false);
-    let bytes = link.announce(&[create_announcement(&chain[5], [6, 3, 2, 0])], false);
+    link.send_frames(&[create_announcement(&chain[2], [3, 0, 0, 0])], false);
+    let bytes = link.send_frames(&[create_announcement(&chain[5], [6, 3, 2, 0])], false);
     let frame = Frame::decode(&bytes, link.node.broadcast.samples().tag_size()).unwrap();
     assert!(frame.chains.is_empty() && frame.steps.iter().all(|steps| steps.len() == 1));
     assert_eq!(link.apply_rules(), []);
@@ -103,8 +103,8 @@ fn steps_count_once_their_tip_is_bound_and_a_merged_frame_replaces_lost_ones() {
     assert_eq!(link.apply_rules().len(), 2, "the oldest tip binds although the newest is unknown");
 
     link.node.store_headers(&chain[3..]);
-    link.announce(&[create_announcement(&chain[7], [8, 8, 7, 0])], true);
-    link.announce(&[create_announcement(&chain[8], [9, 9, 9, 0])], false);
+    link.send_frames(&[create_announcement(&chain[7], [8, 8, 7, 0])], true);
+    link.send_frames(&[create_announcement(&chain[8], [9, 9, 9, 0])], false);
     assert_eq!(link.apply_rules(), []);
     assert_eq!((link.repair_streams(), link.apply_rules().len(), link.repair_streams()), (7, 7, 0));
 }
@@ -132,13 +132,13 @@ fn bitmap_after_a_lost_frame_selects_the_announced_sender() {
     let mut link = Link::new(10, |_| 7);
     let headers = [1, 2, 3].map(|sender| create_chain(create_slot(sender, 1, 0), None, 2, 0));
     headers.iter().for_each(|chain| link.node.store_headers(chain));
-    link.announce(&headers.each_ref().map(|chain| create_announcement(&chain[0], [1; 4])), false);
+    link.send_frames(&headers.each_ref().map(|chain| create_announcement(&chain[0], [1; 4])), false);
     assert_eq!(link.apply_rules().len(), 3);
     for (chain, is_lost) in [(&headers[2], false), (&headers[0], true), (&headers[1], false)] {
-        link.announce(&[create_announcement(&chain[1], [2, 2, 1, 1])], is_lost);
+        link.send_frames(&[create_announcement(&chain[1], [2, 2, 1, 1])], is_lost);
     }
     assert_eq!(link.repair_streams(), 7);
-    link.announce(&[create_announcement(&headers[0][1], [2, 2, 2, 1])], false);
+    link.send_frames(&[create_announcement(&headers[0][1], [2, 2, 2, 1])], false);
     assert_eq!(link.apply_rules(), [headers[0][1].reference()]);
 }
 
@@ -147,9 +147,9 @@ fn votes_for_another_version_never_count() {
     let mut link = Link::new(10, |_| 9);
     let [held, other] = [0, 1].map(|variant| create_chain(create_slot(1, 1, 0), None, 2, variant));
     link.node.store_headers(&held);
-    link.announce(&[create_announcement(&other[0], [1, 0, 0, 0])], false);
-    link.announce(&[create_announcement(&other[1], [2, 2, 1, 0])], false);
-    link.announce(&[create_announcement(&other[1], [2; 4])], false);
+    link.send_frames(&[create_announcement(&other[0], [1, 0, 0, 0])], false);
+    link.send_frames(&[create_announcement(&other[1], [2, 2, 1, 0])], false);
+    link.send_frames(&[create_announcement(&other[1], [2; 4])], false);
     assert_eq!(link.apply_rules(), []);
     assert!(link.node.broadcast.changes.votes.iter().all(|&(_, votes)| votes == Votes::ECHO));
 }
@@ -159,10 +159,10 @@ fn voter_that_echoed_one_version_and_delivered_another_after_a_restart_does_not_
     let mut link = Link::new(10, |_| 5);
     let [echoed, delivered] = [0, 1].map(|variant| create_chain(create_slot(1, 1, 0), None, 2, variant));
     link.node.store_headers(&echoed[..1]);
-    link.announce(&[create_announcement(&echoed[0], [1, 0, 0, 0])], false);
+    link.send_frames(&[create_announcement(&echoed[0], [1, 0, 0, 0])], false);
     for (voter, announcer) in &mut link.voters {
         *announcer = Announcer::new(2);
-        announcer.announce(
+        announcer.send_frames(
             Duration::ZERO,
             Durable::assume(vec![create_announcement(&delivered[1], [2, 1, 1, 1])]),
             true,
@@ -183,7 +183,7 @@ fn short_tags_need_the_margin_and_explicit_ids_do_not() {
             samples.current().thresholds.commit_threshold + samples.tag_margin() - missing_count
         });
         link.node.store_headers(&chain);
-        link.announce(&[create_announcement(&chain[0], [1, 0, 1, 0])], false);
+        link.send_frames(&[create_announcement(&chain[0], [1, 0, 1, 0])], false);
         assert_eq!(link.apply_rules().len(), usize::from(1 - missing_count));
         assert_eq!(
             link.node.broadcast.list_stalls(Duration::ZERO).filter(|stall| stall.needs_all_votes).count(),
@@ -202,7 +202,7 @@ fn merged_frame_of_several_parts_carries_every_chain() {
     let headers: Vec<_> =
         (1..5000).flat_map(|incarnation| create_chain(create_slot(1, incarnation, 0), None, 1, 0)).collect();
     link.node.store_headers(&headers);
-    link.announce(&headers.iter().map(|header| create_announcement(header, [1; 4])).collect::<Vec<_>>(), false);
+    link.send_frames(&headers.iter().map(|header| create_announcement(header, [1; 4])).collect::<Vec<_>>(), false);
     assert_eq!((link.repair_streams(), link.apply_rules().len()), (7, headers.len()));
 }
 
@@ -214,10 +214,10 @@ fn steps_of_two_incarnations_in_one_pass_count_in_their_own_chains() {
     let ((voter, announcer), broadcast, mut transmits) = (&mut link.voters[0], &mut link.node.broadcast, Vec::new());
     for header in chains.iter().flatten() {
         let announcements = vec![create_announcement(header, [header.slot().end(), 0, 0, 0])];
-        announcer.announce(Duration::ZERO, Durable::assume(announcements), true, &mut transmits);
+        announcer.send_frames(Duration::ZERO, Durable::assume(announcements), true, &mut transmits);
         link.subscriptions.handle_frame(link.now, *voter, transmits.pop().unwrap().bytes, &mut link.binder, broadcast);
     }
-    link.binder.count_ballots(broadcast);
+    link.binder.count_table_votes(broadcast);
     for chain in &chains {
         let version = broadcast.locate_version(chain[1].reference()).unwrap();
         assert_eq!(broadcast.get_branch_bits(version, voter.word()), voter.bit());

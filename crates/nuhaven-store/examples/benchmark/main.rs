@@ -160,7 +160,7 @@ fn append_abandoned_messages(arguments: &Arguments, writer: &mut Writer, flusher
         writer.append(Record::Message(&message));
         writer.append(Record::Votes(message.header().reference(), Votes::ECHO));
         if remaining_count % 250 == 0 {
-            writer.commit_batch();
+            writer.start_sync();
             flusher.flush_batches()?;
             flusher.run_maintenance(Now::default())?;
         }
@@ -203,7 +203,7 @@ fn measure_appends(arguments: &Arguments, mut writer: Writer, flusher: Flusher) 
             }
             writer.append(Record::Delivery(header, &DeliveryNotes::default()));
         }
-        writer.commit_batch();
+        writer.start_sync();
         engine_time += get_thread_cpu_time() - start_cpu_time;
         commit_sender.send(Instant::now())?;
         references.extend(decided.iter().map(|header| header.reference()));

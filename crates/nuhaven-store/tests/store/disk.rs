@@ -88,7 +88,7 @@ fn run_concurrent_handles(has_direct_writes: bool) {
             for (index, message) in messages.iter().enumerate() {
                 writer.append(Record::Message(message));
                 writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
-                writer.commit_batch();
+                writer.start_sync();
                 let is_ahead =
                     || index as u64 > engine_reader.get_end_cursor().position() + 50 && !disk_thread.is_finished();
                 for earlier in messages[..index].iter().cycle().step_by(37).take_while(|_| is_ahead()) {

@@ -96,7 +96,7 @@ fn run_schedule(seed: u64, min_snapshot_change_count: u64, coverage: &mut Covera
                     coverage.failed_flush_count += 1;
                     disk.set_operation_limit(None);
                     disk.set_capacity(None);
-                    store.writer.commit_batch();
+                    store.writer.start_sync();
                     assert!(matches!(store.flusher.flush_batches(), Err(StoreError::Failed(_))));
                 }
                 assert_eq!((store.writer.take_damaged(), store.reader.get_statistics().repair_count), (Vec::new(), 0));
@@ -126,7 +126,7 @@ fn run_process(
             current.apply_event(&event);
             pending.push(event);
         }
-        let batch = store.writer.commit_batch();
+        let batch = store.writer.start_sync();
         current.check_writer(store, rng);
         assert_eq!(store.reader.get_end_cursor().position(), durable.entries.len() as u64);
         if rng.random_bool(0.7) {

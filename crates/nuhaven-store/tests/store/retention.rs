@@ -198,7 +198,7 @@ fn a_full_disk_recovers_with_a_lower_limit_whatever_the_log_holds() {
                 if index % open_interval == 0 {
                     store.writer.append(Record::Message(&open));
                 }
-                store.writer.commit_batch();
+                store.writer.start_sync();
                 if store.flusher.flush_batches().is_err() {
                     break;
                 }

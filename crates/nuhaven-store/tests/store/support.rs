@@ -85,7 +85,7 @@ impl TestStore {
 
     pub fn commit_records(&mut self, records: &[Record]) {
         records.iter().for_each(|record| self.writer.append(*record));
-        let batch = self.writer.commit_batch();
+        let batch = self.writer.start_sync();
         assert_eq!(self.flusher.flush_batches().unwrap(), batch);
     }
 

@@ -10,7 +10,7 @@ use crate::types::{MessageId, Slot};
 pub const PLANE_COUNT: usize = 5;
 pub const MATCH_PLANE: usize = 0;
 /// Slots beyond this wait for the next pass.
-const MAX_BALLOTS: usize = 8192;
+const MAX_ENTRIES: usize = 8192;
 const TABLE_BITS: u32 = 14;
 
 /// The bits of 64 voters in each plane.
@@ -25,12 +25,12 @@ pub enum SlotState {
 }
 
 #[derive(Clone, Copy)]
-pub struct Ballot {
+pub struct SlotVotes {
     pub slot: Slot,
     pub state: SlotState,
 }
 
-/// An open-addressing hash table of positions of ballots.
+/// An open-addressing hash table of positions of entries.
 #[derive(Default)]
 struct PositionTable {
     /// `u16::MAX` is an empty entry.
@@ -67,30 +67,30 @@ impl PositionTable {
 }
 
 #[derive(Default)]
-pub struct Ballots {
+pub struct VoteTable {
     by_slot: PositionTable,
     /// A cache of `by_slot` for steps, which saves resolving their keys.
     by_key: PositionTable,
     /// Odd and secret, so that voters cannot choose colliding slots.
     multipliers: [u64; 2],
-    ballots: Vec<Ballot>,
-    /// For each ballot that is in `by_key`, its key.
+    entries: Vec<SlotVotes>,
+    /// For each entry that is in `by_key`, its key.
     keys: Vec<SlotKey>,
-    /// For each 64 voters, a word per ballot.
+    /// For each 64 voters, a word per entry.
     words: Vec<Vec<BallotWord>>,
 }
 
-impl Ballots {
+impl VoteTable {
     pub fn new(seed: [u64; 2]) -> Self {
         let multipliers = seed.map(|multiplier| multiplier | 1);
         Self { by_slot: PositionTable::new(), by_key: PositionTable::new(), multipliers, ..Self::default() }
     }
 
-    /// Removes all ballots.
+    /// Removes all entries.
     pub fn reset(&mut self, word_count: usize) {
         self.by_slot.clear();
         self.by_key.clear();
-        self.ballots.clear();
+        self.entries.clear();
         self.keys.clear();
         self.words.iter_mut().for_each(Vec::clear);
         self.words.resize_with(word_count, Vec::new);
@@ -104,22 +104,22 @@ impl Ballots {
         self.words.len()
     }
 
-    pub fn has_room(&self, ballot_count: usize) -> bool {
-        self.ballots.len() + ballot_count <= MAX_BALLOTS
+    pub fn has_room(&self, slot_votes_count: usize) -> bool {
+        self.entries.len() + slot_votes_count <= MAX_ENTRIES
     }
 
-    pub fn ballots(&self) -> &[Ballot] {
-        &self.ballots
+    pub fn entries(&self) -> &[SlotVotes] {
+        &self.entries
     }
 
-    /// Returns the position of the ballot of `slot`, or the argument for [`Self::insert`].
+    /// Returns the position of the entry of `slot`, or the argument for [`Self::insert`].
     #[inline(always)]
     pub fn find(&self, slot: Slot) -> Result<usize, usize> {
         let hash = slot.seq.0.wrapping_add(u64::from(slot.sender.0).wrapping_mul(self.multipliers[1]));
-        self.by_slot.find(self.compute_hash(hash), &self.ballots, |ballot| ballot.slot == slot)
+        self.by_slot.find(self.compute_hash(hash), &self.entries, |entry| entry.slot == slot)
     }
 
-    /// Returns the position of the ballot of `key`, or the index of an empty entry.
+    /// Returns the position of the entry of `key`, or the index of an empty entry.
     #[inline(always)]
     fn find_key(&self, key: SlotKey) -> Result<usize, usize> {
         self.by_key.find(self.compute_hash(key.0), &self.keys, |&other| other == key)
@@ -140,11 +140,11 @@ impl Ballots {
     }
 
     pub fn insert(&mut self, table_index: usize, slot: Slot, state: SlotState) -> usize {
-        self.by_slot.insert(table_index, self.ballots.len());
-        self.ballots.push(Ballot { slot, state });
+        self.by_slot.insert(table_index, self.entries.len());
+        self.entries.push(SlotVotes { slot, state });
         self.keys.push(SlotKey::default());
         self.words.iter_mut().for_each(|words| words.push(BallotWord::default()));
-        self.ballots.len() - 1
+        self.entries.len() - 1
     }
 
     pub fn insert_key(&mut self, key: SlotKey, position: usize) {
@@ -154,10 +154,10 @@ impl Ballots {
         }
     }
 
-    /// Returns the ballots, and each one's word for `voter`.
+    /// Returns the entries, and each one's word for `voter`.
     #[inline(always)]
-    pub fn get_words_mut(&mut self, voter: Voter) -> (&[Ballot], &mut [BallotWord]) {
-        (&self.ballots, &mut self.words[voter.word()])
+    pub fn get_words_mut(&mut self, voter: Voter) -> (&[SlotVotes], &mut [BallotWord]) {
+        (&self.entries, &mut self.words[voter.word()])
     }
 
     #[inline(always)]
