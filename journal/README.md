@@ -9,7 +9,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 
 | Entry | Subject |
 |---|---|
-| [vote-binding](vote-binding.md) | Binding votes to ids: group hashes or per-link tags |
+| [tip-binding](tip-binding.md) | Binding votes to ids with per-link tags instead of group hashes |
 | [vote-tag-bounds](vote-tag-bounds.md) | The margin that short tags cost |
 | [threshold-search](threshold-search.md) | Computing the thresholds at every start |
 | [dissemination](dissemination.md) | Relay trees, injection and pull |
@@ -76,6 +76,7 @@ are the reasons for the present design.
 | [real-process-faults](real-process-faults.md) | Faults and attacks on real processes |
 | [full-scale](full-scale.md) | Thousands of real nodes |
 | [full-size-latency](full-size-latency.md) | Simulated latency at 3,000 nodes |
+| [vote-binding](vote-binding.md) | Group hashes for votes per message |
 | [cpu](cpu.md) | CPU time per delivery |
 | [cpu-overload](cpu-overload.md) | Collapse under a lack of CPU |
 | [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
