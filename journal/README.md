@@ -77,7 +77,7 @@ are the reasons for the present design.
 | [full-scale](full-scale.md) | Thousands of real nodes |
 | [full-size-latency](full-size-latency.md) | Simulated latency at 3,000 nodes |
 | [vote-binding](vote-binding.md) | Group hashes for votes per message |
-| [cpu](cpu.md) | CPU time per delivery |
+| [cpu](cpu.md), [cpu-per-delivery](cpu-per-delivery.md) | CPU time per delivery |
 | [cpu-overload](cpu-overload.md) | Collapse under a lack of CPU |
 | [catch-up](catch-up.md), [catch-up-cpu](catch-up-cpu.md), [backlog-fetch](backlog-fetch.md) | Fetching a backlog |
 | [fair-budget](fair-budget.md), [send-window](send-window.md) | Sharing the budget, and senders' backlogs |
