@@ -173,7 +173,7 @@ def run_test(executables: dict[str, str], test: str, mutation_name: str) -> str:
     target, path = test.split("::", 1)
     command, environment = [executables[target], "--exact", path], {**os.environ, "MUTATION": mutation_name}
     output = subprocess.run(command, env=environment, capture_output=True, text=True, check=False).stdout
-    match = re.search_members(rf"^test {path} \.\.\. (\w+)$", output, re.MULTILINE)
+    match = re.search(rf"^test {path} \.\.\. (\w+)$", output, re.MULTILINE)
     return match[1] if match else "missing"
 
 
