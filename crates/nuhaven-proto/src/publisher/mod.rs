@@ -333,6 +333,7 @@ impl Publisher {
     /// Returns the next message that is durable and fits the windows.
     pub fn poll_sendable(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         while self.closed_client_ids.pop_front_if(|(batch, _)| *batch <= durable_batch).is_some() {}
+        self.window.has_spare_capacity = !context.is_overloaded;
         self.window.set_idle_latency(context.idle_latency);
         if context.is_overloaded {
             self.limited_until = context.now.monotonic + OVERLOAD_MEMORY;

@@ -9,6 +9,9 @@ use crate::config::Limits;
 
 /// The target is the base latency, five vote intervals, and this time in queues.
 const QUEUEING_TIME: Duration = Duration::from_millis(700);
+/// Added to the target while this node has spare capacity. A busy chain then waits for messages that attackers have
+/// dropped, and a smaller window would not shorten that wait.
+const REPAIR_TIME: Duration = Duration::from_secs(2);
 const MIN_WINDOW: f64 = 8192.0;
 /// Added to every estimate, which makes competing senders converge to equal windows.
 const INCREMENT: f64 = 2048.0;
@@ -29,12 +32,20 @@ pub struct SendWindow {
     /// What [`BASE_DRIFT`] has added to the base latency.
     drift: Duration,
     updated_at: Duration,
+    pub has_spare_capacity: bool,
 }
 
 impl Default for SendWindow {
     fn default() -> Self {
         let (idle_latency, drift, updated_at) = Default::default();
-        Self { window: f64::INFINITY, min_latency: Duration::MAX, idle_latency, drift, updated_at }
+        Self {
+            window: f64::INFINITY,
+            min_latency: Duration::MAX,
+            idle_latency,
+            drift,
+            updated_at,
+            has_spare_capacity: false,
+        }
     }
 }
 
@@ -53,7 +64,11 @@ impl SendWindow {
     }
 
     fn compute_target(&self, limits: &Limits) -> Duration {
-        self.min_latency.min(self.idle_latency) + self.drift + 5 * limits.vote_interval + QUEUEING_TIME
+        self.min_latency.min(self.idle_latency)
+            + self.drift
+            + 5 * limits.vote_interval
+            + QUEUEING_TIME
+            + REPAIR_TIME * u32::from(self.has_spare_capacity)
     }
 
     /// `in_flight_cost` is the value when the message was sent, including it.
@@ -83,6 +98,15 @@ impl SendWindow {
 mod tests {
     use super::*;
     use crate::test_support::create_limits;
+
+    #[test]
+    fn late_message_keeps_the_window_open_while_capacity_is_spare() {
+        for has_spare_capacity in [false, true] {
+            let (mut window, limits) = (SendWindow { has_spare_capacity, ..SendWindow::default() }, create_limits(4));
+            window.record_delivery(Duration::ZERO, &limits, Duration::from_millis(2500), 1e6, false);
+            assert_eq!(window.get_size(&limits, Duration::from_millis(2500)).is_infinite(), has_spare_capacity);
+        }
+    }
 
     #[test]
     fn window_closes_while_the_oldest_message_is_overdue() {
