@@ -9,6 +9,8 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 
 | Entry | Subject |
 |---|---|
+| [engine-components](engine-components.md) | Components instead of controllers, and the fair order |
+| [scale-model](scale-model.md) | Holes, queries and the send window under attack on real hosts |
 | [tip-binding](tip-binding.md) | Binding votes to ids with per-link tags instead of group hashes |
 | [vote-tag-bounds](vote-tag-bounds.md) | The margin that short tags cost |
 | [threshold-search](threshold-search.md) | Computing the thresholds at every start |
@@ -71,6 +73,7 @@ are the reasons for the present design.
 
 | Entry | Subject |
 |---|---|
+| [performance-0.1.0](performance-0.1.0.md) | The figures of the first release |
 | [baseline](baseline.md) | The first working system |
 | [benchmarks](benchmarks.md) | Benchmarks on one machine |
 | [real-process-faults](real-process-faults.md) | Faults and attacks on real processes |

@@ -92,3 +92,9 @@ The default rate is 200/s for 130 s instead of 300/s for 90 s, which keeps that 
 | The lifecycle test reads aliases | Stricter. It rejects every repeated payload. |
 | The rotation tests accept one alias directly after its original | As strict for clients, who still get each update once and in order. |
 | The retry after a disk loss sets the clock 3 hours ahead | Needed for two decided copies, **but it dropped the case of an unchanged clock**. A new test covers that, and passes. |
+
+## On separate machines
+
+Commit 2020c8a, 15 members on five machines, 20 ms round trips, 0.5% loss, 300 messages/s for 140 s, unequal retention. The faults were three power losses (one of all machines),
+two partitions, two key rotations, a starved node and a wiped one. The check passed: 35,857 messages, 854,058 records, no gap and no `late` record.
+Totality took at most 4.77 s and recovery 4.88 s, of 5 s each. The p99 between unaffected nodes was 0.34 s.
