@@ -89,6 +89,31 @@ fn key_rotation_delivers_pending_updates_without_a_further_publication() {
     }
 }
 
+/// A fork would leave the originals undecided. A returning voter could decide them after their copies are pruned.
+#[test]
+fn pending_updates_of_a_depleted_roster_are_delivered_without_a_fork() {
+    const RETURNING: usize = 6;
+    let mut script = Script::new(10).with_retention(20_000, &[0]);
+    for at_ms in [1000, 1100] {
+        script.add_publication(at_ms, SENDER, &[]);
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING, 7, 8, 9]);
+    run.run_until(2000);
+    let pending_ids = Vec::from_iter(run.simulation.get_engine(SENDER).list_pending().iter().map(|header| header.id()));
+    assert_eq!(pending_ids.len(), 2, "precondition: the first roster has no quorum");
+    for node in 7..10 {
+        run.simulation.apply_action(&Action::Revoke { node });
+    }
+    run.run_until(60_000);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(2 * TOTALITY_MS);
+    for node in 0..=RETURNING {
+        assert_eq!(format_deliveries(&run, node), ["0", "1", "1 alias"], "node {node}");
+        assert!(pending_ids.iter().all(|&id| run.find_delivery(node, id).is_some()), "node {node}");
+    }
+}
+
 /// [`SENDER`] publishes two messages, restarts, and publishes two more. Node 0 receives all but the `missed` ones,
 /// crashes, and returns when its peers retain only a fifth. Returns the number of undelivered messages that it held.
 fn assert_order_after_pruning(seed: u64, missed: &[u32], receives_votes: bool) -> usize {

@@ -1,5 +1,5 @@
-//! Keeps the outbox one chain that can be echoed: it restores lost messages, extends the chain under a new key, and
-//! signs the messages of clients again when nothing else helps.
+//! Keeps the outbox one chain that can be echoed: it restores lost messages, extends the chain under a new key or
+//! roster, and signs the messages of clients again when nothing else helps.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,11 +12,10 @@ use crate::message::{Content, Header};
 use crate::storage::{Origin, Record};
 use crate::types::{MessageId, MessageRef, Seq};
 
-/// A message that stalls this long on a connected node is given up if its roster is old and has lost voters, or if its
-/// log record is damaged.
+/// A message that stalls this long on a connected node is extended if its roster is old and has lost voters, and given
+/// up if its log record is damaged.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// In the first case, its chain must have had no vote for this long. In a network that is merely slow both copies would
-/// be delivered, and a node that has pruned the first cannot mark the second as an alias.
+/// In the first case, its chain must have had no vote for this long. A network that is merely slow needs no copy.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Publisher {
@@ -46,9 +45,11 @@ impl Publisher {
         }
     }
 
-    /// Runs [`Self::repair_outbox`] if the first pending message is stuck.
+    /// Runs [`Self::repair_outbox`] if the first pending message cannot be echoed, or the last one lacks a quorum.
     pub fn check_outbox(&mut self, context: &mut Context<'_>) {
-        if self.outbox.range(..).next().is_some_and(|first| !self.is_echoable(context, first)) {
+        if self.outbox.range(..).next().is_some_and(|first| !self.is_echoable(context, first))
+            || self.outbox.range(..).next_back().is_some_and(|last| is_roster_depleted(context, last))
+        {
             self.repair_outbox(context);
         }
     }
@@ -78,7 +79,7 @@ impl Publisher {
             tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
             self.replacements.push((old.id, new));
         }
-        self.extend_with_current_key(context);
+        self.extend_chain(context);
     }
 
     /// Returns the chain that ends at the last pending message, if it can be echoed. If all of it has a replaced key,
@@ -99,12 +100,14 @@ impl Publisher {
         chain.iter().rev().take_while(is_kept).map(|pending| pending.header.slot().seq).collect()
     }
 
-    /// Messages of a replaced key are echoed only as ancestors of one with the current key. If the outbox has none, a
-    /// copy of its last message serves, which every node delivers as an alias.
-    fn extend_with_current_key(&mut self, context: &mut Context<'_>) {
+    /// Messages of a replaced key are echoed only as ancestors of one with the current key, and those of a depleted
+    /// roster are decided only as ancestors of one in the current roster. If the outbox has no such message, a copy of
+    /// its last message serves, which nodes deliver directly after the original, as an alias.
+    fn extend_chain(&mut self, context: &mut Context<'_>) {
         let last = self.outbox.range(..).next_back();
         let last = last.filter(|last| {
-            self.has_replaced_key(context, &last.header) && !context.broadcast.is_decided(last.header.reference())
+            (self.has_replaced_key(context, &last.header) || is_roster_depleted(context, last))
+                && !context.broadcast.is_decided(last.header.reference())
         });
         if let Some(message) = last.and_then(|last| read_content(context.log, last)) {
             self.sign_copy(context, message.to_content(), message.header());
@@ -167,25 +170,30 @@ impl Publisher {
         }
         let is_key_usable =
             context.rosters.get_signing_key(header.slot()).is_some_and(|key| !broadcast.evidence().contains_key(&key));
-        let has_stalled = pending
-            .sending()
-            .is_some_and(|sending| context.now.monotonic >= sending.at.max(context.degraded_at) + STALL_TIMEOUT);
         is_key_usable
             // The current key must not vouch for what the holder of a stolen key has signed.
             && (pending.is_from_client || !self.has_replaced_key(context, header))
             && !pending.is_displaced
             && !broadcast.is_superseded(header.slot())
             && !broadcast.is_refused_fork(header)
-            && !(has_stalled && (pending.is_damaged || is_roster_depleted(context, header)))
+            && !(pending.is_damaged && has_stalled(context, pending))
             && header.prev().is_none_or(|prev| self.outbox.find_by_id(prev.id).is_some() || get_delivered_id(context, prev.slot) == Some(prev.id))
     }
 }
 
-/// Returns whether the roster of `header` is old and has lost members.
-fn is_roster_depleted(context: &Context<'_>, header: &Header) -> bool {
-    let current = context.rosters.current().roster();
+fn has_stalled(context: &Context<'_>, pending: &Pending) -> bool {
+    pending
+        .sending()
+        .is_some_and(|sending| context.now.monotonic >= sending.at.max(context.degraded_at) + STALL_TIMEOUT)
+}
+
+/// Returns whether `pending` gets no votes, and its roster is old and has lost members.
+fn is_roster_depleted(context: &Context<'_>, pending: &Pending) -> bool {
+    let (header, current) = (&pending.header, context.rosters.current().roster());
     let roster =
         context.rosters.get(header.slot().seq.roster_version()).filter(|roster| roster.version < current.version);
-    context.broadcast.is_unchanged(header.slot(), VOTE_TIMEOUT)
+    has_stalled(context, pending)
+        && !context.broadcast.is_decided(header.reference())
+        && context.broadcast.is_unchanged(header.slot(), VOTE_TIMEOUT)
         && roster.is_some_and(|roster| roster.active_ids().any(|member| current.get_active(member).is_none()))
 }
