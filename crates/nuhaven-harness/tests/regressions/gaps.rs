@@ -95,6 +95,23 @@ fn gap_is_recorded_after_the_timeout_and_delays_no_other_sender() {
     assert!(run.is_ready(RETURNING));
 }
 
+/// The pulls of one pruned chain must not delay the search for the next.
+#[test]
+fn gaps_of_long_chains_are_recorded_after_one_timeout() {
+    const SENDER_COUNT: usize = 7;
+    let mut script = Script::new(10).with_retention(20_000, &[]);
+    for index in 0..300 * SENDER_COUNT {
+        script.add_publication(1000 + 2 * index as u64, 1 + index % SENDER_COUNT, &[]);
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.run_until(40_000);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+    assert_eq!(run.list_gaps(RETURNING).len(), SENDER_COUNT);
+    assert!(run.is_ready(RETURNING));
+}
+
 /// Restarts [`RETURNING`] when 3 of 10 nodes retain a history of 4 senders with 4 incarnations each, in which each
 /// message cites another sender. Returns the run and the number of publications.
 fn restart_after_many_incarnations() -> (Run, usize) {

@@ -134,9 +134,9 @@ impl Requester {
         self.searched.contains(&slot)
     }
 
-    /// Returns whether several peers have refused the message.
+    /// Returns whether several peers have refused the message or, if it is still queued, one that was requested earlier.
     pub fn is_refused(&self, slot: Slot) -> bool {
-        self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 1)
+        self.pulls.get(&slot).map_or(!self.searched.is_empty(), |pull| pull.refusal_count > 1)
     }
 
     pub fn record_push(&mut self, now: Duration, peer: MemberId, is_late: bool) {
