@@ -368,6 +368,19 @@ fn extends_totality_only_for_descendants_of_a_gap() {
 }
 
 #[test]
+fn descendant_of_a_gap_is_due_only_if_its_node_runs_until_the_deadline() {
+    let cases: [(_, &[_]); 2] = [(80_000, &[]), (86_000, &[Totality])];
+    for (kill_ms, expected) in cases {
+        let kill = format!(r#"{{"at_ms": {kill_ms}, "op": "kill", "nodes": [5]}}"#);
+        let mut fixture =
+            Fixture { scenario: Fixture::new(&[KILL, RESTART, &kill]).scenario, ..create_fixture_with_gap() };
+        fixture.scenario.arguments.retention_bytes = Some(1 << 20);
+        fixture.logs[5].pop();
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn rejects_gap_that_a_reachable_node_could_fill() {
     let cases: [(_, _, &[_]); 3] = [(22, 0, &[Totality]), (22, 1, &[]), (19, 0, &[])];
     for (observed_seconds, oldest_index, expected) in cases {

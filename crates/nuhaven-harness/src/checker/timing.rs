@@ -176,7 +176,7 @@ impl<'a> TimingChecker<'a> {
                     .or_insert_with(|| compute_search_times(scenario, history, outages, first_times, observed, due_at));
                 search_time = search_time.max(times[index]);
             }
-            let deadline = self.compute_search_deadline(due_at, search_time);
+            let deadline = self.compute_search_deadline(node, due_at, search_time);
             let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
             if used_ms > summary.max_totality_ms {
                 summary.max_totality_ms = used_ms;
@@ -201,8 +201,8 @@ impl<'a> TimingChecker<'a> {
         }
     }
 
-    /// A search starts again when its node returns, and may progress when any other does.
-    fn compute_search_deadline(&self, due_at: Duration, search_time: Duration) -> Duration {
+    /// A search starts again when `node` returns, and may progress when any other does. It has no deadline if `node` never returns.
+    fn compute_search_deadline(&self, node: usize, due_at: Duration, search_time: Duration) -> Duration {
         if search_time.is_zero() {
             return due_at;
         }
@@ -211,6 +211,7 @@ impl<'a> TimingChecker<'a> {
             .iter()
             .flatten()
             .filter(|outage| outage.end != NEVER)
+            .chain(self.outages[node].last())
             .map(|outage| (*outage, TOTALITY_LIMIT + search_time))
             .collect();
         outages.sort_unstable_by_key(|(outage, _)| outage.start);
