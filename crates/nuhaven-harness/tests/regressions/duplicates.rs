@@ -3,9 +3,9 @@
 use nuhaven_client::types::LogEnd;
 use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::message::{Content, Message};
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::DeliveryNotes;
-use nuhaven_proto::types::{KeyHash, MessageId};
+use nuhaven_proto::types::{KeyHash, MessageId, Seq, Slot};
 use reqwest::blocking::RequestBuilder;
 
 use crate::network::{Network, RequestExt};
@@ -79,6 +79,22 @@ fn second_copy_within_one_incarnation_is_an_alias() {
     let first = run.inject_message(BYZANTINE, 1, create_content(UPDATE));
     run.run_for(TOTALITY_MS);
     run.inject_successor(first, create_content(UPDATE));
+    run.run_for(TOTALITY_MS);
+    for node in run.list_honest_nodes() {
+        let originals = Vec::from_iter(run.iter_deliveries(node).map(|delivery| delivery.notes.duplicate_of));
+        assert_eq!(originals, [None, Some(first.id)], "node {node}");
+    }
+}
+
+#[test]
+fn extension_into_a_newer_roster_is_an_alias_after_its_original_is_pruned() {
+    let mut run = Script::new(10).with_byzantine(8..10, "silent").with_retention(5000, &[]).start_run();
+    let first = run.inject_message(BYZANTINE, 1, create_content(UPDATE));
+    run.simulation.apply_action(&Action::Revoke { node: 8 });
+    run.run_for(4 * TOTALITY_MS);
+    assert!(run.simulation.get_reader(0).find_by_id(first.id).unwrap().is_none(), "precondition: it is pruned");
+    let slot = Slot { seq: Seq::new(2, 2, 0), ..first.slot };
+    run.inject_draft(Draft { slot, prev: Some(first), content: create_content(UPDATE), ..Draft::default() });
     run.run_for(TOTALITY_MS);
     for node in run.list_honest_nodes() {
         let originals = Vec::from_iter(run.iter_deliveries(node).map(|delivery| delivery.notes.duplicate_of));

@@ -126,7 +126,8 @@ impl Run {
         self.inject_draft(Draft { slot, prev: Some(prev), content, ..Draft::default() })
     }
 
-    fn inject_draft(&mut self, draft: Draft) -> MessageRef {
+    /// Signs `draft` and sends it to every honest node.
+    pub fn inject_draft(&mut self, draft: Draft) -> MessageRef {
         let slot = draft.slot;
         let federation = self.simulation.roster().roster().federation;
         let draft = Draft { federation, ..draft };

@@ -69,6 +69,8 @@ pub struct Broadcast {
     samples: Samples,
     now: Duration,
     frontier: Frontier,
+    /// Each sender's last delivery in this process, which outlives its log record.
+    last_headers: MemberTable<Option<Header>>,
     /// Each sender's chains with undelivered versions, in ascending order.
     chains: MemberTable<Vec<Chain>>,
     evidence: EvidenceSet,
@@ -95,6 +97,7 @@ impl Broadcast {
             samples,
             frontier,
             now: Duration::ZERO,
+            last_headers: MemberTable::default(),
             chains: MemberTable::default(),
             evidence: EvidenceSet::default(),
             incarnation_buckets: MemberTable::default(),
