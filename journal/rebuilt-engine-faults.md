@@ -31,7 +31,7 @@ In that later run the first pull leaves after about 2 s, the link is full for 12
 ## What remains
 
 Of 1,367 new schedules at ad2fe9a (seeds from 2,001), 489 had a node start following and 24 failed. In 12 the monitor could not decode
-the frames after a gap, because the step context survived the empty frame that restarts a stream; resetting it removed that failure in the nine that were run again. The other 12 are not traced:
+the frames after a gap, because the step context survived the empty frame that restarts a stream; resetting it removed that failure in the nine that were run again. The other 12:
 
 | Violation | Seeds |
 |---|---|
@@ -41,6 +41,24 @@ the frames after a gap, because the step context survived the empty frame that r
 | A client's cursor is pruned after a flipped bit | 2783 |
 
 At 4a8096f, 3 of 523 further schedules failed (4082 and 4140 in totality, 4274 with a late update), and 2 did not finish in 60 s.
+
+At 33fa6cb, 26 of 3,237 schedules (seeds from 10,001) failed, and 2 more did not finish in 120 s. By first violation: 16 late in totality,
+1 never delivered, 2 never confirmed, 5 reordered and 2 repeated. No series was run after the fixes below. Every engine change gives a seed
+another run, so a seed that passes proves little.
+
+| Seeds | Mechanism | Fix |
+|---|---|---|
+| 3148, 4274 | A chain of a depleted roster was signed again. A returning voter decided the originals after the copies were pruned | The sender extends the chain with a copy in the current roster, whose decision decides its ancestors |
+| 2657 | The copy that extends a chain arrived after its original was pruned | Each sender's last header stays in memory. A restart loses it |
+| 4140 | A chain's search started only after its pulls, which waited behind those of other pruned chains | Queued chains ask for floors once any search runs. The starts span 2 s instead of 11 s |
+| 2451 | The checker expected a delivery from a node that lost power during its search and never returned | That outage counts |
+| 2660, 4082 | A member serves pruned messages slowly, and each restarts the 60 s | None |
+| 2783 | A damaged message that all peers have pruned blocks the cursor until it is pruned too | None |
+| 2245 | Probably: nodes that search cannot vote in that chain, and Byzantine votes let one node deliver | None |
+| 12582 | Probably: clients retry after the sender has pruned their keys, which repeats and reorders updates | None |
+
+Not traced: 10119 (never delivered), 10436 and 11238 (never confirmed, the second after a key rotation without pruning), 11732 (reordered)
+and 12889 (58 s late).
 
 Known limits:
 - A chain that is signed again can be delivered in both copies. A node that has pruned or skipped the first cannot mark the second as an alias.
