@@ -15,10 +15,17 @@ const PUSH_DELAYS: [Duration; 3] = [Duration::from_millis(300), Duration::from_m
 /// While the pushes of most parents arrive after their votes, this node's own link or CPU is the bottleneck, and a
 /// pull would bring a second copy through it. Pulls then wait this much longer, for as long as such pushes arrive.
 const QUEUED_PUSH_DELAY: Duration = Duration::from_millis(700);
-/// The window is what has arrived within a round trip plus this time, or two round trips, so it follows the link's speed.
 const LATE_SHARE_GAIN: f64 = 1.0 / 4.0;
 const PUSHER_LIFETIME: Duration = Duration::from_secs(4);
+/// The window is what has arrived within a round trip plus this time, so it follows the link's speed.
 const WINDOW_TIME: Duration = Duration::from_millis(200);
+/// On a path whose round trip exceeds [`WINDOW_TIME`], a small window takes seconds to grow, and responses queue for long.
+/// Each second of that excess adds this much to the window's time, to its minimum and to the timeout.
+const LONG_PATH_WINDOW_TIME: f64 = 3.0;
+const LONG_PATH_MIN_WINDOW: f64 = 500.0;
+const LONG_PATH_TIMEOUT: f64 = 2.0;
+/// A longer excess than a satellite's is time in queues.
+const MAX_PATH_EXCESS: Duration = Duration::from_millis(500);
 const MIN_WINDOW: f64 = 48.0;
 const MAX_WINDOW: f64 = 4096.0;
 /// A peer gets at most this part of the window, but may have at least [`MIN_PEER_WINDOW`] requests.
@@ -283,12 +290,16 @@ impl Requester {
         find_target: impl Fn(Slot) -> Option<Target>,
     ) -> BTreeMap<MemberId, Vec<Target>> {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
-        self.window /= 1.0 + elapsed.div_duration_f64(round_trip_time + WINDOW_TIME.max(round_trip_time));
+        let excess = round_trip_time.saturating_sub(WINDOW_TIME).min(MAX_PATH_EXCESS);
+        self.window /=
+            1.0 + elapsed.div_duration_f64(round_trip_time + WINDOW_TIME + excess.mul_f64(LONG_PATH_WINDOW_TIME));
+        let min_window = MIN_WINDOW + excess.as_secs_f64() * LONG_PATH_MIN_WINDOW;
         let (window, mut requests, mut peers) =
-            (self.window.clamp(MIN_WINDOW, MAX_WINDOW) as usize, BTreeMap::new(), Vec::new());
+            (self.window.clamp(min_window, MAX_WINDOW) as usize, BTreeMap::new(), Vec::new());
         if self.in_flight_count > 0 || self.timeout.is_zero() {
             let response_time = self.response_times.compute().unwrap_or(round_trip_time);
-            self.timeout = (response_time * 5 / 2 + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
+            self.timeout =
+                (response_time * 5 / 2 + TIMEOUT_MARGIN).min(MAX_TIMEOUT) + excess.mul_f64(LONG_PATH_TIMEOUT);
             self.expire_requests(now);
         }
         self.pushers.retain(|_, (pushed_at, _)| now < *pushed_at + PUSHER_LIFETIME);
