@@ -1,6 +1,7 @@
 // Real node processes for the browser tests, connected through a UDP relay that can drop datagrams.
 
 /** @import { ChildProcess } from "node:child_process" */
+/** @import { EventEmitter } from "node:events" */
 /** @import { Delivery } from "../assets/types.js" */
 
 import { execFile, spawn } from "node:child_process";
@@ -18,6 +19,7 @@ export const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 60000);
 const TARGET_DIRECTORY = process.env.CARGO_TARGET_DIR ?? join(import.meta.dirname, "../../../../target");
 const BINARY = process.env.NUHAVEN_BINARY ?? join(TARGET_DIRECTORY, "debug/nuhaven");
 const LOOPBACK = "127.0.0.1";
+const PORT_BLOCK_SIZE = 20;
 
 const runCommand = promisify(execFile);
 const temporaryDirectory = mkdtempSync(join(tmpdir(), "nuhaven-console-"));
@@ -206,11 +208,32 @@ export async function waitUntil(checkCondition) {
   }
 }
 
-/** As in the Rust tests, a TCP listener on its first port reserves a block of 20 ports. */
+/** As in the Rust tests, a TCP listener on its first port reserves a block. */
 async function reservePortBlock() {
-  for (let port = 10000; port < 30000; port += 20) {
-    const server = createServer().listen(port, LOOPBACK).unref();
-    if (await once(server, "listening").catch(() => false)) return port;
+  for (let basePort = 10000; basePort < 30000; basePort += PORT_BLOCK_SIZE) {
+    const reservation = createServer().listen(basePort, LOOPBACK).unref();
+    if ((await isListening(reservation)) && (await arePortsFree(basePort))) return basePort;
+    reservation.close();
   }
   throw new Error("no free port block");
+}
+
+/**
+ * An unreserved block may hold ports of another program, or of killed nodes that have not exited yet.
+ * @param {number} basePort
+ */
+async function arePortsFree(basePort) {
+  for (let port = basePort; port < basePort + PORT_BLOCK_SIZE; port++) {
+    const listeners = port === basePort ? [] : [createServer().listen(port, LOOPBACK)];
+    const sockets = [createSocket("udp4").bind(port, LOOPBACK), ...listeners];
+    const results = await Promise.all(sockets.map(isListening));
+    await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
+    if (results.includes(false)) return false;
+  }
+  return true;
+}
+
+/** @param {EventEmitter} socket */
+async function isListening(socket) {
+  return Boolean(await once(socket, "listening").catch(() => false));
 }

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{Testnet, create_command, select_node, wait_until};
+use crate::support::{Testnet, create_command, select_node, spawn_child, wait_until};
 
 /// Every fourth record is larger than a pipe.
 fn start_with_messages() -> (Testnet, Vec<String>) {
@@ -41,11 +41,8 @@ fn records_that_a_failed_reader_did_not_take_are_printed_by_the_next_run() {
 fn signal_ends_a_subscriber_with_a_stalled_reader_and_loses_nothing() {
     let (testnet, ids) = start_with_messages();
     let arguments = format!("subscribe --json --no-follow --checkpoint file {}", select_node(0));
-    let mut child = create_command(&testnet.resolve_path(""), &arguments)
-        .stdout(Stdio::piped())
-        .stderr(Stdio::null())
-        .spawn()
-        .unwrap();
+    let mut command = create_command(&testnet.resolve_path(""), &arguments);
+    let mut child = spawn_child(command.stdout(Stdio::piped()).stderr(Stdio::null()));
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
     assert!(lines.nth(2).unwrap().unwrap().contains(&ids[2]));
     kill_process(Pid::from_child(&child), Signal::TERM).unwrap();

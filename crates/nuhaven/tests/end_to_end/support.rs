@@ -5,6 +5,7 @@ use std::io::{Seek, Write};
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
+use std::sync::RwLock;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
@@ -15,6 +16,10 @@ use tempfile::{NamedTempFile, TempDir};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 const PORT_BLOCK_SIZE: u16 = 20;
+
+/// A child holds a copy of every socket of this process until its `exec`. A probe socket that is open during a spawn
+/// would keep its port after the probe. Spawns take this lock for reading, and probes for writing.
+static SPAWN_LOCK: RwLock<()> = RwLock::new(());
 
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
@@ -34,18 +39,26 @@ pub struct PortBlock {
 
 impl PortBlock {
     pub fn new() -> Self {
+        let _spawn_guard = SPAWN_LOCK.write().unwrap();
         let reserve_block = |base_port| {
             let reservation = TcpListener::bind(("127.0.0.1", base_port)).ok()?;
-            let is_free = |port| {
-                UdpSocket::bind(("127.0.0.1", port)).is_ok() && TcpListener::bind(("127.0.0.1", port + 1)).is_ok()
-            };
-            (base_port..base_port + PORT_BLOCK_SIZE)
-                .step_by(2)
-                .all(is_free)
-                .then_some(Self { base_port, _reservation: reservation })
+            are_ports_free(base_port).then_some(Self { base_port, _reservation: reservation })
         };
         (10_000..30_000).step_by(PORT_BLOCK_SIZE.into()).find_map(reserve_block).expect("no free port block")
     }
+}
+
+/// The caller must hold [`SPAWN_LOCK`] for writing.
+fn are_ports_free(base_port: u16) -> bool {
+    let is_free =
+        |port| UdpSocket::bind(("127.0.0.1", port)).is_ok() && TcpListener::bind(("127.0.0.1", port + 1)).is_ok();
+    (base_port..base_port + PORT_BLOCK_SIZE).step_by(2).all(is_free)
+}
+
+/// Every child of the test process must start here; see [`SPAWN_LOCK`].
+pub fn spawn_child(command: &mut Command) -> Child {
+    let _spawn_guard = SPAWN_LOCK.read().unwrap();
+    command.env("no_proxy", "*").spawn().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"))
 }
 
 /// A child process whose output goes to temporary files. Dropping it kills it.
@@ -60,9 +73,7 @@ impl Process {
         let [mut stdin, stdout, stderr] = [(); 3].map(|()| NamedTempFile::new().unwrap());
         stdin.write_all(input).and_then(|()| stdin.rewind()).unwrap();
         command.stdin(stdin.into_file()).stdout(File::create(&stdout).unwrap()).stderr(File::create(&stderr).unwrap());
-        let child =
-            command.env("no_proxy", "*").spawn().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
-        Self { child, stdout, stderr }
+        Self { child: spawn_child(command), stdout, stderr }
     }
 
     pub fn read_stdout_bytes(&self) -> Vec<u8> {
@@ -268,4 +279,16 @@ pub fn assert_complete_history(records: &[Value], expected_ids: &[String]) {
         records.len(),
         expected_ids.len()
     );
+}
+
+#[test]
+fn port_block_is_free_while_other_threads_spawn_processes() {
+    thread::scope(|scope| {
+        let spawner = scope.spawn(|| (0..200).for_each(|_| drop(Process::spawn(&mut Command::new("true"), b""))));
+        while !spawner.is_finished() {
+            let ports = PortBlock::new();
+            let is_free = SPAWN_LOCK.write().is_ok_and(|_spawn_guard| are_ports_free(ports.base_port));
+            assert!(is_free, "a port of block {} is in use", ports.base_port);
+        }
+    });
 }
