@@ -484,6 +484,7 @@ pub struct Quota {
     pub messages_per_second: u32,
     pub bytes_per_second: u64,
     pub burst_messages: u32,
+    /// A field of the signed roster that nodes do not use.
     pub burst_bytes: u64,
 }
 

@@ -36,6 +36,7 @@ pub struct Quota {
     pub messages_per_second: u32,
     pub bytes_per_second: u64,
     pub burst_messages: u32,
+    /// Part of the signed format. Nodes do not use it.
     pub burst_bytes: u64,
 }
 

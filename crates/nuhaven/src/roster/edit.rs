@@ -111,16 +111,16 @@ pub struct QuotaArguments {
     /// Quota preset. The next four options override its values.
     #[arg(long = "quota", ignore_case = true)]
     pub preset: Option<QuotaPreset>,
-    /// Sustained message rate.
+    /// Long-term message rate. The member can use up to a day of it in advance.
     #[arg(long, value_name = "N")]
     pub messages_per_second: Option<u32>,
-    /// Sustained byte rate.
+    /// Long-term byte rate, and the member's weight when senders compete.
     #[arg(long, value_name = "N")]
     pub bytes_per_second: Option<u64>,
-    /// Messages that the member may publish at once.
+    /// Messages that the member can have undelivered in the network at once; a small network allows more.
     #[arg(long, value_name = "N")]
     pub burst_messages: Option<u32>,
-    /// Bytes that the member may publish at once.
+    /// A field of the signed roster that nodes do not use.
     #[arg(long, value_name = "N")]
     pub burst_bytes: Option<u64>,
 }

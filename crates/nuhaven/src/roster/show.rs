@@ -91,7 +91,7 @@ pub fn describe_member(member: &Member) -> [(&'static str, String); 4] {
         Quota::HUB => "hub".to_owned(),
         Quota { messages_per_second, bytes_per_second, burst_messages, burst_bytes } => format!(
             "{messages_per_second} messages/s (burst {burst_messages}), \
-             {bytes_per_second} bytes/s (burst {burst_bytes})"
+             {bytes_per_second} bytes/s (unused burst {burst_bytes})"
         ),
     };
     [
