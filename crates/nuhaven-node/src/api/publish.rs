@@ -39,7 +39,7 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
         (status = 413, description = "The payload is too large"),
         (status = 415, description = "The encoding is not supported"),
         (status = 422, description = "Unknown link, too many links, or a key reused with other content"),
-        (status = 429, description = "The quota is exhausted or the outbox is full"),
+        (status = 429, description = "The quota is exhausted, the outbox is full, or the node is overloaded"),
         (status = 500, description = "The outcome is unknown; retry with the same key"),
         (status = 503, description = "Recovering, or storage has failed"),
     ),

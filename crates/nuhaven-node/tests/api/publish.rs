@@ -1,12 +1,11 @@
 //! Publishing, and reading single messages.
 
-use std::io::Cursor;
-
-use std::io::Read;
+use std::io::{Cursor, Read};
+use std::time::{Duration, Instant};
 
 use flate2::Compression;
 use flate2::read::{GzEncoder, ZlibEncoder};
-use nuhaven_client::types::{Delivery, MessageState, Receipt, Status};
+use nuhaven_client::types::{Delivery, MessageState, Problem, Receipt, Status};
 use nuhaven_proto::roster::Quota;
 use nuhaven_proto::storage::DeliveryNotes;
 use reqwest::Method;
@@ -168,6 +167,52 @@ fn full_outbox_gets_429() {
         }
     });
     publish().expect_problem(429, "outbox_full");
+}
+
+#[test]
+fn overloaded_node_holds_a_publish_and_then_answers_429() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    let create_request = |index: usize| {
+        node.post("/v1/messages?timeout_ms=50000").header("idempotency-key", index).body(vec![0; 65_536])
+    };
+    // A message without the peer's vote shrinks the send window. The node's own blocked disk then overloads it.
+    let peer_guard = network.nodes[1].file_system.block_syncs();
+    let mut expected_ids = vec![node.post("/v1/messages?timeout_ms=0").expect_json::<Receipt>(202).id];
+    let own_guard = node.file_system.block_syncs();
+
+    // An accepted request waits for the disk, so only a refused one can finish.
+    let mut publishers = Vec::new();
+    wait_until("a response", || {
+        let (request, start) = (create_request(publishers.len()), Instant::now());
+        publishers.push(std::thread::spawn(move || (request.send().unwrap(), start.elapsed())));
+        std::thread::sleep(Duration::from_millis(100));
+        publishers.iter().any(|publisher| publisher.is_finished())
+    });
+    drop((peer_guard, own_guard));
+
+    let mut refused_indexes = Vec::new();
+    for (index, publisher) in publishers.into_iter().enumerate() {
+        let (response, response_time) = publisher.join().unwrap();
+        if response.status() == 201 {
+            expected_ids.push(response.json::<Receipt>().unwrap().id);
+            continue;
+        }
+        assert_eq!(response.status(), 429);
+        assert_eq!(response.headers()["retry-after"], "1");
+        let problem: Problem = response.json().unwrap();
+        assert!(problem.code == "outbox_full" && problem.detail.contains("overloaded"), "{problem:?}");
+        assert!(response_time > Duration::from_secs(1), "request {index} was refused after {response_time:?}");
+        refused_indexes.push(index);
+    }
+
+    // A refused request that was signed nevertheless would precede this retry in the log.
+    let retry = create_request(refused_indexes[0]).body("other content");
+    expected_ids.push(retry.expect_json::<Receipt>(201).id);
+    let mut ids = node.get("/v1/deliveries?payload=false").read_ids();
+    ids.sort();
+    expected_ids.sort();
+    assert_eq!(ids, expected_ids);
 }
 
 #[test]

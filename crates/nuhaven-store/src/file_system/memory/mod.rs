@@ -30,6 +30,7 @@ pub struct MemoryFileSystem {
     sector_size: Option<u64>,
     read_time: Duration,
     read_count: Arc<AtomicU32>,
+    sync_lock: Arc<Mutex<()>>,
 }
 
 impl MemoryFileSystem {
@@ -64,6 +65,11 @@ impl MemoryFileSystem {
         let read_count = self.read_count.load(Relaxed);
         action();
         self.read_count.store(read_count, Relaxed);
+    }
+
+    /// Blocks each file sync until the guard is dropped.
+    pub fn block_syncs(&self) -> MutexGuard<'_, ()> {
+        self.sync_lock.lock()
     }
 
     /// Drops or tears unsynced writes and directory operations. Drop the store first.
@@ -224,6 +230,7 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn sync_file(&self, file: FileId) -> io::Result<()> {
+        let _sync_guard = self.sync_lock.lock();
         self.start_operation()?.get_inode(file).map(Inode::mark_synced)
     }
 
