@@ -108,7 +108,7 @@ impl Context {
 
     /// Returns the time since the workload's start, or zero before it.
     pub fn get_elapsed(&self) -> Duration {
-        Duration::from_micros(self.now.unix_micros.saturating_sub(self.coalition.start_unix_micros))
+        Duration::from_micros(self.now.unix_micros.saturating_sub(self.coalition.get_start_unix_micros()))
     }
 
     pub fn get_round(&self) -> u64 {
@@ -116,7 +116,7 @@ impl Context {
     }
 
     pub fn is_workload_running(&self) -> bool {
-        self.now.unix_micros >= self.coalition.start_unix_micros && self.get_elapsed() < self.coalition.duration
+        self.now.unix_micros >= self.coalition.get_start_unix_micros() && self.get_elapsed() < self.coalition.duration
     }
 
     pub fn is_colluder(&self, member: MemberId) -> bool {

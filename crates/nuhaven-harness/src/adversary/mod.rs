@@ -21,6 +21,7 @@ mod withhold;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use behavior::Behavior;
@@ -36,19 +37,28 @@ use crate::emulation::EmulationControl;
 use crate::scenario::{Operation, Role, Scenario};
 
 /// The knowledge that colluders share. Every member of one coalition gets an equal value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Coalition {
     pub behavior: Behavior,
     /// In ascending order.
     pub members: Vec<MemberId>,
     /// The scenario's seed. Colluders derive each other's keys from it, and no honest member's.
     pub seed: u64,
-    /// Start of the workload.
+    /// Earliest start of the workload.
     pub start_unix_micros: u64,
+    /// Time from `start_unix_micros` to the start of the workload. Clones share it, so it can be set while nodes run.
+    #[serde(skip)]
+    pub start_delay_micros: Arc<AtomicU64>,
     /// Length of the workload. No member signs a new message afterwards.
     pub duration: Duration,
     /// The time since the start and the isolated members of each scheduled partition.
     pub partitions: Vec<(Duration, Vec<usize>)>,
+}
+
+impl Coalition {
+    fn get_start_unix_micros(&self) -> u64 {
+        self.start_unix_micros.saturating_add(self.start_delay_micros.load(Ordering::Relaxed))
+    }
 }
 
 /// Groups the Byzantine nodes of `scenario` by behavior.
@@ -65,6 +75,7 @@ pub fn list_coalitions(scenario: &Scenario, start_unix_micros: u64) -> anyhow::R
         members,
         seed: scenario.arguments.seed,
         start_unix_micros,
+        start_delay_micros: Arc::default(),
         duration: scenario.duration,
         partitions: partitions.clone().map(|fault| (fault.at, fault.nodes.clone())).collect(),
     });

@@ -149,7 +149,7 @@ impl ByzantineNode {
     fn run_due_round(&mut self) {
         let context = &mut self.context;
         let round_micros = ROUND_INTERVAL.as_micros() as i64;
-        let offset_micros = context.now.unix_micros.wrapping_sub(context.coalition.start_unix_micros) as i64;
+        let offset_micros = context.now.unix_micros.wrapping_sub(context.coalition.get_start_unix_micros()) as i64;
         let remaining_micros = round_micros - offset_micros.rem_euclid(round_micros);
         self.next_round_time = context.now.monotonic + Duration::from_micros(remaining_micros as u64);
         if context.is_workload_running() && context.get_round() >= self.next_round {

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::io::BufRead;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, thread, time::Duration};
 
 use anyhow::{Context, Result};
@@ -22,6 +23,9 @@ use crate::scenario::create_rng;
 /// A Byzantine node keeps its attack counters in this file, beside its configuration.
 pub(super) const ATTACK_COUNTERS_FILE: &str = "attacks.json";
 const ATTACK_COUNTERS_INTERVAL: Duration = Duration::from_millis(500);
+/// Once it is known, a Byzantine node finds the start of the schedule in this file, as Unix microseconds and a newline.
+pub(super) const START_TIME_FILE: &str = "start-time";
+pub(super) const START_TIME_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Debug, clap::Args)]
 pub struct NodeArguments {
@@ -70,6 +74,10 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
         let counters = AttackCounters::default();
         let (path, shared_counters) = (arguments.config_file.with_file_name(ATTACK_COUNTERS_FILE), counters.clone());
         thread::spawn(move || write_attack_counters(&path, &shared_counters));
+        coalition.start_delay_micros.store(u64::MAX, Ordering::Relaxed);
+        let (path, delay) =
+            (arguments.config_file.with_file_name(START_TIME_FILE), coalition.start_delay_micros.clone());
+        thread::spawn(move || wait_for_start_time(&path, coalition.start_unix_micros, &delay));
         hooks.wrap_engine = Box::new(move |engine| wrap_engine(engine, key, &coalition, counters, Some(control)));
     } else {
         let max_offset = i64::from(max_clock_skew_ms);
@@ -87,6 +95,16 @@ fn apply_next_partition(control: &EmulationControl) -> Result<()> {
     let line = std::io::stdin().lock().lines().next().context("stdin is closed")??;
     control.set_partition(serde_json::from_str::<Vec<MemberId>>(&line)?);
     Ok(())
+}
+
+fn wait_for_start_time(path: &Path, earliest_start_micros: u64, start_delay_micros: &AtomicU64) {
+    let read_start_micros = || fs::read_to_string(path).ok()?.strip_suffix('\n')?.parse::<u64>().ok();
+    loop {
+        if let Some(start_micros) = read_start_micros() {
+            return start_delay_micros.store(start_micros.saturating_sub(earliest_start_micros), Ordering::Relaxed);
+        }
+        thread::sleep(START_TIME_POLL_INTERVAL);
+    }
 }
 
 fn write_attack_counters(path: &Path, counters: &AttackCounters) -> Result<()> {

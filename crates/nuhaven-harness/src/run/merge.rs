@@ -93,7 +93,6 @@ pub(super) fn create_report(
         }
         details = json!({"simulated": false, "hosts": host_count, "mtu": mtu, "node_binary": node_binary});
         details["full_quorums"] = full_quorums.into();
-        details["attack_lead_ms"] = (diagnostics.attack_lead_ms > 0).then_some(diagnostics.attack_lead_ms).into();
         harness_micros += diagnostics.sum_counter("harness_cpu_micros");
         record_count += diagnostics.sum_counter("client_messages");
         cpu_models.add(&format!("{} x {}", diagnostics.core_count, diagnostics.cpu_model), 1);

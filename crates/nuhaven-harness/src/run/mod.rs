@@ -103,7 +103,7 @@ fn run_host(
 ) -> Result<()> {
     raise_file_limit()?;
     let (now, unix_now) = (Instant::now(), UNIX_EPOCH.elapsed()?);
-    let unix_start = arguments.start_at.unwrap_or_else(|| unix_now + estimate_start_delay(arguments, scenario));
+    let unix_start = arguments.start_at.unwrap_or(unix_now);
     ensure!(
         (unix_now.saturating_sub(scenario.duration)..unix_now + MAX_START_DELAY).contains(&unix_start),
         "--start-at {} must be within {MAX_START_DELAY:?} after the current Unix time {}",
@@ -122,7 +122,7 @@ fn run_host(
     let outcome = runtime.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
-            outcome = phases.run_all(planned_start) => outcome,
+            outcome = phases.run_all(planned_start, unix_start) => outcome,
             _ = interrupt.recv() => Err(anyhow!("interrupted by SIGINT")),
             _ = terminate.recv() => Err(anyhow!("interrupted by SIGTERM")),
         }
@@ -131,9 +131,6 @@ fn run_host(
     let end = phases.end.unwrap_or_else(|| host.get_elapsed());
     sampler::report_exits(&host);
     let shutdown = process::kill_processes(host.nodes.iter().map(|node| &node.process));
-    if let Some(delay) = host.start.get().map(|start| *start - planned_start).filter(|_| has_timed_attacks(scenario)) {
-        phases.diagnostics.attack_lead_ms = delay.as_millis() as u64;
-    }
     (result.summary, result.diagnostics) = summarize_host(&host, phases, end);
     outcome.and(shutdown)
 }
@@ -142,16 +139,6 @@ fn raise_file_limit() -> Result<()> {
     let max_files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: max_files, maximum: max_files })?;
     Ok(())
-}
-
-fn has_timed_attacks(scenario: &Scenario) -> bool {
-    scenario.roles.iter().any(|role| role.behavior.as_ref().is_some_and(|name| name != "silent"))
-}
-
-/// Byzantine nodes need the start time before they are spawned, so it includes an estimate of the start-up time.
-fn estimate_start_delay(arguments: &RunArguments, scenario: &Scenario) -> Duration {
-    let startup_time = Duration::from_secs(2) + Duration::from_millis(20) * scenario.node_count() as u32;
-    if has_timed_attacks(scenario) { startup_time + arguments.warmup } else { Duration::ZERO }
 }
 
 fn summarize_host(host: &Host, phases: Phases, end: Duration) -> (Summary, Diagnostics) {

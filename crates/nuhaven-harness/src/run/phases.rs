@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout, timeout_at};
 
 use super::RunArguments;
+use super::child::{START_TIME_FILE, START_TIME_POLL_INTERVAL};
 use super::injector::FaultInjector;
 use super::process::kill_processes;
 use super::sampler::{MAX_CONCURRENT_REQUESTS, Sampler, report_exits};
@@ -60,12 +61,23 @@ impl<'a> Phases<'a> {
         }
     }
 
-    /// The schedule starts at `planned_start` if `--start-at` is given, and otherwise not before it.
-    pub async fn run_all(&mut self, planned_start: Instant) -> Result<()> {
+    /// The schedule starts at `planned_start`, whose Unix time is `unix_start`, if `--start-at` is given. Otherwise it
+    /// starts after the warm-up and the baseline sample, so that the counters cover all of the workload and the attacks.
+    pub async fn run_all(&mut self, planned_start: Instant, unix_start: Duration) -> Result<()> {
         let (arguments, host) = (self.arguments, self.host);
-        let start = self.start_nodes(planned_start).await?;
-        host.start.set(start).expect("a host runs once");
+        self.start_nodes(planned_start).await?;
         let mut injector = FaultInjector::new(host.clone());
+        let mut start = planned_start;
+        if arguments.start_at.is_none() {
+            sleep(arguments.warmup).await;
+            self.sampler = Sampler::start(host).await;
+            start = Instant::now() + 2 * START_TIME_POLL_INTERVAL;
+        }
+        host.start.set(start).expect("a host runs once");
+        let start_line = format!("{}\n", (unix_start + (start - planned_start)).as_micros());
+        for node in host.nodes.iter().filter(|node| !node.is_honest) {
+            std::fs::write(node.process.get_path(START_TIME_FILE), &start_line)?;
+        }
         let publisher = tokio::spawn(super::publisher::publish_workload(host.clone()));
 
         let is_single_host = arguments.host_index.is_none();
@@ -109,8 +121,8 @@ impl<'a> Phases<'a> {
         Ok(())
     }
 
-    /// Returns the start of the schedule.
-    async fn start_nodes(&mut self, planned_start: Instant) -> Result<Instant> {
+    /// Returns when all honest nodes are ready or, with `--start-at`, at `planned_start`.
+    async fn start_nodes(&mut self, planned_start: Instant) -> Result<()> {
         let (arguments, host) = (self.arguments, self.host);
         self.start_progress("starting", host.nodes.len());
         // Nodes stay stopped until all exist, because their handshake attempts would slow the remaining spawns.
@@ -150,7 +162,7 @@ impl<'a> Phases<'a> {
         self.startup_time = unready.is_empty().then(|| spawned_at.elapsed());
         self.diagnostics.unready_nodes = unready.iter().map(|node| node.index).collect();
         if arguments.start_at.is_some() {
-            return Ok(planned_start);
+            return Ok(());
         }
         if let Some(violation) = host.violations.lock().examples.first() {
             bail!("{}", violation.message);
@@ -162,7 +174,7 @@ impl<'a> Phases<'a> {
                 node.index
             );
         }
-        Ok(planned_start.max(Instant::now() + arguments.warmup + self.get_baseline_lead()))
+        Ok(())
     }
 
     /// Takes samples until the workload is delivered on this host, or until `deadline`.
@@ -175,7 +187,9 @@ impl<'a> Phases<'a> {
         let mut ticks = tokio::time::interval_at(start + Duration::from_secs(seconds), Duration::from_secs(seconds));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let sampling = async {
-            self.sampler = Sampler::start(host).await;
+            if self.arguments.start_at.is_some() {
+                self.sampler = Sampler::start(host).await;
+            }
             while host.get_elapsed() <= host.scenario.duration || !completion.is_workload_delivered() {
                 if timeout(POLL_INTERVAL, ticks.tick()).await.is_ok() {
                     self.sampler.take_sample(host).await;

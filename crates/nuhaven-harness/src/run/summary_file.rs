@@ -50,8 +50,6 @@ pub(super) struct Diagnostics {
     pub core_count: usize,
     /// Honest nodes that were not ready when the schedule started.
     pub unready_nodes: Vec<usize>,
-    /// How much earlier than the schedule the attacks started and ended, because start-up took longer than estimated.
-    pub attack_lead_ms: u64,
     /// Node and host counters for each sampling interval.
     pub intervals: Vec<CounterMap>,
     /// The status of each running honest node after the drain phase.
