@@ -22,6 +22,8 @@ pub struct Latencies {
     /// Publications whose sender never returned or never had their links.
     pub unpublished: u64,
     pub latency_ms: Percentiles,
+    /// Pairs of a percentile and its `latency_ms`: each whole percent up to 99, then each tenth.
+    pub latency_distribution_ms: Vec<(f64, f64)>,
     pub satellite_latency_ms: Option<Percentiles>,
     /// Deliveries at, and publications of, a node in an outage or the 5 s after it, measured from its return.
     pub returning_latency_ms: Option<Percentiles>,
@@ -52,9 +54,19 @@ impl Percentiles {
     pub fn new(mut values: Vec<f32>) -> Option<Self> {
         values.sort_unstable_by(f32::total_cmp);
         let count = values.len();
-        let get = |per_mille: usize| round_figure(values[(count * per_mille).div_ceil(1000) - 1].into());
+        let get = |per_mille: usize| get_quantile(&values, per_mille);
         (count > 0).then(|| Self { p50: get(500), p99: get(990), p999: get(999), max: get(1000), count })
     }
+}
+
+fn get_quantile(sorted_values: &[f32], per_mille: usize) -> f64 {
+    round_figure(sorted_values[(sorted_values.len() * per_mille).div_ceil(1000) - 1].into())
+}
+
+fn compute_distribution(mut values: Vec<f32>) -> Vec<(f64, f64)> {
+    values.sort_unstable_by(f32::total_cmp);
+    let per_milles = (10..990).step_by(10).chain(990..=1000).filter(|_| !values.is_empty());
+    per_milles.map(|per_mille| (per_mille as f64 / 10.0, get_quantile(&values, per_mille))).collect()
 }
 
 /// Also adds a liveness violation to `summary` for each published message that no node delivered.
@@ -101,7 +113,9 @@ pub(super) fn compute_latencies(scenario: &Scenario, outages: &[Vec<Outage>], su
         }
     }
 
-    result.latency_ms = Percentiles::new(reachable.iter().map(|(_, latency)| *latency).collect()).unwrap_or_default();
+    let latencies: Vec<_> = reachable.iter().map(|(_, latency)| *latency).collect();
+    result.latency_distribution_ms = compute_distribution(latencies.clone());
+    result.latency_ms = Percentiles::new(latencies).unwrap_or_default();
     result.satellite_latency_ms = Percentiles::new(satellite);
     result.returning_latency_ms = Percentiles::new(returning);
     result.p99_ms_by_size = compute_p99_by_key(&reachable, |publication| match publication.size {
@@ -136,4 +150,19 @@ fn compute_p99_by_key<T, K: Ord>(samples: &[(T, f32)], get_key: impl Fn(&T) -> K
     let mut groups = BTreeMap::<K, Vec<f32>>::new();
     samples.iter().for_each(|(item, latency)| groups.entry(get_key(item)).or_default().push(*latency));
     groups.into_iter().filter_map(|(key, values)| Some((key, Percentiles::new(values)?.p99))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distribution_has_the_nearest_rank_of_each_percentile() {
+        let actual = compute_distribution((1..=1000u16).rev().map(f32::from).collect());
+        assert_eq!(
+            [0, 98, 99, 108].map(|index| actual[index]),
+            [(1.0, 10.0), (99.0, 990.0), (99.1, 991.0), (100.0, 1000.0)]
+        );
+        assert_eq!(compute_distribution(Vec::new()), []);
+    }
 }
