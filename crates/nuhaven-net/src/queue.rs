@@ -165,7 +165,8 @@ impl PeerQueues {
         let (packet, _) = queue.packets.pop_front().expect("the queue is not empty");
         queue.byte_count -= packet.len() + ENTRY_OVERHEAD;
         context.memory.queued -= packet.len() + ENTRY_OVERHEAD;
-        shrink_capacity(&mut queue.packets, IDLE_CAPACITY);
+        // Most peers rarely have a vote or a control packet queued, and never a message.
+        shrink_capacity(&mut queue.packets, if LaneSet::MESSAGES.contains(lane) { IDLE_CAPACITY } else { 0 });
         if queue.packets.is_empty() {
             self.non_empty = self.non_empty.without(lane);
         }

@@ -1,9 +1,9 @@
 //! The votes in one chain that are not bound to an id yet. They are never counted; they show what to fetch.
 
+use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
 use crate::broadcast::Ends;
-use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, Slot, Votes};
 
@@ -31,7 +31,7 @@ pub enum ClaimLimit {
 /// What one voter has used of each [`ClaimLimit`].
 #[derive(Default)]
 pub struct ClaimUsage {
-    senders: MemberTable<bool>,
+    senders: FixedBitSet,
     ready_count: usize,
     commit_count: usize,
     pub has_dropped_commit: bool,
@@ -39,7 +39,9 @@ pub struct ClaimUsage {
 
 impl ClaimUsage {
     pub fn try_charge(&mut self, member_count: usize, sender: MemberId, votes: Votes) -> Option<ClaimLimit> {
-        if sender.index() < member_count + MAX_UNKNOWN_SENDERS && !std::mem::replace(&mut self.senders[sender], true) {
+        let sender_count = member_count + MAX_UNKNOWN_SENDERS;
+        self.senders.grow(sender_count);
+        if sender.index() < sender_count && !self.senders.put(sender.index()) {
             return Some(ClaimLimit::Sender);
         }
         if votes.contains(Votes::COMMIT) || votes.contains(Votes::DELIVERED) {
@@ -55,7 +57,7 @@ impl ClaimUsage {
 
     pub fn release_claim(&mut self, sender: MemberId, limit: ClaimLimit) {
         match limit {
-            ClaimLimit::Sender => self.senders[sender] = false,
+            ClaimLimit::Sender => self.senders.remove(sender.index()),
             ClaimLimit::Ready => self.ready_count -= 1,
             ClaimLimit::Commit => self.commit_count -= 1,
         }
