@@ -2,8 +2,7 @@
 
 Real processes, release profile, commit 1d5230c unless stated, on a 32-core AMD EPYC virtual machine that ran nothing else.
 All nodes share one disk. 70 GB of memory were written once beforehand, since the first access to a page is slow in this machine.
-The comparison with other libraries is in [peers.md](peers.md). `python3 tools/plots/plot.py` draws `docs/figures/` from
-`tools/plots/measurements.toml`.
+The comparison with other libraries is in [peers.md](peers.md).
 
 Figures marked **contended** are from 8 minutes in which the virtual cores waited 1,070 s for physical ones and ran for 3,843 s.
 Most were therefore repeated at 2798163, with 19 s of waiting in 2,970 s. The plots show only the repetition. Commit and

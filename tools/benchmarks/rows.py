@@ -1,12 +1,13 @@
-"""Measures one real-process benchmark with nuhaven-harness, and prints one JSON line per run."""
+"""Measures one benchmark with nuhaven-harness, and prints one JSON line per run."""
 
 import argparse
 import json
 import subprocess
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -22,11 +23,16 @@ MIN_RATE = 10
 MIN_SUSTAINED_SHARE = 0.95
 # Goodput is compared from this second on, when the first deliveries have arrived.
 FIRST_STEADY_SECOND = 3
+REPEAT_COUNT = 3
+SYSTEMS = ("nuhaven", "iroh-gossip", "gossipsub")
+# With a smaller active view, the overlay of iroh-gossip splits.
+ACTIVE_VIEW_SIZE_BY_NODE_COUNT = {50: 5, 100: 7}
 
 
 @dataclass(frozen=True)
 class Options:
     harness: Path
+    peers: Path
     seed: int
     duration: int
     capacity: int | None
@@ -41,11 +47,23 @@ class Options:
         report: Report = json.loads(result.stdout)
         return report | {"command": " ".join(arguments[1:])}
 
+    def run_peers(self, command: str, node_count: int) -> None:
+        """Runs nuhaven-peers, which prints its own reports."""
+        if not self.peers.is_file():
+            sys.exit(f"--peers {self.peers} does not exist; build it with `cargo build --release` in peers/")
+        command += (
+            f" --nodes {node_count} --duration {self.duration} --seed {self.seed}"
+            f" --active-view-size {ACTIVE_VIEW_SIZE_BY_NODE_COUNT[node_count]}"
+        )
+        arguments = [*command.split(), f"--harness={self.harness}", "--", *self.harness_arguments]
+        subprocess.run([self.peers, *arguments], check=True)
+
 
 def print_figures(report: Report, **figures: object) -> None:
     names = (
         "command published delivered delivered_everywhere violation_counts goodput_per_second worst_second_p99_ms "
-        "steady_goodput quiet_sender_p99_ms cpu_cores cpu_us_per_delivery max_rss_mb udp_drops host_cpu_percent"
+        "steady_goodput quiet_sender_p99_ms cpu_cores cpu_us_per_delivery max_rss_mb udp_drops host_cpu_percent "
+        "ingress_ratio max_egress_ratio vote_bytes_per_second"
     )
     common = {name: report[name] for name in names.split() if name in report}
     print(json.dumps(common | {"p99_ms": report["latency_ms"]["p99"]} | figures), flush=True)
@@ -130,6 +148,65 @@ def measure_burst(options: Options) -> None:
     print_figures(report, seconds_back_to_2_s=count_seconds_to_target(report, burst_end))
 
 
+def measure_satellites(options: Options) -> None:
+    command = f"run --nodes 40 --network wan --byzantine 0.2 --satellite 0.05 --duration {options.duration}"
+    for load in ("--rate 100", "--rate 100 --burst-rate 1000 --burst-at 2", "--rate 2000"):
+        report = options.run_harness(f"{command} {load} --drain-timeout {8 * options.duration}")
+        print_figures(report, satellite_p99_ms=report["satellite_latency_ms"]["p99"])
+
+
+def measure_catch_up(rate: int, outage_seconds: int, load_seconds_after_outage: int, options: Options) -> None:
+    outage_start, link_mbit = 3, 200
+    scenario = (
+        f"--nodes 20 --network wan --link-mbit {link_mbit} --byzantine 0.2 --rate {rate} --faults crash "
+        f"--fault-at {outage_start} --fault-duration {outage_seconds} "
+        f"--duration {outage_start + outage_seconds + load_seconds_after_outage}"
+    )
+    plan, report = options.run_harness(f"plan {scenario}"), options.run_harness(f"run {scenario} --drain-timeout 30")
+    # The backlog counts as payload bytes, and the live traffic as wire bytes.
+    payload_rate = plan["payload_bytes"] / plan["duration_seconds"]
+    spare_rate = link_mbit * 1e6 / 8 - payload_rate * report["ingress_ratio"]
+    catch_up_rate = payload_rate * outage_seconds / (report["max_recovery_ms"] / 1000)
+    print_figures(
+        report, max_recovery_ms=report["max_recovery_ms"], spare_link_share=round(catch_up_rate / spare_rate, 3)
+    )
+
+
+def measure_highest_rate(options: Options) -> None:
+    def is_sustained(rate: int) -> bool:
+        report = options.run_harness(
+            f"run --nodes 20 --network wan --byzantine 0.2 --payload-size 1024 --rate {rate} "
+            f"--duration {options.duration} --verify-timeout 2"
+        )
+        print_figures(report, rate=rate)
+        return not report["violations"] and report["latency_ms"]["p99"] <= MAX_P99_MS
+
+    print(json.dumps({"highest_rate": find_capacity(6000, is_sustained)}))
+
+
+def measure_node_counts(options: Options) -> None:
+    for _, node_count in product(range(REPEAT_COUNT), (300, 1000, 3000, 5000)):
+        report = options.run_harness(f"bench-node --nodes {node_count} --duration {options.duration}")
+        print_figures(report, nodes=node_count)
+
+
+def measure_peer_cpu(options: Options) -> None:
+    for index, node_count, system in product(range(REPEAT_COUNT), ACTIVE_VIEW_SIZE_BY_NODE_COUNT, SYSTEMS):
+        replace(options, seed=options.seed + index).run_peers(f"run --system {system} --rate 1000", node_count)
+
+
+def measure_peer_rates(options: Options) -> None:
+    for node_count in ACTIVE_VIEW_SIZE_BY_NODE_COUNT:
+        options.run_peers(f"sweep --start-rate {100_000 // node_count}", node_count)
+
+
+def measure_baseline(options: Options) -> None:
+    """Uses only options that the harness of the `baseline` tag has."""
+    command = f"run --network wan --byzantine 0.2 --duration {options.duration} --drain-timeout 8 --verify-timeout 4"
+    for size in ("--nodes 50 --rate 2000", "--nodes 300 --rate 100"):
+        print_figures(options.run_harness(f"{command} {size}"))
+
+
 BENCHMARKS: dict[str, Callable[[Options], None]] = {
     "starved-node": measure_starved_node,
     "overload-cpu": partial(measure_overload, "--cpu-limit 0.08", 800),
@@ -138,6 +215,15 @@ BENCHMARKS: dict[str, Callable[[Options], None]] = {
     "step": measure_step,
     "default-member": measure_default_member,
     "burst": measure_burst,
+    "satellite": measure_satellites,
+    "catch-up-peak": partial(measure_catch_up, 2000, 4, 10),
+    "catch-up-small": partial(measure_catch_up, 10, 60, 6),
+    "catch-up-large": partial(measure_catch_up, 1000, 30, 25),
+    "highest-rate": measure_highest_rate,
+    "node-count": measure_node_counts,
+    "peers-cpu": measure_peer_cpu,
+    "peers-rate": measure_peer_rates,
+    "baseline": measure_baseline,
 }
 
 
@@ -145,6 +231,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the harness.", allow_abbrev=False)
     parser.add_argument("benchmark", choices=BENCHMARKS)
     parser.add_argument("--harness", type=Path, default=Path("target/release/nuhaven-harness"))
+    parser.add_argument("--peers", type=Path, default=Path("peers/target/release/nuhaven-peers"))
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=int, default=20, help="seconds of load in each run (default: 20)")
     parser.add_argument("--capacity", type=int, help="messages/s; skips the search of an overload benchmark")
@@ -153,8 +240,8 @@ def main() -> None:
         parser.error(f"--harness {arguments.harness} does not exist; build it with `cargo build --release`")
     if arguments.duration < SEARCH_SECONDS:
         parser.error(f"--duration {arguments.duration} must be at least {SEARCH_SECONDS}")
-    harness = arguments.harness.absolute()
-    options = Options(harness, arguments.seed, arguments.duration, arguments.capacity, harness_arguments)
+    harness, peers = arguments.harness.absolute(), arguments.peers.absolute()
+    options = Options(harness, peers, arguments.seed, arguments.duration, arguments.capacity, harness_arguments)
     BENCHMARKS[arguments.benchmark](options)
 
 

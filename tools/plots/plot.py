@@ -1,67 +1,102 @@
-"""Draws docs/figures/*.svg from measurements.toml. Requires Python 3.11 and matplotlib."""
+"""Draws SVG figures from the reports in a directory. Requires Python 3.11 and matplotlib."""
 
+import argparse
+import json
+import math
 import statistics
-import tomllib
+import sys
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import TypedDict
+from typing import Any
 
 import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-DATA_FILE = Path(__file__).resolve().with_name("measurements.toml")
-OUTPUT_DIRECTORY = DATA_FILE.parents[2] / "docs" / "figures"
+Report = dict[str, Any]
+
+LATENCY_TARGETS_MS = {"Goal": 1000, "Required": 2000}
 
 
-class Panel(TypedDict):
-    """`series` maps a label to one list of runs per x value; `targets` maps a label to a y value."""
-
-    y_label: str
-    series: dict[str, list[list[float]]]
-    targets: dict[str, float]
+def read_reports(path: Path) -> list[Report]:
+    """Reads JSON lines, and flattens the nested `report` of nuhaven-peers."""
+    lines = [json.loads(line) for line in path.read_text(encoding="utf-8-sig").splitlines() if line.strip()]
+    return [line | line.get("report", {}) for line in lines]
 
 
-class Plot(TypedDict):
-    """One SVG file, whose panels share the x values."""
+def draw_latency_distribution(axes: Axes, paths: list[Path]) -> None:
+    """A curve ends at the last percentile whose messages were delivered."""
+    for path in paths:
+        for report in read_reports(path):
+            points = [
+                (latency_ms if latency_ms < sys.float_info.max else math.nan, 100 - percentile)
+                for percentile, latency_ms in report["latency_distribution_ms"]
+                if percentile < 100
+            ]
+            counts = f"{report['delivered_everywhere']:,} of {report['published']:,} delivered"
+            axes.plot(*zip(*points, strict=True), label=f"{path.stem.removeprefix('latency-')} ({counts})")
+    for label, latency_ms in LATENCY_TARGETS_MS.items():
+        axes.scatter([latency_ms], [1], color="black", marker="x", zorder=3)
+        axes.annotate(label, (latency_ms, 1), xytext=(0, -6), textcoords="offset points", rotation=90, va="top")
+    axes.set(xlabel="Time until the last honest node has a message (ms)", yscale="log")
+    axes.set_yticks([50, 10, 1, 0.1], ["p50", "p90", "p99", "p99.9"])
+    axes.set_xlim(left=0)
 
-    title: str
-    x_label: str
-    x_scale: str
-    x_values: list[float]
-    panels: list[Panel]
 
-
-def draw_panel(axes: Axes, plot: Plot, panel: Panel) -> None:
-    """Draws every run as a point, and a line through the medians."""
-    x_values = plot["x_values"]
-    for label, runs_by_x in panel["series"].items():
-        (line,) = axes.plot(x_values, [statistics.median(runs) for runs in runs_by_x], label=label)
-        for x_value, runs in zip(x_values, runs_by_x, strict=True):
-            axes.scatter([x_value] * len(runs), runs, color=line.get_color(), s=14)
-    for label, y_value in panel["targets"].items():
-        axes.axhline(y_value, color="gray", linestyle="--", linewidth=0.8)
-        axes.text(0.01, y_value, label, color="dimgray", va="bottom", transform=axes.get_yaxis_transform())
-    axes.set(xlabel=plot["x_label"], ylabel=panel["y_label"], xscale=plot["x_scale"])
+def draw_by_node_count(field: str, y_label: str, axes: Axes, paths: list[Path]) -> None:
+    """Draws `field` of every run as a point, and a line through each system's medians."""
+    series: dict[str, dict[int, list[float]]] = {}
+    for report in (report for path in paths for report in read_reports(path) if field in report):
+        series.setdefault(report.get("system", "nuhaven"), {}).setdefault(report["nodes"], []).append(report[field])
+    for system, runs in series.items():
+        (line,) = axes.plot(sorted(runs), [statistics.median(runs[count]) for count in sorted(runs)], label=system)
+        for node_count, values in runs.items():
+            axes.scatter([node_count] * len(values), values, color=line.get_color(), s=14)
+    axes.set(xlabel="Members", ylabel=y_label, xticks=sorted({count for runs in series.values() for count in runs}))
     axes.set_ylim(0, axes.get_ylim()[1] * 1.05)
-    axes.set_xticks(x_values, [f"{x_value:,}" for x_value in x_values])
-    axes.yaxis.set_major_formatter("{x:,.0f}")
-    axes.minorticks_off()
-    axes.grid(alpha=0.2)
-    if len(panel["series"]) > 1:
-        axes.legend(loc="lower right")
 
 
-def write_figures() -> None:
-    """Writes one SVG file per table of DATA_FILE. Equal data gives identical files."""
+draw_cpu = partial(draw_by_node_count, "cpu_us_per_delivery", "CPU per delivery (µs)")
+draw_highest_rate = partial(draw_by_node_count, "highest_rate", "Highest rate within a p99 of 2 s (messages/s)")
+
+# Each figure's name, the pattern of its input files, and its function.
+FIGURES: list[tuple[str, str, Callable[[Axes, list[Path]], None]]] = [
+    ("latency-distribution", "latency-*.json", draw_latency_distribution),
+    ("cost-by-node-count", "node-count.jsonl", draw_cpu),
+    ("peers-cpu", "peers-cpu.jsonl", draw_cpu),
+    ("peers-rate", "peers-rate.jsonl", draw_highest_rate),
+]
+
+
+def main() -> None:
+    patterns = ", ".join(pattern for _, pattern, _ in FIGURES)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("report_directory", type=Path, help=f"contains some of {patterns}")
+    parser.add_argument("--output-directory", type=Path, default=Path(__file__).resolve().parents[2] / "docs/figures")
+    arguments = parser.parse_args()
+    inputs = {name: sorted(arguments.report_directory.glob(pattern)) for name, pattern, _ in FIGURES}
+    if not any(inputs.values()):
+        parser.error(f"report_directory {arguments.report_directory} contains none of {patterns}")
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    # Equal reports give identical files.
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "nuhaven"})
-    plots: dict[str, Plot] = tomllib.loads(DATA_FILE.read_text(encoding="utf-8"))
-    for name, plot in plots.items():
+    for name, pattern, draw_figure in FIGURES:
+        if not inputs[name]:
+            print(f"skipped {name}.svg: no {pattern}")
+            continue
         figure = Figure(figsize=(8, 4), layout="constrained")
-        figure.suptitle(plot["title"], fontsize=11)
-        for index, panel in enumerate(plot["panels"], start=1):
-            draw_panel(figure.add_subplot(1, len(plot["panels"]), index), plot, panel)
-        figure.savefig(OUTPUT_DIRECTORY / f"{name}.svg", metadata={"Date": None})
+        axes = figure.add_subplot()
+        try:
+            draw_figure(axes, inputs[name])
+        except (KeyError, ValueError) as error:
+            sys.exit(f"{arguments.report_directory / pattern} has an invalid report: {error!r}")
+        axes.minorticks_off()
+        axes.grid(alpha=0.2)
+        axes.legend()
+        figure.savefig(arguments.output_directory / f"{name}.svg", metadata={"Date": None})
+        print(f"wrote {name}.svg")
 
 
 if __name__ == "__main__":
-    write_figures()
+    main()
