@@ -14,6 +14,7 @@ mod claims;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+mod tip_group;
 mod tips;
 mod vote_table;
 

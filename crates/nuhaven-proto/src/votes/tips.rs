@@ -2,21 +2,16 @@
 
 use smallvec::SmallVec;
 
+use super::tip_group::{GROUP_SIZE, TipGroup};
 use crate::member_table::MemberTable;
 use crate::prefetch::prefetch_line;
 use crate::sample::Voter;
 use crate::types::{MemberId, Seq, Slot};
 
-/// The tips of so many voters for one sender fill a cache line.
-const GROUP_SIZE: usize = 16;
-
-/// Each tip is an index, and above it one more than a position in [`ChainNames`], or 0.
-#[derive(Default)]
-#[repr(align(64))]
-struct TipGroup([u32; GROUP_SIZE]);
-
 /// The tips of all voters, which no cache holds between two passes. The frames of one pass name mostly the same senders,
 /// so voters with consecutive numbers share their cache misses.
+///
+/// Each tip is an index, and above it one more than a position in [`ChainNames`], or 0.
 #[derive(Default)]
 pub struct TipTable(Vec<MemberTable<TipGroup>>);
 
@@ -34,8 +29,7 @@ impl TipTable {
     }
 }
 
-/// The chains of each sender that are current for some voter, with the number of those voters. It lets a tip take
-/// 4 bytes: there are 1.5 million at full size.
+/// The chains of each sender that are current for some voter, with the number of those voters. It lets a tip fit in a `u32`.
 #[derive(Default)]
 pub struct ChainNames(MemberTable<SmallVec<[(Seq, u16); 1]>>);
 
@@ -66,12 +60,12 @@ impl Tips<'_> {
 
     #[inline(always)]
     fn get_tip(&self, sender: MemberId) -> u32 {
-        self.groups[sender].0[self.number % GROUP_SIZE]
+        self.groups[sender].get_tip(self.number % GROUP_SIZE)
     }
 
     #[inline(always)]
     fn store_tip(&mut self, sender: MemberId, tip: u32) {
-        self.groups[sender].0[self.number % GROUP_SIZE] = tip;
+        self.groups[sender].store_tip(self.number % GROUP_SIZE, tip);
     }
 
     /// Returns the key of the slot that is `distance` below the tip.
@@ -111,7 +105,7 @@ impl Tips<'_> {
 
     pub fn clear(&mut self, names: &mut ChainNames) {
         for (sender, group) in (0..).map(MemberId).zip(self.groups.values_mut()) {
-            if let Some(position) = get_position(std::mem::take(&mut group.0[self.number % GROUP_SIZE])) {
+            if let Some(position) = get_position(group.take_tip(self.number % GROUP_SIZE)) {
                 names.0[sender][position].1 -= 1;
             }
         }
