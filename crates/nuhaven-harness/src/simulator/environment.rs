@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use nuhaven_proto::roster::{Member, RosterHistory, SignedRoster};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::StringPool;
@@ -44,6 +45,12 @@ impl Environment {
             draft.sample_size = options.full_quorums.then_some(member_count as u16);
         })?;
         let coalitions = list_coalitions(&scenario, to_unix_micros(origin))?;
+        let string_pool = match &options.spill_dir {
+            Some(directory) => tempfile::tempfile_in(directory)
+                .map(StringPool::with_spill_file)
+                .with_context(|| format!("cannot create a file in --spill-dir {}", directory.display()))?,
+            None => StringPool::default(),
+        };
         Ok(Self {
             network: Network::new(&scenario),
             scenario,
@@ -53,7 +60,7 @@ impl Environment {
             coalitions,
             verification_results: Arc::default(),
             packet_pool: PacketPool::default(),
-            string_pool: StringPool::default(),
+            string_pool,
             catalog: RwLock::default(),
         })
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Parser, value_parser};
@@ -44,6 +45,9 @@ pub struct Options {
     /// Check every vote of an honest node against its disk and the broadcast rules (always on with --schedules)
     #[arg(long)]
     pub monitor: bool,
+    /// Keep the simulated logs in a temporary file in this directory, which saves memory and changes no result
+    #[arg(long, value_name = "DIRECTORY")]
+    pub spill_dir: Option<PathBuf>,
     /// The number of nodes, counted from the highest index, that the first roster does not list.
     #[arg(skip)]
     pub joining_node_count: usize,

@@ -35,6 +35,17 @@ fn result_depends_on_the_seed_and_not_on_the_thread_count() {
 }
 
 #[test]
+fn spill_file_changes_no_result() {
+    let arguments =
+        "--nodes 10 --rate 500 --duration 4 --network wan --faults crash --fault-fraction 0.2 --fault-duration 2";
+    let [expected, actual] = [None, Some(std::env::temp_dir())].map(|spill_dir| {
+        let options = Options { spill_dir, segment_size: Some(1 << 20), ..Options::default() };
+        serde_json::to_value(simulate_arguments(arguments, options)).unwrap()
+    });
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn schedule_repeats_from_its_seed() {
     (0..8).into_par_iter().for_each(|seed| {
         let [first, second] = [(); 2].map(|()| Schedule::from_seed(seed).run().unwrap());

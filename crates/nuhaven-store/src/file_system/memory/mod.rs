@@ -2,6 +2,7 @@
 
 mod content;
 mod pool;
+mod spill;
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
@@ -143,6 +144,7 @@ impl MemoryFileSystem {
                 let metadata = Chunk::Packed(pool.pack_metadata(metadata));
                 vec![frame.clone(), Chunk::Packed(pool.pack_data(data)), metadata.clone(), padding, metadata, frame]
             }
+            (Some(pool), [pages]) if pool.should_spill(pages) => pool.pack_pages(pages).map(Chunk::Packed).collect(),
             _ => chunks.iter().cloned().map(Chunk::Plain).collect(),
         }
     }

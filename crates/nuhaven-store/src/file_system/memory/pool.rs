@@ -1,6 +1,6 @@
 //! Dictionary compression of log blocks. Every simulated node logs the same messages and message references.
 
-use std::{hash::BuildHasher, ops::Range, sync::Arc};
+use std::{borrow::Cow, fs::File, hash::BuildHasher, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -8,6 +8,7 @@ use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use super::content::clip_range;
+use super::spill::SpillFile;
 use crate::record::{CHECKSUMS_SIZE, packed_reference};
 
 /// The tags of the records and entries that start with an encoded reference.
@@ -16,10 +17,16 @@ const REFERENCE_TAGS: [u8; 5] = [0, 1, 2, 8, 9];
 const TAGGED_REFERENCE_SIZE: usize = 2 + packed_reference::SIZE;
 /// A run of this many bytes without a reference is usually a part of a roster, which every node logs.
 const MIN_POOLED_RUN_SIZE: usize = 1024;
+const MIN_SPILLED_SIZE: usize = 256;
+/// A read decodes a whole [`Packed`], so an index file is split into parts of this size.
+const PACKED_PAGES_SIZE: usize = 16 << 10;
 
 /// Byte strings that the file systems of one simulation share. It releases none before it is dropped.
 #[derive(Clone, Default)]
-pub struct StringPool(Arc<RwLock<Strings>>);
+pub struct StringPool {
+    strings: Arc<RwLock<Strings>>,
+    spill_file: Option<Arc<SpillFile>>,
+}
 
 #[derive(Default)]
 struct Strings {
@@ -49,22 +56,39 @@ impl Strings {
 }
 
 impl StringPool {
+    /// Keeps the bytes that nodes do not share in the empty `file`, instead of in memory.
+    pub fn with_spill_file(file: File) -> Self {
+        Self { spill_file: Some(Arc::new(SpillFile::new(file))), ..Self::default() }
+    }
+
+    pub(super) fn should_spill(&self, bytes: &[u8]) -> bool {
+        self.spill_file.is_some() && bytes.len() >= MIN_SPILLED_SIZE
+    }
+
     /// Returns the pool's copy of `bytes`.
     pub fn intern_string(&self, bytes: &Bytes) -> Bytes {
-        let mut strings = self.0.write();
+        let mut strings = self.strings.write();
         let index = strings.intern_string(bytes.clone());
         strings.values[index as usize].clone()
     }
 
+    pub(super) fn pack_metadata(&self, metadata: &[u8]) -> Packed {
+        self.pack_references(metadata, MIN_POOLED_RUN_SIZE)
+    }
+
+    pub(super) fn pack_pages(&self, pages: &[u8]) -> impl Iterator<Item = Packed> {
+        pages.chunks(PACKED_PAGES_SIZE).map(|part| self.pack_references(part, usize::MAX))
+    }
+
     /// Pools everything that looks like a reference. A false match only adds an unused string to the pool.
-    pub(super) fn pack_metadata(&self, mut metadata: &[u8]) -> Packed {
+    fn pack_references(&self, mut metadata: &[u8], min_pooled_run_size: usize) -> Packed {
         let is_reference =
             |pair: &[u8]| usize::from(pair[1]) == packed_reference::SIZE && REFERENCE_TAGS.contains(&pair[0]);
         let mut encoder = Encoder::new(self);
         while !metadata.is_empty() {
             let (literal, rest) =
                 metadata.split_at(metadata.windows(2).position(is_reference).unwrap_or(metadata.len()));
-            if literal.len() >= MIN_POOLED_RUN_SIZE {
+            if literal.len() >= min_pooled_run_size {
                 encoder.push_token(&[], literal, || Bytes::copy_from_slice(literal));
                 metadata = rest;
                 continue;
@@ -100,19 +124,24 @@ struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     fn new(pool: &'a StringPool) -> Self {
-        Self { pool, strings: pool.0.read(), tokens: Vec::new(), size: 0 }
+        Self { pool, strings: pool.strings.read(), tokens: Vec::new(), size: 0 }
     }
 
     fn push_token(&mut self, literal: &[u8], string: &[u8], to_bytes: impl FnOnce() -> Bytes) {
         let index = self.strings.find_index(string).unwrap_or_else(|| {
-            RwLockReadGuard::unlocked(&mut self.strings, || self.pool.0.write().intern_string(to_bytes()))
+            RwLockReadGuard::unlocked(&mut self.strings, || self.pool.strings.write().intern_string(to_bytes()))
         });
         postcard::to_io::<Token, _>(&(literal, index), &mut self.tokens).expect("a write to a Vec succeeds");
         self.size += literal.len() + string.len();
     }
 
     fn into_packed(self) -> Packed {
-        Packed(Arc::new(PackedData { pool: self.pool.clone(), tokens: self.tokens[..].into(), size: self.size }))
+        drop(self.strings);
+        let tokens = match self.pool.spill_file.as_ref().filter(|_| self.pool.should_spill(&self.tokens)) {
+            Some(file) => Tokens::Spilled(file.clone(), file.append_bytes(&self.tokens)),
+            None => Tokens::InMemory(self.tokens[..].into()),
+        };
+        Packed(Arc::new(PackedData { strings: self.pool.strings.clone(), tokens, size: self.size }))
     }
 }
 
@@ -121,10 +150,15 @@ impl<'a> Encoder<'a> {
 pub struct Packed(Arc<PackedData>);
 
 struct PackedData {
-    pool: StringPool,
-    /// Encoded [`Token`]s.
-    tokens: Box<[u8]>,
+    strings: Arc<RwLock<Strings>>,
+    tokens: Tokens,
     size: usize,
+}
+
+/// Encoded [`Token`]s.
+enum Tokens {
+    InMemory(Box<[u8]>),
+    Spilled(Arc<SpillFile>, Range<u64>),
 }
 
 impl Packed {
@@ -134,7 +168,11 @@ impl Packed {
 
     /// A range inside one pooled string is returned by reference.
     pub fn read_range(&self, range: Range<usize>) -> Bytes {
-        let (strings, mut tokens) = (self.0.pool.0.read(), &self.0.tokens[..]);
+        let tokens = match &self.0.tokens {
+            Tokens::InMemory(tokens) => Cow::Borrowed(&tokens[..]),
+            Tokens::Spilled(file, file_range) => Cow::Owned(file.read_bytes(file_range)),
+        };
+        let (strings, mut tokens) = (self.0.strings.read(), &tokens[..]);
         let (mut offset, mut buffer) = (0, Vec::new());
         while offset < range.end {
             let ((literal, index), rest) = postcard::take_from_bytes::<Token>(tokens).expect("range is inside size");
@@ -171,6 +209,16 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn spilled_pages_read_back() {
+        let (mut rng, pool) =
+            (ChaCha8Rng::seed_from_u64(1), StringPool::with_spill_file(tempfile::tempfile().unwrap()));
+        let expected: Vec<u8> = (0..40_000).map(|_| [0, 2, 42, 7, 200][rng.random_range(0..5)]).collect();
+        let parts: Vec<_> = pool.pack_pages(&expected).collect();
+        assert!(parts.iter().all(|part| matches!(part.0.tokens, Tokens::Spilled(..))));
+        assert!(parts.iter().flat_map(|part| part.read_range(0..part.size())).eq(expected));
     }
 
     #[test]
