@@ -131,6 +131,8 @@ impl Engine {
             let (has_state, has_votes) =
                 if voter.member == self.member_id { (true, true) } else { self.subscriptions.get_progress(voter) };
             committee_count += u16::from(has_state && voter.is_in_committee);
+            // Only a probe reply shows that the member is on this node's branch of the roster.
+            let has_votes = has_votes && (voter.member == self.member_id || self.liveness.has_replied(voter.member));
             sample_count += u16::from(has_votes);
             has_stragglers |= !has_votes && self.liveness.has_answered(self.now.monotonic, voter.member);
         }

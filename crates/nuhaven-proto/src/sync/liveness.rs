@@ -39,6 +39,7 @@ struct Peer {
     probed_at: Duration,
     unanswered_since: Duration,
     unanswered_count: u8,
+    has_replied: bool,
     round_trip_time: Option<Duration>,
     is_following: bool,
     stream: Option<u32>,
@@ -88,6 +89,11 @@ impl Liveness {
     pub fn has_answered(&self, now: Duration, member: MemberId) -> bool {
         let peer = &self.peers[member];
         peer.unanswered_count == 0 || now < peer.unanswered_since + RETRY_INTERVAL + self.median_round_trip_time()
+    }
+
+    /// Returns whether [`Self::record_reply`] has accepted a reply of the member since this process started.
+    pub fn has_replied(&self, member: MemberId) -> bool {
+        self.peers[member].has_replied
     }
 
     /// The responsive members of the sample that are not known to follow or recover.
@@ -149,6 +155,7 @@ impl Liveness {
             self.round_trip_times.record(*peer.round_trip_time.insert(time));
         }
         (peer.heard_at, peer.unanswered_count, peer.is_following, self.replied_at) = (Some(now), 0, !is_voting, now);
+        peer.has_replied = true;
         Some(was_unresponsive)
     }
 

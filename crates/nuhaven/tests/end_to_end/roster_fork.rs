@@ -41,6 +41,8 @@ fn check_fork_ends(end_fork: impl FnOnce(&Testnet)) {
     let node = testnet.spawn_client(0, "run");
     wait_for_status(&testnet, 0, |text| text.contains("roster_fork: "));
     let mut ids = vec![testnet.publish_message(1, b"during the fork")];
+    wait_until("the probes of node 0 time out", || node.read_stderr().contains("is_disconnected=true"));
+    assert!(!node.read_stderr().contains(r#"state="ready""#), "node 0 was ready during the fork");
     assert_ne!(testnet.spawn_client(0, "status --json").expect_json()["state"], "ready");
     end_fork(&testnet);
     wait_for_status(&testnet, 0, |text| text.contains(", 5 members") && !text.contains("roster_fork"));
