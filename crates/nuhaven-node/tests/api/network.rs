@@ -35,7 +35,8 @@ impl Network {
             node.config.network.batch_interval_ms = Some(2);
             node
         });
-        let mut spec = FederationSpec { seed: [7; 32], budget: Budget::DEFAULT, nodes: nodes.collect() };
+        // Another test may get a port that a node has released. With equal keys, the two networks would merge.
+        let mut spec = FederationSpec { seed: rand::random(), budget: Budget::DEFAULT, nodes: nodes.collect() };
         spec.nodes.iter_mut().for_each(edit);
         let directory = tempfile::tempdir().unwrap();
         let federation = spec.create(directory.path()).unwrap();
