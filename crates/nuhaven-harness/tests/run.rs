@@ -32,14 +32,19 @@ fn run_trace(faults: &[(u64, &str)], options: &str) -> Value {
     let faults = faults.iter().map(|(at_ms, operation)| json!({"at_ms": at_ms, "op": operation, "nodes": [1]}));
     let mut events: Vec<_> = publications.chain(faults).collect();
     events.sort_by_key(|event| event["at_ms"].as_u64());
+    let report = run_events(&events, &format!("--nodes 7 {options}"));
+    assert_eq!(report["delivered_everywhere"], PUBLICATION_COUNT);
+    assert_eq!(report["history_counters"]["verified_payloads"], report["history_counters"]["deliveries"]);
+    report
+}
+
+fn run_events(events: &[Value], options: &str) -> Value {
     let directory = tempfile::tempdir().unwrap();
     let trace: String = events.iter().map(|event| format!("{event}\n")).collect();
     std::fs::write(directory.path().join("trace.jsonl"), trace).unwrap();
 
-    let mut command = create_command(&format!("run --json --nodes 7 --warmup 0 --trace trace.jsonl --dir . {options}"));
+    let mut command = create_command(&format!("run --json --warmup 0 --trace trace.jsonl --dir . {options}"));
     let report = parse_report(command.current_dir(&directory).output().unwrap(), 0);
-    assert_eq!(report["delivered_everywhere"], PUBLICATION_COUNT);
-    assert_eq!(report["history_counters"]["verified_payloads"], report["history_counters"]["deliveries"]);
     assert_eq!(directory.path().read_dir().unwrap().count(), 1, "the node files must be deleted");
     report
 }
@@ -124,8 +129,17 @@ fn host_without_quorum_ends_and_writes_diagnostics() {
 
 #[test]
 fn publishes_replies_whose_links_are_pruned() {
-    let arguments = "run --json --nodes 4 --rate 150 --duration 5 --payload-size 65536 --retention-bytes 16777216";
-    let report = parse_report(create_command(arguments).output().unwrap(), 0);
+    // The log holds less than 2 s of this traffic. A client publishes once it has read the links, and links at this
+    // distance visit all four nodes in turn. No client is therefore over 68 messages behind, even on a slow machine.
+    const LINK_DISTANCE: u64 = 17;
+    let publications = (0..750u64).map(|index| {
+        let older_index = Some(index / 2).filter(|_| index > 2 * LINK_DISTANCE);
+        let links: Vec<_> = index.checked_sub(LINK_DISTANCE).iter().chain(&older_index).map(u64::to_string).collect();
+        json!({"at_ms": index * 1000 / 150, "op": "publish", "key": index.to_string(), "node": index % 4,
+               "size": 65_536, "links": links})
+    });
+    let report = run_events(&Vec::from_iter(publications), "--nodes 4 --retention-bytes 16777216");
+    assert_eq!(report["delivered_everywhere"], 750);
     assert!(report["history_counters"]["pruned_links"].as_u64() > Some(0));
     assert_eq!(report["unpublished"], 0);
 }
