@@ -105,6 +105,16 @@ testPage("filters history and new messages by sender, type and time", async (pag
   await checkLayout(page, "unknown-sender");
 });
 
+/**
+ * Rows get their real height some frames after a long scroll. That can move `button` between the two events of a click,
+ * so this checks that the pointer reaches it, and then uses the keyboard.
+ * @param {import("playwright-core").Locator} button
+ */
+async function activateButton(button) {
+  await button.hover();
+  await button.press("Enter");
+}
+
 testPage("marks what it skips in a burst, and reaches all history with a bounded list", async (page) => {
   await page.context().setOffline(true);
   await localNode.publishMessages(1300);
@@ -116,7 +126,7 @@ testPage("marks what it skips in a burst, and reaches all history with a bounded
   const omission = page.locator("#feed > .omission:nth-child(n + 3)").first();
   while ((await omission.count()) > 0) {
     const item = await omission.elementHandle();
-    await omission.locator("button").click();
+    await activateButton(omission.locator("button"));
     await item?.waitForElementState("hidden");
     const ids = await listFeedIds(page);
     assert.ok(ids.length <= 1001, `the list has ${ids.length} messages`);
@@ -126,7 +136,7 @@ testPage("marks what it skips in a burst, and reaches all history with a bounded
   const expectedIds = lines.map((line) => JSON.parse(line).id).reverse();
   assert.deepEqual([...seenIds].sort(), expectedIds.toSorted());
   assert.deepEqual((await listFeedIds(page)).slice(-900), expectedIds.slice(-900));
-  await page.locator(".omission button").click();
+  await activateButton(page.locator(".omission button"));
   await waitUntil(async () => isDeepStrictEqual((await listFeedIds(page)).slice(0, 101), expectedIds.slice(0, 101)));
 });
 
