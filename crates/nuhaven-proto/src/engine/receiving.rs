@@ -168,7 +168,7 @@ impl Engine {
             self.timers.active_at = now;
         }
         if class == Class::Pull && is_new {
-            self.queries.record_arrival(now, slot);
+            self.queries.record_arrival(now, slot, message.header().message_size());
         }
         if is_new || routed.reroute.is_some() {
             let share = self.get_share(message.header());

@@ -246,7 +246,8 @@ impl Engine {
                 self.requester.add_missing(now, reference.slot, Certainty::Committed);
             }
         }
-        for slot in self.broadcast.list_pruned_targets(|slot| self.requester.is_searching(slot)) {
+        let is_searching = |slot| self.requester.is_searching(slot) || !self.queries.has_source(now, slot);
+        for slot in self.broadcast.list_pruned_targets(is_searching) {
             self.requester.add_missing(now, slot, Certainty::Committed);
         }
         let list_members =
@@ -254,7 +255,16 @@ impl Engine {
         let pulls =
             self.requester.search_members(now, list_members, |slot| find_target(&self.broadcast, &self.damaged, slot));
         self.send_pulls(pulls);
-        for (head, last) in self.queries.list_failed_searches(now) {
+        // Stored messages divide a pruned run, and each part becomes a gap only after their delivery.
+        while self.record_gaps() {
+            self.apply_rules();
+        }
+    }
+
+    /// Returns whether it has recorded a gap.
+    fn record_gaps(&mut self) -> bool {
+        let mut has_recorded = false;
+        for (head, last) in self.queries.list_failed_searches(self.now.monotonic, self.limits.member_count) {
             // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.
             let gap = self.broadcast.find_gap(head).filter(|_| !self.broadcast.has_earlier_backlog(head));
             let is_searched = |slot| self.broadcast.find_target(slot).is_none() || self.requester.is_searching(slot);
@@ -263,8 +273,10 @@ impl Engine {
             {
                 let last_id = gap.last_id.or(last.filter(|&(index, _)| index == gap.last.index()).map(|(_, id)| id));
                 self.skip_history(Gap { last_id, ..gap });
+                has_recorded = true;
             }
         }
+        has_recorded
     }
 
     fn skip_history(&mut self, gap: Gap) {
@@ -276,7 +288,6 @@ impl Engine {
         log.append(Record::Gap(gap));
         self.durability.hold_outputs().skipped_count += u64::from(gap.last.end() - gap.first_index);
         self.broadcast.skip_history(gap);
-        self.queries.record_gap(now);
     }
 }
 

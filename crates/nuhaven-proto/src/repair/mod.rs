@@ -5,7 +5,9 @@
 //! | `requester` | Pulls messages, for live repair and for catch-up |
 //! | `responder` | Serves pulls in fair order |
 //! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
+//! | `gap_timer` | When the search for pruned history ends |
 
+mod gap_timer;
 mod queries;
 mod requester;
 mod responder;

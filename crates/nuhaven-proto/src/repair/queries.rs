@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::gap_timer::GapTimer;
 use crate::broadcast::Stall;
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
@@ -28,10 +29,8 @@ const MAX_UNDELIVERED_SLOTS_PER_VOTER: usize = 32;
 const QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// The whole sample is asked at most this many doublings of [`QUERY_INTERVAL`] apart, without and with a commit vote.
 const MAX_BACKOFF_EXPONENTS: [u32; 2] = [6, 2];
-/// Pruned history becomes a gap after a search of this length without progress.
-const GAP_TIMEOUT: Duration = Duration::from_secs(60);
-/// Members prune more during that search. This timeout applies to that, or a node would never catch up.
-const FURTHER_GAP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A chain requests its pruned slots in bulk only this long after one was served. Refused requests delay all others.
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub struct QueryInput<'a> {
     pub stall: Stall,
@@ -57,10 +56,10 @@ struct ChainQueries {
 }
 
 struct Search {
-    /// The first and the latest floor that an honest member reported.
-    first_end: u32,
+    /// The highest floor that an honest member has reported.
     last_end: u32,
-    progress_at: Duration,
+    started_at: Duration,
+    served_at: Duration,
     last_id: Option<(u32, MessageId)>,
 }
 
@@ -72,7 +71,7 @@ pub struct Queries {
     expected_counts: MemberTable<usize>,
     bucket: Bucket,
     voter_buckets: [Bucket; 2],
-    gap_at: Option<Duration>,
+    gap_timer: GapTimer,
 }
 
 impl Queries {
@@ -95,7 +94,6 @@ impl Queries {
             let delay = if stall.has_uncounted_votes || tip.is_none() { Duration::ZERO } else { 2 * QUERY_INTERVAL };
             // Stored messages can divide a pruned run, and one search covers all parts.
             let search = chain_queries.search.take().filter(|search| head.index() < search.last_end);
-            let search = search.map(|search| Search { first_end: search.last_end, ..search });
             *chain_queries = ChainQueries { head, search, sample_due_at: now + delay, ..ChainQueries::default() };
         }
         let (is_committed, is_delivered) = (stall.ends.committed > head.index(), stall.ends.delivered > head.index());
@@ -210,9 +208,9 @@ impl Queries {
                 continue;
             };
             let search = chain_queries.search.get_or_insert(Search {
-                first_end: last.end(),
                 last_end: 0,
-                progress_at: now,
+                started_at: now,
+                served_at: now,
                 last_id: None,
             });
             search.last_end = search.last_end.max(last.end());
@@ -231,39 +229,39 @@ impl Queries {
             });
             floors.push((last, preceding));
         }
+        self.gap_timer.update_period(now, self.queries_by_chain.values().any(|queries| queries.search.is_some()));
         floors
     }
 
-    /// Restarts the timeout of a search, since a member has served part of the pruned history.
-    pub fn record_arrival(&mut self, now: Duration, slot: Slot) {
-        let search =
-            self.queries_by_chain.get_mut(&slot.chain()).and_then(|chain_queries| chain_queries.search.as_mut());
-        search.filter(|search| slot.index() < search.first_end).into_iter().for_each(|search| search.progress_at = now);
+    /// Postpones the gaps if the pulled message in `slot` is part of the pruned history.
+    pub fn record_arrival(&mut self, now: Duration, slot: Slot, message_size: usize) {
+        let search = self.queries_by_chain.get_mut(&slot.chain()).and_then(|queries| queries.search.as_mut());
+        if let Some(search) = search.filter(|search| slot.index() < search.last_end) {
+            search.served_at = now;
+            self.gap_timer.record_arrival(now, message_size);
+        }
+    }
+
+    /// Returns whether a member has lately served pruned history in the chain of `slot`.
+    pub fn has_source(&self, now: Duration, slot: Slot) -> bool {
+        let search = self.queries_by_chain.get(&slot.chain()).and_then(|queries| queries.search.as_ref());
+        search.is_some_and(|search| now < search.served_at + SOURCE_TIMEOUT)
     }
 
     /// Restarts every timeout, after an outage of this node.
     pub fn reset(&mut self) {
-        (self.queries_by_chain, self.gap_at) = Default::default();
+        (self.queries_by_chain, self.gap_timer) = Default::default();
     }
 
     /// Lists the heads whose search has timed out, with the last index and id of the chain if all of it is pruned.
-    pub fn list_failed_searches(&self, now: Duration) -> Vec<(Slot, Option<(u32, MessageId)>)> {
-        let follows_gap = |search: &Search| {
-            self.gap_at.is_some_and(|gap_at| (gap_at..gap_at + GAP_TIMEOUT / 2).contains(&search.progress_at))
-        };
-        let has_failed = |search: &&Search| {
-            now >= search.progress_at + if follows_gap(search) { FURTHER_GAP_TIMEOUT } else { GAP_TIMEOUT }
-        };
+    pub fn list_failed_searches(&self, now: Duration, member_count: usize) -> Vec<(Slot, Option<(u32, MessageId)>)> {
+        let has_failed = |search: &&Search| now >= self.gap_timer.get_deadline(search.started_at, member_count);
         self.queries_by_chain
             .values()
             .filter_map(|chain_queries| {
                 Some((chain_queries.head, chain_queries.search.as_ref().filter(has_failed)?.last_id))
             })
             .collect()
-    }
-
-    pub fn record_gap(&mut self, now: Duration) {
-        self.gap_at = self.gap_at.filter(|&gap_at| now < gap_at + GAP_TIMEOUT).or(Some(now));
     }
 
     pub fn remove_finished(&mut self, is_delivered: impl Fn(Slot) -> bool) {
