@@ -201,6 +201,10 @@ mod tests {
         }
         fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
         fn cancel_lookups(&mut self, _: &[LookupOwner]) {}
+        fn get_pruned_tip(&mut self, _: MemberId) -> Option<crate::message::UpdateDigest> {
+            None
+        }
+
         fn get_retention_floor(&mut self, _: Slot) -> u32 {
             0
         }

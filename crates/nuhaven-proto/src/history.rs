@@ -91,6 +91,13 @@ impl<'a> LogHistory<'a> {
         Poll::Pending
     }
 
+    /// The copy that extends a chain into a newer roster can be decided long after its original, which is its `prev`.
+    fn find_pruned_original(&mut self, header: &Header) -> Option<MessageRef> {
+        let slot = header.slot();
+        let prev = header.prev().filter(|prev| prev.slot.seq.roster_version() < slot.seq.roster_version())?;
+        (self.storage.get_pruned_tip(slot.sender)? == header.compute_update_digest(prev.id)).then_some(prev)
+    }
+
     fn poll_reference(&mut self, member: MemberId, lookup: Lookup) -> Poll<Option<MessageRef>> {
         self.poll_lookup(member, lookup)
             .map(|outcome| if let Outcome::Reference(reference) = outcome { reference } else { None })
@@ -115,8 +122,13 @@ impl History for LogHistory<'_> {
         let key @ (sender, key_hash) = (header.slot().sender, header.key_hash());
         let position = self.lookups.key_positions.iter().find_map(|positions| positions.get(&key));
         let lookup = Lookup::Key(sender, key_hash, position.copied().unwrap_or(0));
-        let Some(first) = std::task::ready!(self.poll_reference(sender, lookup)) else { return Poll::Ready(None) };
+        let Some(first) = std::task::ready!(self.poll_reference(sender, lookup)) else {
+            return Poll::Ready(self.find_pruned_original(header));
+        };
         // The holder of a stolen key can copy the key hash. A first copy that is unreadable must not hide the second.
-        self.poll_header(first).map(|original| original?.is_same_update(header).then_some(first))
+        self.poll_header(first).map(|original| match original {
+            Some(original) => original.is_same_update(header).then_some(first),
+            None => self.find_pruned_original(header),
+        })
     }
 }

@@ -112,6 +112,9 @@ impl Draft {
     }
 }
 
+/// See [`Header::compute_update_digest`].
+pub type UpdateDigest = [u8; 32];
+
 /// A well-formed header with its signature. Decoding does not verify the signature; see [`crate::verify`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -222,6 +225,13 @@ impl Header {
         (self.slot().sender, self.key_hash(), self.payload_hash(), self.content_type())
             == (other.slot().sender, other.key_hash(), other.payload_hash(), other.content_type())
             && self.links().filter(is_foreign).eq(other.links().filter(is_foreign))
+    }
+
+    /// Hashes `id` and the fields that [`Self::is_same_update`] compares.
+    pub fn compute_update_digest(&self, id: MessageId) -> UpdateDigest {
+        let links: Vec<_> = self.links().filter(|link| link.slot.sender != self.slot().sender).collect();
+        let fields = (id, self.key_hash(), self.payload_hash(), self.content_type(), links);
+        *blake3::hash(&postcard::to_allocvec(&fields).expect("every length is known")).as_bytes()
     }
 
     fn read_array<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frontier::Frontier;
-use crate::message::{Evidence, Header, Message};
+use crate::message::{Evidence, Header, Message, UpdateDigest};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 
 /// The engine's view of the log.
@@ -41,6 +41,9 @@ pub trait Storage: Send {
 
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
+
+    /// Returns the digest, with its own id, of the latest message that was the last delivery of `sender` when it was pruned.
+    fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest>;
 
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;

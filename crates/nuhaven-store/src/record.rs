@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message};
+use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message, UpdateDigest};
 use nuhaven_proto::storage::{DeliveryNotes, Gap};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,8 @@ pub enum LogRecord {
     Clock(u64),
     /// Releases the file of the pruned segment at this log offset.
     Delete(u64),
+    /// Identifies each sender's last delivery, if the next [`Self::Prune`] removes it. A later copy of it is an alias.
+    PrunedTips(Vec<(MemberId, UpdateDigest)>),
 }
 
 /// Votes for a version that is already open: sender, `seq`, the first two bytes of the id, and the votes.

@@ -7,8 +7,8 @@ use std::{
 };
 
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::message::Message;
-use nuhaven_proto::types::{Seq, Slot, Votes};
+use nuhaven_proto::message::{Message, UpdateDigest};
+use nuhaven_proto::types::{MemberId, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{BlockFile, FORMAT_VERSION, FRAME_SIZE};
@@ -57,6 +57,8 @@ pub struct Extension {
     pub snapshot: Snapshot,
     /// The position of the last delivery that needs a segment beyond [`Segment::min_needed_offset`], by its log offset.
     pub pinned_segments: BTreeMap<u64, u64>,
+    /// See [`LogRecord::PrunedTips`].
+    pub pruned_tips: BTreeMap<MemberId, UpdateDigest>,
 }
 
 impl Checkpoint {
@@ -383,6 +385,7 @@ impl State {
             LogRecord::Permanent(record) => self.unarchived.push(record),
             LogRecord::Incarnation(seq) => self.log.last_incarnation = Some(seq),
             LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
+            LogRecord::PrunedTips(tips) => self.log.extension.pruned_tips.extend(tips),
             LogRecord::Prune(_) if self.retained_segments().len() == 1 => return false,
             LogRecord::Prune(last_slots) => {
                 let index = self.log.segments.len() - self.retained_segments().len();

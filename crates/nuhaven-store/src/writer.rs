@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
-use nuhaven_proto::message::Message;
+use nuhaven_proto::message::{Message, UpdateDigest};
 use nuhaven_proto::storage::{
     Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, Storage, to_displaced_reference,
 };
@@ -262,6 +262,10 @@ impl Storage for Writer {
         let log = &self.shared.state.read().log;
         let durable_floor = log.pruned_floors.get_floor(slot).max(log.gap_floors.get_floor(slot));
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
+    }
+
+    fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest> {
+        self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
     }
 
     fn take_damaged(&mut self) -> Vec<MessageRef> {

@@ -198,6 +198,10 @@ impl Storage for ObservedStorage {
         self.writer.find_by_key(sender, key_hash)
     }
 
+    fn get_pruned_tip(&mut self, sender: MemberId) -> Option<nuhaven_proto::message::UpdateDigest> {
+        self.writer.get_pruned_tip(sender)
+    }
+
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {
         self.writer.get_retention_floor(slot)
     }

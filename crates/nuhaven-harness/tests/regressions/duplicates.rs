@@ -1,7 +1,7 @@
 //! Of two messages with the same sender, idempotency key and content, the second in a log is an alias.
 
 use nuhaven_client::types::LogEnd;
-use nuhaven_harness::scenario::Operation::{Heal, Partition, Restart, Wipe};
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::DeliveryNotes;
@@ -93,6 +93,8 @@ fn extension_into_a_newer_roster_is_an_alias_after_its_original_is_pruned() {
     run.simulation.apply_action(&Action::Revoke { node: 8 });
     run.run_for(4 * TOTALITY_MS);
     assert!(run.simulation.get_reader(0).find_by_id(first.id).unwrap().is_none(), "precondition: it is pruned");
+    run.apply_operations(&[Kill, Restart], &[0, 1, 2]);
+    run.run_for(TOTALITY_MS);
     let slot = Slot { seq: Seq::new(2, 2, 0), ..first.slot };
     run.inject_draft(Draft { slot, prev: Some(first), content: create_content(UPDATE), ..Draft::default() });
     run.run_for(TOTALITY_MS);

@@ -186,6 +186,7 @@ impl Broadcast {
         let chains = &self.chains;
         self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == waiter.chain()));
         self.samples.remove_unused_samples();
+        self.limit_forked_chains();
     }
 
     /// Discards from the end of `chain` what has no vote. With `may_release`, one echoed message goes when it is due.

@@ -8,6 +8,8 @@ use crate::history::History;
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
 use crate::wire::MAX_ANSWER_VOTES;
 
+pub(super) const MAX_INACTIVE_FORKED_CHAINS: usize = 1024;
+
 /// Votes that all lie on the branch that ends at `tip`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Branch {
@@ -24,13 +26,25 @@ pub struct Announcement {
     /// Extends every earlier branch of this chain, unless `restarts_stream` is set.
     pub branch: Option<Branch>,
     pub explicit: Vec<(MessageRef, Votes)>,
-    /// A gap has replaced slots that this node voted in, so it no longer knows which branch it is on.
+    /// This node no longer knows which branch it was on: a gap has replaced its votes, or it has forgotten a fork.
     pub restarts_stream: bool,
 }
 
 impl Broadcast {
     pub fn mark_unannounced(&mut self, chain: Slot) {
         self.unannounced_chains.push(chain);
+    }
+
+    /// Forgets the forks of chains without undelivered slots, if there are too many. Subscribers may still know this
+    /// node's former branch in them, so the stream restarts.
+    pub(super) fn limit_forked_chains(&mut self) {
+        let inactive: Vec<_> =
+            self.forked_chains.iter().copied().filter(|&chain| self.get_chain(chain).is_none()).collect();
+        if inactive.len() > MAX_INACTIVE_FORKED_CHAINS {
+            inactive.iter().for_each(|chain| _ = self.forked_chains.remove(chain));
+            self.unannounced_chains.extend(inactive);
+            self.must_restart_stream = true;
+        }
     }
 
     pub fn has_announcements(&self) -> bool {
@@ -48,7 +62,7 @@ impl Broadcast {
         self.unannounced_chains.dedup();
         let announcements = self.unannounced_chains.iter().map(|&chain| self.create_announcement(chain)).collect();
         self.unannounced_chains.clear();
-        self.has_skipped_votes = false;
+        self.must_restart_stream = false;
         announcements
     }
 
@@ -82,7 +96,7 @@ impl Broadcast {
             explicit = chain.list_vote_tips(length, Seq::MAX_INDEX);
         }
         explicit.extend(tip.filter(|_| is_forked).map(|tip| (tip, Votes::DELIVERED)));
-        Announcement { chain: first, delivered, branch, explicit, restarts_stream: self.has_skipped_votes }
+        Announcement { chain: first, delivered, branch, explicit, restarts_stream: self.must_restart_stream }
     }
 
     /// Returns this node's votes up to `slot`, for a query of `peer`.

@@ -334,14 +334,10 @@ impl Broadcast {
         };
         let Details { header, links, .. } = *chain.versions[position].details.take()?;
         chain.advance(self.now, header.slot().index(), Some(header.id()));
-        // The copy that extends a chain into a newer roster can arrive after its original is pruned.
-        let extended = self.last_headers[header.slot().sender].replace(header.clone()).filter(|last| {
-            last.slot().seq.roster_version() < header.slot().seq.roster_version() && last.is_same_update(&header)
-        });
         Some(Delivery {
             is_late: self.is_superseded(header.slot()),
             header,
-            original: original.or(extended.map(|last| last.reference())),
+            original,
             unverified_links: links.unverified_links,
         })
     }

@@ -69,8 +69,6 @@ pub struct Broadcast {
     samples: Samples,
     now: Duration,
     frontier: Frontier,
-    /// Each sender's last delivery in this process, which outlives its log record.
-    last_headers: MemberTable<Option<Header>>,
     /// Each sender's chains with undelivered versions, in ascending order.
     chains: MemberTable<Vec<Chain>>,
     evidence: EvidenceSet,
@@ -83,7 +81,7 @@ pub struct Broadcast {
     /// Chains in which this node's votes may not lie on one branch.
     forked_chains: BTreeSet<Slot>,
     chains_with_holes: BTreeSet<Slot>,
-    has_skipped_votes: bool,
+    must_restart_stream: bool,
     backlog: Backlog,
     version_count: usize,
     pub changes: Changes,
@@ -97,7 +95,6 @@ impl Broadcast {
             samples,
             frontier,
             now: Duration::ZERO,
-            last_headers: MemberTable::default(),
             chains: MemberTable::default(),
             evidence: EvidenceSet::default(),
             incarnation_buckets: MemberTable::default(),
@@ -107,7 +104,7 @@ impl Broadcast {
             unannounced_chains: Vec::new(),
             forked_chains: BTreeSet::new(),
             chains_with_holes: BTreeSet::new(),
-            has_skipped_votes: false,
+            must_restart_stream: false,
             backlog: Backlog::default(),
             version_count: 0,
             changes: Changes::default(),
@@ -223,7 +220,7 @@ impl Broadcast {
     pub fn skip_history(&mut self, gap: Gap) {
         let index = self.mark_changed(gap.last);
         let chain = &mut self.chains[gap.last.sender][index];
-        self.has_skipped_votes |= chain.versions.iter().any(|version| !version.votes.is_empty());
+        self.must_restart_stream |= chain.versions.iter().any(|version| !version.votes.is_empty());
         chain.advance(self.now, gap.last.index(), gap.last_id);
         chain.scanned_end = 0;
         self.frontier.advance(gap.last, gap.last_id, None);

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use super::announcement::MAX_INACTIVE_FORKED_CHAINS;
 use super::{Admission, Certainty};
 use crate::message::Header;
 use crate::roster::Roster;
@@ -166,4 +167,23 @@ fn committee_decides_with_fewer_reports_than_the_sample() {
     assert_eq!(count_votes(&mut node, &voters[..threshold - 1], &chain[0], Votes::DELIVERED), []);
     assert_eq!(count_votes(&mut node, &voters[200..210], &chain[0], Votes::DELIVERED), []);
     assert_eq!(count_votes(&mut node, &voters[..threshold], &chain[0], Votes::DELIVERED).len(), 1);
+}
+
+#[test]
+fn forks_beyond_the_limit_are_forgotten_with_a_restart_of_the_stream() {
+    let mut node = TestNode::new(10);
+    let voters = node.list_voters();
+    for fork_count in 1..=MAX_INACTIVE_FORKED_CHAINS + 2 {
+        let slot = create_slot(1, fork_count as u32, 0);
+        let versions = [0, 1].map(|variant| create_chain(slot, None, 1, variant).remove(0));
+        node.store_headers(&versions);
+        assert_eq!(count_votes(&mut node, &voters[..7], &versions[0], Votes::COMMIT).len(), 1);
+        node.broadcast.release_memory();
+        let (announcements, is_over_limit) =
+            (node.broadcast.take_announcements(), fork_count == MAX_INACTIVE_FORKED_CHAINS + 1);
+        assert_eq!(announcements.len(), if is_over_limit { fork_count } else { 1 });
+        for announcement in announcements {
+            assert_eq!([announcement.restarts_stream, announcement.branch.is_some()], [is_over_limit; 2]);
+        }
+    }
 }

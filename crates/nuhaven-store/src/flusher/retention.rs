@@ -6,10 +6,14 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use nuhaven_proto::message::{Header, UpdateDigest};
+use nuhaven_proto::types::{MemberId, Slot};
+
 use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
 use crate::record::{LogRecord, PermanentRecord, StoredEntry};
+use crate::shared::MAX_READ_MESSAGE_COUNT;
 use crate::state::{Floors, State};
 use crate::writer::Operation;
 use crate::{FileId, StoreError};
@@ -228,15 +232,32 @@ impl Flusher {
         state.get_disk_bytes() > self.config.max_bytes.saturating_sub(headroom).max(min_limit)
     }
 
+    /// Returns the digest of each of `entries` that is its sender's last delivery and has a readable header.
+    fn compute_tip_digests(&self, entries: &[StoredEntry]) -> Vec<(MemberId, UpdateDigest)> {
+        let state = self.shared.state.read();
+        let is_last =
+            |slot: Slot| state.log.frontier.get_chains(slot.sender).last().is_some_and(|chain| chain.last == slot);
+        let tips =
+            entries.iter().filter_map(StoredEntry::as_delivery).filter(|delivery| is_last(delivery.reference.slot));
+        let requests: Vec<_> = tips.map(|delivery| (delivery.reference, delivery.location)).collect();
+        drop(state);
+        let loaded =
+            requests.chunks(MAX_READ_MESSAGE_COUNT).flat_map(|requests| self.shared.load_messages(requests, false));
+        let compute_digest = |header: &Header| (header.slot().sender, header.compute_update_digest(header.id()));
+        loaded.flatten().map(|loaded| compute_digest(loaded.header())).collect()
+    }
+
     fn prune_oldest_entries(&mut self, limit_name: &str) -> Result<(), StoreError> {
         if self.shared.state.read().retained_segments().len() == 1 {
             self.close_segment()?;
         }
         let segment = self.shared.state.read().retained_segments()[0];
         let mut floors = Floors::default();
-        floors
-            .extend(self.shared.read_stored_entries(segment.positions())?.iter().flatten().map(StoredEntry::last_slot));
-        self.sync_operations([Operation::Record(LogRecord::Prune(floors.last_slots().collect()))])?;
+        let entries: Vec<_> = self.shared.read_stored_entries(segment.positions())?.into_iter().flatten().collect();
+        floors.extend(entries.iter().map(StoredEntry::last_slot));
+        let tips = Some(self.compute_tip_digests(&entries)).filter(|tips| !tips.is_empty()).map(LogRecord::PrunedTips);
+        let records = tips.into_iter().chain([LogRecord::Prune(floors.last_slots().collect())]);
+        self.sync_operations(Vec::from_iter(records.map(Operation::Record)))?;
         tracing::info!(file = %segment.file(), entry_count = segment.entry_count, limit = limit_name, "pruned a segment");
         self.min_deletion_offset = 0;
         let mut damage = self.shared.damage.lock();
