@@ -195,3 +195,19 @@ fn check_catch_up_times(max_age_ms: u64) {
     });
     assert!(catch_up_times_ms.iter().all(|&time_ms| time_ms <= TOTALITY_MS), "catch_up_times_ms {catch_up_times_ms:?}");
 }
+
+#[test]
+fn long_pruned_chain_is_one_gap_after_one_timeout() {
+    let mut script = Script::new(7).with_retention(5000, &[]);
+    for index in 0..9000 {
+        script.add_publication(1000 + 2 * index, 1, &[]);
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.run_until(40_000);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+    assert_eq!(Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last.end())), [9000]);
+    let pull_count = run.simulation.get_engine(RETURNING).get_status().counters.pull_requests;
+    assert!(pull_count < 9000, "pull_count {pull_count}");
+}

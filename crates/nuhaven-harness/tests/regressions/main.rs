@@ -10,6 +10,7 @@ mod links;
 #[expect(dead_code, reason = "the node's API tests use the other functions")]
 #[path = "../../../nuhaven-node/tests/api/network.rs"]
 mod network;
+mod pending;
 mod prepared_log;
 mod script;
 mod sender_order;

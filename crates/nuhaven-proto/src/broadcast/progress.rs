@@ -60,6 +60,7 @@ pub struct Stall {
     pub ends: Ends,
     /// The head is decided and stored, so it waits only for another chain.
     pub is_head_complete: bool,
+    pub is_head_echoed: bool,
     /// The highest count for a version of the head.
     pub voter_count: u16,
     /// Votes have arrived that only an explicit id would make count, or followers may hold the missing ones.
@@ -271,6 +272,7 @@ impl Broadcast {
                 .versions
                 .range(heads.clone())
                 .any(|version| version.is_decided && version.is_stored()),
+            is_head_echoed: chain.versions.range(heads.clone()).any(|version| version.votes.contains(Votes::ECHO)),
             voter_count: chain
                 .versions
                 .iter()

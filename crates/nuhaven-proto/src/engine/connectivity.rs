@@ -187,6 +187,7 @@ impl Engine {
         if self.recovery.is_none() {
             return;
         }
+        self.load_voted_own_messages();
         let (now, (_, answer_count, has_stragglers)) = (self.now.monotonic, self.count_answers());
         let (Some(mut recovery), broadcast) = (self.recovery.take(), &self.broadcast) else { return };
         // Liars can claim an index and withhold its id. In a cold start, that must not keep all nodes from casting the

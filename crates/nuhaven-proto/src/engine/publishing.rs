@@ -157,6 +157,20 @@ impl Engine {
         }
     }
 
+    /// A process can stop after it has sent a message and before its own vote for it is durable. Recovery then waits
+    /// for a message that is only in the outbox, and that the peers may have pruned.
+    pub(super) fn load_voted_own_messages(&mut self) {
+        for header in self.publisher.iter_sendable_headers() {
+            let slot = header.slot();
+            if slot.index() < self.broadcast.get_ends(slot).voted
+                && !self.broadcast.is_stored(header.reference())
+                && let Some(roster) = self.rosters.get(slot.seq.roster_version())
+            {
+                self.broadcast.insert_header(header.clone(), roster, true);
+            }
+        }
+    }
+
     /// Returns the bytes sent.
     fn inject_message(&mut self, message: Message, reroute: Option<(Route, u32)>) -> usize {
         let (now, id) = (self.now.monotonic, message.header().id());

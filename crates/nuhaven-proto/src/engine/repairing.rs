@@ -224,7 +224,9 @@ impl Engine {
         for stall in stalls {
             let is_fetching =
                 stall.first_missing.is_some_and(|slot| !stall.is_pruned && !self.requester.is_refused(slot));
-            let input = QueryInput { stall, claims: self.binder.get_claims(stall.head), is_fetching };
+            let has_dropped_claims = self.binder.has_dropped_claims(stall.head.sender);
+            let input =
+                QueryInput { stall, has_dropped_claims, claims: self.binder.get_claims(stall.head), is_fetching };
             if self.queries.plan_queries(now, &self.limits, self.broadcast.samples(), input) {
                 self.broadcast.extend_lookahead(stall.head);
             }

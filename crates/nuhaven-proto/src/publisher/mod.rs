@@ -165,6 +165,13 @@ impl Publisher {
             .collect()
     }
 
+    pub fn iter_sendable_headers(&self) -> impl Iterator<Item = &Header> {
+        self.outbox
+            .range(..)
+            .filter(|pending| !pending.is_displaced && !pending.is_damaged)
+            .map(|pending| &pending.header)
+    }
+
     pub fn find_pending(&self, id: MessageId) -> Option<Published> {
         self.outbox.find_by_id(id).map(Pending::to_published)
     }

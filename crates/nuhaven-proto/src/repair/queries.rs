@@ -35,6 +35,8 @@ const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub struct QueryInput<'a> {
     pub stall: Stall,
     pub claims: &'a mut [Claim],
+    /// Votes that arrived before the chain's first message may have been dropped. No voter repeats them unasked.
+    pub has_dropped_claims: bool,
     /// The next message is being pulled from peers that have not refused it.
     pub is_fetching: bool,
 }
@@ -77,8 +79,12 @@ pub struct Queries {
 impl Queries {
     /// Returns true if nobody confirms the messages that the chain has fetched, so that it must fetch further.
     pub fn plan_queries(&mut self, now: Duration, limits: &Limits, samples: &Samples, input: QueryInput<'_>) -> bool {
-        let QueryInput { stall, claims, is_fetching } = input;
+        let QueryInput { mut stall, claims, has_dropped_claims, is_fetching } = input;
         let (head, tip) = (stall.head, stall.undecided_tip);
+        if has_dropped_claims && head.index() == 0 && stall.is_head_echoed && tip.is_some() {
+            let query_count = self.queries_by_chain.get(&head).map_or(0, |queries| queries.sample_query_count);
+            stall.needs_all_votes |= stall.ends.voted > 0 || query_count < MAX_QUERIES_PER_CLAIM.into();
+        }
         let needs_confirmation = stall.needs_confirmation && tip.is_some();
         let claimant_count = claims.iter().filter(|claim| claim.get_ends().voted > head.index()).count();
         let may_have_honest_vote = stall.ends.voted > head.index()

@@ -117,6 +117,8 @@ pub struct Binder {
     changed_chains: Vec<Slot>,
     unknown_ids: BTreeMap<MessageRef, SmallVec<[(Voter, Votes); 2]>>,
     changed_ids: Vec<MessageRef>,
+    /// The senders in whose chains a claim has exceeded its limit.
+    has_dropped_claims: MemberTable<bool>,
     member_count: usize,
     vote_table: VoteTable,
 }
@@ -406,7 +408,13 @@ impl Binder {
         let (state, chains) = (&mut self.voters[usize::from(voter.number)], &mut self.chains[slot.sender]);
         let position = search.ok().and_then(|index| chains[index].find_claim(voter));
         let limit = match position.is_none() && !table.is_chain_active(slot) {
-            true => Some(state.claim_usage.try_charge(self.member_count, slot.sender, votes)?),
+            true => {
+                let limit = state.claim_usage.try_charge(self.member_count, slot.sender, votes);
+                if limit.is_none() && slot.sender.index() < self.member_count {
+                    self.has_dropped_claims[slot.sender] = true;
+                }
+                Some(limit?)
+            }
             false => None,
         };
         let index = search.unwrap_or_else(|index| {
@@ -515,6 +523,11 @@ impl Binder {
             samples.has_honest_voter(reference.slot.seq.roster_version(), voters.iter().map(|&(voter, _)| voter))
         });
         ids
+    }
+
+    /// Returns whether votes in a chain of `sender` may have been dropped before this node knew that chain.
+    pub fn has_dropped_claims(&self, sender: MemberId) -> bool {
+        self.has_dropped_claims[sender]
     }
 
     /// Returns the claims in the chain of `slot`.

@@ -1,0 +1,51 @@
+//! A pending message is delivered once enough members are reachable, whatever preceded that.
+
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::simulator::{Action, Packet};
+use nuhaven_proto::types::Class;
+
+use crate::script::{Script, TOTALITY_MS};
+
+/// A node keeps a voter's echoes for only one unknown chain per sender.
+#[test]
+fn echoes_that_precede_two_incarnations_of_their_sender_are_counted() {
+    let mut script = Script::new(10).with_byzantine(8..10, "silent");
+    let expected = [100, 2000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[7]);
+    let filter = |packet: &Packet| matches!(packet.class, Class::Vote | Class::Control);
+    run.simulation.set_packet_filter(Some(Box::new(filter)));
+    run.run_until(1000);
+    run.apply_operations(&[Kill, Restart], &[0]);
+    run.run_until(4000);
+    assert_eq!(run.simulation.get_engine(0).list_pending().len(), 2, "precondition: both messages are pending");
+    run.simulation.set_packet_filter(None);
+    run.run_for(2 * TOTALITY_MS);
+    for node in 0..7 {
+        assert_eq!(run.list_publications(node), expected, "node {node}");
+    }
+}
+
+#[test]
+fn sender_delivers_its_unvoted_message_after_the_peers_have_pruned_it() {
+    let mut script = Script::new(10).with_retention(5000, &[]);
+    script.options.fsync_ms = 200;
+    let update = script.add_publication(1000, 0, &[]);
+    let mut run = script.start_run();
+    run.run_until(1020);
+    let id = run.simulation.get_engine(0).list_pending()[0].id();
+    let message = run.simulation.get_engine(0).read_pending(id).unwrap();
+    let batch = run.simulation.get_engine(0).find_published(message.header().key_hash()).unwrap().batch;
+    while run.simulation.get_engine(0).durable_batch() < batch {
+        run.run_for(1);
+    }
+    run.run_for(40);
+    run.simulation.apply_action(&Action::LosePower(vec![0]));
+    run.apply_operations(&[Kill], &[0]);
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.list_publications(1), [update], "precondition: the peers have delivered it");
+    run.apply_operations(&[Restart], &[0]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(0), [update]);
+    assert!(run.is_ready(0));
+}
