@@ -195,7 +195,7 @@ impl Engine {
         let is_unconfirmed = |target| {
             broadcast
                 .find_undecided_dependency(target)
-                .is_some_and(|head| self.queries.is_unconfirmed(head, broadcast.samples()))
+                .is_some_and(|head| self.queries.is_unconfirmed(head, broadcast.samples(), self.member_id))
         };
         let is_pending = |target| !broadcast.frontier().contains(target) && !is_unconfirmed(target);
         let has_quorum = answer_count >= broadcast.samples().current().thresholds.commit_threshold;

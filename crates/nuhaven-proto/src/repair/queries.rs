@@ -193,11 +193,13 @@ impl Queries {
     }
 
     /// Returns whether a quorum has answered for `head` without confirming a version or reporting it as pruned.
-    pub fn is_unconfirmed(&self, head: Slot, samples: &Samples) -> bool {
+    pub fn is_unconfirmed(&self, head: Slot, samples: &Samples, own_id: MemberId) -> bool {
+        // With the minimum number of voters, the quorum includes this node.
+        let own_count = u16::from(samples.get_voter(own_id).is_some_and(|voter| voter.is_in_current_sample));
         self.queries_by_chain.get(&head.chain()).is_some_and(|chain_queries| {
             chain_queries.head == head
                 && chain_queries.sample_query_count > 1
-                && chain_queries.answer_count >= samples.current().thresholds.commit_threshold
+                && chain_queries.answer_count + own_count >= samples.current().thresholds.commit_threshold
                 && chain_queries.search.is_none()
         })
     }
