@@ -30,7 +30,7 @@ fn connected_client_reads_every_delivery_of_a_backlog_as_large_as_the_log() {
 fn backlog_is_fetched_under_load_with_a_small_log() {
     for workload in [
         "--nodes 64 --retention-bytes 64000000",
-        "--nodes 30 --payload-size 65536 --rate 120 --retention-bytes 128000000",
+        "--nodes 30 --payload-size 65536 --rate 120 --retention-bytes 64000000",
     ] {
         let faults = "--faults crash --fault-fraction 0.001 --fault-at 1";
         let scenario = parse_scenario(&format!("{workload} {faults} --duration 10"));

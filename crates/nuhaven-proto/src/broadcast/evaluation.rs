@@ -78,6 +78,7 @@ impl Broadcast {
             }
             effects.drain(..).for_each(|effect| self.apply_effect(effect));
         }
+        self.sort_missing_slots();
     }
 
     pub(super) fn get_quorums(&self, chain: &Chain) -> Quorums {

@@ -224,6 +224,18 @@ impl Broadcast {
         chain.scanned_end = chain.scanned_end.max(end);
     }
 
+    /// Orders the missing slots by their relative position in their chain's backlog, which approximates their age. The
+    /// oldest are the first to be deliverable here, and the first to be pruned elsewhere.
+    pub(super) fn sort_missing_slots(&mut self) {
+        let mut missing = std::mem::take(&mut self.changes.missing);
+        missing.sort_by_cached_key(|&(slot, _)| {
+            self.get_chain(slot).map(|chain| {
+                (u64::from(slot.index().saturating_sub(chain.next_index)) << 32) / u64::from(chain.backlog.voted.max(1))
+            })
+        });
+        self.changes.missing = missing;
+    }
+
     /// Lists the chains in which a slot has waited for `timeout`, that most members have pruned, or that lack votes since they were compacted.
     pub fn list_stalls(&self, timeout: Duration) -> impl Iterator<Item = Stall> + '_ {
         let is_stalled = move |chain: &&Chain| {
