@@ -56,3 +56,28 @@ One run at 5593c93 plus the cell eviction (4c1dd21), on `wan` with 600 Byzantine
 
 Eleven attack counters of a 600-node `mixed` run at 1fb3c04 stayed at zero in this one, among them excess messages, mutated packets and replays. The cause was not isolated.
 The `silent` run was not repeated.
+
+## With the real transport and votes per chain
+
+At c4d435f, 5 s of 3,000 nodes under `silent` passed 69 GB, and I stopped the run. These are sites in a heap profile of 50 GB.
+The sizes afterwards are computed from the layouts; the changes were not measured apart.
+
+| Allocation | GB before | After | Change |
+|---|---|---|---|
+| Tips per voter and sender | 15.0 | 4.6 | A one-byte offset from a base per 52 voters |
+| Sessions and peers | 9.5 | 9.5 | None |
+| Claim flags per voter and sender | 2.8 | 0.4 | A bit set |
+| Empty control queues | 0.7 | near 0 | Freed |
+
+Logs grow by roughly 300 bytes per delivery once segments close, which was 3.5 of 9.8 GB at 400 nodes under `mixed`. `--spill-dir` moves most of that to a file.
+The state hash of a 60-node `mixed` run is the same before and after all four changes.
+
+| 3,000 nodes at 2bacb98, 5% slow, `--spill-dir` | Peak GB | CPU minutes | Result |
+|---|---|---|---|
+| `silent`, 5 s | 62 | 51 | p50 2.8 s, p99 5.4 s, all delivered, no violation |
+| `silent`, 10 s | over 68 | over 58 | Stopped at the memory limit |
+| `mixed`, 2 s | over 69 | over 25 | Stopped at the memory limit |
+
+Speed did not get attention beyond a profile, which is flat: no function has over 7% once the heap has grown. Start-up, with 3 million
+handshakes, takes about a fifth of the 5 s run. Not built: sharing X25519 results between the two sides, which would put a simulation hook in the key exchange, and tips only for
+active senders, since most members send within 10 s.
