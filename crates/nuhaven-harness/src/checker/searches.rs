@@ -54,7 +54,9 @@ fn list_holdings(history: &History, node: &NodeHistory, time: Duration) -> Holdi
         has_restarted: node.start_times.first().is_some_and(|started_at| *started_at <= time),
         is_retained: vec![false; versions.len()],
     };
-    let observation = node.oldest_retained.iter().find(|(at, _)| *at >= time);
+    // A restored backup retains older messages than the log that it has replaced.
+    let closed_at = node.logs().map(|log| log.opened_at).find(|opened_at| *opened_at > time).unwrap_or(Duration::MAX);
+    let observation = node.oldest_retained.iter().find(|(at, _)| (time..closed_at).contains(at));
     let (oldest, mut is_retained) = (observation.and_then(|(_, id)| history.catalog.find_index(id)), false);
     for delivery in deliveries {
         is_retained |= Some(delivery.version) == oldest;
