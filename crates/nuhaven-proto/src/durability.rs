@@ -205,6 +205,8 @@ mod tests {
             None
         }
 
+        fn mark_unrepairable(&mut self, _: MessageRef) {}
+
         fn get_retention_floor(&mut self, _: Slot) -> u32 {
             0
         }

@@ -48,6 +48,9 @@ pub trait Storage: Send {
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 
+    /// Makes readers see a gap in place of a damaged message that no member serves, until it is repaired.
+    fn mark_unrepairable(&mut self, reference: MessageRef);
+
     /// Returns the header of an appended message, in a form that does not prolong the lifetime of the payload.
     fn detach_header(&self, message: &Message) -> Header {
         message.header().to_detached()

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::storage::{FinishedLookup, Found, Lookup, Purpose};
+use nuhaven_proto::storage::{FinishedLookup, Found, Lookup};
 use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 
 use crate::index::Key;
@@ -118,8 +118,6 @@ impl Reader {
         let shared = &*self.shared;
         let (owner, lookup) = shared.lookups.lock().pop()?;
         let found = match lookup {
-            // Links are scattered over the segments, so loading an index would only add reads.
-            Lookup::Id(slot) if owner.purpose == Purpose::Check => shared.find_reference(Key::Slot(slot)).into(),
             Lookup::Id(slot) => shared.find_and_load_index(slot).map(|(_, delivery)| delivery.reference).into(),
             Lookup::Key(sender, key_hash, _) => {
                 let end_position = shared.state.read().positions().end;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::MessageId;
 
 use crate::index::{Key, postings::read_candidates, terms::Clause};
@@ -238,6 +239,10 @@ impl Reader {
             match body {
                 _ if first_error.is_some() => {}
                 Ok(body) => bodies.push(body),
+                Err(ReadError::Damaged(reference)) if self.shared.damage.lock().unrepairable.contains(&reference) => {
+                    let (last, last_id) = (reference.slot, Some(reference.id));
+                    bodies.push(EntryBody::Gap(Gap { first_index: last.index(), last, last_id }));
+                }
                 Err(error) => first_error = Some(error),
             }
         }

@@ -56,6 +56,8 @@ pub struct Damage {
     pub messages: BTreeMap<MessageRef, u64>,
     /// Those that a read has found since the last `take_damaged`.
     pub unreported: BTreeSet<MessageRef>,
+    /// The part of `messages` that no member serves.
+    pub unrepairable: BTreeSet<MessageRef>,
     pub index_files: BTreeSet<FileId>,
 }
 

@@ -268,6 +268,13 @@ impl Storage for Writer {
         self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
     }
 
+    fn mark_unrepairable(&mut self, reference: MessageRef) {
+        let mut damage = self.shared.damage.lock();
+        if damage.messages.contains_key(&reference) {
+            damage.unrepairable.insert(reference);
+        }
+    }
+
     fn take_damaged(&mut self) -> Vec<MessageRef> {
         std::mem::take(&mut self.shared.damage.lock().unreported).into_iter().collect()
     }

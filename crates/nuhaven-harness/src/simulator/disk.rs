@@ -202,6 +202,10 @@ impl Storage for ObservedStorage {
         self.writer.get_pruned_tip(sender)
     }
 
+    fn mark_unrepairable(&mut self, reference: MessageRef) {
+        self.writer.mark_unrepairable(reference);
+    }
+
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {
         self.writer.get_retention_floor(slot)
     }

@@ -1,7 +1,9 @@
 //! A node records a gap only if no member has served the message for [`GAP_TIMEOUT_MS`].
 
 use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume};
+use nuhaven_harness::simulator::Action;
 use nuhaven_proto::types::MemberId;
+use nuhaven_store::{EntryBody, ReadOptions};
 
 use crate::script::{Run, Script, TOTALITY_MS};
 
@@ -210,4 +212,31 @@ fn long_pruned_chain_is_one_gap_after_one_timeout() {
     assert_eq!(Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last.end())), [9000]);
     let pull_count = run.simulation.get_engine(RETURNING).get_status().counters.pull_requests;
     assert!(pull_count < 9000, "pull_count {pull_count}");
+}
+
+#[test]
+fn damaged_message_that_all_peers_have_pruned_becomes_a_gap() {
+    const MESSAGE_COUNT: usize = 50;
+    let mut script = Script::new(7).with_retention(2000, &[0]);
+    for index in 0..MESSAGE_COUNT {
+        script.add_publication(1000 + index as u64, 1, &[]);
+    }
+    script.set_payload_size(60_000);
+    let mut run = script.start_run();
+    run.run_until(15_000);
+    run.simulation.apply_action(&Action::FlipBit { node: 0 });
+    run.apply_operations(&[Kill, Restart], &[0]);
+    let read_bodies = |run: &Run| {
+        let (reader, options) =
+            (run.simulation.get_reader(0), ReadOptions { max_bytes: 1 << 30, ..Default::default() });
+        let entries = reader.read_entries(reader.get_oldest_cursor(), options).unwrap_or_default();
+        Vec::from_iter(entries.into_iter().map(|entry| entry.body))
+    };
+    let damaged_index = read_bodies(&run).len();
+    assert!(damaged_index < MESSAGE_COUNT, "precondition: a message is damaged");
+    run.run_for(GAP_TIMEOUT_MS - 100);
+    assert_eq!(read_bodies(&run).len(), damaged_index);
+    run.run_for(TOTALITY_MS);
+    let is_gap = Vec::from_iter(read_bodies(&run).iter().map(|body| matches!(body, EntryBody::Gap(_))));
+    assert_eq!(is_gap, Vec::from_iter((0..MESSAGE_COUNT).map(|index| index == damaged_index)));
 }

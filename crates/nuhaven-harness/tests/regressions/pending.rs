@@ -49,3 +49,15 @@ fn sender_delivers_its_unvoted_message_after_the_peers_have_pruned_it() {
     assert_eq!(run.list_publications(0), [update]);
     assert!(run.is_ready(0));
 }
+
+#[test]
+fn node_without_a_quorum_delivers_from_delivery_reports() {
+    let mut script = Script::new(10);
+    let update = script.add_publication(8000, 1, &[]);
+    let mut run = script.start_run();
+    run.set_reachability(|sender, receiver| sender.min(receiver) > 0 || sender.max(receiver) < 5);
+    run.run_until(8000);
+    assert!(!run.is_ready(0), "precondition: node 0 has no quorum");
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(0), [update]);
+}

@@ -55,6 +55,11 @@ impl Script {
         self.publications.len() as u32 - 1
     }
 
+    /// Applies to the publications that exist.
+    pub fn set_payload_size(&mut self, size: u32) {
+        self.publications.iter_mut().for_each(|publication| publication.size = size);
+    }
+
     pub fn start_run(&self) -> Run {
         let roles = assign_roles(&self.arguments, self.behaviors.clone());
         let scenario = Scenario::from_parts(&self.arguments, roles, self.publications.clone(), Vec::new());

@@ -224,14 +224,18 @@ impl Broadcast {
         chain.scanned_end = chain.scanned_end.max(end);
     }
 
-    /// Orders the missing slots by their relative position in their chain's backlog, which approximates their age. The
+    /// Orders the missing slots by their relative position in their sender's backlog, which approximates their age. The
     /// oldest are the first to be deliverable here, and the first to be pruned elsewhere.
     pub(super) fn sort_missing_slots(&mut self) {
         let mut missing = std::mem::take(&mut self.changes.missing);
         missing.sort_by_cached_key(|&(slot, _)| {
-            self.get_chain(slot).map(|chain| {
-                (u64::from(slot.index().saturating_sub(chain.next_index)) << 32) / u64::from(chain.backlog.voted.max(1))
-            })
+            let mut position = u64::from(slot.index().saturating_sub(self.frontier.get_next_index(slot)));
+            let mut total = 1;
+            for chain in &self.chains[slot.sender] {
+                total += u64::from(chain.backlog.voted);
+                position += if chain.first < slot.chain() { u64::from(chain.backlog.voted) } else { 0 };
+            }
+            (position << 16) / total
         });
         self.changes.missing = missing;
     }

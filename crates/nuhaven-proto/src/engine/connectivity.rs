@@ -121,6 +121,7 @@ impl Engine {
         self.subscriptions.reset_timeouts();
         self.requester.reset();
         self.queries.reset();
+        self.damaged.values_mut().flatten().for_each(|started_at| *started_at = self.now.monotonic);
     }
 
     /// Returns how many voters have sent their whole state: of the committee in any stream, and of the sample with

@@ -30,7 +30,7 @@ mod repairing;
 mod status;
 mod voting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use api::*;
@@ -150,8 +150,8 @@ pub struct Engine {
     /// These wait for the log's background reader.
     conflicting_headers: Vec<evidence::ConflictingHeader>,
     deferred_queries: BTreeMap<MemberId, repairing::DeferredQuery>,
-    /// Delivered messages whose log record must be repaired.
-    damaged: BTreeSet<MessageRef>,
+    /// Delivered messages whose log record must be repaired, and the start of each search until it times out.
+    damaged: BTreeMap<MessageRef, Option<Duration>>,
 }
 
 impl Engine {
@@ -204,7 +204,7 @@ impl Engine {
             recovery: Some(Recovery::default()),
             conflicting_headers: Vec::new(),
             deferred_queries: BTreeMap::new(),
-            damaged: BTreeSet::new(),
+            damaged: BTreeMap::new(),
             rng,
         };
         engine.apply_limits();

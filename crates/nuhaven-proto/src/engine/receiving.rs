@@ -65,7 +65,7 @@ impl Engine {
             Admission::Refused => false,
             Admission::Occupied => {
                 self.add_conflicting_header(peer, header);
-                self.damaged.contains(&reference)
+                self.damaged.contains_key(&reference)
             }
             _ if push_action == PushAction::Forward => {
                 let share = self.get_share(header);
@@ -149,7 +149,7 @@ impl Engine {
         let (now, message, reference) = (self.now.monotonic, &routed.message, routed.message.header().reference());
         let (slot, admission) = (reference.slot, self.broadcast.check_admission(reference, signing_key));
         let (log, roster) = (self.durability.log(), self.rosters.get(slot.seq.roster_version()));
-        if self.damaged.remove(&reference) {
+        if self.damaged.remove(&reference).is_some() {
             log.append(Record::Repair(message));
             log.request_sync();
             self.counters.repaired_messages += 1;

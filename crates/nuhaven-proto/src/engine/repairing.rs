@@ -10,7 +10,7 @@ use super::Engine;
 use crate::broadcast::{Broadcast, Certainty, Ends};
 use crate::flow::Allowances;
 use crate::history::LogHistory;
-use crate::repair::QueryInput;
+use crate::repair::{GAP_TIMEOUT, QueryInput};
 use crate::sample::Voter;
 use crate::storage::{FinishedLookup, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
@@ -215,9 +215,6 @@ impl Engine {
         self.liveness.set_demand(last_change.map_or(Demand::None, |at| {
             if now < at + STALL_PROBE_TIME { Demand::Silent } else { Demand::Unresponsive }
         }));
-        if self.liveness.is_disconnected() {
-            return;
-        }
         // The rate limit must not always cut off the same senders.
         let offset = self.rng.random_range(0..stalls.len().max(1));
         stalls.rotate_left(offset);
@@ -237,15 +234,28 @@ impl Engine {
                 slots.chunks(MAX_QUERY_SLOTS).for_each(|slots| self.send_packet(peer, &Packet::Query(slots.to_vec())));
             }
         }
-        self.search_history();
+        // A node without a quorum can still decide from delivery reports, but it cannot reach every holder.
+        if !self.liveness.is_disconnected() {
+            self.search_history();
+        }
     }
 
     /// Asks all members for what the usual peers lack, and records a gap for pruned history that none of them serves.
     fn search_history(&mut self) {
         let now = self.now.monotonic;
         for reference in self.durability.log().storage.take_damaged() {
-            if self.damaged.len() < MAX_DAMAGED_MESSAGES && self.damaged.insert(reference) {
+            if self.damaged.len() < MAX_DAMAGED_MESSAGES && !self.damaged.contains_key(&reference) {
+                self.damaged.insert(reference, Some(now));
                 self.requester.add_missing(now, reference.slot, Certainty::Committed);
+            }
+        }
+        for (&reference, started_at) in &mut self.damaged {
+            if started_at
+                .take_if(|at| now >= *at + GAP_TIMEOUT && self.requester.is_searching(reference.slot))
+                .is_some()
+            {
+                tracing::warn!(id = %reference.id, "no member serves a damaged message; clients read it as a gap");
+                self.durability.log().storage.mark_unrepairable(reference);
             }
         }
         let is_searching = |slot| self.requester.is_searching(slot) || !self.queries.has_source(now, slot);
@@ -293,9 +303,9 @@ impl Engine {
     }
 }
 
-fn find_target(broadcast: &Broadcast, damaged: &std::collections::BTreeSet<MessageRef>, slot: Slot) -> Option<Target> {
+fn find_target(broadcast: &Broadcast, damaged: &BTreeMap<MessageRef, Option<Duration>>, slot: Slot) -> Option<Target> {
     broadcast.find_target(slot).or_else(|| {
-        let reference = damaged.range(MessageRef { slot, ..MessageRef::default() }..).next()?;
+        let (reference, _) = damaged.range(MessageRef { slot, ..MessageRef::default() }..).next()?;
         (reference.slot == slot).then_some(Target { slot, id: Some(reference.id) })
     })
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// No gap is recorded this soon after the start of a period. Served messages postpone gaps by at most this.
-const GAP_TIMEOUT: Duration = Duration::from_secs(60);
+pub const GAP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A period ends after this time without a search.
 const PERIOD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A search that starts late in a period lasts long enough to ask every member.

@@ -12,6 +12,7 @@ mod queries;
 mod requester;
 mod responder;
 
+pub use gap_timer::GAP_TIMEOUT;
 pub use queries::{Queries, QueryInput};
 pub use requester::Requester;
 pub use responder::Responder;

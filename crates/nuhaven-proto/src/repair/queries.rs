@@ -61,7 +61,7 @@ struct Search {
     /// The highest floor that an honest member has reported.
     last_end: u32,
     started_at: Duration,
-    served_at: Duration,
+    served_at: Option<Duration>,
     last_id: Option<(u32, MessageId)>,
 }
 
@@ -74,6 +74,8 @@ pub struct Queries {
     bucket: Bucket,
     voter_buckets: [Bucket; 2],
     gap_timer: GapTimer,
+    /// The last arrival of pruned history. Its holder probably has the next chain too.
+    served_at: Option<Duration>,
 }
 
 impl Queries {
@@ -218,7 +220,7 @@ impl Queries {
             let search = chain_queries.search.get_or_insert(Search {
                 last_end: 0,
                 started_at: now,
-                served_at: now,
+                served_at: self.served_at,
                 last_id: None,
             });
             search.last_end = search.last_end.max(last.end());
@@ -245,7 +247,7 @@ impl Queries {
     pub fn record_arrival(&mut self, now: Duration, slot: Slot, message_size: usize) {
         let search = self.queries_by_chain.get_mut(&slot.chain()).and_then(|queries| queries.search.as_mut());
         if let Some(search) = search.filter(|search| slot.index() < search.last_end) {
-            search.served_at = now;
+            (search.served_at, self.served_at) = (Some(now), Some(now));
             self.gap_timer.record_arrival(now, message_size);
         }
     }
@@ -253,7 +255,7 @@ impl Queries {
     /// Returns whether a member has lately served pruned history in the chain of `slot`.
     pub fn has_source(&self, now: Duration, slot: Slot) -> bool {
         let search = self.queries_by_chain.get(&slot.chain()).and_then(|queries| queries.search.as_ref());
-        search.is_some_and(|search| now < search.served_at + SOURCE_TIMEOUT)
+        search.and_then(|search| search.served_at).is_some_and(|served_at| now < served_at + SOURCE_TIMEOUT)
     }
 
     /// Restarts every timeout, after an outage of this node.
@@ -294,4 +296,30 @@ fn find_honest_maximum<T: Ord + Copy>(
         total += count;
         (total >= threshold).then_some(value)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::broadcast::Ends;
+    use crate::test_support::{TestNode, create_slot};
+
+    #[test]
+    fn quorum_that_fails_to_confirm_a_head_includes_this_node() {
+        let (mut node, mut queries, head) = (TestNode::new(8), Queries::default(), create_slot(1, 1, 0));
+        node.broadcast.raise_ends(head, Ends::from_delivered(1));
+        node.apply_rules();
+        let (samples, limits) = (node.broadcast.samples(), Limits::new(&Default::default(), node.broadcast.roster()));
+        let stall = node.broadcast.list_stalls(Duration::ZERO).next().unwrap();
+        for now in [0, 1].map(Duration::from_secs) {
+            let input = QueryInput { stall, claims: &mut [], has_dropped_claims: false, is_fetching: false };
+            queries.plan_queries(now, &limits, samples, input);
+        }
+        let (own, others) = samples.voters().split_first().unwrap();
+        for &voter in &others[..usize::from(samples.current().thresholds.commit_threshold) - 1] {
+            assert!(!queries.is_unconfirmed(head, samples, own.member));
+            queries.record_answer(voter, &Answer { slot: head, votes: Vec::new(), floor: None });
+        }
+        assert!(queries.is_unconfirmed(head, samples, own.member));
+    }
 }

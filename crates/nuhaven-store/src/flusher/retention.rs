@@ -263,6 +263,7 @@ impl Flusher {
         let mut damage = self.shared.damage.lock();
         damage.messages.retain(|_, position| *position >= segment.positions().end);
         damage.unreported.retain(|reference| !floors.contains(reference.slot));
+        damage.unrepairable.retain(|reference| !floors.contains(reference.slot));
         drop(damage);
         self.shared.file_system.remove_file(FileId::Table(segment.offset))?;
         self.shared.file_system.remove_file(FileId::Postings(segment.offset))?;

@@ -84,6 +84,7 @@ impl Flusher {
             }
             let mut damage = self.shared.damage.lock();
             damage.messages.remove(&reference);
+            damage.unrepairable.remove(&reference);
             damage.unreported.remove(&reference);
         }
         Ok(changed_files.into_iter().try_for_each(|file| self.shared.file_system.sync_file(file))?)
