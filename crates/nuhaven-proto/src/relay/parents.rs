@@ -16,10 +16,14 @@ const MAX_UNANSWERED_REFRESHES: u8 = 3;
 /// Pause after all candidates have refused, if messages are missed and if none are.
 const BUSY_RETRY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_RETRY_DELAY: Duration = Duration::from_secs(10);
-/// Each missed message adds 1, and each pushed one multiplies the score by [`HIT_DECAY`].
+/// A pulled message adds [`LATE_SCORE`], one that the parent does not push at all adds 1, and a pushed one multiplies
+/// the score by [`HIT_DECAY`].
 const MAX_FAULT_SCORE: f32 = 3.5;
-const HIT_DECAY: f32 = 0.95;
-/// How much later than the other parent of a branch a parent may push a message.
+const LATE_SCORE: f32 = 0.25;
+const HIT_DECAY: f32 = 0.98;
+/// A sender whose messages are missed in two feeds within this time is the cause, by flooding or by withholding them.
+const SENDER_FAULT_TIME: Duration = Duration::from_secs(1);
+/// How much later than a pull, or than the other parent of a branch, a parent may push a message.
 const SECOND_COPY_DELAY: Duration = Duration::from_millis(400);
 const MAX_AWAITED_COPIES: usize = 256;
 /// A new parent is not responsible for messages that were already in transit.
@@ -49,8 +53,35 @@ struct Feed {
     failed_search_count: u32,
     attach_at: Duration,
     parents: Vec<Parent>,
-    /// Messages that only one of two parents has pushed, and that parent.
-    awaited_copies: VecDeque<(Duration, MessageId, MemberId)>,
+    awaited_copies: VecDeque<AwaitedCopy>,
+}
+
+/// A message that a parent has yet to push.
+struct AwaitedCopy {
+    due_at: Duration,
+    id: MessageId,
+    sender: MemberId,
+    /// `None` if the message was pulled.
+    first_pusher: Option<MemberId>,
+}
+
+/// Where a sender's messages were missed last.
+#[derive(Default)]
+struct SenderMisses {
+    feed_index: usize,
+    missed_at: Option<Duration>,
+    suspected_until: Duration,
+}
+
+impl SenderMisses {
+    /// Returns whether the feed is responsible for the miss.
+    fn record_miss(&mut self, now: Duration, feed_index: usize) -> bool {
+        let missed_at = self.missed_at.replace(now);
+        if std::mem::replace(&mut self.feed_index, feed_index) != feed_index {
+            self.suspected_until = missed_at.map_or(Duration::ZERO, |at| at + SENDER_FAULT_TIME);
+        }
+        now >= self.suspected_until
+    }
 }
 
 impl Feed {
@@ -62,13 +93,12 @@ impl Feed {
         self.parents.iter().filter(|parent| !parent.is_replaced).count() < self.required_count
     }
 
-    fn record_miss(&mut self, now: Duration, except: Option<MemberId>) {
+    fn add_fault_score(&mut self, missed_at: Duration, score: f32, except: Option<MemberId>) {
         for parent in
-            self.parents.iter_mut().filter(|parent| now >= parent.scored_from && Some(parent.member) != except)
+            self.parents.iter_mut().filter(|parent| missed_at >= parent.scored_from && Some(parent.member) != except)
         {
-            parent.fault_score = (parent.fault_score + 1.0).min(2.0 * MAX_FAULT_SCORE);
+            parent.fault_score = (parent.fault_score + score).min(2.0 * MAX_FAULT_SCORE);
         }
-        self.attach_at = self.attach_at.min(now + BUSY_RETRY_DELAY);
     }
 }
 
@@ -77,16 +107,15 @@ pub struct Parents {
     /// Indexed by the route, or by the stripe for a leaf.
     feeds: Vec<Feed>,
     accepted_until: MemberTable<Duration>,
-    /// A bit for each of a sender's latest messages that had to be pulled.
-    pull_histories: MemberTable<u8>,
+    sender_misses: MemberTable<SenderMisses>,
     replacement_bucket: Bucket,
     pub change_count: u64,
 }
 
 impl Parents {
     pub fn new(member_id: MemberId, topology: &Topology) -> Self {
-        let (feeds, accepted_until, pull_histories, replacement_bucket, change_count) = Default::default();
-        let mut parents = Self { member_id, feeds, accepted_until, pull_histories, replacement_bucket, change_count };
+        let (feeds, accepted_until, sender_misses, replacement_bucket, change_count) = Default::default();
+        let mut parents = Self { member_id, feeds, accepted_until, sender_misses, replacement_bucket, change_count };
         parents.set_topology(topology);
         parents
     }
@@ -151,27 +180,26 @@ impl Parents {
         id: MessageId,
         pusher: Option<MemberId>,
     ) {
-        // A sender that gives its messages to few roots must not make honest parents look faulty.
-        let history = &mut self.pull_histories[sender];
-        let is_sender_reliable = *history & 0b1111 == 0;
-        *history = *history << 1 | u8::from(pusher.is_none());
-        let feed = self.get_feed(topology, route);
-        match pusher {
-            None if is_sender_reliable => feed.record_miss(now, None),
-            None => feed.attach_at = feed.attach_at.min(now + BUSY_RETRY_DELAY),
-            Some(pusher) => {
-                feed.find_parent(pusher).into_iter().for_each(|parent| parent.fault_score *= HIT_DECAY);
-                if is_sender_reliable && feed.required_count > 1 && feed.awaited_copies.len() < MAX_AWAITED_COPIES {
-                    feed.awaited_copies.push_back((now + SECOND_COPY_DELAY, id, pusher));
-                }
+        let index = self.get_feed_index(topology, route);
+        let feed = &mut self.feeds[index];
+        if let Some(pusher) = pusher {
+            feed.find_parent(pusher).into_iter().for_each(|parent| parent.fault_score *= HIT_DECAY);
+        } else {
+            feed.attach_at = feed.attach_at.min(now + BUSY_RETRY_DELAY);
+            if self.sender_misses[sender].record_miss(now, index) {
+                feed.add_fault_score(now, LATE_SCORE, None);
             }
+        }
+        if (pusher.is_none() || feed.required_count > 1) && feed.awaited_copies.len() < MAX_AWAITED_COPIES {
+            let due_at = now + SECOND_COPY_DELAY;
+            feed.awaited_copies.push_back(AwaitedCopy { due_at, id, sender, first_pusher: pusher });
         }
     }
 
     pub fn record_second_copy(&mut self, topology: &Topology, route: Route, id: MessageId, pusher: MemberId) {
         let feed = self.get_feed(topology, route);
         if let Some(index) =
-            feed.awaited_copies.iter().position(|&(_, awaited, first)| awaited == id && first != pusher)
+            feed.awaited_copies.iter().position(|copy| copy.id == id && copy.first_pusher != Some(pusher))
         {
             feed.awaited_copies.remove(index);
             feed.find_parent(pusher).into_iter().for_each(|parent| parent.fault_score *= HIT_DECAY);
@@ -249,9 +277,11 @@ impl Parents {
         get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
         packets: &mut Vec<(MemberId, Packet)>,
     ) {
-        for feed in self.feeds.iter_mut().filter(|feed| feed.required_count > 0) {
-            while let Some((_, _, first)) = feed.awaited_copies.pop_front_if(|(due_at, _, _)| *due_at <= now) {
-                feed.record_miss(now, Some(first));
+        for (index, feed) in self.feeds.iter_mut().enumerate().filter(|(_, feed)| feed.required_count > 0) {
+            while let Some(copy) = feed.awaited_copies.pop_front_if(|copy| copy.due_at <= now) {
+                if self.sender_misses[copy.sender].record_miss(now, index) {
+                    feed.add_fault_score(copy.due_at - SECOND_COPY_DELAY, 1.0, copy.first_pusher);
+                }
             }
             feed.parents.retain(|parent| parent.unanswered_count <= MAX_UNANSWERED_REFRESHES);
             for parent in &mut feed.parents {
