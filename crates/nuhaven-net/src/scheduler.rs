@@ -12,6 +12,8 @@ use crate::queue::{LANES, Lane, LaneSet};
 const LANE_COSTS: [u64; LANES.len()] = [1, 1, 16, 16, 16, 32];
 /// The token bucket holds this much transmission time.
 const BURST_SECONDS: f64 = 0.02;
+/// It holds this much while packets wait, or a busy process that flushes less often would lose part of its uplink.
+const SATURATED_BURST_SECONDS: f64 = 0.08;
 /// A turn is at most this much transmission time, and at most `MAX_QUANTUM` bytes.
 const TURN_SECONDS: f64 = 0.004;
 const MAX_QUANTUM: usize = 128 << 10;
@@ -81,7 +83,8 @@ impl Scheduler {
             self.virtual_times = [self.current_virtual_time; LANES.len()];
         }
         let elapsed = now.saturating_sub(self.refill_time).as_secs_f64();
-        let refill = |rate: f64| (self.tokens + elapsed * rate).min(BURST_SECONDS * rate);
+        let burst_seconds = if self.is_saturated { SATURATED_BURST_SECONDS } else { BURST_SECONDS };
+        let refill = |rate: f64| (self.tokens + elapsed * rate).min(burst_seconds * rate);
         self.tokens = self.bytes_per_second.map_or(f64::INFINITY, refill).min(MAX_FLUSH_BYTES);
         self.refill_time = now;
     }
