@@ -201,8 +201,8 @@ impl Engine {
             return;
         }
         let round_trip_time = self.liveness.median_round_trip_time();
-        let is_network_slow = self.get_stall_timeout() > self.limits.stall_timeout;
-        let retries = self.relay.list_retries(now, round_trip_time, is_network_slow, &mut self.rng, |reference| {
+        let push_slack = self.get_push_slack();
+        let retries = self.relay.list_retries(now, round_trip_time, push_slack, &mut self.rng, |reference| {
             get_spread(&self.broadcast, &self.publisher, reference)
         });
         for (reference, route, nonce) in retries.into_iter().take(MAX_RETRIES_PER_PASS) {

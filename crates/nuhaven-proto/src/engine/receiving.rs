@@ -189,7 +189,8 @@ impl Engine {
         let now = self.now.monotonic;
         let is_behind = self.following.is_following()
             && (self.following.start_count > 0 || self.following.get_lag(now) > self.limits.stall_timeout);
-        self.relay.maintain_attachments(now, is_behind, !self.broadcast.is_full_of_later_messages(), |member| {
+        let (needs_pushes, push_slack) = (!self.broadcast.is_full_of_later_messages(), self.get_push_slack());
+        self.relay.maintain_attachments(now, is_behind, needs_pushes, push_slack, |member| {
             self.liveness.estimate_round_trip_time(now, member).filter(|_| !self.payloads.is_banned(now, member))
         });
     }

@@ -64,6 +64,7 @@ impl Engine {
     }
 
     pub(super) fn request_holes(&mut self) {
+        self.requester.push_slack = self.get_push_slack();
         let (now, requester) = (self.now.monotonic, &self.requester);
         let get_limit = |sender| requester.get_hole_limit(now, sender);
         let holes =
@@ -197,6 +198,12 @@ impl Engine {
     pub(super) fn get_stall_timeout(&self) -> Duration {
         let decision_time = self.following.get_decision_time(self.now.monotonic);
         (decision_time * 3 / 2).clamp(self.limits.stall_timeout, self.limits.stall_timeout + MAX_STALL_EXTENSION)
+    }
+
+    /// Returns how much longer than usual a push may take, judging by the time that decisions take. Without it, a slow
+    /// network would pull and send again what is still in transit, and so become slower.
+    pub(super) fn get_push_slack(&self) -> Duration {
+        (self.get_stall_timeout() - self.limits.stall_timeout) / 2
     }
 
     pub(super) fn check_stalls(&mut self) {

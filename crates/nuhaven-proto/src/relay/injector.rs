@@ -218,14 +218,15 @@ impl Injector {
         limits: &Limits,
         topology: &Topology,
         round_trip_time: Duration,
-        is_network_slow: bool,
+        push_slack: Duration,
         rng: &mut ChaCha12Rng,
         get_spread: impl Fn(MessageRef) -> Spread,
     ) -> Vec<(MessageRef, Route, u32)> {
         self.update_pending(now, get_spread);
         let Some((_, first)) = self.pending.first_key_value() else { return Vec::new() };
         // Four hops take about two round trips.
-        let timeout = MIN_TIMEOUT + self.return_times.compute().map_or(2 * round_trip_time, |median| median * 3 / 2);
+        let return_time = self.return_times.compute().unwrap_or(2 * round_trip_time);
+        let (timeout, is_network_slow) = (MIN_TIMEOUT + return_time * 3 / 2 + 2 * push_slack, push_slack > MIN_TIMEOUT);
         let get_timeout = |injection: &Injection| {
             (timeout * (1 << injection.attempt_count.min(MAX_BACKOFF_EXPONENT))).min(MAX_TIMEOUT.max(timeout))
         };

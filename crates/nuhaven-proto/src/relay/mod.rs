@@ -353,11 +353,11 @@ impl Relay {
         &mut self,
         now: Duration,
         round_trip_time: Duration,
-        is_network_slow: bool,
+        push_slack: Duration,
         rng: &mut ChaCha12Rng,
         get_spread: impl Fn(MessageRef) -> Spread,
     ) -> Vec<(MessageRef, Route, u32)> {
-        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, is_network_slow, rng, get_spread)
+        self.injector.list_retries(now, &self.limits, &self.topology, round_trip_time, push_slack, rng, get_spread)
     }
 
     pub fn handle_attach(&mut self, now: Duration, peer: MemberId) {
@@ -394,6 +394,7 @@ impl Relay {
         now: Duration,
         is_behind: bool,
         needs_pushes: bool,
+        push_slack: Duration,
         get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
     ) {
         self.accepts_children = self.limits.is_relay && !is_behind;
@@ -411,7 +412,7 @@ impl Relay {
         self.children.remove_expired(now);
         self.queue.decay_usages(now);
         if needs_pushes {
-            self.parents.maintain_attachments(now, get_round_trip_time, &mut self.packets);
+            self.parents.maintain_attachments(now, push_slack, get_round_trip_time, &mut self.packets);
         } else {
             self.parents.remove_parents(|_| true);
         }

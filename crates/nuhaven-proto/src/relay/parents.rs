@@ -58,7 +58,7 @@ struct Feed {
 
 /// A message that a parent has yet to push.
 struct AwaitedCopy {
-    due_at: Duration,
+    received_at: Duration,
     id: MessageId,
     sender: MemberId,
     /// `None` if the message was pulled.
@@ -191,8 +191,7 @@ impl Parents {
             }
         }
         if (pusher.is_none() || feed.required_count > 1) && feed.awaited_copies.len() < MAX_AWAITED_COPIES {
-            let due_at = now + SECOND_COPY_DELAY;
-            feed.awaited_copies.push_back(AwaitedCopy { due_at, id, sender, first_pusher: pusher });
+            feed.awaited_copies.push_back(AwaitedCopy { received_at: now, id, sender, first_pusher: pusher });
         }
     }
 
@@ -274,13 +273,16 @@ impl Parents {
     pub fn maintain_attachments(
         &mut self,
         now: Duration,
+        push_slack: Duration,
         get_round_trip_time: impl Fn(MemberId) -> Option<Duration>,
         packets: &mut Vec<(MemberId, Packet)>,
     ) {
         for (index, feed) in self.feeds.iter_mut().enumerate().filter(|(_, feed)| feed.required_count > 0) {
-            while let Some(copy) = feed.awaited_copies.pop_front_if(|copy| copy.due_at <= now) {
+            while let Some(copy) =
+                feed.awaited_copies.pop_front_if(|copy| now >= copy.received_at + SECOND_COPY_DELAY + push_slack)
+            {
                 if self.sender_misses[copy.sender].record_miss(now, index) {
-                    feed.add_fault_score(copy.due_at - SECOND_COPY_DELAY, 1.0, copy.first_pusher);
+                    feed.add_fault_score(copy.received_at, 1.0, copy.first_pusher);
                 }
             }
             feed.parents.retain(|parent| parent.unanswered_count <= MAX_UNANSWERED_REFRESHES);

@@ -29,7 +29,8 @@ const MAX_PATH_EXCESS: Duration = Duration::from_millis(500);
 const MIN_WINDOW: f64 = 48.0;
 const MAX_WINDOW: f64 = 4096.0;
 /// A peer gets at most this part of the window, but may have at least [`MIN_PEER_WINDOW`] requests.
-const PEERS_PER_WINDOW: usize = 24;
+const PEERS_PER_WINDOW: usize = 96;
+const MIN_NEAR_PEER_COUNT: usize = 24;
 const MIN_PEER_WINDOW: usize = 16;
 const MAX_PEER_WINDOW: usize = 768;
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
@@ -106,6 +107,8 @@ pub struct Requester {
     pushed_at: Duration,
     response_times: Median,
     timeout: Duration,
+    /// Added to the time for which a hole may be in transit.
+    pub push_slack: Duration,
     pub timeout_count: u64,
 }
 
@@ -118,7 +121,9 @@ impl Requester {
 
     /// Replaces the waiting holes. Each comes with the time since which it is known.
     pub fn set_holes(&mut self, now: Duration, holes: Vec<(Duration, Slot)>) {
-        let holes = holes.into_iter().map(|(known_at, slot)| (known_at + PUSH_DELAYS[Certainty::Hole as usize], slot));
+        let holes = holes
+            .into_iter()
+            .map(|(known_at, slot)| (known_at + PUSH_DELAYS[Certainty::Hole as usize] + self.push_slack, slot));
         self.queues[Certainty::Hole as usize] = holes.filter(|&(due_at, _)| due_at <= now).collect();
     }
 
@@ -318,7 +323,7 @@ impl Requester {
                 near_peers = list_peers();
                 peers = self.rank_peers(near_peers.clone());
                 near_peers.sort_unstable();
-                near_peers.truncate((near_peers.len() / 2).max(PEERS_PER_WINDOW));
+                near_peers.truncate((near_peers.len() / 2).max(MIN_NEAR_PEER_COUNT));
             }
             let peer_count = self.start_attempt(slot, certainty);
             let peer_window =
