@@ -53,6 +53,9 @@ struct Injection {
 struct Stripe {
     /// Selects the group and the entries.
     rotation: usize,
+    /// Selects other entries of the same group.
+    entry_rotation: usize,
+    rotated_at: Duration,
     failure_count: u32,
     avoided_until: Duration,
 }
@@ -153,7 +156,7 @@ impl Injector {
         let is_root = topology.get_role(self.member_id, route) == Role::Root;
         let entry_count = if topology.stripe_count() >= MANY_STRIPES { 3 } else { 2 };
         roots.retain(|&root| root != self.member_id);
-        let rotation = self.stripes[topology.get_stripe(route)].rotation;
+        let Stripe { rotation, entry_rotation, .. } = self.stripes[topology.get_stripe(route)];
         let attempt_count = self.pending.get(&reference.slot.seq).map_or(0, |injection| injection.attempt_count + 1);
         let is_blocking = attempt_count > 0 && self.pending.keys().next() == Some(&reference.slot.seq);
         let injection = Injection { reference, route, rotation, sent_at: now, attempt_count, has_returned: is_root };
@@ -167,7 +170,7 @@ impl Injector {
         {
             return (roots, Class::Push);
         }
-        let offset = (self.member_id.index() + rotation * entry_count) % roots.len();
+        let offset = (self.member_id.index() + (rotation + entry_rotation) * entry_count) % roots.len();
         roots.rotate_left(offset);
         roots.sort_by_key(|&root| !is_responsive(root));
         roots.truncate(entry_count);
@@ -226,7 +229,16 @@ impl Injector {
         let Some((_, first)) = self.pending.first_key_value() else { return Vec::new() };
         // Four hops take about two round trips.
         let return_time = self.return_times.compute().unwrap_or(2 * round_trip_time);
-        let (timeout, is_network_slow) = (MIN_TIMEOUT + return_time * 3 / 2 + 2 * push_slack, push_slack > MIN_TIMEOUT);
+        let (timeout, is_network_slow) = (MIN_TIMEOUT + return_time * 3 / 2 + push_slack, push_slack > MIN_TIMEOUT);
+        // Other entries cost nothing, so in a slow network a stripe gets them before its late message is sent again.
+        for late in
+            self.pending.values().filter(|late| !late.has_returned && now + push_slack >= late.sent_at + timeout)
+        {
+            let stripe = &mut self.stripes[topology.get_stripe(late.route)];
+            if late.sent_at > stripe.rotated_at {
+                (stripe.entry_rotation, stripe.rotated_at) = (stripe.entry_rotation + 1, now);
+            }
+        }
         let get_timeout = |injection: &Injection| {
             (timeout * (1 << injection.attempt_count.min(MAX_BACKOFF_EXPONENT))).min(MAX_TIMEOUT.max(timeout))
         };

@@ -18,8 +18,8 @@ const QUEUED_PUSH_DELAY: Duration = Duration::from_millis(700);
 const LATE_SHARE_GAIN: f64 = 1.0 / 4.0;
 const PUSHER_LIFETIME: Duration = Duration::from_secs(4);
 /// The window is what has arrived within a round trip plus this time, so it follows the link's speed.
-const WINDOW_TIME: Duration = Duration::from_millis(200);
-/// On a path whose round trip exceeds [`WINDOW_TIME`], a small window takes seconds to grow, and responses queue for long.
+const WINDOW_TIME: Duration = Duration::from_millis(400);
+/// On a path whose round trip exceeds half of [`WINDOW_TIME`], a small window takes seconds to grow, and responses queue for long.
 /// Each second of that excess adds this much to the window's time, to its minimum and to the timeout.
 const LONG_PATH_WINDOW_TIME: f64 = 3.0;
 const LONG_PATH_MIN_WINDOW: f64 = 500.0;
@@ -33,6 +33,10 @@ const PEERS_PER_WINDOW: usize = 96;
 const MIN_NEAR_PEER_COUNT: usize = 24;
 const MIN_PEER_WINDOW: usize = 16;
 const MAX_PEER_WINDOW: usize = 768;
+/// The timeout is this multiple of the median time to a peer's first response, plus [`TIMEOUT_MARGIN`].
+const TIMEOUT_FACTOR: f64 = 1.75;
+/// A peer that keeps responding has this many timeouts for a request.
+const BUSY_TIMEOUT_FACTOR: u32 = 2;
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 /// A response is accepted for this long.
@@ -65,6 +69,7 @@ struct Pull {
 struct Source {
     /// The smoothed response time, in which failures count as slow responses.
     response_time: Option<Duration>,
+    responded_at: Duration,
     requests: VecDeque<(Slot, Duration)>,
     /// Requests that nothing waits for.
     expired_requests: VecDeque<(Slot, Duration)>,
@@ -184,11 +189,12 @@ impl Requester {
         if self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 0) {
             self.holder = Some(peer);
         }
-        // After a burst, the copies from the slowest peers arrive last, and would alone determine the timeout.
-        if self.pulls.contains_key(&slot) {
+        // A later response has waited for the earlier ones, and says nothing about how long a peer may be silent.
+        let source = self.sources.entry(peer).or_default();
+        if std::mem::replace(&mut source.responded_at, now) <= sent_at && self.pulls.contains_key(&slot) {
             self.response_times.record(now - sent_at);
         }
-        self.sources.entry(peer).or_default().record_time(now - sent_at);
+        source.record_time(now - sent_at);
         true
     }
 
@@ -225,7 +231,9 @@ impl Requester {
     fn expire_requests(&mut self, now: Duration) {
         let mut expired = Vec::new();
         for source in self.sources.values_mut() {
-            while let Some(request) = source.requests.pop_front_if(|(_, sent_at)| now >= *sent_at + self.timeout) {
+            let is_silent = now >= source.responded_at + self.timeout;
+            let timeout = self.timeout * if is_silent { 1 } else { BUSY_TIMEOUT_FACTOR };
+            while let Some(request) = source.requests.pop_front_if(|(_, sent_at)| now >= *sent_at + timeout) {
                 source.record_time(2 * self.timeout);
                 source.record_expired_request(request);
                 expired.push(request.0);
@@ -295,7 +303,7 @@ impl Requester {
         find_target: impl Fn(Slot) -> Option<Target>,
     ) -> BTreeMap<MemberId, Vec<Target>> {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
-        let excess = round_trip_time.saturating_sub(WINDOW_TIME).min(MAX_PATH_EXCESS);
+        let excess = round_trip_time.saturating_sub(WINDOW_TIME / 2).min(MAX_PATH_EXCESS);
         self.window /=
             1.0 + elapsed.div_duration_f64(round_trip_time + WINDOW_TIME + excess.mul_f64(LONG_PATH_WINDOW_TIME));
         let min_window = MIN_WINDOW + excess.as_secs_f64() * LONG_PATH_MIN_WINDOW;
@@ -303,8 +311,8 @@ impl Requester {
             (self.window.clamp(min_window, MAX_WINDOW) as usize, BTreeMap::new(), Vec::new());
         if self.in_flight_count > 0 || self.timeout.is_zero() {
             let response_time = self.response_times.compute().unwrap_or(round_trip_time);
-            self.timeout =
-                (response_time * 5 / 2 + TIMEOUT_MARGIN).min(MAX_TIMEOUT) + excess.mul_f64(LONG_PATH_TIMEOUT);
+            self.timeout = (response_time.mul_f64(TIMEOUT_FACTOR) + TIMEOUT_MARGIN).min(MAX_TIMEOUT)
+                + excess.mul_f64(LONG_PATH_TIMEOUT);
             self.expire_requests(now);
         }
         self.pushers.retain(|_, (pushed_at, _)| now < *pushed_at + PUSHER_LIFETIME);
@@ -337,7 +345,8 @@ impl Requester {
             let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
                 + attempt_count * (attempt_count - 1) / 2;
             let holder = peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
-            let preferred = holder.or(peers.iter().cycle().nth(first_peer + attempt_count - 1));
+            let mut ranked = peers.iter().cycle().skip(first_peer + attempt_count - 1);
+            let preferred = holder.or(ranked.clone().take(peers.len()).find(|peer| !is_full(peer))).or(ranked.next());
             let others = (0..near_peers.len()).map(|index| &near_peers[(offset + index) % near_peers.len()].1);
             for &peer in
                 preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).take(peer_count as usize)
