@@ -9,7 +9,7 @@ use crate::broadcast::{Delivery, Permission};
 use crate::flow::Allowances;
 use crate::history::LogHistory;
 use crate::storage::{DeliveryNotes, Purpose, Record};
-use crate::types::{MemberId, MessageId, MessageRef, Now, SendQueues};
+use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
 use crate::votes::FrameResult;
 use crate::wire::{Frame, Packet};
 
@@ -218,11 +218,8 @@ impl Engine {
     }
 
     pub(super) fn start_frame(&mut self) {
-        let (now, interval) = (self.get_batch_horizon(), self.get_vote_interval());
-        if self.get_frame_time().is_some() && self.timers.frame.try_start(now, interval) {
-            if interval == self.limits.vote_interval {
-                self.timers.frame.ready_at = align_frame_time(self.now, interval);
-            }
+        let now = self.get_batch_horizon();
+        if self.get_frame_time().is_some() && self.timers.frame.try_start(now, self.get_vote_interval()) {
             let announcements = self.broadcast.take_announcements();
             self.durability.hold_outputs().announcements = Some(announcements);
         }
@@ -254,14 +251,4 @@ impl Engine {
             }
         }
     }
-}
-
-/// Returns the multiple of `interval` on the wall clock that is nearest to one `interval` from `now`.
-///
-/// Busy nodes with synchronized clocks thereby send together, and each frame answers all frames of the previous
-/// interval. With random phases, a round of votes takes the interval plus the one-way delay.
-fn align_frame_time(now: Now, interval: Duration) -> Duration {
-    let interval_micros = (interval.as_micros() as u64).max(1);
-    let excess_micros = now.unix_micros.wrapping_add(interval_micros / 2) % interval_micros;
-    now.monotonic + interval * 3 / 2 - Duration::from_micros(excess_micros)
 }
