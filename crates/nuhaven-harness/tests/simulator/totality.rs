@@ -101,7 +101,7 @@ fn refusing_sources_do_not_shrink_the_fetch_window_of_a_fast_link() {
         let mut request_counts = request_counts.lock();
         let slots: Vec<Slot> = targets.iter().map(|target| target.slot).collect();
         let counts = slots.iter().map(|&slot| *request_counts.entry(slot).and_modify(|count| *count += 1).or_insert(1));
-        let is_refused = counts.max() <= Some(4);
+        let is_refused = counts.min() <= Some(4);
         let (sender, receiver, bytes) = (packet.receiver, packet.sender, Packet::Unavailable(slots).encode());
         shared_refusals.lock().extend(is_refused.then_some(simulator::Packet {
             sender,
