@@ -26,6 +26,9 @@ const LONG_PATH_MIN_WINDOW: f64 = 500.0;
 const LONG_PATH_TIMEOUT: f64 = 2.0;
 /// A longer excess than a satellite's is time in queues.
 const MAX_PATH_EXCESS: Duration = Duration::from_millis(500);
+/// A refusal counts as this part of an arrival. With less, refusing peers shrink the window. With more, a node requests
+/// all of a pruned history before it learns the floor.
+const REFUSAL_WEIGHT: f64 = 0.25;
 const MIN_WINDOW: f64 = 48.0;
 const MAX_WINDOW: f64 = 4096.0;
 /// A peer gets at most this part of the window, but may have at least [`MIN_PEER_WINDOW`] requests.
@@ -202,7 +205,7 @@ impl Requester {
         // A hostile sender could otherwise make honest peers look bad.
         let is_faulty = self.pulls.get(&slot).is_some_and(|pull| pull.certainty > Certainty::Hole);
         if self.finish_request(now, peer, slot, true).is_some() && is_faulty {
-            self.window += 0.5;
+            self.window += REFUSAL_WEIGHT;
             self.sources.entry(peer).or_default().record_time(self.timeout);
         }
     }
