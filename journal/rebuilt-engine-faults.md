@@ -66,3 +66,11 @@ Known limits:
 - After a slow link recovers, a repair took 6 s. The probable cause is the pull timeout, which follows the median of the last 127 responses.
 - A long catch-up that fits in the lookahead delivers almost nothing until its last message arrives.
 - Lending lookahead can exceed a quarter of a small retention. It stops at 150,000 versions.
+
+## Later fixes
+
+c16e96f bounds the search for pruned history, 0bd66c6 keeps pruned tips in the log, a0ab606 recovers dropped echoes and a sender's own unvoted messages,
+82ccdc3 fetches a backlog by age, and 51e22d4 ends the wait for a damaged message. Ordering only the older half by age passes all catch-up tests; none, an eighth, a quarter and all of it each fail at least one.
+
+Schedules near 82ccdc3 still failed. In 42743, 44088 and 44220 an honest message reached the same third of about 100 nodes on every retry and stayed pending.
+In 41055 refusals of pruned slots ranked dropping peers first, and totality was 3 s late.

@@ -35,10 +35,27 @@ Those runs paced at 400 Mbit/s, and `mixed` had neither attacking hubs nor flood
 
 Twice the uplink at the same budget, and borrowing only to 30% or 65% of the budget, did not help.
 
-## Bottlenecks that remain
+## Bottlenecks at c4d435f
 
 - **The largest hub's chain.** It has 15% of the messages, sends 7% of them again, and each lost one blocks the rest. Its send window takes that wait for overload:
   at 518e1fc it sent nothing for seconds and then up to three times its rate, and its outbox grew to 3,300 messages. Allowing 2 s for repairs did not end the long waits.
   The window needs a signal that separates queueing from loss.
 - **Floods within hub quotas** add about 4 MB/s. Small messages of quiet senders then often take 0.5 to 0.8 s to reach the median node, and each vote round takes 0.3 s.
 - **Restarted nodes** need about 9 s to catch up under a flood, which breaks totality. Probably their links have too little spare capacity.
+
+## Feedback loops on busy hosts
+
+The simulator gave a p99 of 2.07 s for the same 512 nodes, so the send window was not the first cause. Traces of real runs showed work that grows when hosts are slow.
+All rows are single traced runs of 12 to 24 s under `mixed` with one seed. Only variants in the same row ran on the same hosts.
+
+| Change | Effect |
+|---|---|
+| A miss counts against a parent only if its sender has none in other stripes | Simulated: 9.3 parent changes per node instead of 17.6; the p99 did not improve |
+| The pacer keeps 80 ms of credit while packets wait, not 20. A busy process flushed too rarely to use its uplink | A small message reaches the median node in 276 ms instead of 340; 1.9% are pulled instead of 3.8% |
+| Pulls of holes, retries and parent scores wait longer while decisions are slow | Not timed alone. A factor of 0.15 instead of 0.5 gave 5.0 reroutes per node instead of 2.2 |
+| Pulls: retries no longer all go to one peer; the timeout follows first responses; twice the window | Not timed alone. Before, a third of a catch-up's requests waited 2.5 s at silent peers. Catch-up still took 7.1 to 9.5 s, on slower hosts |
+| Frames aligned to the wall clock (7baf8c5), so that a round takes one interval | **Removed.** Frames still arrived over the whole interval, and sockets dropped 66,000 datagrams instead of 24,000 |
+
+The result depends on the hosts more than on any of these. With a median host at 69 to 72% CPU, the median node's p99 was 2.2 to 2.4 s, and the slowest node's 2.5 to 4.4 s;
+two hosts' summaries were missing. At 77 to 83%, with a crash and the later pull changes, the median node's was 7.5 s or more, totality broke, and messages were undelivered at the timeout.
+Whether those changes contributed was not separated. On one host that lost about half its speed, all six nodes followed and still fell further behind.

@@ -225,7 +225,8 @@ impl Broadcast {
     }
 
     /// Orders the missing slots by their relative position in their sender's backlog, which approximates their age. The
-    /// oldest are the first to be deliverable here, and the first to be pruned elsewhere.
+    /// oldest are the first to be deliverable here, and the first to be pruned elsewhere. The newer half stays grouped
+    /// by chain, so that the chains do not all complete at the very end.
     pub(super) fn sort_missing_slots(&mut self) {
         let mut missing = std::mem::take(&mut self.changes.missing);
         missing.sort_by_cached_key(|&(slot, _)| {
@@ -235,7 +236,7 @@ impl Broadcast {
                 total += u64::from(chain.backlog.voted);
                 position += if chain.first < slot.chain() { u64::from(chain.backlog.voted) } else { 0 };
             }
-            (position << 16) / total
+            ((position << 16) / total).min(1 << 15)
         });
         self.changes.missing = missing;
     }
