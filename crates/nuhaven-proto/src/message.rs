@@ -221,17 +221,20 @@ impl Header {
 
     /// Returns whether both headers are copies of one update. A copy may cite other copies of its sender's own updates.
     pub fn is_same_update(&self, other: &Self) -> bool {
-        let is_foreign = |link: &MessageRef| link.slot.sender != self.slot().sender;
         (self.slot().sender, self.key_hash(), self.payload_hash(), self.content_type())
             == (other.slot().sender, other.key_hash(), other.payload_hash(), other.content_type())
-            && self.links().filter(is_foreign).eq(other.links().filter(is_foreign))
+            && self.iter_foreign_links().eq(other.iter_foreign_links())
     }
 
     /// Hashes `id` and the fields that [`Self::is_same_update`] compares.
     pub fn compute_update_digest(&self, id: MessageId) -> UpdateDigest {
-        let links: Vec<_> = self.links().filter(|link| link.slot.sender != self.slot().sender).collect();
+        let links: Vec<_> = self.iter_foreign_links().collect();
         let fields = (id, self.key_hash(), self.payload_hash(), self.content_type(), links);
         *blake3::hash(&postcard::to_allocvec(&fields).expect("every length is known")).as_bytes()
+    }
+
+    fn iter_foreign_links(&self) -> impl Iterator<Item = MessageRef> {
+        self.links().filter(|link| link.slot.sender != self.slot().sender)
     }
 
     fn read_array<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {

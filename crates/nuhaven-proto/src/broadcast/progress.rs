@@ -15,6 +15,8 @@ const MIN_LOOKAHEAD: u32 = 32;
 const LOOKAHEAD_STEP: u32 = 1024;
 /// They take about 90 MB.
 const MAX_CATCH_UP_VERSIONS: usize = 150_000;
+/// The resolution of a relative position in a backlog.
+const POSITION_SCALE: u64 = 1 << 16;
 const VOTE_ROUND_COUNT: u32 = 3;
 /// Bounds the walk from a blocked message to the cause.
 const MAX_DEPENDENCY_DEPTH: usize = 256;
@@ -226,7 +228,7 @@ impl Broadcast {
 
     /// Orders the missing slots by their relative position in their sender's backlog, which approximates their age. The
     /// oldest are the first to be deliverable here, and the first to be pruned elsewhere. The newer half stays grouped
-    /// by chain, so that the chains do not all complete at the very end.
+    /// by chain. That share is tuned; see `journal/rebuilt-engine-faults.md`.
     pub(super) fn sort_missing_slots(&mut self) {
         let mut missing = std::mem::take(&mut self.changes.missing);
         missing.sort_by_cached_key(|&(slot, _)| {
@@ -236,7 +238,7 @@ impl Broadcast {
                 total += u64::from(chain.backlog.voted);
                 position += if chain.first < slot.chain() { u64::from(chain.backlog.voted) } else { 0 };
             }
-            ((position << 16) / total).min(1 << 15)
+            (position * POSITION_SCALE / total).min(POSITION_SCALE / 2)
         });
         self.changes.missing = missing;
     }

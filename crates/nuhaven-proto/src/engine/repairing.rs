@@ -64,12 +64,11 @@ impl Engine {
     }
 
     pub(super) fn request_holes(&mut self) {
-        self.requester.push_slack = self.get_push_slack();
         let (now, requester) = (self.now.monotonic, &self.requester);
         let get_limit = |sender| requester.get_hole_limit(now, sender);
         let holes =
             self.broadcast.list_holes(2 * self.limits.stall_timeout, get_limit, |slot| requester.is_pulling(slot));
-        self.requester.set_holes(now, holes);
+        self.requester.set_holes(now, self.get_push_slack(), holes);
     }
 
     pub(super) fn send_pulls(&mut self, pulls: BTreeMap<MemberId, Vec<Target>>) {

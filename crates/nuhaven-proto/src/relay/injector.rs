@@ -229,11 +229,10 @@ impl Injector {
         let Some((_, first)) = self.pending.first_key_value() else { return Vec::new() };
         // Four hops take about two round trips.
         let return_time = self.return_times.compute().unwrap_or(2 * round_trip_time);
-        let (timeout, is_network_slow) = (MIN_TIMEOUT + return_time * 3 / 2 + push_slack, push_slack > MIN_TIMEOUT);
+        let base_timeout = MIN_TIMEOUT + return_time * 3 / 2;
+        let (timeout, is_network_slow) = (base_timeout + push_slack, push_slack > MIN_TIMEOUT);
         // Other entries cost nothing, so in a slow network a stripe gets them before its late message is sent again.
-        for late in
-            self.pending.values().filter(|late| !late.has_returned && now + push_slack >= late.sent_at + timeout)
-        {
+        for late in self.pending.values().filter(|late| !late.has_returned && now >= late.sent_at + base_timeout) {
             let stripe = &mut self.stripes[topology.get_stripe(late.route)];
             if late.sent_at > stripe.rotated_at {
                 (stripe.entry_rotation, stripe.rotated_at) = (stripe.entry_rotation + 1, now);

@@ -115,8 +115,6 @@ pub struct Requester {
     pushed_at: Duration,
     response_times: Median,
     timeout: Duration,
-    /// Added to the time for which a hole may be in transit.
-    pub push_slack: Duration,
     pub timeout_count: u64,
 }
 
@@ -127,11 +125,11 @@ impl Requester {
         }
     }
 
-    /// Replaces the waiting holes. Each comes with the time since which it is known.
-    pub fn set_holes(&mut self, now: Duration, holes: Vec<(Duration, Slot)>) {
+    /// Replaces the waiting holes. Each comes with the time since which it is known, and `push_slack` extends its delay.
+    pub fn set_holes(&mut self, now: Duration, push_slack: Duration, holes: Vec<(Duration, Slot)>) {
         let holes = holes
             .into_iter()
-            .map(|(known_at, slot)| (known_at + PUSH_DELAYS[Certainty::Hole as usize] + self.push_slack, slot));
+            .map(|(known_at, slot)| (known_at + PUSH_DELAYS[Certainty::Hole as usize] + push_slack, slot));
         self.queues[Certainty::Hole as usize] = holes.filter(|&(due_at, _)| due_at <= now).collect();
     }
 
