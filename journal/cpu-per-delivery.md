@@ -107,3 +107,5 @@ the steps, or a frame format that is counted as bitmaps.
 - **BMI2, and codes in a register.** Decoding had 7.4% of the samples before and after. Its time is spread over many passes per step.
 - **That the idempotency key lookup and the ranking of peers are costly.** The first has 0.3% of the samples. The second runs only when a pull is due.
 - **That a small network cost three times as much as before.** Run alternately, the ratio was 1.38.
+- **Ready and commit votes as bitmaps over recent tips** (branch `cpu-bench`, a860781, whose copy of this file has the details). In simultaneous
+  pairs on the Xeon it took 78, 88 and 84 µs against 87, 94 and 91 for 15639e2. It is not merged: one gap test fails with it, and it was not fuzzed.
