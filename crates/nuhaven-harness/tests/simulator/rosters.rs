@@ -94,3 +94,17 @@ fn message_lost_with_a_newer_roster_does_not_supersede_saved_ones() {
     assert_eq!(simulation.list_deliveries(0), saved);
     simulation.assert_all_delivered();
 }
+
+#[test]
+fn node_counts_itself_as_responsive_after_many_roster_changes() {
+    let mut simulation = Script::new().start();
+    for at_ms in (0..8000).step_by(1000) {
+        simulation.apply_at(at_ms, Action::RotateKey { node: 1 });
+        simulation.apply_at(at_ms, Action::SpreadRoster);
+    }
+    simulation.run_until_ms(20_000);
+    let engine = simulation.get_engine(0);
+    assert!(engine.sample().contains(&engine.member_id()));
+    let expected = engine.sample().iter().filter(|member| HONEST.contains(&member.index())).count();
+    assert_eq!(engine.get_status().responsive_sample_size, expected);
+}

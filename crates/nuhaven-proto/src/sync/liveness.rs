@@ -216,8 +216,10 @@ impl Liveness {
             if has_turn {
                 (turn_count, self.cursor) = (turn_count - 1, index % voters.len());
             }
-            members.extend(((is_due || has_turn) && member != own_id).then_some(member));
+            members.extend((is_due || has_turn).then_some(member));
         }
+        // A probe to `own_id` is never sent, so it would stay unanswered.
+        members.retain(|&member| member != own_id);
         members.sort_unstable();
         members.dedup();
         for &member in &members {
