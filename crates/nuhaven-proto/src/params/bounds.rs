@@ -50,7 +50,7 @@ impl Bounds {
         }
         let [echo, feedback, ready, commit] = unpack_thresholds(thresholds);
         let stalled = self.bound_stalled_feedback(feedback, self.reliable_count);
-        let ignition_size = stalled.partition_point(|bound| *bound >= epsilon.ln() - 100f64.ln()).max(1);
+        let ignition_size = find_ignition_size(&stalled, epsilon);
         let ready_count = ignition_size + self.honest_count - self.reliable_count;
         let early_decision = self.bound_early_decision(ready, commit, ready_count);
         let total = sum_logs([
@@ -61,6 +61,11 @@ impl Bounds {
             self.bound_false_frontier(feedback),
         ]);
         SafetyBound { total, early_decision }
+    }
+
+    pub fn compute_ignition_size(&self, thresholds: Thresholds, epsilon: f64) -> usize {
+        let stalled = self.bound_stalled_feedback(thresholds.feedback_threshold.into(), self.reliable_count);
+        find_ignition_size(&stalled, epsilon)
     }
 
     /// An honest sender's message stalls at some node while only `online_count` nodes vote.
@@ -127,6 +132,11 @@ impl Bounds {
     pub fn bound_false_frontier(&self, feedback: usize) -> f64 {
         (self.honest_count as f64).ln() + self.sample.log_at_least(self.byzantine_count, feedback)
     }
+}
+
+/// `stalled` is bound 3 for each initial number of votes.
+fn find_ignition_size(stalled: &[f64], epsilon: f64) -> usize {
+    stalled.partition_point(|bound| *bound >= epsilon.ln() - 100f64.ln()).max(1)
 }
 
 fn unpack_thresholds(thresholds: Thresholds) -> [usize; 4] {

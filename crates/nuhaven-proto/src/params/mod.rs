@@ -97,6 +97,13 @@ pub fn check_thresholds(node_count: usize, thresholds: Thresholds) -> Result<(),
     check_at(DEFAULT_EPSILON).or_else(|_| check_at(MAX_EPSILON))
 }
 
+/// Returns how many honest members must be ready for a message, or have delivered it, for it to spread to all others.
+/// That is `feedback_threshold` if the sample is the whole roster, and more otherwise.
+pub fn compute_ignition_size(node_count: usize, thresholds: Thresholds) -> Result<usize, ParamsError> {
+    let bounds = FaultModel::with_defaults(node_count)?.create_bounds(thresholds, DEFAULT_EPSILON)?;
+    Ok(bounds.compute_ignition_size(thresholds, DEFAULT_EPSILON))
+}
+
 /// The network size and the faults to tolerate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -147,8 +154,7 @@ impl FaultModel {
         self.evaluate_thresholds(best.ok_or(ParamsError::Infeasible { model: self, epsilon })?, epsilon)
     }
 
-    /// Computes the bounds of `thresholds`, with the ignition size that suits a target of `epsilon`.
-    pub fn evaluate_thresholds(self, thresholds: Thresholds, epsilon: f64) -> Result<Parameters, ParamsError> {
+    fn create_bounds(self, thresholds: Thresholds, epsilon: f64) -> Result<Bounds, ParamsError> {
         self.check_arguments(thresholds.sample_size, epsilon)?;
         for (name, value) in [
             ("echo_threshold", thresholds.echo_threshold),
@@ -158,7 +164,12 @@ impl FaultModel {
         ] {
             check_range(name, value.into(), 1.0, thresholds.sample_size.into())?;
         }
-        let bounds = Bounds::new(self, thresholds.sample_size.into());
+        Ok(Bounds::new(self, thresholds.sample_size.into()))
+    }
+
+    /// Computes the bounds of `thresholds`, with the ignition size that suits a target of `epsilon`.
+    pub fn evaluate_thresholds(self, thresholds: Thresholds, epsilon: f64) -> Result<Parameters, ParamsError> {
+        let bounds = self.create_bounds(thresholds, epsilon)?;
         let to_log10 = |value: f64| ((value / std::f64::consts::LN_10).clamp(-999.0, 0.0) * 100.0).round() / 100.0;
         Ok(Parameters {
             thresholds,

@@ -164,3 +164,10 @@ proptest::proptest! {
         assert!(parameters.log10_safety_failure.is_finite() && parameters.log10_stall.is_finite());
     }
 }
+
+#[test]
+fn ignition_size_exceeds_the_feedback_threshold_only_in_sampled_rosters() {
+    let compute_size = |node_count| compute_ignition_size(node_count, compute_thresholds(node_count).unwrap()).unwrap();
+    assert_eq!([1, 5, 10].map(compute_size), [1, 2, 3]);
+    assert!((3000 * 177 / 512..1500).contains(&compute_size(3000)));
+}
