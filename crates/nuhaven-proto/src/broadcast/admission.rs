@@ -79,9 +79,14 @@ impl Broadcast {
         }
     }
 
+    /// Each roster version has its own window, because the undecided messages of an older one may stay undecided.
+    /// A `slot` beyond the current version selects the current one.
     pub fn has_window_room(&self, slot: Slot, signing_key: [u8; 32]) -> bool {
         let (mut usage, mut other_chain_count) = (Window::default(), 0);
-        for chain in self.chains[slot.sender].iter().filter(|chain| chain.signing_key == Some(signing_key)) {
+        let version = slot.seq.roster_version().min(self.roster.version);
+        let is_counted =
+            |chain: &&Chain| chain.first.seq.roster_version() == version && chain.signing_key == Some(signing_key);
+        for chain in self.chains[slot.sender].iter().filter(is_counted) {
             usage.message_count += chain.window_usage.message_count;
             usage.byte_count += chain.window_usage.byte_count;
             other_chain_count += u64::from(chain.first != slot.chain() && chain.window_usage.message_count > 0);
@@ -122,9 +127,13 @@ impl Broadcast {
     /// Returns whether `header` opens an incarnation that skips a delivered one which may have been opened later, or
     /// forks a history with too many tips. The former is a message that was lost with a disk and has the higher `seq`.
     /// It must not make its sender's saved messages late.
+    ///
+    /// Older roster versions do not count: a copy skips its original, which only some members may have delivered.
     pub fn is_refused_fork(&self, header: &Header) -> bool {
         let (slot, prev) = (header.slot(), header.prev().map(|prev| prev.slot));
         let chains = self.frontier.get_chains(slot.sender);
+        let chains =
+            &chains[chains.partition_point(|chain| chain.last.seq.roster_version() < slot.seq.roster_version())..];
         let mut skipped = chains.iter().rev().take_while(|chain| prev < Some(chain.last.chain()));
         let is_counted_tip = |chain: &&crate::frontier::Chain| {
             chain.is_tip && chain.last_id.is_some() && chain.last.seq.roster_version() == slot.seq.roster_version()

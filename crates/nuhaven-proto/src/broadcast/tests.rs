@@ -1,3 +1,5 @@
+mod rosters;
+
 use std::time::Duration;
 
 use super::announcement::MAX_INACTIVE_FORKED_CHAINS;
