@@ -15,14 +15,14 @@ use nuhaven_proto::message::Header;
 
 use super::request::NoQuery;
 use super::{Api, ApiError, ApiResult};
-use crate::driver::{EventLoop, Snapshot};
+use crate::driver::{STALL_TIMEOUT, Snapshot};
 use crate::metrics;
 use crate::stream::encode::{get_member_name, to_timestamp};
 
 /// Get the node's state, lag and buffers
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status, description = "The status")))]
 pub async fn get_status(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult<Json<Status>> {
-    Ok(Json(describe_status(&api, &api.handle.call(EventLoop::take_snapshot).await?)))
+    Ok(Json(describe_status(&api, &api.handle.get_snapshot().await?)))
 }
 
 /// List the peers that this node exchanges votes or payloads with
@@ -61,9 +61,18 @@ pub async fn list_evidence(State(api): State<Arc<Api>>, _: NoQuery) -> ApiResult
 }
 
 /// Check that the engine thread responds
-#[utoipa::path(get, path = "/livez", responses((status = 200, body = String, description = "The node is running")))]
+#[utoipa::path(get, path = "/livez",
+    responses(
+        (status = 200, body = String, description = "The node is running"),
+        (status = 503, description = "`code` is `engine_stalled`"),
+    ),
+)]
 pub async fn check_liveness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
-    Ok(api.handle.call(|_| "ok\n").await?)
+    let response = tokio::time::timeout(STALL_TIMEOUT, api.handle.call(|_| "ok\n")).await.map_err(|_| {
+        let detail = format!("the engine thread did not respond within {} s", STALL_TIMEOUT.as_secs());
+        ApiError::new(503, "engine_stalled", detail)
+    })?;
+    Ok(response?)
 }
 
 /// Check that the node is in state `ready`
@@ -87,14 +96,16 @@ pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static 
         "the node is in state {state} with a lag of {lag_ms} ms: {responsive} of {size} sample members respond \
          ({required} required), and the backlog is {backlog_messages} messages"
     );
-    let details: Vec<_> = [detail].into_iter().chain(problems.into_iter().map(|problem| problem.detail)).collect();
+    // This route needs no token, and a problem's `detail` can contain a member's name and address.
+    let kinds = problems.into_iter().map(|problem| format!("problem {}", problem.kind));
+    let details: Vec<_> = [detail].into_iter().chain(kinds).collect();
     Err(ApiError::new(503, state, details.join("; ")))
 }
 
 /// Get Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, description = "OpenMetrics text")))]
 pub async fn get_metrics(State(api): State<Arc<Api>>) -> ApiResult<impl IntoResponse> {
-    let snapshot = api.handle.call(EventLoop::take_snapshot).await?;
+    let snapshot = api.handle.get_snapshot().await?;
     let text = metrics::encode_metrics(&api, &snapshot, &describe_status(&api, &snapshot));
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
 }

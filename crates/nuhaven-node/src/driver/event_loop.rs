@@ -44,6 +44,7 @@ pub struct EventLoop {
 }
 
 /// The input of the status document and of the metrics.
+#[derive(Clone)]
 pub struct Snapshot {
     pub member_id: MemberId,
     pub heartbeat: Heartbeat,
@@ -52,6 +53,21 @@ pub struct Snapshot {
     pub transport: nuhaven_net::Counters,
     pub evidence_count: usize,
     pub uptime: Duration,
+}
+
+impl Snapshot {
+    /// Creates the snapshot of a node that is recovering and has no problems.
+    pub(super) fn new(engine: &Engine, endpoint: &Endpoint, uptime: Duration) -> Self {
+        Self {
+            member_id: engine.member_id(),
+            heartbeat: Heartbeat { state: NodeState::Recovering, lag_ms: 0 },
+            problems: Vec::new(),
+            engine: engine.get_status(),
+            transport: endpoint.counters(),
+            evidence_count: engine.list_evidence().len(),
+            uptime,
+        }
+    }
 }
 
 impl EventLoop {
@@ -137,17 +153,11 @@ impl EventLoop {
         }
     }
 
-    pub fn take_snapshot(&mut self) -> Snapshot {
-        let status = self.engine().get_status();
-        Snapshot {
-            member_id: self.engine().member_id(),
-            heartbeat: self.create_heartbeat(&status),
-            problems: self.list_problems(&status),
-            engine: status,
-            transport: self.endpoint.counters(),
-            evidence_count: self.engine().list_evidence().len(),
-            uptime: self.now.monotonic,
-        }
+    pub(super) fn refresh_snapshot(&mut self) {
+        let mut snapshot = Snapshot::new(self.protocol.engine(), &self.endpoint, self.now.monotonic);
+        snapshot.heartbeat = self.create_heartbeat(&snapshot.engine);
+        snapshot.problems = self.list_problems(&snapshot.engine);
+        self.shared.health.lock().snapshot = snapshot;
     }
 
     fn list_problems(&self, status: &engine::Status) -> Vec<NodeProblem> {
@@ -250,7 +260,7 @@ impl EventLoop {
     }
 
     fn refresh_heartbeat(&mut self) {
-        let (state, previous) = (self.get_state(), self.shared.heartbeat.borrow().state);
+        let (state, previous) = (self.get_state(), self.shared.health.lock().snapshot.heartbeat.state);
         match state {
             _ if state == previous && self.now.monotonic < self.next_heartbeat_refresh => return,
             _ if state == previous => {}
@@ -258,12 +268,11 @@ impl EventLoop {
             _ => tracing::warn!(state = state.as_str(), "state changed"),
         }
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
-        let status = self.engine().get_status();
-        self.problem_log.record_changes(self.now.monotonic, self.list_problems(&status), status.is_throttled);
+        self.refresh_snapshot();
+        let Snapshot { engine: status, problems, .. } = self.shared.health.lock().get_snapshot(self.now.monotonic);
+        self.problem_log.record_changes(self.now.monotonic, problems, status.is_throttled);
         let is_overloaded = state == NodeState::Ready && self.engine().is_overloaded();
         self.huge_pages.record_load(self.now.monotonic, status.backlog_messages, is_overloaded);
-        let heartbeat = self.create_heartbeat(&status);
-        self.shared.heartbeat.send_replace(heartbeat);
     }
 
     /// Returns the time until the next batch, if the engine is busy enough to have one scheduled. Every wake-up starts

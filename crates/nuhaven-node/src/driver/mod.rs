@@ -1,6 +1,7 @@
 //! The engine, disk and lookup threads, and the handle through which HTTP tasks reach them.
 
 mod event_loop;
+mod health;
 mod held_publishes;
 mod huge_pages;
 mod problems;
@@ -15,7 +16,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
 pub use event_loop::{EventLoop, Snapshot};
-use nuhaven_client::types::{Heartbeat, NodeState};
+pub use health::STALL_TIMEOUT;
+use health::{Health, MAX_PROGRESS_INTERVAL};
+use nuhaven_client::types::Heartbeat;
 use nuhaven_net::{Endpoint, Waker};
 use nuhaven_proto::engine::Protocol;
 use nuhaven_proto::roster::Roster;
@@ -86,9 +89,15 @@ impl Handle {
         self.shared.roster.borrow().clone()
     }
 
-    /// The state at the engine thread's last iteration.
+    /// The state and lag that clients see. It does not wait for the engine thread.
     pub fn get_heartbeat(&self) -> Heartbeat {
-        *self.shared.heartbeat.borrow()
+        self.shared.health.lock().get_heartbeat(self.shared.clock.origin.elapsed())
+    }
+
+    /// Returns a new snapshot, or the last one with its age as lag if the engine thread does not respond.
+    pub async fn get_snapshot(&self) -> Result<Snapshot, Stopped> {
+        tokio::time::timeout(MAX_PROGRESS_INTERVAL, self.call(EventLoop::refresh_snapshot)).await.unwrap_or(Ok(()))?;
+        Ok(self.shared.health.lock().get_snapshot(self.shared.clock.origin.elapsed()))
     }
 
     /// Returns the ids of the pending messages that were replaced since the last call, each with its replacement.
@@ -134,7 +143,11 @@ pub fn start(
         storage_failure: OnceLock::new(),
         replacements: Mutex::default(),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
-        heartbeat: watch::Sender::new(Heartbeat { state: NodeState::Recovering, lag_ms: 0 }),
+        clock,
+        health: parking_lot::Mutex::new(Health {
+            snapshot: Snapshot::new(protocol.engine(), &endpoint, clock.origin.elapsed()),
+            disk_progress_time: Some(clock.origin.elapsed()),
+        }),
         log_end: watch::Sender::new(reader.get_end_cursor()),
     });
     let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
@@ -151,6 +164,7 @@ pub fn start(
         if let Err(error) = flush_log(flusher, &disk_shared, &engine_thread, clock) {
             let message = error.to_string();
             disk_shared.storage_failure.get_or_init(|| StorageFailure { message, time: clock.now().monotonic });
+            disk_shared.health.lock().disk_progress_time = None;
             disk_shared.waker.wake();
             tracing::error!(%error, "storage failed; the node serves only reads until it is restarted");
         }
@@ -165,7 +179,8 @@ struct Shared {
     storage_failure: OnceLock<StorageFailure>,
     replacements: Mutex<Vec<(MessageId, MessageId)>>,
     roster: watch::Sender<Arc<Roster>>,
-    heartbeat: watch::Sender<Heartbeat>,
+    clock: Clock,
+    health: parking_lot::Mutex<Health>,
     log_end: watch::Sender<Cursor>,
 }
 
@@ -189,13 +204,16 @@ fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, waker: &Wa
 
 /// Runs until the engine thread drops the log writer.
 fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, clock: Clock) -> Result<(), StoreError> {
+    let record_progress = || shared.health.lock().disk_progress_time = Some(clock.origin.elapsed());
     while flusher.wait_for_batch(MAINTENANCE_INTERVAL) {
+        record_progress();
         let batch = flusher.flush_batches()?;
         if shared.durable_batch.fetch_max(batch, Ordering::AcqRel) < batch {
             engine_thread.unpark();
             shared.waker.wake();
         }
         flusher.run_maintenance(clock.now())?;
+        record_progress();
     }
     Ok(())
 }

@@ -10,4 +10,5 @@ mod network;
 mod operations;
 mod outbox;
 mod publish;
+mod stalls;
 mod verification;

@@ -80,6 +80,11 @@ pub struct Node {
 
 impl Node {
     pub fn start(&mut self) {
+        self.start_with_hooks(Hooks::default);
+    }
+
+    /// The node keeps its own sockets.
+    pub fn start_with_hooks(&mut self, create_hooks: impl FnOnce() -> Hooks + Send + 'static) {
         let (config, file_system) = (self.config.clone(), self.file_system.clone());
         let socket = nuhaven_net::UdpSocket::from_std(self.socket.try_clone().unwrap()).unwrap();
         // Discards the datagrams that arrived while the node was stopped.
@@ -87,7 +92,7 @@ impl Node {
         let api_listener = Some(self.listener.try_clone().unwrap());
         let (stop, stop_receiver) = oneshot::channel();
         let thread = thread::spawn(move || {
-            let hooks = Hooks { socket: Some(Box::new(socket)), api_listener, ..Hooks::default() };
+            let hooks = Hooks { socket: Some(Box::new(socket)), api_listener, ..create_hooks() };
             nuhaven_node::run_until(&config, hooks, file_system, async { Ok(stop_receiver.await?) }).unwrap();
         });
         self.running = Some((stop, thread));

@@ -1,0 +1,49 @@
+//! The health that clients see. A blocked thread cannot report itself, so readers derive it from the last progress.
+
+use std::time::Duration;
+
+use nuhaven_client::types::{Heartbeat, NodeProblem, NodeState};
+
+use super::Snapshot;
+
+/// The engine and disk threads record progress about once per second even if they are idle.
+pub const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// The bound of totality. A node whose engine or disk thread is blocked for this long counts as cut off.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The last reports of the threads that a message passes before a client can read it.
+pub struct Health {
+    pub snapshot: Snapshot,
+    /// `None` after a storage failure has ended the disk thread.
+    pub disk_progress_time: Option<Duration>,
+}
+
+impl Health {
+    pub fn get_heartbeat(&self, now: Duration) -> Heartbeat {
+        let Heartbeat { state, lag_ms } = self.snapshot.heartbeat;
+        let [engine_time, disk_time] = self.get_blocked_times(now);
+        let is_stalled = engine_time.max(disk_time) >= STALL_TIMEOUT;
+        Heartbeat {
+            state: if is_stalled && state == NodeState::Ready { NodeState::CutOff } else { state },
+            lag_ms: (lag_ms + engine_time.as_millis() as u64).max(disk_time.as_millis() as u64),
+        }
+    }
+
+    pub fn get_snapshot(&self, now: Duration) -> Snapshot {
+        let mut snapshot = Snapshot { heartbeat: self.get_heartbeat(now), uptime: now, ..self.snapshot.clone() };
+        for (thread_name, blocked_time) in ["engine", "disk"].into_iter().zip(self.get_blocked_times(now)) {
+            snapshot.problems.extend((blocked_time >= STALL_TIMEOUT).then(|| NodeProblem {
+                kind: format!("{thread_name}_stalled"),
+                detail: format!("the {thread_name} thread has made no progress for {} s", blocked_time.as_secs()),
+            }));
+        }
+        snapshot
+    }
+
+    /// Returns the time without progress of the engine thread and of the disk thread, or zero if it is not overdue.
+    fn get_blocked_times(&self, now: Duration) -> [Duration; 2] {
+        [self.snapshot.uptime, self.disk_progress_time.unwrap_or(now)].map(|progress_time| {
+            Some(now.saturating_sub(progress_time)).filter(|age| *age >= MAX_PROGRESS_INTERVAL).unwrap_or_default()
+        })
+    }
+}

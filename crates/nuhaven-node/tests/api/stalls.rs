@@ -1,0 +1,87 @@
+//! What clients see while the disk thread or the engine thread is blocked.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use nuhaven_client::types::{Heartbeat, NodeState, Status, StreamLine};
+use nuhaven_node::Hooks;
+use nuhaven_proto::engine::{Engine, Output, Protocol};
+use nuhaven_proto::types::{Class, MemberId, Now, SendQueues};
+use parking_lot::Mutex;
+
+use crate::network::{Network, Node, RequestExt, wait_until};
+
+/// Blocks the engine thread while the test holds `lock`.
+struct BlockingEngine {
+    engine: Engine,
+    lock: Arc<Mutex<()>>,
+}
+
+impl Protocol for BlockingEngine {
+    fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes) {
+        self.engine.handle_packet(now, peer, class, bytes);
+    }
+
+    fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output) {
+        drop(self.lock.lock());
+        self.engine.poll_output(now, queues, output);
+    }
+
+    fn next_deadline(&self) -> Duration {
+        self.engine.next_deadline()
+    }
+
+    fn engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+}
+
+fn read_heartbeat(node: &Node) -> Heartbeat {
+    let mut lines = node.get("/v1/deliveries?follow=true&last=0").read_lines();
+    lines.find_map(|line| if let StreamLine::Heartbeat(heartbeat) = line { Some(heartbeat) } else { None }).unwrap()
+}
+
+fn wait_for_stall_report(node: &Node, expected_kind: &str) -> Status {
+    wait_until("a heartbeat with a lag over 5 s", || {
+        matches!(read_heartbeat(node), Heartbeat { state: NodeState::CutOff, lag_ms: 5001.. })
+    });
+    node.get("/readyz").expect_problem(503, expected_kind);
+    let metrics = node.get("/metrics").expect_status(200).text().unwrap();
+    assert!(metrics.contains(&format!("nuhaven_problem{{kind=\"{expected_kind}\"}} 1")), "{metrics}");
+    let status: Status = node.get("/v1/status").expect_json(200);
+    assert!(status.state == NodeState::CutOff && status.lag_ms > 5000, "{status:?}");
+    status
+}
+
+#[test]
+fn blocked_sync_is_reported_until_it_ends() {
+    let network = Network::start(4, |_| {});
+    let node = &network.nodes[0];
+    let sync_guard = node.file_system.block_syncs();
+    let id = network.nodes[1].publish("Route 9 is closed");
+    wait_for_stall_report(node, "disk_stalled");
+    node.get("/livez").expect_status(200);
+
+    drop(sync_guard);
+    node.wait_for_delivery(&id);
+    wait_until("a healthy heartbeat", || read_heartbeat(node) == Heartbeat { state: NodeState::Ready, lag_ms: 0 });
+}
+
+#[test]
+fn blocked_engine_thread_is_reported_until_it_continues() {
+    let (mut network, lock) = (Network::create(4, |_| {}), Arc::new(Mutex::new(())));
+    let engine_lock = lock.clone();
+    network.nodes[0].start_with_hooks(|| Hooks {
+        wrap_engine: Box::new(|engine| Box::new(BlockingEngine { engine, lock: engine_lock })),
+        ..Hooks::default()
+    });
+    network.start_stopped_nodes();
+    let (node, engine_guard) = (&network.nodes[0], lock.lock());
+    let id = network.nodes[1].publish("Route 9 is closed");
+    wait_for_stall_report(node, "engine_stalled");
+    node.get("/livez").expect_problem(503, "engine_stalled");
+
+    drop(engine_guard);
+    node.wait_for_delivery(&id);
+    node.wait_for_status("/readyz", 200);
+}
