@@ -18,3 +18,4 @@ mod stream;
 
 pub use config::Config;
 pub use node::{CheckReport, Hooks, check_config, run, run_until, run_with};
+pub use server::get_send_queue_size;

@@ -108,7 +108,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {}", output::escape_lines(&format!("{error:#}"), "  "));
+            output::print_diagnostic!("error: {}", output::escape_lines(&format!("{error:#}"), "  "));
             ExitCode::FAILURE
         }
     }

@@ -5,6 +5,7 @@ use std::sync::{LazyLock, Mutex};
 use std::{fs::File, os::fd::AsFd, path::Path};
 
 use anyhow::{Context, Result};
+use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
 use unicode_width::UnicodeWidthStr;
 
@@ -15,6 +16,14 @@ const STDOUT_BUFFER_SIZE: usize = 64 << 10;
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub struct StdoutClosed;
+
+/// Like `eprintln!`, which panics if standard error is closed or its disk is full. This drops the line instead.
+macro_rules! print_diagnostic {
+    ($($argument:tt)*) => {{
+        let _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($argument)*) + "\n").as_bytes());
+    }};
+}
+pub(crate) use print_diagnostic;
 
 /// Writes `text` and a newline to standard output. The caller escapes untrusted parts of `text`.
 pub fn print_text(text: &str) -> Result<()> {
@@ -56,6 +65,11 @@ pub fn check_write(result: io::Result<()>) -> Result<()> {
 
 pub fn duplicate_stdout() -> io::Result<File> {
     io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
+
+/// Opens the file or pipe of standard output for non-blocking reads.
+pub fn open_stdout_for_reading() -> io::Result<File> {
+    Ok(rustix::fs::open("/proc/self/fd/1", OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
 /// Serializes `value` as one line. JSON permits raw C1 and bidirectional controls, so these get `\u` escapes too.

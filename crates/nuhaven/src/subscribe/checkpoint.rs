@@ -50,9 +50,11 @@ impl Position {
         Ok(future.await)
     }
 
+    /// Saves nothing more after a failure. Linux reports a failed writeback only once, so a second sync would succeed.
     pub fn save_checkpoint(&mut self) -> Result<()> {
-        if let Some(file) = self.file.as_ref().filter(|_| !self.is_saved) {
+        if let Some(file) = self.file.take_if(|_| !self.is_saved) {
             file.save_checkpoint(&self.checkpoint)?;
+            self.file = Some(file);
             (self.is_saved, self.next_save) = (true, Instant::now() + SAVE_INTERVAL);
         }
         Ok(())

@@ -1,7 +1,10 @@
 //! `nuhaven subscribe`.
 
 mod checkpoint;
+mod command;
 mod consumer;
+mod output_file;
+mod pipe;
 mod start;
 
 use std::{path::PathBuf, pin::pin, time::Duration};
@@ -10,10 +13,10 @@ use anyhow::{Result, anyhow};
 use futures_util::{FutureExt, future::OptionFuture};
 use nuhaven_client::types::{Checkpoint, Heartbeat, StreamLine};
 use nuhaven_client::{Event, Subscription, SubscriptionOptions};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::connection::NodeArguments;
-use crate::output::{escape_line, flush_stdout};
+use crate::output::{escape_line, flush_stdout, print_diagnostic};
 use crate::record::get_seq_range;
 use crate::selection::{FieldArguments, FilterArguments};
 use crate::signals::listen_for_shutdown;
@@ -75,9 +78,10 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     };
     let mut subscription = Subscription::new(clients, checkpoint.clone(), options.clone());
     let mut reporter = HealthReporter { options, warnings: Vec::new() };
-    let consumer = Consumer::new(command, file.is_some()).await?;
-    // Without a checkpoint, the default signal action ends the process even while a write to stdout blocks.
-    let mut shutdown = pin!(OptionFuture::from(file.as_ref().map(|_| listen_for_shutdown()).transpose()?));
+    // Otherwise the default signal action ends the process, even while a write to stdout blocks.
+    let handles_signals = file.is_some() || command.is_some();
+    let mut consumer = Consumer::new(command, file.is_some())?;
+    let mut shutdown = pin!(OptionFuture::from(handles_signals.then(listen_for_shutdown).transpose()?));
     let mut position = Position::new(checkpoint, file);
 
     let forward_records = async {
@@ -101,15 +105,13 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 continue;
             };
             if fields.aliases || !matches!(record, StreamLine::Alias(_)) {
-                let mut sending = pin!(consumer.send_record(&record, json));
-                tokio::select! {
-                    biased;
-                    result = position.save_during(&mut sending) => result??,
-                    Some(()) = &mut shutdown => {
-                        let Ok(result) = timeout(SHUTDOWN_TIMEOUT, sending).await else { break };
-                        result?;
-                        is_stopping = true;
-                    }
+                let cancellation = async {
+                    (&mut shutdown).await.expect("only a command or a checkpoint makes a consumer wait");
+                    is_stopping = true;
+                    sleep(SHUTDOWN_TIMEOUT).await;
+                };
+                if !position.save_during(consumer.send_record(&record, json, cancellation)).await?? {
+                    break;
                 }
             }
             let (sender_id, seqs) = get_seq_range(&record).expect("handle_event returns only records");
@@ -151,14 +153,14 @@ impl HealthReporter {
             Event::Delivery(delivery) => return Some(StreamLine::Delivery(delivery)),
             Event::Gap(gap) => return Some(StreamLine::Gap(gap)),
             Event::Alias(alias) => return Some(StreamLine::Alias(alias)),
-            Event::Connected { url } => eprintln!("connected to {url}"),
+            Event::Connected { url } => print_diagnostic!("connected to {url}"),
             Event::Disconnected { url, error } => self.print_warning(format!("{url}: {error}; reconnecting")),
             Event::Heartbeat(Heartbeat { state, lag_ms }) if !self.options.is_healthy(state, lag_ms) => {
                 self.print_warning(format!("the node is behind (state {}); deliveries are delayed", state.as_str()));
             }
             Event::Heartbeat(_) => {
                 if !std::mem::take(&mut self.warnings).is_empty() {
-                    eprintln!("the node is ready and up to date");
+                    print_diagnostic!("the node is ready and up to date");
                 }
             }
         }
@@ -167,7 +169,7 @@ impl HealthReporter {
 
     fn print_warning(&mut self, warning: String) {
         if !self.warnings.contains(&warning) {
-            eprintln!("warning: {}", escape_line(&warning));
+            print_diagnostic!("warning: {}", escape_line(&warning));
             self.warnings.push(warning);
         }
     }

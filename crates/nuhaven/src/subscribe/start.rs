@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use nuhaven_client::types::{Checkpoint, LastSeen, NodeState, SEQ_INDEX_BITS};
 use nuhaven_client::{Client, Filter, Start, StreamOptions};
 
+use crate::output::print_diagnostic;
 use crate::record::get_seq_range;
 
 /// Returns the checkpoint `record_count` matching records before the end of the log of the first node that answers.
@@ -23,7 +24,7 @@ pub async fn get_checkpoint(clients: &[Client], record_count: u64, filter: &Filt
 pub async fn warn_if_incomplete(client: &Client) -> Result<()> {
     let state = client.get_status().await?.state;
     if state != NodeState::Ready {
-        eprintln!("warning: the node's log may be incomplete (state {})", state.as_str());
+        print_diagnostic!("warning: the node's log may be incomplete (state {})", state.as_str());
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Tests of the `nuhaven` binary with real processes, sockets and disks. They need `curl` and `python3`.
+//! Tests of the `nuhaven` binary with real processes, sockets and disks. They need `curl`, `python3` and `strace`.
 //!
 //! `NUHAVEN_BINARY` selects an installed binary instead of the one that cargo built.
 
@@ -9,6 +9,7 @@ mod examples;
 mod failover;
 mod lifecycle;
 mod outbox;
+mod outputs;
 mod roster_fork;
 mod search;
 mod support;
