@@ -7,6 +7,7 @@ mod faults;
 mod following;
 mod model;
 mod repair;
+mod replayed_history;
 mod rosters;
 mod rules;
 mod send_window;

@@ -33,6 +33,8 @@ pub struct Version {
     /// This node's votes.
     pub votes: Votes,
     pub is_decided: bool,
+    /// An honest member had delivered its slot when its header arrived.
+    pub is_history: bool,
     /// Its index is in [`Chain::changed_indexes`].
     pub is_changed: bool,
     /// A descendant is signed with the sender's current key.
@@ -253,6 +255,7 @@ impl Chain {
     pub fn set_header(&mut self, now: Duration, position: usize, header: Header, samples: &Samples) {
         let version = &mut self.versions[position];
         version.prev_id = header.prev().filter(|_| version.index > 0).map(|prev| prev.id);
+        version.is_history = version.index < self.ends.delivered;
         (version.is_signed, version.details) = (true, Some(Details::new(now, header)));
         self.link_version(position);
         self.mark_changed(position);

@@ -299,7 +299,6 @@ impl Broadcast {
                 continue;
             };
             let (header, slot) = (&delivery.header, delivery.header.slot());
-            self.charge_incarnation(header);
             self.frontier.advance(slot, Some(header.id()), header.prev().map(|prev| prev.slot));
             if self.unannounced_chains.last() != Some(&first) {
                 self.unannounced_chains.push(first);
@@ -334,6 +333,9 @@ impl Broadcast {
             return None;
         };
         let Details { header, links, .. } = *chain.versions[position].details.take()?;
+        if !chain.versions[position].is_history {
+            self.charge_incarnation(&header);
+        }
         chain.advance(self.now, header.slot().index(), Some(header.id()));
         Some(Delivery {
             is_late: self.is_superseded(header.slot()),

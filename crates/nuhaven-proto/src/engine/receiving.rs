@@ -163,7 +163,15 @@ impl Engine {
                 log.append(Record::Message(message));
             }
             self.broadcast.insert_header(log.storage.detach_header(message), roster, admission == Admission::Store);
-            self.usage.charge_quota(now, slot.sender, &self.get_quota(slot.sender), message.header().payload_size());
+            // History was charged by the members that echoed it, at the time of its publication.
+            if slot.index() >= self.broadcast.get_ends(slot).delivered {
+                self.usage.charge_quota(
+                    now,
+                    slot.sender,
+                    &self.get_quota(slot.sender),
+                    message.header().payload_size(),
+                );
+            }
             self.requester.record_arrival(slot, class == Class::Pull);
             self.timers.active_at = now;
         }
