@@ -207,6 +207,9 @@ mod tests {
 
         fn mark_unrepairable(&mut self, _: MessageRef) {}
 
+        fn list_dropped_indexes(&mut self, _: Slot) -> Vec<std::ops::Range<u32>> {
+            Vec::new()
+        }
         fn get_retention_floor(&mut self, _: Slot) -> u32 {
             0
         }

@@ -39,6 +39,9 @@ pub trait Storage: Send {
     /// Removes the queued lookups of `owners`, which must be sorted. A call scans all lookups of their members.
     fn cancel_lookups(&mut self, owners: &[LookupOwner]);
 
+    /// Lists the pruned or skipped indexes in the incarnation of `slot`, in ascending order. It reads no file.
+    fn list_dropped_indexes(&mut self, slot: Slot) -> Vec<std::ops::Range<u32>>;
+
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
 

@@ -22,6 +22,7 @@ mod lookup_queue;
 mod reader;
 mod record;
 mod recovery;
+mod retained_gaps;
 mod search;
 mod shared;
 mod state;

@@ -15,7 +15,7 @@ use crate::{Cursor, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOp
 const TABLE_READ_COUNT: u64 = 70;
 /// These two bound the work of one call.
 const MAX_STEP_SEGMENT_COUNT: usize = 64;
-const MAX_STEP_ENTRY_COUNT: usize = 65_536;
+pub(crate) const MAX_STEP_ENTRY_COUNT: usize = 65_536;
 
 impl Direction {
     /// Removes the positions up to and including `position` from the side of `positions` at which a search starts.
@@ -162,7 +162,7 @@ impl Reader {
 
     /// Returns up to `max_count` positions that may meet `clauses`, and removes the examined ones from `positions`.
     /// It stops at a pruned entry.
-    fn find_candidates(
+    pub(crate) fn find_candidates(
         &self,
         positions: &mut Range<u64>,
         clauses: &[Clause],

@@ -1,6 +1,7 @@
 //! The engine's handle: a queue of records, and an overlay that makes them readable until they are durable.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
@@ -16,6 +17,7 @@ use crate::record::{
     CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, StoredDelivery, StoredEntry,
     StoredMessage, to_mirror_reference,
 };
+use crate::retained_gaps::RetainedGaps;
 use crate::shared::Shared;
 
 /// Queues and maps that a burst has grown shrink back to this capacity.
@@ -46,6 +48,7 @@ pub struct Writer {
     /// Number of the uncommitted batch.
     batch: u64,
     overlay: Overlay,
+    retained_gaps: RetainedGaps,
 }
 
 /// The effects of the batches after `durable_batch`, each with its batch number.
@@ -62,7 +65,8 @@ struct Overlay {
 
 impl Writer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, operations: VecDeque::new(), batch: 1, overlay: Overlay::default() }
+        let retained_gaps = RetainedGaps::load(&crate::Reader::new(shared.clone()));
+        Self { shared, operations: VecDeque::new(), batch: 1, overlay: Overlay::default(), retained_gaps }
     }
 
     fn evict_durable_batches(&mut self) {
@@ -177,6 +181,7 @@ impl Storage for Writer {
             }
             Record::Gap(gap) => {
                 overlay.gaps.push((batch, gap));
+                self.retained_gaps.insert(gap);
                 Operation::Record(LogRecord::Entry(StoredEntry::Gap(gap), None))
             }
             Record::Evidence(evidence) => {
@@ -256,6 +261,11 @@ impl Storage for Writer {
 
     fn cancel_lookups(&mut self, owners: &[LookupOwner]) {
         self.shared.lookups.lock().remove(owners);
+    }
+
+    fn list_dropped_indexes(&mut self, slot: Slot) -> Vec<Range<u32>> {
+        let floor = self.shared.state.read().log.pruned_floors.get_floor(slot);
+        std::iter::once(0..floor).chain(self.retained_gaps.list_ranges(slot, floor).iter().cloned()).collect()
     }
 
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {

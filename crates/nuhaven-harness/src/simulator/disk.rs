@@ -206,6 +206,10 @@ impl Storage for ObservedStorage {
         self.writer.mark_unrepairable(reference);
     }
 
+    fn list_dropped_indexes(&mut self, slot: Slot) -> Vec<std::ops::Range<u32>> {
+        self.writer.list_dropped_indexes(slot)
+    }
+
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {
         self.writer.get_retention_floor(slot)
     }

@@ -1,4 +1,4 @@
-//! A node records a gap only if no member has served the message for [`GAP_TIMEOUT_MS`].
+//! A node records a gap only if every member lacks the message, or has not served it for [`GAP_TIMEOUT_MS`].
 
 use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume};
 use nuhaven_harness::simulator::Action;
@@ -7,7 +7,7 @@ use nuhaven_store::{EntryBody, ReadOptions};
 
 use crate::script::{Run, Script, TOTALITY_MS};
 
-const GAP_TIMEOUT_MS: u64 = 60_000;
+pub const GAP_TIMEOUT_MS: u64 = 60_000;
 const RESTART_MS: u64 = 250_000;
 const RETURNING: usize = 0;
 
@@ -82,6 +82,7 @@ fn history_whose_holders_are_paused_is_not_a_gap() {
 #[test]
 fn gap_is_recorded_after_the_timeout_and_delays_no_other_sender() {
     let mut run = run_until_pruned(10, &[]);
+    run.apply_operations(&[Kill], &[9]);
     run.apply_operations(&[Restart], &[RETURNING]);
     for elapsed_ms in [10_000 + TOTALITY_MS, GAP_TIMEOUT_MS - 100] {
         run.run_until(RESTART_MS + elapsed_ms);
@@ -215,7 +216,7 @@ fn long_pruned_chain_is_one_gap_after_one_timeout() {
 }
 
 #[test]
-fn damaged_message_that_all_peers_have_pruned_becomes_a_gap() {
+fn damaged_message_becomes_a_gap_only_when_every_member_has_answered() {
     const MESSAGE_COUNT: usize = 50;
     let mut script = Script::new(7).with_retention(2000, &[0]);
     for index in 0..MESSAGE_COUNT {
@@ -224,6 +225,7 @@ fn damaged_message_that_all_peers_have_pruned_becomes_a_gap() {
     script.set_payload_size(60_000);
     let mut run = script.start_run();
     run.run_until(15_000);
+    run.apply_operations(&[Kill], &[6]);
     run.simulation.apply_action(&Action::FlipBit { node: 0 });
     run.apply_operations(&[Kill, Restart], &[0]);
     let read_bodies = |run: &Run| {
@@ -234,8 +236,9 @@ fn damaged_message_that_all_peers_have_pruned_becomes_a_gap() {
     };
     let damaged_index = read_bodies(&run).len();
     assert!(damaged_index < MESSAGE_COUNT, "precondition: a message is damaged");
-    run.run_for(GAP_TIMEOUT_MS - 100);
+    run.run_for(3 * GAP_TIMEOUT_MS);
     assert_eq!(read_bodies(&run).len(), damaged_index);
+    run.apply_operations(&[Restart], &[6]);
     run.run_for(TOTALITY_MS);
     let is_gap = Vec::from_iter(read_bodies(&run).iter().map(|body| matches!(body, EntryBody::Gap(_))));
     assert_eq!(is_gap, Vec::from_iter((0..MESSAGE_COUNT).map(|index| index == damaged_index)));

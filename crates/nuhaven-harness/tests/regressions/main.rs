@@ -13,4 +13,5 @@ mod network;
 mod pending;
 mod prepared_log;
 mod script;
+mod searches;
 mod sender_order;

@@ -126,8 +126,6 @@ pub struct Chain {
     pub extra_lookahead: u32,
     /// Most members have pruned the slots below this.
     pub floor: u32,
-    /// Some member may serve the missing slots below `floor`.
-    pub has_source: bool,
     /// The time of the last delivery, or of the chain's creation.
     pub advanced_at: Duration,
     /// The slots below `awaited_end` have been undelivered since this time, however often the head has moved.

@@ -54,6 +54,8 @@ impl Broadcast {
                 (0..chain.versions.len()).for_each(|position| chain.mark_changed(position));
             }
             let quorums = self.get_quorums(&chain);
+            let permission =
+                if self.unrecovered_senders.contains(&first.sender) { Permission::None } else { permission };
             chain.changed_indexes.sort_unstable_by_key(|&index| std::cmp::Reverse(index));
             while let Some(changed_index) = chain.changed_indexes.pop() {
                 for position in chain.find_slot(changed_index) {

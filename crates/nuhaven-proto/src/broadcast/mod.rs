@@ -11,6 +11,7 @@
 //! | `chain`, `tally`, `links`, `evidence` | State |
 //! | `announcement` | This node's votes, as subscribers get them |
 //! | `progress` | What is missing or stalled |
+//! | `pruned` | The history that most members have pruned |
 
 mod admission;
 mod announcement;
@@ -20,6 +21,7 @@ mod evidence;
 mod holes;
 mod links;
 mod progress;
+mod pruned;
 mod rules;
 mod tally;
 #[cfg(test)]
@@ -37,6 +39,7 @@ use chain::{Chain, Version};
 pub use evaluation::{Delivery, Permission};
 pub use evidence::EvidenceSet;
 pub use progress::{Backlog, Certainty, Stall};
+pub use pruned::PrunedHistory;
 use tally::Planes;
 
 use crate::flow::Bucket;
@@ -81,6 +84,8 @@ pub struct Broadcast {
     /// Chains in which this node's votes may not lie on one branch.
     forked_chains: BTreeSet<Slot>,
     chains_with_holes: BTreeSet<Slot>,
+    /// Their chains get no vote, whatever the [`Permission`].
+    unrecovered_senders: BTreeSet<MemberId>,
     must_restart_stream: bool,
     backlog: Backlog,
     version_count: usize,
@@ -104,6 +109,7 @@ impl Broadcast {
             unannounced_chains: Vec::new(),
             forked_chains: BTreeSet::new(),
             chains_with_holes: BTreeSet::new(),
+            unrecovered_senders: BTreeSet::new(),
             must_restart_stream: false,
             backlog: Backlog::default(),
             version_count: 0,

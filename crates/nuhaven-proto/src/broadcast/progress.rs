@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::Broadcast;
 use super::chain::{Chain, Ends, KeyState};
 use super::rules::{Facts, apply_rules};
-use crate::storage::Gap;
 use crate::types::{MessageId, Slot, Votes};
 use crate::wire::Target;
 
@@ -42,7 +41,7 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    fn get_lookahead(&self, backlog_count: u32) -> u32 {
+    pub(super) fn get_lookahead(&self, backlog_count: u32) -> u32 {
         MIN_LOOKAHEAD + (self.lookahead_count * u64::from(backlog_count) / self.voted.max(1)) as u32
     }
 }
@@ -76,10 +75,10 @@ pub struct Stall {
 
 impl Chain {
     /// Returns what to pull for the slot at `index`, if anything.
-    fn find_target(&self, index: u32) -> Option<Target> {
+    pub(super) fn find_target(&self, index: u32) -> Option<Target> {
         let (slot, versions) = (self.first.with_index(index), self.versions.range(self.find_slot(index)));
         let id = match versions.clone().find(|version| version.is_decided) {
-            _ if index < self.next_index || self.is_inside_pruned_run(index) => return None,
+            _ if index < self.next_index => return None,
             Some(decided) => Some((!decided.is_stored()).then_some(decided.id)?),
             None if versions.len() == 0 => None,
             None => Some(versions.clone().find(|version| !version.is_signed)?.id),
@@ -97,36 +96,6 @@ impl Chain {
     fn needs_confirmation(&self) -> bool {
         (self.next_index + 2..self.ends.delivered).contains(&self.scanned_end)
             && self.get_signed_end() >= self.next_index.midpoint(self.scanned_end)
-    }
-
-    /// Without a source, only the first and the last slot of a missing run below the floor are requested.
-    fn is_inside_pruned_run(&self, index: u32) -> bool {
-        let is_stored = |index| self.versions.range(self.find_slot(index)).any(|version| version.is_stored());
-        !self.has_source
-            && index > self.next_index
-            && index + 1 < self.floor
-            && !is_stored(index - 1)
-            && !is_stored(index + 1)
-    }
-
-    /// Lists the ends of each missing run below the floor, and `count` slots from the end that a member may serve.
-    fn list_pruned_targets(&mut self, count: usize, is_searching: impl Fn(Slot) -> bool) -> Vec<Slot> {
-        self.has_source = false;
-        let stored = self.versions.iter().filter(|version| version.is_stored() && version.index < self.floor);
-        let neighbors =
-            stored.flat_map(|version| [version.index.saturating_sub(1), (version.index + 1).min(self.floor - 1)]);
-        let ends = [self.next_index].into_iter().chain(neighbors).chain([self.floor - 1]);
-        let mut slots: Vec<_> = ends.filter_map(|index| Some(self.find_target(index)?.slot)).collect();
-        let [has_first, has_last] =
-            [slots.first(), slots.last()].map(|slot| slot.is_some_and(|&slot| !is_searching(slot)));
-        self.has_source = has_first || has_last;
-        let missing = (self.next_index..self.floor).filter_map(|index| Some(self.find_target(index)?.slot));
-        if has_first {
-            slots.extend(missing.take(count));
-        } else if has_last {
-            slots.extend(missing.rev().take(count));
-        }
-        slots
     }
 }
 
@@ -149,40 +118,6 @@ impl Broadcast {
     pub fn get_ends(&self, slot: Slot) -> Ends {
         let ends = self.get_chain(slot).map(|chain| chain.ends).unwrap_or_default();
         ends.max(Ends::from_delivered(self.frontier.get_next_index(slot)))
-    }
-
-    /// Records that most members have pruned up to `last`.
-    pub fn raise_floor(&mut self, last: Slot) {
-        if self.get_chain(last).is_some_and(|chain| chain.floor < last.end()) {
-            let index = self.mark_changed(last);
-            let chain = &mut self.chains[last.sender][index];
-            (chain.floor, chain.ends) = (last.end(), chain.ends.max(Ends::from_delivered(last.end())));
-        }
-    }
-
-    /// Lists what to request of the history that most members have pruned. `is_searching` is true for a slot that the usual peers lack.
-    pub fn list_pruned_targets(&mut self, is_searching: impl Fn(Slot) -> bool) -> Vec<Slot> {
-        let (totals, chains) = (self.backlog, self.chains.values_mut().flatten());
-        let pruned = chains.filter(|chain| chain.floor > chain.next_index);
-        pruned
-            .flat_map(|chain| {
-                chain.list_pruned_targets(totals.get_lookahead(chain.backlog.voted) as usize, &is_searching)
-            })
-            .collect()
-    }
-
-    /// Returns the pruned slots from the head of the chain of `slot` up to the first message that can be delivered.
-    pub fn find_gap(&self, slot: Slot) -> Option<Gap> {
-        let chain = self.get_chain(slot)?;
-        let complete = chain.versions.iter().find(|version| version.is_decided && version.is_stored());
-        let end = complete.map_or(chain.floor, |version| version.index.min(chain.floor));
-        let last_index = end.checked_sub(1).filter(|&index| index >= chain.next_index)?;
-        let decided = chain.versions.range(chain.find_slot(last_index)).find(|version| version.is_decided);
-        Some(Gap {
-            first_index: chain.next_index,
-            last: slot.with_index(last_index),
-            last_id: decided.map(|version| version.id),
-        })
     }
 
     pub fn extend_lookahead(&mut self, slot: Slot) {
@@ -324,8 +259,10 @@ impl Broadcast {
 
     /// Returns the longest time for which a chain has awaited a missing message with an honest commit vote.
     pub fn compute_missing_time(&self) -> Duration {
-        let is_missing =
-            |chain: &&Chain| chain.ends.committed > chain.next_index && chain.find_target(chain.next_index).is_some();
+        let is_missing = |chain: &&Chain| {
+            chain.is_head_pruned()
+                || (chain.ends.committed > chain.next_index && chain.find_target(chain.next_index).is_some())
+        };
         let since = self.chains.values().flatten().filter(is_missing).map(|chain| chain.awaited_since).min();
         since.map_or(Duration::ZERO, |since| self.now.saturating_sub(since))
     }

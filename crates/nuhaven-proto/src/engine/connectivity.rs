@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Engine, NodeState};
+use crate::broadcast::Permission;
 use crate::flow::Allowances;
 use crate::message::Header;
 use crate::publisher::Publisher;
@@ -32,7 +33,7 @@ impl Engine {
             nonce: probe.nonce,
             roster: self.get_roster_summary(),
             position: self.announcer.renew_subscription(now, peer),
-            is_voting: self.recovery.is_none() && !self.following.is_following(),
+            is_voting: self.get_permission() == Permission::All,
             evidence_digest: self.broadcast.evidence().digest(),
             latest_header,
         };
@@ -121,7 +122,7 @@ impl Engine {
         self.subscriptions.reset_timeouts();
         self.requester.reset();
         self.queries.reset();
-        self.damaged.values_mut().flatten().for_each(|started_at| *started_at = self.now.monotonic);
+        self.searches.reset();
     }
 
     /// Returns how many voters have sent their whole state: of the committee in any stream, and of the sample with
@@ -142,7 +143,9 @@ impl Engine {
 
     pub(super) fn update_mode(&mut self) {
         let (now, was_following) = (self.now.monotonic, self.following.is_following());
-        let delivered_count = self.announcer.delivered_count;
+        // Following would not shorten the wait for pruned history.
+        let awaited_count = if self.searches.is_idle() { 0 } else { self.broadcast.count_messages_awaiting_pruned() };
+        let delivered_count = self.announcer.delivered_count + awaited_count;
         let reported_count = self.subscriptions.get_reported_count(self.broadcast.samples()).max(delivered_count);
         let samples = self.broadcast.samples();
         let honest_count = if was_following {
@@ -207,6 +210,20 @@ impl Engine {
             || broadcast.list_delivered_elsewhere().collect(),
             is_pending,
         );
+        if recovery.may_vote || !self.searches.is_idle() {
+            let pending: Vec<_> = recovery.targets().iter().copied().filter(|&target| is_pending(target)).collect();
+            let awaiting = broadcast.find_chains_awaiting_pruned();
+            if !recovery.may_vote
+                && !pending.is_empty()
+                && pending.iter().all(|target| awaiting.contains(&target.chain()))
+            {
+                recovery.may_vote = true;
+                self.broadcast.mark_all_changed();
+            }
+            self.broadcast.set_unrecovered_senders(
+                pending.iter().filter(|_| recovery.may_vote).map(|target| target.sender).collect(),
+            );
+        }
         if is_complete && recovery.final_batch.is_none() {
             let hints = self.list_hints(None, recovery.list_own_tips().collect());
             let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;

@@ -48,12 +48,12 @@ use crate::message::Header;
 use crate::payloads::Payloads;
 use crate::publisher::Publisher;
 use crate::relay::Relay;
-use crate::repair::{Queries, Requester, Responder};
+use crate::repair::{DamagedMessages, Queries, Requester, Responder, Searches};
 use crate::roster::{RosterHistory, RosterSync};
 use crate::sample::Samples;
 use crate::storage::{Record, Recovered, Storage};
 use crate::sync::{Following, Liveness, Recovery, TransitDelays};
-use crate::types::{Class, MemberId, MessageRef, Now, SendQueues, Transmit};
+use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
 use crate::votes::{Announcer, Binder, Subscriptions};
 use crate::wire::{FrameRequest, Packet};
@@ -142,6 +142,8 @@ pub struct Engine {
     requester: Requester,
     responder: Responder,
     queries: Queries,
+    searches: Searches,
+    damaged: DamagedMessages,
     liveness: Liveness,
     following: Following,
     transit_delays: TransitDelays,
@@ -150,8 +152,6 @@ pub struct Engine {
     /// These wait for the log's background reader.
     conflicting_headers: Vec<evidence::ConflictingHeader>,
     deferred_queries: BTreeMap<MemberId, repairing::DeferredQuery>,
-    /// Delivered messages whose log record must be repaired, and the start of each search until it times out.
-    damaged: BTreeMap<MessageRef, Option<Duration>>,
 }
 
 impl Engine {
@@ -166,6 +166,7 @@ impl Engine {
         let (mut rng, limits, samples) =
             (ChaCha12Rng::from_seed(seed), Limits::new(&settings, &roster), Samples::new(&key, &roster));
         recovered.load_omitted_headers(storage.as_mut(), |reference| reference.slot.sender == member_id);
+        let stream = rng.random();
         let mut engine = Self {
             settings,
             limits,
@@ -190,7 +191,7 @@ impl Engine {
             usage: Usage::default(),
             allowances: Allowances::default(),
             payloads: Payloads::new(verifier),
-            announcer: Announcer::new(rng.random()),
+            announcer: Announcer::new(stream),
             subscriptions: Subscriptions::new(key.sample_secret(), samples.tag_size()),
             binder: Binder::new(rng.random()),
             broadcast: Broadcast::new(member_id, roster, samples, std::mem::take(&mut recovered.frontier)),
@@ -204,7 +205,8 @@ impl Engine {
             recovery: Some(Recovery::default()),
             conflicting_headers: Vec::new(),
             deferred_queries: BTreeMap::new(),
-            damaged: BTreeMap::new(),
+            searches: Searches::new(stream),
+            damaged: DamagedMessages::default(),
             rng,
         };
         engine.apply_limits();
@@ -324,9 +326,7 @@ impl Engine {
             Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) => {
                 self.voter_inputs.push((peer, VoterInput::Packet(now, Box::new(packet))));
             }
-            Packet::Unavailable(slots) => {
-                slots.into_iter().for_each(|slot| self.requester.handle_refusal(now, peer, slot))
-            }
+            Packet::Unavailable(slots) => self.handle_refusals(peer, slots),
             Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),
             _ if !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             Packet::Probe(probe) => self.handle_probe(peer, &probe),
@@ -334,6 +334,8 @@ impl Engine {
             Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
             Packet::Query(slots) => self.handle_query(peer, slots),
             Packet::Pull(targets) => self.handle_pull(peer, targets),
+            Packet::Search(search) => self.handle_search(peer, search),
+            Packet::Holdings(holdings) => self.searches.handle_holdings(peer, &holdings),
             Packet::Attach => self.relay.handle_attach(now, peer),
             Packet::Detach => self.relay.handle_detach(peer),
             Packet::Evidence(first, second) => self.handle_evidence(peer, first, second),
@@ -367,7 +369,10 @@ impl Engine {
     fn get_maintenance_time(&self) -> Duration {
         let is_idle = self.now.monotonic >= self.timers.active_at + IDLE_TIMEOUT
             && (self.liveness.is_disconnected()
-                || (self.recovery.is_none() && self.requester.is_idle() && !self.relay.has_injections()))
+                || (self.recovery.is_none()
+                    && self.requester.is_idle()
+                    && self.searches.is_idle()
+                    && !self.relay.has_injections()))
             && self.responder.is_idle()
             && !self.relay.has_queued_pushes()
             && !self.liveness.has_requests();

@@ -39,6 +39,8 @@ impl Engine {
         let push_action = match class {
             _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,
             Class::Pull if self.requester.handle_response(now, peer, reference.slot) => PushAction::Receive,
+            // A response is never too late for a message that is still missing.
+            Class::Pull if self.is_missing(reference) => PushAction::Receive,
             Class::Pull => PushAction::Refuse,
             _ => self.relay.classify_push(now, peer, class, &routed),
         };
@@ -65,7 +67,7 @@ impl Engine {
             Admission::Refused => false,
             Admission::Occupied => {
                 self.add_conflicting_header(peer, header);
-                self.damaged.contains_key(&reference)
+                self.damaged.contains(reference)
             }
             _ if push_action == PushAction::Forward => {
                 let share = self.get_share(header);
@@ -149,7 +151,7 @@ impl Engine {
         let (now, message, reference) = (self.now.monotonic, &routed.message, routed.message.header().reference());
         let (slot, admission) = (reference.slot, self.broadcast.check_admission(reference, signing_key));
         let (log, roster) = (self.durability.log(), self.rosters.get(slot.seq.roster_version()));
-        if self.damaged.remove(&reference).is_some() {
+        if self.damaged.remove(reference) {
             log.append(Record::Repair(message));
             log.request_sync();
             self.counters.repaired_messages += 1;
@@ -176,7 +178,7 @@ impl Engine {
             self.timers.active_at = now;
         }
         if class == Class::Pull && is_new {
-            self.queries.record_arrival(now, slot, message.header().message_size());
+            self.searches.record_arrival(now, peer, slot);
         }
         if is_new || routed.reroute.is_some() {
             let share = self.get_share(message.header());

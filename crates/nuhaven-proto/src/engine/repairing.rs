@@ -10,12 +10,12 @@ use super::Engine;
 use crate::broadcast::{Broadcast, Certainty, Ends};
 use crate::flow::Allowances;
 use crate::history::LogHistory;
-use crate::repair::{GAP_TIMEOUT, QueryInput};
+use crate::repair::{DamagedMessages, QueryInput};
 use crate::sample::Voter;
 use crate::storage::{FinishedLookup, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
 use crate::types::{MemberId, MessageRef, Now, SendQueues, Slot};
-use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, Target};
+use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, SlotRanges, Target};
 
 /// A peer's queried slots that may wait for the disk, and for how long.
 const MAX_DEFERRED_SLOTS: usize = 1024;
@@ -24,8 +24,6 @@ const DEFERRED_QUERY_LIFETIME: Duration = Duration::from_secs(2);
 const MAX_PARALLEL_QUERY_LOOKUPS: usize = 64;
 /// An element of an answer takes at most 45 bytes, and an answer with a floor counts as two.
 const MAX_ELEMENTS_PER_PACKET: usize = 1800;
-/// Damage beyond this is found again by the next read.
-const MAX_DAMAGED_MESSAGES: usize = 16_384;
 const MAX_STALL_EXTENSION: Duration = Duration::from_millis(1500);
 /// Silent voters are probed for this long after the last change of a stalled chain.
 const STALL_PROBE_TIME: Duration = Duration::from_secs(5);
@@ -56,7 +54,15 @@ impl Engine {
         };
         if !self.durability.is_congested() {
             let find_target = |slot| find_target(&self.broadcast, &self.damaged, slot);
-            let pulls = self.requester.poll_requests(now, liveness.median_round_trip_time(), list_peers, find_target);
+            let list_holders =
+                |slot| self.broadcast.is_below_floor(slot).then(|| self.searches.list_holders(now, slot));
+            let pulls = self.requester.poll_requests(
+                now,
+                liveness.median_round_trip_time(),
+                list_peers,
+                list_holders,
+                find_target,
+            );
             self.send_pulls(pulls);
         }
         self.counters.frame_requests += frame_requests.len() as u64;
@@ -93,6 +99,33 @@ impl Engine {
                 Some(lookup) => self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup),
                 None => self.responder.refuse_pull(peer, slot),
             }
+        }
+    }
+
+    pub(super) fn handle_refusals(&mut self, peer: MemberId, slots: Vec<Slot>) {
+        for slot in slots {
+            self.requester.handle_refusal(self.now.monotonic, peer, slot);
+            self.damaged.record_refusal(peer, slot);
+        }
+    }
+
+    /// Returns whether `reference` is damaged in the log, or may be the missing message of a slot with an honest vote.
+    pub(super) fn is_missing(&self, MessageRef { slot, id }: MessageRef) -> bool {
+        let target = find_target(&self.broadcast, &self.damaged, slot);
+        slot.index() < self.broadcast.get_ends(slot).voted
+            && target.is_some_and(|target| target.id.is_none_or(|expected| expected == id))
+    }
+
+    pub(super) fn handle_search(&mut self, peer: MemberId, SlotRanges { nonce, ranges }: SlotRanges) {
+        let cost =
+            ranges.iter().map(|range| Allowances::LOOKUP_COST + self.broadcast.count_versions(range.first)).sum();
+        if self.try_charge(peer, cost) {
+            let storage = &mut self.durability.log().storage;
+            let held = ranges
+                .into_iter()
+                .flat_map(|range| self.broadcast.list_holdings(range, storage.list_dropped_indexes(range.first)));
+            let holdings = SlotRanges { nonce, ranges: held.collect() };
+            self.send_reply(peer, &Packet::Holdings(holdings));
         }
     }
 
@@ -207,7 +240,7 @@ impl Engine {
 
     pub(super) fn check_stalls(&mut self) {
         let now = self.now.monotonic;
-        for (last, preceding) in self.queries.list_floors(now, self.broadcast.samples()) {
+        for (last, preceding) in self.queries.list_floors(self.broadcast.samples()) {
             self.broadcast.raise_floor(last);
             // It was delivered earlier, so it is pruned too.
             if let Some(slot) = preceding {
@@ -249,30 +282,33 @@ impl Engine {
     /// Asks all members for what the usual peers lack, and records a gap for pruned history that none of them serves.
     fn search_history(&mut self) {
         let now = self.now.monotonic;
-        for reference in self.durability.log().storage.take_damaged() {
-            if self.damaged.len() < MAX_DAMAGED_MESSAGES && !self.damaged.contains_key(&reference) {
-                self.damaged.insert(reference, Some(now));
-                self.requester.add_missing(now, reference.slot, Certainty::Committed);
+        let list_members =
+            || Vec::from_iter(self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id));
+        let storage = &mut self.durability.log().storage;
+        for reference in storage.take_damaged().into_iter().filter(|&reference| self.damaged.insert(reference)) {
+            self.requester.add_missing(now, reference.slot, Certainty::Committed);
+        }
+        if !self.damaged.is_empty() {
+            for reference in self.damaged.take_unrepairable(&list_members()) {
+                tracing::warn!(id = %reference.id, "every member lacks a damaged message; clients read it as a gap");
+                storage.mark_unrepairable(reference);
             }
         }
-        for (&reference, started_at) in &mut self.damaged {
-            if started_at
-                .take_if(|at| now >= *at + GAP_TIMEOUT && self.requester.is_searching(reference.slot))
-                .is_some()
-            {
-                tracing::warn!(id = %reference.id, "no member serves a damaged message; clients read it as a gap");
-                self.durability.log().storage.mark_unrepairable(reference);
-            }
-        }
-        let is_searching = |slot| self.requester.is_searching(slot) || !self.queries.has_source(now, slot);
-        for slot in self.broadcast.list_pruned_targets(is_searching) {
+        let mut pulls = self.requester.search_members(now, list_members, |slot| {
+            find_target(&self.broadcast, &self.damaged, slot).filter(|_| !self.broadcast.is_below_floor(slot))
+        });
+        let histories = self.broadcast.list_pruned_histories();
+        self.searches.update_searches(now, &histories, list_members, |slot| self.broadcast.frontier().contains(slot));
+        for slot in histories.iter().flat_map(|history| self.searches.list_served_slots(now, history)) {
             self.requester.add_missing(now, slot, Certainty::Committed);
         }
-        let list_members =
-            || self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id).collect();
-        let pulls =
-            self.requester.search_members(now, list_members, |slot| find_target(&self.broadcast, &self.damaged, slot));
+        for (holder, slot) in self.searches.poll_trial_pulls(now) {
+            pulls.entry(holder).or_default().extend(self.broadcast.find_target(slot));
+        }
         self.send_pulls(pulls);
+        for (member, search) in self.searches.poll_requests(now, &self.limits) {
+            self.send_packet(member, &Packet::Search(search));
+        }
         // Stored messages divide a pruned run, and each part becomes a gap only after their delivery.
         while self.record_gaps() {
             self.apply_rules();
@@ -282,12 +318,12 @@ impl Engine {
     /// Returns whether it has recorded a gap.
     fn record_gaps(&mut self) -> bool {
         let mut has_recorded = false;
-        for (head, last) in self.queries.list_failed_searches(self.now.monotonic, self.limits.member_count) {
+        for (chain, last) in self.queries.list_pruned_chains(self.broadcast.samples(), self.member_id) {
+            let head = chain.with_index(self.broadcast.frontier().get_next_index(chain));
             // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.
-            let gap = self.broadcast.find_gap(head).filter(|_| !self.broadcast.has_earlier_backlog(head));
-            let is_searched = |slot| self.broadcast.find_target(slot).is_none() || self.requester.is_searching(slot);
-            if let Some(gap) =
-                gap.filter(|gap| is_searched(gap.last) && is_searched(gap.last.with_index(gap.first_index)))
+            if !self.broadcast.has_earlier_backlog(head)
+                && let Some((end, has_timed_out)) = self.searches.find_unserved_end(self.now.monotonic, head)
+                && let Some(gap) = self.broadcast.find_gap(head, end, has_timed_out)
             {
                 let last_id = gap.last_id.or(last.filter(|&(index, _)| index == gap.last.index()).map(|(_, id)| id));
                 self.skip_history(Gap { last_id, ..gap });
@@ -309,9 +345,6 @@ impl Engine {
     }
 }
 
-fn find_target(broadcast: &Broadcast, damaged: &BTreeMap<MessageRef, Option<Duration>>, slot: Slot) -> Option<Target> {
-    broadcast.find_target(slot).or_else(|| {
-        let (reference, _) = damaged.range(MessageRef { slot, ..MessageRef::default() }..).next()?;
-        (reference.slot == slot).then_some(Target { slot, id: Some(reference.id) })
-    })
+fn find_target(broadcast: &Broadcast, damaged: &DamagedMessages, slot: Slot) -> Option<Target> {
+    broadcast.find_target(slot).or_else(|| damaged.find_target(slot))
 }

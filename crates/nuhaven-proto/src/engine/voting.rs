@@ -25,9 +25,9 @@ const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(400);
 impl Engine {
     pub(super) fn get_permission(&self) -> Permission {
         match (&self.recovery, self.following.is_following()) {
-            (Some(_), _) => Permission::None,
-            (None, true) => Permission::Feedback,
-            (None, false) => Permission::All,
+            (Some(recovery), _) if !recovery.may_vote => Permission::None,
+            (_, true) => Permission::Feedback,
+            (_, false) => Permission::All,
         }
     }
 

@@ -5,14 +5,17 @@
 //! | `requester` | Pulls messages, for live repair and for catch-up |
 //! | `responder` | Serves pulls in fair order |
 //! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
-//! | `gap_timer` | When the search for pruned history ends |
+//! | `search` | Finds the holders of pruned history, and decides what may become a gap |
+//! | `damage` | Tracks the delivered messages that need a repair |
 
-mod gap_timer;
+mod damage;
 mod queries;
 mod requester;
 mod responder;
+mod search;
 
-pub use gap_timer::GAP_TIMEOUT;
+pub use damage::DamagedMessages;
 pub use queries::{Queries, QueryInput};
 pub use requester::Requester;
 pub use responder::Responder;
+pub use search::Searches;

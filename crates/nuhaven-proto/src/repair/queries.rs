@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::gap_timer::GapTimer;
 use crate::broadcast::Stall;
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
@@ -29,8 +28,6 @@ const MAX_UNDELIVERED_SLOTS_PER_VOTER: usize = 32;
 const QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// The whole sample is asked at most this many doublings of [`QUERY_INTERVAL`] apart, without and with a commit vote.
 const MAX_BACKOFF_EXPONENTS: [u32; 2] = [6, 2];
-/// A chain requests its pruned slots in bulk only this long after one was served. Refused requests delay all others.
-const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub struct QueryInput<'a> {
     pub stall: Stall,
@@ -57,11 +54,17 @@ struct ChainQueries {
     search: Option<Search>,
 }
 
+impl ChainQueries {
+    fn has_quorum(&self, samples: &Samples, own_id: MemberId) -> bool {
+        // With the minimum number of voters, the quorum includes this node.
+        let own_count = u16::from(samples.get_voter(own_id).is_some_and(|voter| voter.is_in_current_sample));
+        self.answer_count + own_count >= samples.current().thresholds.commit_threshold
+    }
+}
+
 struct Search {
     /// The highest floor that an honest member has reported.
     last_end: u32,
-    started_at: Duration,
-    served_at: Option<Duration>,
     last_id: Option<(u32, MessageId)>,
 }
 
@@ -73,9 +76,6 @@ pub struct Queries {
     expected_counts: MemberTable<usize>,
     bucket: Bucket,
     voter_buckets: [Bucket; 2],
-    gap_timer: GapTimer,
-    /// The last arrival of pruned history. Its holder probably has the next chain too.
-    served_at: Option<Duration>,
 }
 
 impl Queries {
@@ -196,19 +196,17 @@ impl Queries {
 
     /// Returns whether a quorum has answered for `head` without confirming a version or reporting it as pruned.
     pub fn is_unconfirmed(&self, head: Slot, samples: &Samples, own_id: MemberId) -> bool {
-        // With the minimum number of voters, the quorum includes this node.
-        let own_count = u16::from(samples.get_voter(own_id).is_some_and(|voter| voter.is_in_current_sample));
         self.queries_by_chain.get(&head.chain()).is_some_and(|chain_queries| {
             chain_queries.head == head
                 && chain_queries.sample_query_count > 1
-                && chain_queries.answer_count + own_count >= samples.current().thresholds.commit_threshold
+                && chain_queries.has_quorum(samples, own_id)
                 && chain_queries.search.is_none()
         })
     }
 
     /// Returns, for each chain whose head an honest member has pruned, the last such slot and the last slot of the
     /// sender's preceding chain.
-    pub fn list_floors(&mut self, now: Duration, samples: &Samples) -> Vec<(Slot, Option<Slot>)> {
+    pub fn list_floors(&mut self, samples: &Samples) -> Vec<(Slot, Option<Slot>)> {
         let (threshold, mut floors) = (samples.current().thresholds.feedback_threshold, Vec::new());
         for chain_queries in self.queries_by_chain.values_mut().filter(|chain_queries| !chain_queries.floors.is_empty())
         {
@@ -217,12 +215,7 @@ impl Queries {
             }) else {
                 continue;
             };
-            let search = chain_queries.search.get_or_insert(Search {
-                last_end: 0,
-                started_at: now,
-                served_at: self.served_at,
-                last_id: None,
-            });
+            let search = chain_queries.search.get_or_insert(Search { last_end: 0, last_id: None });
             search.last_end = search.last_end.max(last.end());
             let mut id_counts = BTreeMap::<_, u16>::new();
             for (floor, count) in &chain_queries.floors {
@@ -239,39 +232,20 @@ impl Queries {
             });
             floors.push((last, preceding));
         }
-        self.gap_timer.update_period(now, self.queries_by_chain.values().any(|queries| queries.search.is_some()));
         floors
-    }
-
-    /// Postpones the gaps if the pulled message in `slot` is part of the pruned history.
-    pub fn record_arrival(&mut self, now: Duration, slot: Slot, message_size: usize) {
-        let search = self.queries_by_chain.get_mut(&slot.chain()).and_then(|queries| queries.search.as_mut());
-        if let Some(search) = search.filter(|search| slot.index() < search.last_end) {
-            (search.served_at, self.served_at) = (Some(now), Some(now));
-            self.gap_timer.record_arrival(now, message_size);
-        }
-    }
-
-    /// Returns whether a member has lately served pruned history in the chain of `slot`.
-    pub fn has_source(&self, now: Duration, slot: Slot) -> bool {
-        let search = self.queries_by_chain.get(&slot.chain()).and_then(|queries| queries.search.as_ref());
-        search.and_then(|search| search.served_at).is_some_and(|served_at| now < served_at + SOURCE_TIMEOUT)
     }
 
     /// Restarts every timeout, after an outage of this node.
     pub fn reset(&mut self) {
-        (self.queries_by_chain, self.gap_timer) = Default::default();
+        self.queries_by_chain.clear();
     }
 
-    /// Lists the heads whose search has timed out, with the last index and id of the chain if all of it is pruned.
-    pub fn list_failed_searches(&self, now: Duration, member_count: usize) -> Vec<(Slot, Option<(u32, MessageId)>)> {
-        let has_failed = |search: &&Search| now >= self.gap_timer.get_deadline(search.started_at, member_count);
-        self.queries_by_chain
-            .values()
-            .filter_map(|chain_queries| {
-                Some((chain_queries.head, chain_queries.search.as_ref().filter(has_failed)?.last_id))
-            })
-            .collect()
+    /// Lists the chains with a reported floor, each with its last index and id if all of it is pruned.
+    /// A quorum must have answered, or this node could miss that id, or the sender's preceding chain.
+    pub fn list_pruned_chains(&self, samples: &Samples, own_id: MemberId) -> Vec<(Slot, Option<(u32, MessageId)>)> {
+        let chains =
+            self.queries_by_chain.iter().filter(|(_, chain_queries)| chain_queries.has_quorum(samples, own_id));
+        chains.filter_map(|(&chain, chain_queries)| Some((chain, chain_queries.search.as_ref()?.last_id))).collect()
     }
 
     pub fn remove_finished(&mut self, is_delivered: impl Fn(Slot) -> bool) {

@@ -294,13 +294,14 @@ impl Requester {
         u32::from(pull.attempt_count).min(MAX_PARALLEL_REQUESTS)
     }
 
-    /// `list_peers` returns the peers that can be asked, with their round trip times. `find_target` returns what is
-    /// still missing in a slot.
+    /// `list_peers` returns the peers that can be asked, with their round trip times. `list_holders` returns the only
+    /// members to ask for a slot that most have pruned. `find_target` returns what is still missing in a slot.
     pub fn poll_requests(
         &mut self,
         now: Duration,
         round_trip_time: Duration,
         list_peers: impl Fn() -> Vec<(Duration, MemberId)>,
+        list_holders: impl Fn(Slot) -> Option<Vec<MemberId>>,
         find_target: impl Fn(Slot) -> Option<Target>,
     ) -> BTreeMap<MemberId, Vec<Target>> {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
@@ -324,7 +325,9 @@ impl Requester {
         while self.in_flight_count < window + usize::from(MAX_HOLE_ATTEMPTS) * self.open_holes.len()
             && let Some((slot, certainty)) = self.pop_due(now)
         {
-            let Some(target) = find_target(slot) else {
+            let holders = list_holders(slot);
+            let Some(target) = find_target(slot).filter(|_| holders.as_ref().is_none_or(|holders| !holders.is_empty()))
+            else {
                 self.pulls.remove(&slot);
                 continue;
             };
@@ -346,6 +349,8 @@ impl Requester {
             let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
                 + attempt_count * (attempt_count - 1) / 2;
             let holder = peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
+            let holder = holders.as_ref().map(|holders| &holders[offset % holders.len()]).or(holder);
+            let peer_count = if holders.is_some() { 1 } else { peer_count };
             let mut ranked = peers.iter().cycle().skip(first_peer + attempt_count - 1);
             let preferred = holder.or(ranked.clone().take(peers.len()).find(|peer| !is_full(peer))).or(ranked.next());
             let others = (0..near_peers.len()).map(|index| &near_peers[(offset + index) % near_peers.len()].1);
@@ -398,7 +403,9 @@ impl Requester {
             let (member_index, first) = self.search_position;
             let slots = self.searched.range(first..).chain(self.searched.range(..first)).take(MAX_PULL_TARGETS);
             let targets: Vec<_> = slots.filter_map(|&slot| find_target(slot)).collect();
-            self.search_position = (member_index + 1, targets.last().map_or(first, |target| target.slot));
+            // The slots advance once per round of all members, so that each member is asked for each slot.
+            let next = targets.last().filter(|_| (member_index + 1).is_multiple_of(members.len()));
+            self.search_position = (member_index + 1, next.map_or(first, |target| target.slot));
             self.expect_responses(now, members[member_index % members.len()], &targets);
             requests.insert(members[member_index % members.len()], targets);
         }

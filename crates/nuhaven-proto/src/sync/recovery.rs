@@ -5,6 +5,8 @@
 //! 3. It asks once more for what single members reported, and for its own messages that they hold. One of those may
 //!    have been confirmed as saved, and a fork would reorder it.
 //! 4. The result is on disk, and so readable by clients.
+//!
+//! If phase 2 waits only for pruned history, the process already votes for the senders whose history it has delivered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +31,8 @@ pub struct Recovery {
     /// For each incarnation of this node, the highest slot that a member has shown, and that member.
     own_tips: BTreeMap<Slot, (Slot, MemberId)>,
     pub final_batch: Option<u64>,
+    /// Set once every pending target of phase 2 waits for pruned history.
+    pub may_vote: bool,
 }
 
 impl Recovery {
@@ -42,6 +46,11 @@ impl Recovery {
 
     pub fn list_own_tips(&self) -> impl Iterator<Item = (Slot, MemberId)> + '_ {
         self.own_tips.values().copied()
+    }
+
+    /// The slots of phase 2. Empty until phase 1 is complete.
+    pub fn targets(&self) -> &[Slot] {
+        self.targets.as_deref().unwrap_or_default()
     }
 
     /// Returns whether phases 1 and 2 are complete. `is_pending` says whether a target must still be waited for.

@@ -23,6 +23,10 @@ pub const MAX_PULL_TARGETS: usize = 256;
 pub const MAX_QUERY_SLOTS: usize = 256;
 /// Bounds the branches of one chain in an [`Answer`].
 pub const MAX_ANSWER_VOTES: usize = 64;
+/// A [`Packet::Search`] with this many ranges fits one datagram.
+pub const MAX_SEARCH_RANGES: usize = 64;
+/// Bounds the parts of one searched range in [`Packet::Holdings`].
+pub const MAX_HELD_RUNS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Packet {
@@ -51,6 +55,10 @@ pub enum Packet {
         known: Vec<(MemberId, u16)>,
     },
     Roster(RosterPacket),
+    /// Asks which slots of the ranges the receiver can serve.
+    Search(SlotRanges),
+    /// The answer to the search with this nonce. The responder lacks every searched slot outside these ranges.
+    Holdings(SlotRanges),
 }
 
 impl Packet {
@@ -69,6 +77,8 @@ impl Packet {
             Self::Answers(answers) => answers.len() <= MAX_QUERY_SLOTS && answers.iter().all(Answer::is_valid),
             Self::Pull(targets) => targets.len() <= MAX_PULL_TARGETS,
             Self::Unavailable(slots) => slots.len() <= MAX_PULL_TARGETS,
+            Self::Search(search) => search.ranges.len() <= MAX_SEARCH_RANGES,
+            Self::Holdings(holdings) => holdings.ranges.len() <= MAX_SEARCH_RANGES * MAX_HELD_RUNS,
             _ => true,
         }
     }
@@ -157,4 +167,17 @@ pub struct Floor {
 pub struct Target {
     pub slot: Slot,
     pub id: Option<MessageId>,
+}
+
+/// The slots of one chain from `first` to the index before `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotRange {
+    pub first: Slot,
+    pub end: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotRanges {
+    pub nonce: u32,
+    pub ranges: Vec<SlotRange>,
 }

@@ -96,6 +96,10 @@ impl Clause {
         Self::new([Kind::Alias.to_term(0)..=Kind::Alias.to_term(MAX_VALUE)], &[])
     }
 
+    pub fn for_all_gaps() -> Self {
+        Self::new([], &[Kind::Gap])
+    }
+
     /// Returns conditions that every match of `filter` meets, with the most selective first.
     pub fn list_for_filter(filter: &Filter) -> Vec<Self> {
         let (mut clauses, any_header) = (Vec::new(), [Kind::Gap, Kind::UnknownHeader]);

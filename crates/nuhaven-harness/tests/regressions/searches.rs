@@ -1,0 +1,92 @@
+//! The search for pruned history waits for every member that may hold it, and for nothing else.
+
+use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume, Wipe};
+use nuhaven_harness::simulator::{Action, Throttle};
+
+use crate::gaps::GAP_TIMEOUT_MS;
+use crate::script::{Run, Script, TOTALITY_MS};
+
+const RETURNING: usize = 0;
+const HOLDER: usize = 6;
+const RESTART_MS: u64 = 40_000;
+
+/// Node 1 publishes `message_count` messages, which only `holders` retain until [`RESTART_MS`].
+fn create_script(message_count: u64, holders: &[usize]) -> Script {
+    let mut script = Script::new(7).with_retention(10_000, holders);
+    (0..message_count).for_each(|index| _ = script.add_publication(1000 + 2 * index, 1, &[]));
+    script
+}
+
+fn run_until_pruned(script: &Script) -> Run {
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.run_until(RESTART_MS);
+    run
+}
+
+#[test]
+fn history_that_a_slow_holder_serves_is_not_a_gap() {
+    let mut script = create_script(1000, &[HOLDER]);
+    script.set_payload_size(2000);
+    let mut run = run_until_pruned(&script);
+    let throttle = Throttle::Link { downlink: 1_000_000, uplink: 25_000 };
+    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+    assert_eq!(run.list_gaps(RETURNING), []);
+    assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts the gap timeout");
+    run.run_for(5 * GAP_TIMEOUT_MS);
+    assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING).len()), (Vec::new(), 1000));
+}
+
+#[test]
+fn gap_is_recorded_at_once_if_every_member_lacks_the_history() {
+    let mut run = run_until_pruned(&create_script(100, &[RETURNING]));
+    // The second node is told by the first, which retains its own gap across a restart, that it lacks those slots too.
+    for node in [RETURNING, HOLDER] {
+        run.apply_operations(&[Wipe, Restart], &[node]);
+        run.run_for(TOTALITY_MS);
+        assert_eq!(Vec::from_iter(run.list_gaps(node).iter().map(|gap| gap.last.end())), [100], "node {node}");
+        assert!(run.is_ready(node));
+        run.apply_operations(&[Kill, Restart], &[node]);
+    }
+}
+
+#[test]
+fn search_soon_after_another_waits_for_a_paused_holder() {
+    let mut script = create_script(1, &[HOLDER]);
+    let held = script.add_publication(RESTART_MS + 10_000, 2, &[]);
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING, HOLDER]);
+    run.run_until(RESTART_MS);
+    run.apply_operations(&[Restart], &[RETURNING, HOLDER]);
+    run.apply_operations(&[Kill], &[5]);
+    // The second message reaches the returning node neither by push nor by pull before the others have pruned it.
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        use nuhaven_proto::types::Class::{Control, Vote};
+        packet.receiver.index() != RETURNING || matches!(packet.class, Control | Vote)
+    })));
+    run.run_for(15_000);
+    run.apply_operations(&[Pause], &[HOLDER]);
+    run.run_until(RESTART_MS + GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
+    assert_eq!(Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last.sender.index())), [1]);
+    run.simulation.set_packet_filter(None);
+    run.apply_operations(&[Resume], &[HOLDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(RETURNING), [held]);
+}
+
+#[test]
+fn searching_node_votes_for_the_senders_whose_history_it_has() {
+    let mut script = create_script(100, &[]);
+    let unrelated =
+        Vec::from_iter((0..100).map(|index| script.add_publication(RESTART_MS + 6000 + 50 * index, 2, &[])));
+    script.add_publication(RESTART_MS + 11_000, 1, &[]);
+    let mut run = run_until_pruned(&script);
+    run.apply_operations(&[Kill], &[5, 6]);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(13_000);
+    assert!(!run.is_ready(RETURNING), "precondition: the search waits for the offline members");
+    assert_eq!(run.list_publications(3)[100..], unrelated);
+    assert_eq!(run.simulation.get_engine(RETURNING).get_counters().following_starts, 0);
+}

@@ -1,0 +1,137 @@
+//! The undelivered history that most members have pruned: what this node lacks of it, and what waits for it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::Broadcast;
+use super::chain::{Chain, Ends};
+use crate::storage::Gap;
+use crate::types::{MemberId, Slot};
+use crate::wire::{MAX_HELD_RUNS, SlotRange};
+
+/// The slots of one chain from its head to its floor.
+pub struct PrunedHistory {
+    pub range: SlotRange,
+    /// The indexes to pull, in ascending order.
+    pub missing: Vec<Range<u32>>,
+    /// The last slot that an honest member has delivered.
+    pub backlog_tip: Slot,
+    /// The number of missing slots that the chain may request at once.
+    pub lookahead_count: usize,
+}
+
+/// Appends `run` to the ascending `runs`, and merges it with the last one if they are adjacent or overlap.
+fn push_run(runs: &mut Vec<Range<u32>>, run: Range<u32>) {
+    match runs.last_mut() {
+        _ if run.is_empty() => {}
+        Some(last) if last.end >= run.start => last.end = run.end,
+        _ => runs.push(run),
+    }
+}
+
+impl Chain {
+    pub(super) fn is_head_pruned(&self) -> bool {
+        self.floor > self.next_index
+    }
+
+    fn list_missing_runs(&self) -> Vec<Range<u32>> {
+        let (mut runs, mut start) = (Vec::new(), self.next_index);
+        let indexes = self.versions.iter().map(|version| version.index).take_while(|&index| index < self.floor);
+        for index in indexes.filter(|&index| self.find_target(index).is_none()).chain([self.floor]) {
+            push_run(&mut runs, std::mem::replace(&mut start, index + 1)..index);
+        }
+        runs
+    }
+}
+
+impl Broadcast {
+    /// Records that most members have pruned up to `last`.
+    pub fn raise_floor(&mut self, last: Slot) {
+        if self.get_chain(last).is_some_and(|chain| chain.floor < last.end()) {
+            let index = self.mark_changed(last);
+            let chain = &mut self.chains[last.sender][index];
+            (chain.floor, chain.ends) = (last.end(), chain.ends.max(Ends::from_delivered(last.end())));
+        }
+    }
+
+    /// Returns whether `slot` is undelivered here and pruned by most members.
+    pub fn is_below_floor(&self, slot: Slot) -> bool {
+        self.get_chain(slot).is_some_and(|chain| (chain.next_index..chain.floor).contains(&slot.index()))
+    }
+
+    pub fn list_pruned_histories(&self) -> Vec<PrunedHistory> {
+        let describe_history = |chain: &Chain| PrunedHistory {
+            range: SlotRange { first: chain.head(), end: chain.floor },
+            missing: chain.list_missing_runs(),
+            backlog_tip: chain.first.with_index(chain.ends.delivered - 1),
+            lookahead_count: self.backlog.get_lookahead(chain.backlog.voted) as usize,
+        };
+        self.chains.values().flatten().filter(|chain| chain.is_head_pruned()).map(describe_history).collect()
+    }
+
+    /// Returns the gap at the head of the chain of `slot`, given that no member serves the slots below `unserved_end`. It ends
+    /// before a message that can be delivered, and before fetched ones that a descendant can still decide. Those at the
+    /// end of the chain have no descendant, and wait for reports until `has_timed_out`.
+    pub fn find_gap(&self, slot: Slot, unserved_end: u32, has_timed_out: bool) -> Option<Gap> {
+        let chain = self.get_chain(slot)?;
+        let complete = chain.versions.iter().find(|version| version.is_decided && version.is_stored());
+        let end = complete.map_or(unserved_end, |version| version.index.min(unserved_end));
+        let is_last =
+            |&index: &u32| chain.find_target(index).is_some() || (has_timed_out && index + 1 == chain.ends.delivered);
+        let last_index = (chain.next_index..end).rfind(is_last)?;
+        let decided = chain.versions.range(chain.find_slot(last_index)).find(|version| version.is_decided);
+        Some(Gap {
+            first_index: chain.next_index,
+            last: slot.with_index(last_index),
+            last_id: decided.map(|version| version.id),
+        })
+    }
+
+    /// Returns the chains whose head is pruned, and those that wait for one of them, directly or not.
+    pub fn find_chains_awaiting_pruned(&self) -> BTreeSet<Slot> {
+        let pruned = self.chains.values().flatten().filter(|chain| chain.is_head_pruned());
+        let mut unvisited: Vec<_> = pruned.map(|chain| chain.first).collect();
+        let mut chains = BTreeSet::from_iter(unvisited.iter().copied());
+        while let Some(first) = unvisited.pop() {
+            let max_slot = *Slot::range_of(MemberId(u16::MAX)).end();
+            let waiters = self.waiters.range((first, Slot::default())..=(first.with_index(u32::MAX), max_slot));
+            unvisited.extend(waiters.map(|(_, waiter)| waiter.chain()).filter(|&chain| chains.insert(chain)));
+        }
+        chains
+    }
+
+    /// Returns the number of messages that are delivered elsewhere in [`Self::find_chains_awaiting_pruned`].
+    pub fn count_messages_awaiting_pruned(&self) -> u64 {
+        let chains = self.find_chains_awaiting_pruned().into_iter().filter_map(|first| self.get_chain(first));
+        chains.map(|chain| u64::from(chain.backlog.delivered)).sum()
+    }
+
+    /// Sets the senders whose history a recovery still awaits. This node may have forgotten votes in their chains.
+    pub fn set_unrecovered_senders(&mut self, senders: BTreeSet<MemberId>) {
+        let recovered = &self.unrecovered_senders - &senders;
+        self.unrecovered_senders = senders;
+        recovered.into_iter().for_each(|sender| self.mark_sender_changed(sender));
+    }
+
+    /// Lists the parts of `range` that this node can serve. `dropped` are the ascending indexes that its log has pruned or
+    /// skipped. Parts beyond [`MAX_HELD_RUNS`] are merged, so the result never omits a held slot.
+    pub fn list_holdings(&self, range: SlotRange, dropped: Vec<Range<u32>>) -> Vec<SlotRange> {
+        let (mut runs, mut start) = (Vec::new(), range.first.index());
+        let delivered_end = self.frontier.get_next_index(range.first).min(range.end);
+        for indexes in dropped {
+            push_run(&mut runs, start..indexes.start.min(delivered_end));
+            start = start.max(indexes.end);
+        }
+        push_run(&mut runs, start..delivered_end);
+        if let Some(chain) = self.get_chain(range.first) {
+            let versions = chain.versions.range(chain.find_slot(range.first.index()).start..);
+            let stored = versions.take_while(|version| version.index < range.end).filter(|version| version.is_stored());
+            stored.for_each(|version| push_run(&mut runs, version.index..version.index + 1));
+        }
+        if let Some(excess_count) = runs.len().checked_sub(MAX_HELD_RUNS) {
+            runs[excess_count].start = runs[0].start;
+            runs.drain(..excess_count);
+        }
+        runs.into_iter().map(|run| SlotRange { first: range.first.with_index(run.start), end: run.end }).collect()
+    }
+}

@@ -1,0 +1,396 @@
+//! Finds the holders of history that most members have pruned, and decides which slots may become a gap.
+//!
+//! Every member is asked which slots of a pruned range it holds. A slot may become a gap once each member has answered
+//! that it lacks the slot, or has failed: for [`GAP_TIMEOUT`] it has answered no search, or has served nothing of what
+//! it claims. A holder that serves is waited for, however slow it is.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use fixedbitset::FixedBitSet;
+use smallvec::SmallVec;
+
+use crate::broadcast::PrunedHistory;
+use crate::config::Limits;
+use crate::flow::{Bucket, Rate};
+use crate::member_table::MemberTable;
+use crate::types::{MemberId, Slot};
+use crate::wire::{MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
+
+const GAP_TIMEOUT: Duration = Duration::from_secs(60);
+/// An unanswered request is repeated after half of its age, within these bounds.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Search requests take at most this share of the uplink.
+const UPLINK_SHARE: f64 = 0.25;
+/// The most that a range and a datagram's headers take on the wire.
+const BYTES_PER_RANGE: usize = 16;
+const BYTES_PER_REQUEST: usize = 80;
+/// Per call of [`Searches::poll_trial_pulls`]. Their responses are outside the pull window.
+const MAX_TRIAL_PULLS: usize = 4;
+
+/// The search for one range of a chain.
+struct Search {
+    end: u32,
+    nonce: u32,
+    /// The start of the search, or the last arrival of one of its messages.
+    progressed_at: Duration,
+    /// The indexes that this node lacks, in ascending order.
+    missing: Vec<Range<u32>>,
+    holdings: BTreeMap<MemberId, SmallVec<[Range<u32>; 2]>>,
+}
+
+impl Search {
+    /// Iterates over the parts of `run` that this node lacks.
+    fn iter_missing(&self, run: &Range<u32>) -> impl Iterator<Item = Range<u32>> {
+        intersect_runs(&self.missing, run.clone())
+    }
+}
+
+/// One request for several searches, which goes to every member.
+#[derive(Default)]
+struct Request {
+    /// Keys of [`Searches::searches`].
+    first_slots: Vec<Slot>,
+    answered: FixedBitSet,
+    /// The position of the present pass in [`Searches::members`].
+    member_index: usize,
+    due_at: Duration,
+    /// The end of the first pass.
+    asked_at: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The first request since its last answer.
+    silent_since: Option<Duration>,
+    /// The first trial pull since it last served.
+    pulled_since: Option<Duration>,
+    trial_due_at: Duration,
+    has_served: bool,
+}
+
+impl Peer {
+    fn has_failed_to_serve(&self, now: Duration) -> bool {
+        self.pulled_since.is_some_and(|since| now >= since + GAP_TIMEOUT)
+    }
+}
+
+#[derive(Default)]
+pub struct Searches {
+    /// Keyed by the first slot. The ranges of one chain are adjacent.
+    searches: BTreeMap<Slot, Search>,
+    requests: BTreeMap<u32, Request>,
+    last_nonce: u32,
+    /// For each searched chain, the last slot that was delivered elsewhere during its search. More of it can be pruned
+    /// until this node has reached that slot. Silent members are asked until then, so that their timeout runs only once.
+    backlog_tips: BTreeMap<Slot, Slot>,
+    members: Vec<MemberId>,
+    peers: MemberTable<Peer>,
+    bucket: Bucket,
+    update_count: usize,
+}
+
+impl Searches {
+    /// `nonce` must differ at every start.
+    pub fn new(nonce: u32) -> Self {
+        Self { last_nonce: nonce, ..Self::default() }
+    }
+
+    /// Starts every search and timeout anew, after an outage of this node.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.last_nonce);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.backlog_tips.is_empty()
+    }
+
+    /// Starts and ends searches. `list_members` returns the other active members in ascending order.
+    pub fn update_searches(
+        &mut self,
+        now: Duration,
+        histories: &[PrunedHistory],
+        list_members: impl FnOnce() -> Vec<MemberId>,
+        is_delivered: impl Fn(Slot) -> bool,
+    ) {
+        self.backlog_tips.retain(|_, tip| !is_delivered(*tip));
+        if histories.is_empty() && self.is_idle() {
+            return self.reset();
+        }
+        let members = list_members();
+        if members.iter().any(|member| self.members.binary_search(member).is_err()) {
+            self.reset();
+        }
+        (self.members, self.update_count) = (members, self.update_count + 1);
+        self.searches.retain(|first, search| !is_delivered(first.with_index(search.end - 1)));
+        self.requests.retain(|&nonce, request| {
+            request.first_slots.retain(|first| self.searches.contains_key(first));
+            !request.first_slots.is_empty() || nonce == self.last_nonce
+        });
+        // Ranges accumulate during a first pass, so that a large federation gets few and full requests.
+        let may_start = self.requests.values().all(|request| request.asked_at.is_some());
+        let ranges: Vec<_> = histories.iter().filter_map(|history| self.update_chain(now, history)).collect();
+        for ranges in ranges.chunks(MAX_SEARCH_RANGES).filter(|_| may_start) {
+            self.last_nonce = self.last_nonce.wrapping_add(1);
+            let first_slots = ranges.iter().map(|range| range.first).collect();
+            self.requests.insert(self.last_nonce, Request { first_slots, ..Request::default() });
+            for &SlotRange { first, end } in ranges {
+                let (nonce, (missing, holdings)) = (self.last_nonce, Default::default());
+                self.searches.insert(first, Search { end, nonce, progressed_at: now, missing, holdings });
+            }
+        }
+        for PrunedHistory { range, missing, .. } in histories {
+            for (first, search) in self.searches.range_mut(range.first.chain()..=range.first.with_index(u32::MAX)) {
+                search.missing = intersect_runs(missing, first.index()..search.end).collect();
+            }
+        }
+    }
+
+    /// Records the backlog of one chain, and returns the range that needs a new search.
+    fn update_chain(&mut self, now: Duration, history: &PrunedHistory) -> Option<SlotRange> {
+        let SlotRange { first: head, end: floor } = history.range;
+        self.backlog_tips.insert(head.chain(), history.backlog_tip);
+        let (mut start, mut is_fetching) = (head.index(), false);
+        for (_, search) in self.searches.range(head.chain()..=head.with_index(u32::MAX)) {
+            is_fetching |= now < search.progressed_at + MAX_RETRY_INTERVAL
+                && search.holdings.values().flatten().any(|run| search.iter_missing(run).next().is_some());
+            start = search.end;
+        }
+        (start < floor && !is_fetching).then(|| SlotRange { first: head.with_index(start), end: floor })
+    }
+
+    /// Returns the due requests. They are repeated to members that have not answered, and to holders that do not serve,
+    /// which may have pruned the messages since their answer.
+    pub fn poll_requests(&mut self, now: Duration, limits: &Limits) -> Vec<(MemberId, SlotRanges)> {
+        let rate = Rate::new(limits.uplink_rate * UPLINK_SHARE, limits.uplink_rate * UPLINK_SHARE / 4.0);
+        let mut due: Vec<_> = self.requests.iter_mut().filter(|(_, request)| request.due_at <= now).collect();
+        due.sort_by_key(|(_, request)| request.due_at);
+        let mut packets = Vec::new();
+        for (&nonce, request) in due {
+            let searches: Vec<_> = request.first_slots.iter().map(|&first| (first, &self.searches[&first])).collect();
+            let ranges: Vec<_> = searches.iter().map(|&(first, search)| SlotRange { first, end: search.end }).collect();
+            while let Some(&member) = self.members.get(request.member_index) {
+                let peer = &mut self.peers[member];
+                let is_serving = peer.has_served && peer.pulled_since.is_none();
+                if !request.answered.contains(member.index())
+                    || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
+                {
+                    if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
+                        return packets;
+                    }
+                    peer.silent_since.get_or_insert(now);
+                    packets.push((member, SlotRanges { nonce, ranges: ranges.clone() }));
+                }
+                request.member_index += 1;
+            }
+            (request.member_index, request.due_at) = (0, get_retry_time(now, *request.asked_at.get_or_insert(now)));
+        }
+        packets
+    }
+
+    pub fn handle_holdings(&mut self, member: MemberId, SlotRanges { nonce, ranges }: &SlotRanges) {
+        let Some(request) = self.requests.get_mut(nonce) else { return };
+        request.answered.grow_and_insert(member.index());
+        self.peers[member].silent_since = None;
+        for first in &request.first_slots {
+            let search = self.searches.get_mut(first).expect("a search leaves its request when it ends");
+            let slots = *first..=first.with_index(search.end - 1);
+            let held = ranges.iter().filter(|range| slots.contains(&range.first)).take(MAX_HELD_RUNS);
+            let runs: SmallVec<_> = held.map(|range| range.first.index()..range.end.min(search.end)).collect();
+            search.holdings.remove(&member);
+            search.holdings.extend((!runs.is_empty()).then_some((member, runs)));
+        }
+    }
+
+    /// Records that `member` has served a new message.
+    pub fn record_arrival(&mut self, now: Duration, member: MemberId, slot: Slot) {
+        let search = self.searches.range_mut(slot.chain()..=slot).next_back();
+        if let Some((_, search)) = search.filter(|(_, search)| slot.index() < search.end) {
+            let peer = &mut self.peers[member];
+            (peer.has_served, peer.pulled_since, peer.trial_due_at) = (true, None, now + MAX_RETRY_INTERVAL);
+            search.progressed_at = now;
+        }
+    }
+
+    /// Returns single pulls for the holders in searches without progress. They bypass the queue of other pulls, so that a
+    /// holder's timeout runs only while it is really asked, and false claims take no room in the pull window.
+    pub fn poll_trial_pulls(&mut self, now: Duration) -> Vec<(MemberId, Slot)> {
+        let mut claims = BTreeMap::new();
+        for (&first, search) in &self.searches {
+            let has_source = search.holdings.keys().any(|&member| self.peers[member].has_served);
+            if has_source && now < search.progressed_at + MIN_RETRY_INTERVAL {
+                continue;
+            }
+            for (&member, runs) in &search.holdings {
+                if let Some(part) = runs.iter().rev().find_map(|run| search.iter_missing(run).last()) {
+                    claims
+                        .entry(member)
+                        .or_insert_with(Vec::new)
+                        .push(SlotRange { first: first.with_index(part.start), end: part.end });
+                }
+            }
+        }
+        for member in self.members.iter().filter(|member| !claims.contains_key(member)) {
+            self.peers[*member].pulled_since = None;
+        }
+        let mut due: Vec<_> =
+            claims.into_iter().filter(|(member, _)| now >= self.peers[*member].trial_due_at).collect();
+        due.sort_by_key(|(member, _)| self.peers[*member].trial_due_at);
+        let start_trial = |(turn, (member, parts)): (usize, (MemberId, Vec<SlotRange>))| {
+            let (peer, SlotRange { first, end }) = (&mut self.peers[member], parts[turn % parts.len()]);
+            peer.trial_due_at = get_retry_time(now, *peer.pulled_since.get_or_insert(now));
+            (member, first.with_index(end - 1 - turn as u32 % (end - first.index())))
+        };
+        // The slot varies, since an honest holder may have a damaged copy of one.
+        let turns = (crate::topology::mix(self.update_count as u64) as u32 as usize..).take(MAX_TRIAL_PULLS);
+        turns.zip(due).map(start_trial).collect()
+    }
+
+    fn is_source(&self, now: Duration, member: MemberId) -> bool {
+        self.peers[member].has_served && !self.peers[member].has_failed_to_serve(now)
+    }
+
+    /// Lists the first missing slots of each run of one holder that has served. The holders take turns, so that a false
+    /// claim cannot hide a true one.
+    pub fn list_served_slots(&self, now: Duration, history: &PrunedHistory) -> Vec<Slot> {
+        let (head, mut slots) = (history.range.first, Vec::new());
+        for (_, search) in self.searches.range(head.chain()..=head.with_index(u32::MAX)) {
+            let has_missing = |runs: &[Range<u32>]| runs.iter().any(|run| search.iter_missing(run).next().is_some());
+            let holdings = search.holdings.iter();
+            let sources: Vec<_> =
+                holdings.filter(|(member, runs)| self.is_source(now, **member) && has_missing(runs)).collect();
+            let Some((_, runs)) = sources.get(self.update_count % sources.len().max(1)) else { continue };
+            let indexes = runs.iter().flat_map(|run| search.iter_missing(run).flatten().take(history.lookahead_count));
+            slots.extend(indexes.map(|index| head.with_index(index)));
+        }
+        slots
+    }
+
+    /// Lists the members that claim `slot` and have served pruned history.
+    pub fn list_holders(&self, now: Duration, slot: Slot) -> Vec<MemberId> {
+        let Some((_, search)) = self.searches.range(slot.chain()..=slot).next_back() else { return Vec::new() };
+        let holders = search.holdings.iter().filter(|(_, runs)| runs.iter().any(|run| run.contains(&slot.index())));
+        holders.map(|(&member, _)| member).filter(|&member| self.is_source(now, member)).collect()
+    }
+
+    /// Returns whether every member has been asked, and has answered or has been silent for [`GAP_TIMEOUT`].
+    fn is_complete(&self, now: Duration, request: &Request) -> bool {
+        let Some(asked_at) = request.asked_at else { return false };
+        self.members.iter().all(|&member| {
+            let silent_since = self.peers[member].silent_since.map_or(asked_at, |since| since.min(asked_at));
+            request.answered.contains(member.index())
+                || now >= (silent_since + GAP_TIMEOUT).max(asked_at + MIN_RETRY_INTERVAL)
+        })
+    }
+
+    /// Returns the end of the slots from `head` for which no member is awaited, and whether none of their messages has
+    /// arrived for [`GAP_TIMEOUT`]. `None` if a member is awaited for `head`.
+    pub fn find_unserved_end(&self, now: Duration, head: Slot) -> Option<(u32, bool)> {
+        let (mut end, mut has_timed_out) = (head.index(), true);
+        let searches = self.searches.range(head.chain()..=head.with_index(u32::MAX)).map(|(_, search)| search);
+        for search in searches.filter(|search| search.end > head.index()) {
+            if !self.is_complete(now, &self.requests[&search.nonce]) {
+                break;
+            }
+            // The holders of a message that this node has fetched are awaited too, because their reports may decide it.
+            let is_stalled = now >= search.progressed_at + GAP_TIMEOUT;
+            let is_awaited = |member: MemberId, run: &Range<u32>| {
+                let may_serve =
+                    !self.peers[member].has_failed_to_serve(now) && search.iter_missing(run).next().is_some();
+                run.end > head.index() && (!is_stalled || may_serve)
+            };
+            let awaited_start = search
+                .holdings
+                .iter()
+                .filter_map(|(&member, runs)| Some(runs.iter().find(|run| is_awaited(member, run))?.start))
+                .min();
+            (end, has_timed_out) = (awaited_start.unwrap_or(search.end), has_timed_out && is_stalled);
+            if awaited_start.is_some() {
+                break;
+            }
+        }
+        (end > head.index()).then_some((end, has_timed_out))
+    }
+}
+
+/// Iterates over the parts of the ascending `runs` that lie in `bounds`.
+fn intersect_runs(runs: &[Range<u32>], bounds: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    let later = &runs[runs.partition_point(|run| run.end <= bounds.start)..];
+    later
+        .iter()
+        .map(move |run| run.start.max(bounds.start)..run.end.min(bounds.end))
+        .take_while(|part| !part.is_empty())
+}
+
+fn get_retry_time(now: Duration, first_sent_at: Duration) -> Duration {
+    now + ((now - first_sent_at) / 2).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_limits, create_slot};
+
+    const STEP: Duration = Duration::from_millis(100);
+
+    fn create_history(sender: u16, floor: u32) -> PrunedHistory {
+        let (first, missing) = (create_slot(sender, 1, 0), Vec::from_iter(std::iter::once(0..floor)));
+        let backlog_tip = first.with_index(floor);
+        PrunedHistory { range: SlotRange { first, end: floor }, missing, backlog_tip, lookahead_count: 4 }
+    }
+
+    /// Runs one step, in which each member answers with the part of a range from `get_first_held` on.
+    fn run_step(
+        searches: &mut Searches,
+        now: Duration,
+        histories: &[PrunedHistory],
+        member_count: u16,
+        get_first_held: impl Fn(MemberId) -> Option<u32>,
+    ) {
+        searches.update_searches(now, histories, || (1..member_count).map(MemberId).collect(), |_| false);
+        for (member, SlotRanges { nonce, ranges }) in searches.poll_requests(now, &create_limits(4)) {
+            let cut_range =
+                |range: SlotRange| Some(SlotRange { first: range.first.with_index(get_first_held(member)?), ..range });
+            searches.handle_holdings(
+                member,
+                &SlotRanges { nonce, ranges: ranges.into_iter().filter_map(cut_range).collect() },
+            );
+        }
+    }
+
+    #[test]
+    fn last_of_3000_members_is_asked_for_each_of_3000_chains() {
+        let (mut searches, holder) = (Searches::default(), MemberId(2999));
+        let histories = Vec::from_iter((0..3000).map(|sender| create_history(sender, 2)));
+        for now in (0..300).map(|step| STEP * step) {
+            run_step(&mut searches, now, &histories, 3000, |member| (member == holder).then_some(0));
+            let mut heads = histories.iter().step_by(MAX_SEARCH_RANGES).map(|history| history.range.first);
+            assert!(heads.all(|head| searches.find_unserved_end(now, head).is_none()), "now {now:?}");
+        }
+        assert_eq!(searches.searches.values().filter(|search| search.holdings.contains_key(&holder)).count(), 3000);
+    }
+
+    #[test]
+    fn false_claim_delays_the_gap_by_one_timeout_and_hides_no_holder() {
+        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+        let (head, honest) = (histories[0].range.first, MemberId(2));
+        for now in (0..2000).map(|step| STEP * step) {
+            run_step(&mut searches, now, &histories, 3, |member| Some(if member == honest { 50 } else { 0 }));
+            let trial_pulls = searches.poll_trial_pulls(now);
+            if now.is_zero() {
+                let &(_, slot) = trial_pulls.iter().find(|(member, _)| *member == honest).unwrap();
+                searches.record_arrival(now, honest, slot);
+            }
+            // The honest holder is busy with another chain.
+            searches.peers[honest].pulled_since = None;
+            assert_eq!(searches.list_served_slots(now, &histories[0])[0].index(), 50);
+            assert_eq!(
+                searches.find_unserved_end(now, head),
+                (now >= MIN_RETRY_INTERVAL + GAP_TIMEOUT).then_some((50, true)),
+                "now {now:?}"
+            );
+        }
+    }
+}
