@@ -359,9 +359,9 @@ impl PeerTable {
             }
         }
         let counters = &mut self.context.counters;
-        counters.received.datagrams += datagrams.iter().len() as u64;
+        counters.received.datagrams += datagrams.count_datagrams() as u64;
         counters.received.wire_bytes += datagrams.wire_size() as u64;
-        counters.rejected_datagrams += (datagrams.iter().len() - accepted_count.unwrap_or(0)) as u64;
+        counters.rejected_datagrams += (datagrams.count_datagrams() - accepted_count.unwrap_or(0)) as u64;
         if self.context.memory.reassembly > EVICTION_THRESHOLD_BYTES {
             self.evict_partial_packets();
         }

@@ -36,6 +36,7 @@ mod scheduler;
 mod sender;
 mod session;
 mod socket;
+mod thread_pool;
 mod udp;
 mod unreachable;
 mod validator;

@@ -1,19 +1,23 @@
 //! Resolves one member's roster addresses without blocking the caller.
-//!
-//! Each lookup has its own short-lived thread. In a shared pool, names that time out would delay all others.
 
+use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, OnceLock};
-use std::{io, time::Duration};
+use std::time::{Duration, Instant};
 
 use crate::UnreachableCause;
+use crate::thread_pool::ThreadPool;
 
 /// Concurrent lookups per member. With two, one name that times out does not delay the member's other names.
 const MAX_LOOKUP_COUNT: usize = 2;
-const LOOKUP_STACK_SIZE: usize = 256 << 10;
+/// The shortest timeout that `resolv.conf` allows.
+const SLOW_LOOKUP_TIME: Duration = Duration::from_secs(1);
 const MAX_ADDRESSES_PER_NAME: usize = 16;
 /// A name is looked up again when a handshake needs it after this time.
 const CACHE_DURATION: Duration = Duration::from_secs(5);
+
+/// Indexed by [`Entry::is_slow`], so that names that time out do not delay names that answer.
+static POOLS: [ThreadPool; 2] = [const { ThreadPool::new() }; 2];
 
 type LookupResult = io::Result<Vec<SocketAddr>>;
 
@@ -30,7 +34,10 @@ struct Entry {
     addresses: Vec<SocketAddr>,
     error: Option<String>,
     expiry: Duration,
-    lookup: Option<Arc<OnceLock<LookupResult>>>,
+    /// Whether the last lookup took [`SLOW_LOOKUP_TIME`] or longer.
+    is_slow: bool,
+    /// Receives the result and the duration of the unfinished lookup.
+    lookup: Option<Arc<OnceLock<(LookupResult, Duration)>>>,
 }
 
 impl Resolver {
@@ -75,27 +82,32 @@ impl Entry {
     fn start_lookup(&mut self, now: Duration, resolve_name: fn(&str) -> LookupResult) {
         self.expiry = now + CACHE_DURATION;
         let (name, lookup) = (self.name.clone(), self.lookup.insert(Arc::default()).clone());
-        let builder = std::thread::Builder::new().name("resolver".into()).stack_size(LOOKUP_STACK_SIZE);
-        if let Err(error) = builder.spawn(move || lookup.set(resolve_name(&name))) {
+        let run_lookup = move || {
+            let start = Instant::now();
+            lookup.get_or_init(|| (resolve_name(&name), start.elapsed()));
+        };
+        if let Err(error) = POOLS[usize::from(self.is_slow)].submit_job(run_lookup) {
             (self.lookup, self.error) = (None, Some(format!("cannot start a thread: {error}")));
         }
     }
 
     fn collect_result(&mut self) {
-        match self.lookup.as_ref().and_then(|lookup| lookup.get()) {
-            None => return,
-            Some(Ok(addresses)) => (self.addresses, self.error) = (addresses.clone(), None),
-            Some(Err(error)) => self.error = Some(error.to_string()),
+        let Some((result, duration)) = self.lookup.as_ref().and_then(|lookup| lookup.get()) else { return };
+        match result {
+            Ok(addresses) => (self.addresses, self.error) = (addresses.clone(), None),
+            Err(error) => self.error = Some(error.to_string()),
         }
-        self.lookup = None;
+        (self.is_slow, self.lookup) = (*duration >= SLOW_LOOKUP_TIME, None);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
+    use std::sync::Mutex;
+    use std::thread::{self, ThreadId};
 
     use super::*;
+    use crate::thread_pool::MAX_THREAD_COUNT;
 
     static TIMEOUT_SIGNAL: OnceLock<()> = OnceLock::new();
 
@@ -115,6 +127,24 @@ mod tests {
             resolver.update_with(Duration::ZERO, &names, resolve_name);
             std::thread::yield_now();
         }
+    }
+
+    #[test]
+    fn names_that_time_out_share_a_bounded_number_of_threads() {
+        static THREAD_IDS: Mutex<Vec<ThreadId>> = Mutex::new(Vec::new());
+        let outage_guard = THREAD_IDS.lock().unwrap();
+        let mut entries: Vec<_> = (0..1000).map(|_| Entry { is_slow: true, ..Entry::default() }).collect();
+        for entry in &mut entries {
+            entry.start_lookup(Duration::ZERO, |_| {
+                THREAD_IDS.lock().unwrap().push(thread::current().id());
+                Err(io::ErrorKind::TimedOut.into())
+            });
+        }
+        update_until(&["fast:1"], |resolver| resolver.list_addresses().len() == 1);
+        drop(outage_guard);
+        assert!(entries.iter().all(|entry| entry.lookup.as_ref().unwrap().wait().0.is_err()));
+        let thread_count = THREAD_IDS.lock().unwrap().iter().collect::<std::collections::HashSet<_>>().len();
+        assert!(thread_count <= MAX_THREAD_COUNT, "thread_count {thread_count}");
     }
 
     #[test]

@@ -37,9 +37,14 @@ impl<'a> Datagrams<'a> {
         self.bytes.chunks(self.segment_size.max(1))
     }
 
+    /// The number of datagrams. It includes an empty one, for which [`Self::iter`] has no item.
+    pub fn count_datagrams(&self) -> usize {
+        self.iter().len().max(1)
+    }
+
     /// Total size, including IP and UDP headers.
     pub fn wire_size(&self) -> usize {
-        self.bytes.len() + self.iter().len() * get_header_size(self.address)
+        self.bytes.len() + self.count_datagrams() * get_header_size(self.address)
     }
 }
 

@@ -20,7 +20,7 @@ use crate::logger::{flush_logger, install_logger};
 use crate::outbox::{Outbox, StoredOutbox};
 use crate::server::{self, Server};
 
-/// Threads that read old records for clients. They start on demand and exit when idle.
+/// Threads that read old records for clients. All but the first start on demand.
 const MAX_REPLAY_THREADS: usize = 4;
 
 /// What a test driver may substitute.
@@ -138,7 +138,10 @@ pub fn run_until(
         .enable_all()
         .thread_name("replay")
         .max_blocking_threads(MAX_REPLAY_THREADS)
+        .thread_keep_alive(Duration::MAX)
         .build()?;
+    // `spawn_blocking` panics if the pool has no thread and the system refuses a new one.
+    runtime.spawn_blocking(|| ());
     let (handle, threads) = driver::start((hooks.wrap_engine)(engine), endpoint, flusher, reader.clone(), clock)?;
     let name = &roster.members[member_id.index()].name;
     tracing::info!(name, %peer_address, %api_address, roster_version = roster.version, "node started");

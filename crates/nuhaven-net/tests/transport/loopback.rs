@@ -91,3 +91,33 @@ fn no_wake_up_is_lost() {
         assert!(start.elapsed() < TIMEOUT);
     }
 }
+
+/// Has this many empty datagrams waiting.
+struct EmptyDatagramSocket(usize);
+
+impl Socket for EmptyDatagramSocket {
+    fn send(&mut self, _: Duration, _: &[Datagrams<'_>]) {}
+
+    fn receive(&mut self, _: Duration, handler: &mut dyn FnMut(&[Datagrams<'_>])) -> bool {
+        handler(&[Datagrams::from_single(self.local_address(), &[])]);
+        self.0 -= 1;
+        self.0 > 0
+    }
+
+    fn local_address(&self) -> std::net::SocketAddr {
+        ([127, 0, 0, 1], 1).into()
+    }
+
+    fn readable_fd(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+        None
+    }
+}
+
+#[test]
+fn receive_returns_during_a_flood_of_empty_datagrams() {
+    let socket = Box::new(EmptyDatagramSocket(1_000_000));
+    let roster = create_roster(["127.0.0.1:1", "127.0.0.1:2"].into_iter().map(String::from));
+    let mut endpoint = Endpoint::new(socket, &create_key(0), MemberId(0), roster, Config::default()).unwrap();
+    assert!(endpoint.receive(Duration::ZERO, |_, _, _| panic!("an empty datagram holds no packet")));
+    assert!(endpoint.counters().rejected_datagrams > 0);
+}
