@@ -5,12 +5,13 @@ Usage: subscribe.py API_URL TOKEN_FILE [API_URL TOKEN_FILE]...
 """
 
 import base64
+import io
 import itertools
 import json
+import re
 import sys
 import time
 from collections.abc import Iterator
-from email.message import Message
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,7 @@ MAX_LAG_MS = 5000
 def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     """Yield delivery, gap and alias records from `nodes`, a list of API URLs with their tokens."""
     last_seen: dict[tuple[int, int], dict[str, Any]] = {}
+    max_lag_ms = MAX_LAG_MS
     for api_url, token in itertools.cycle(nodes):
         checkpoint = json.dumps({"last_seen": list(last_seen.values())}).encode()
         url = f"{api_url}/v1/deliveries?follow=true&accept_gap=true&aliases=true"
@@ -34,8 +36,14 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                     if "error" in line:
                         raise ConnectionError(line["error"]["detail"])
                     if heartbeat := line.get("heartbeat"):
-                        if heartbeat["state"] != "ready" or heartbeat["lag_ms"] > MAX_LAG_MS:
+                        if heartbeat["state"] != "ready":
+                            raise ConnectionError(f"the node is not ready: {heartbeat}")
+                        if heartbeat["lag_ms"] > max_lag_ms:
+                            # A stream can wait 20 s for messages of the checkpoint. Each new stream restarts that wait.
+                            max_lag_ms *= 2
                             raise ConnectionError(f"the node is behind: {heartbeat}")
+                        if heartbeat["lag_ms"] == 0:
+                            max_lag_ms = MAX_LAG_MS
                         continue
                     record = line.get("gap") or line.get("alias") or line
                     sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
@@ -49,10 +57,9 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
 def decode_payload(record: dict[str, Any]) -> str | bytes:
     """Return the payload as text in its charset (by default UTF-8), or as bytes if it is not such text."""
     payload = base64.b64decode(record["payload"])
-    headers = Message()
-    headers["Content-Type"] = record["content_type"]
+    charset = re.search(r';\s*charset="?([\w.:-]+)', record["content_type"], re.IGNORECASE)
     try:
-        return payload.decode(headers.get_content_charset("utf-8"))
+        return payload.decode(charset[1] if charset else "utf-8")
     except (LookupError, ValueError):
         return payload
 
@@ -60,6 +67,8 @@ def decode_payload(record: dict[str, Any]) -> str | bytes:
 if __name__ == "__main__":
     if len(sys.argv) < 3 or len(sys.argv) % 2 == 0:
         sys.exit(__doc__)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # The locale's encoding may lack a message's characters.
     tokens = [Path(path).read_text("utf-8-sig").strip() for path in sys.argv[2::2]]
     for record in follow_records(list(zip(sys.argv[1::2], tokens))):
         # repr() escapes terminal control characters in text from other members.

@@ -50,6 +50,8 @@ pub struct StreamOptions {
     pub payload: bool,
     /// Whether records include their signed header, which [`crate::RecordVerifier`] needs. Default: false.
     pub header: bool,
+    /// Whether the stream includes aliases, which then count as records. Default: true, but false for replies.
+    pub aliases: Option<bool>,
     pub filter: Filter,
     /// The number of records after which the stream ends. Default: none.
     pub limit: Option<u64>,
@@ -65,6 +67,7 @@ impl Default for StreamOptions {
             follow: true,
             payload: true,
             header: false,
+            aliases: None,
             filter: Filter::default(),
             limit: None,
             silence_timeout: Duration::from_secs(6),
@@ -87,7 +90,10 @@ impl Client {
         };
         let Filter { senders, content_types, since, until } = &options.filter;
         let request = request
-            .query(&[("follow", options.follow && !matches!(start, Start::Before(_))), ("aliases", true)])
+            .query(&[
+                ("follow", options.follow && !matches!(start, Start::Before(_))),
+                ("aliases", options.aliases.unwrap_or(true)),
+            ])
             .query(&senders.iter().map(|name| ("sender", name)).collect::<Vec<_>>())
             .query(&content_types.iter().map(|name| ("content_type", name)).collect::<Vec<_>>())
             .query(&[("since", since), ("until", until)]);
@@ -96,8 +102,8 @@ impl Client {
 
     /// Opens a stream of the delivered messages that cite `id`. It ignores `follow`, `filter` and `accept_gap`.
     pub async fn stream_replies(&self, id: &str, options: StreamOptions) -> Result<DeliveryStream> {
-        open_stream(self.create_request(Method::GET, &format!("/v1/messages/{}/replies", check_id(id)?)), &options)
-            .await
+        let request = self.create_request(Method::GET, &format!("/v1/messages/{}/replies", check_id(id)?));
+        open_stream(request.query(&[("aliases", options.aliases)]), &options).await
     }
 }
 

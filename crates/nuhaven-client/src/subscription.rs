@@ -4,7 +4,7 @@
 //! set of seen messages is therefore a causally closed prefix of each incarnation, and any other node's log without
 //! that set continues it in causal order.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -73,6 +73,9 @@ pub struct Subscription {
     connection: Connection,
     /// The search for a healthy node, which runs while the current one is not.
     probe: Option<BoxFuture<'static, Option<usize>>>,
+    /// The clients that were left since the last heartbeat without lag. A probe skips them, because a healthy node may
+    /// be unable to serve this checkpoint.
+    tried_indexes: BTreeSet<usize>,
     /// Failures since the last received line.
     failure_count: usize,
     /// Consecutive failures that were not transient.
@@ -102,6 +105,7 @@ impl Subscription {
             client_index: 0,
             connection,
             probe: None,
+            tried_indexes: BTreeSet::new(),
             failure_count: 0,
             refusal_count: 0,
         }
@@ -123,7 +127,9 @@ impl Subscription {
         };
         let url = self.get_url();
         let client_count = self.clients.len();
-        self.refusal_count = if error.is_transient() { 0 } else { self.refusal_count + 1 };
+        // After an error line, such as `pruned`, the same node may accept a new request.
+        let is_error_line = matches!(self.connection, Connection::Open(_)) && error.problem().is_some();
+        self.refusal_count = if error.is_transient() || is_error_line { 0 } else { self.refusal_count + 1 };
         let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
         self.failure_count += 1;
         self.select_client((self.client_index + 1) % client_count, delay);
@@ -144,8 +150,10 @@ impl Subscription {
             tokio::select! {
                 biased;
                 Some(healthy_index) = OptionFuture::from(self.probe.as_mut()) => match healthy_index {
+                    // The stream waits for messages of the checkpoint, and a new one would restart that timeout.
+                    Some(index) if index == self.client_index => self.probe = None,
                     Some(index) => self.select_client(index, Duration::ZERO),
-                    None => self.probe = None,
+                    None => (self.probe, self.tried_indexes) = (None, BTreeSet::new()),
                 },
                 line = stream.next_event() => {
                     if let Some(event) = self.handle_line(line?.ok_or(Error::StreamClosed)?) {
@@ -177,17 +185,22 @@ impl Subscription {
     }
 
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) -> Event {
+        if heartbeat == (Heartbeat { state: NodeState::Ready, lag_ms: 0 }) {
+            self.tried_indexes.clear();
+        }
         if self.options.is_healthy(heartbeat.state, heartbeat.lag_ms) {
             self.probe = None;
         } else if self.probe.is_none() {
-            let search = find_healthy_client(self.clients.clone(), self.client_index, self.options.clone());
+            let mut clients: Vec<_> = self.clients.iter().cloned().enumerate().collect();
+            clients.retain(|(index, _)| *index == self.client_index || !self.tried_indexes.contains(index));
+            let search = find_healthy_client(clients, self.client_index, self.options.clone());
             self.probe = Some(search.boxed());
         }
         Event::Heartbeat(heartbeat)
     }
 
     fn select_client(&mut self, index: usize, delay: Duration) {
-        self.client_index = index;
+        self.tried_indexes.insert(std::mem::replace(&mut self.client_index, index));
         self.probe = None;
         self.connection =
             Connection::new(self.clients[index].clone(), self.checkpoint.clone(), self.options.clone(), delay);
@@ -208,31 +221,40 @@ impl Connection {
                 // The node may prune its oldest segment between the two requests.
                 accept_gap = true;
             }
-            let options =
-                StreamOptions { follow: true, payload, header, filter, limit: None, silence_timeout, accept_gap };
+            let options = StreamOptions {
+                follow: true,
+                payload,
+                header,
+                aliases: Some(true),
+                filter,
+                limit: None,
+                silence_timeout,
+                accept_gap,
+            };
             let stream = client.stream_deliveries(&Start::Checkpoint(checkpoint.clone()), options).await?;
             Ok((checkpoint, stream))
         }))
     }
 }
 
-/// Returns the index of the first client, other than `excluded_index`, whose node answers that it is healthy.
+/// Returns the index of the first client whose node answers that it is healthy, and `current_index` only if no other does.
 async fn find_healthy_client(
-    clients: Vec<Client>,
-    excluded_index: usize,
+    clients: Vec<(usize, Client)>,
+    current_index: usize,
     options: SubscriptionOptions,
 ) -> Option<usize> {
     let silence_timeout = options.silence_timeout;
     let mut responses = FuturesUnordered::new();
-    for (index, client) in clients.into_iter().enumerate() {
-        if index != excluded_index {
-            responses.push(async move { (index, limit_duration(silence_timeout, client.get_status()).await) });
-        }
+    for (index, client) in clients {
+        responses.push(async move { (index, limit_duration(silence_timeout, client.get_status()).await) });
     }
-    while let Some((index, response)) = responses.next().await {
+    let mut healthy_index = None;
+    while healthy_index.is_none_or(|index| index == current_index)
+        && let Some((index, response)) = responses.next().await
+    {
         if response.is_ok_and(|status| options.is_healthy(status.state, status.lag_ms)) {
-            return Some(index);
+            healthy_index = Some(index);
         }
     }
-    None
+    healthy_index
 }

@@ -37,6 +37,10 @@ impl MockNode {
             let mut open_sockets = Vec::new();
             for reply in replies {
                 let mut socket = listener.accept().await.unwrap().0;
+                // A cancelled probe can close its connection before it has sent the request.
+                while socket.peek(&mut [0]).await.unwrap_or(0) == 0 {
+                    socket = listener.accept().await.unwrap().0;
+                }
                 let request = read_request(&mut socket).await;
                 requests.lock().unwrap().push(request);
                 let (status, body) = match &reply {
@@ -78,6 +82,17 @@ fn format_deliveries(seqs: &[u64]) -> String {
 
 fn create_refusal(status: u16) -> Reply {
     Reply::Close(status, serde_json::to_string(&Problem { status, ..Problem::default() }).unwrap())
+}
+
+fn create_healthy_status() -> Reply {
+    let status = json!({
+        "name": "", "member_id": 1, "federation": "", "version": "", "state": "ready", "lag_ms": 0,
+        "backlog_messages": 0, "uptime_seconds": 0, "roster_version": 1, "member_count": 2, "evidence_count": 0,
+        "sample": {"size": 2, "responsive": 2, "required": 2, "subscribers": 1},
+        "buffers": {"outbox_messages": 0, "outbox_bytes": 0, "tracked_messages": 0, "cache_bytes": 0},
+        "storage": {"disk_bytes": 0, "oldest_cursor": "", "end_cursor": ""},
+    });
+    Reply::Close(200, status.to_string())
 }
 
 /// The subscription has seen `seq` 0 of sender 0.
@@ -123,19 +138,11 @@ async fn fails_over_from_silent_node() {
 
 #[tokio::test]
 async fn fails_over_from_node_that_is_not_healthy() {
-    let status = json!({
-        "name": "", "member_id": 1, "federation": "", "version": "", "state": "ready", "lag_ms": 0,
-        "backlog_messages": 0, "uptime_seconds": 0, "roster_version": 1, "member_count": 2, "evidence_count": 0,
-        "sample": {"size": 2, "responsive": 2, "required": 2, "subscribers": 1},
-        "buffers": {"outbox_messages": 0, "outbox_bytes": 0, "tracked_messages": 0, "cache_bytes": 0},
-        "storage": {"disk_bytes": 0, "oldest_cursor": "", "end_cursor": ""},
-    });
     for (state, lag_ms) in [("cut_off", 0), ("recovering", 0), ("ready", 60_000)] {
         let heartbeat = json!({"heartbeat": {"state": state, "lag_ms": lag_ms}});
         let first = MockNode::start(vec![Reply::Stall(format!("{}{heartbeat}\n", format_deliveries(&[1])))]).await;
         let silent = MockNode::start(vec![]).await;
-        let healthy =
-            MockNode::start(vec![Reply::Close(200, status.to_string()), Reply::Stall(format_deliveries(&[2]))]).await;
+        let healthy = MockNode::start(vec![create_healthy_status(), Reply::Stall(format_deliveries(&[2]))]).await;
         let mut subscription = create_subscription(&[&first, &silent, &healthy], 2 * TEST_TIMEOUT);
         assert_eq!(collect_seqs(&mut subscription, 2).await.unwrap(), [1, 2], "state {state}");
     }
@@ -167,4 +174,43 @@ async fn publish_does_not_retry_permanent_error() {
     let node = MockNode::start(vec![create_refusal(422), create_refusal(400)]).await;
     let error = node.client.publish_with_retry(&Publication::new("payload")).await.unwrap_err();
     assert_eq!(error.problem().unwrap().status, 422);
+}
+
+fn format_heartbeat(state: &str, lag_ms: u64) -> String {
+    json!({"heartbeat": {"state": state, "lag_ms": lag_ms}}).to_string() + "\n"
+}
+
+#[tokio::test]
+async fn error_line_is_not_a_refusal() {
+    let error_line = json!({"error": Problem { status: 410, ..Problem::default() }}).to_string() + "\n";
+    let node = MockNode::start(vec![Reply::Close(200, error_line), Reply::Stall(format_deliveries(&[1]))]).await;
+    assert_eq!(collect_seqs(&mut create_subscription(&[&node], TEST_TIMEOUT), 1).await.unwrap(), [1]);
+}
+
+#[tokio::test]
+async fn probe_skips_a_healthy_node_that_has_refused_the_checkpoint() {
+    let create_heartbeat = |_| Reply::Stall(format_heartbeat("cut_off", 0));
+    let cut_off = MockNode::start((0..10).map(create_heartbeat).collect()).await;
+    let refusing = MockNode::start(vec![create_healthy_status(), create_refusal(410), create_healthy_status()]).await;
+    let mut subscription = create_subscription(&[&cut_off, &refusing], TEST_TIMEOUT);
+    assert_no_event_after_heartbeats(&mut subscription, 2).await;
+    assert_eq!(refusing.get_requests().len(), 2);
+}
+
+#[tokio::test]
+async fn wait_for_the_checkpoint_is_not_restarted_once_every_node_was_tried() {
+    // A probe may or may not request the status of the current node before another node has answered.
+    let create_replies = || [Reply::Stall(format_heartbeat("ready", 6000)), create_healthy_status()];
+    let first = MockNode::start(create_replies().into_iter().chain([create_healthy_status()]).collect()).await;
+    let second = MockNode::start([create_healthy_status()].into_iter().chain(create_replies()).collect()).await;
+    let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
+    assert_no_event_after_heartbeats(&mut subscription, 2).await;
+}
+
+async fn assert_no_event_after_heartbeats(subscription: &mut Subscription, heartbeat_count: usize) {
+    for _ in 0..heartbeat_count {
+        while !matches!(subscription.next_event().await.unwrap(), Event::Heartbeat(_)) {}
+    }
+    let event = timeout(Duration::from_secs(1), subscription.next_event()).await;
+    assert!(event.is_err(), "{event:?}");
 }

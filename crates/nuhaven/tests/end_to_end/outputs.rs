@@ -93,7 +93,7 @@ fn checkpoint_is_not_saved_after_one_failed_sync() {
     let (testnet, ids) = start_with_messages(10);
     // The first sync precedes all records.
     let tracer = "strace -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=EIO:when=2";
-    let script = format!("{tracer} nuhaven {ARGUMENTS} {}", select_node(0));
+    let script = format!("{tracer} nuhaven subscribe --json --checkpoint file {}", select_node(0));
     testnet.spawn_script(&script).expect_failure("cannot sync standard output");
     assert_eq!(read_remaining_ids(&testnet), ids);
 }
