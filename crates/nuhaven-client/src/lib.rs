@@ -24,6 +24,7 @@ mod error;
 mod publish;
 mod stream;
 mod subscription;
+mod time;
 pub mod types;
 mod verify;
 
@@ -33,4 +34,5 @@ pub use nuhaven_proto::roster::SignedRoster;
 pub use publish::{Publication, generate_idempotency_key};
 pub use stream::{DeliveryStream, Filter, Start, StreamOptions};
 pub use subscription::{Event, Subscription, SubscriptionOptions};
+pub use time::parse_unix_micros;
 pub use verify::{RecordVerifier, VerifyError, convert_timestamp, get_content_type};

@@ -79,7 +79,7 @@ pub fn read_text(path: &Path) -> Result<String> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-fn read_secret(path: &Path) -> Result<String> {
+pub(crate) fn read_secret(path: &Path) -> Result<String> {
     let text = read_text(path)?;
     let mode = fs::metadata(path)?.permissions().mode() & 0o777;
     ensure!(mode & 0o027 == 0, "{path:?} has mode {mode:o}, which exposes it to other users; run `chmod 600` on it");

@@ -1,12 +1,11 @@
 //! `nuhaven history` and `nuhaven replies`.
 
 use anyhow::Result;
-use nuhaven_client::types::StreamLine;
 use nuhaven_client::{DeliveryStream, Start, StreamOptions};
 
 use crate::connection::NodeArguments;
-use crate::output::{escape_line, flush_stdout};
-use crate::record::print_record;
+use crate::output::{escape_line, flush_stdout, print_diagnostic};
+use crate::record::{get_cursor, print_record};
 use crate::selection::{FieldArguments, FilterArguments};
 use crate::subscribe::warn_if_incomplete;
 
@@ -45,9 +44,9 @@ pub async fn print_history(arguments: HistoryArguments, json: bool) -> Result<()
     warn_if_incomplete(&client).await?;
     let options = StreamOptions { filter: filter.into_filter(), ..create_options(&fields, Some(limit)) };
     let stream = client.stream_deliveries(&before.map_or(Start::Last(limit), Start::Before), options).await?;
-    let (record_count, first_cursor) = print_stream(stream, &fields, json).await?;
+    let (record_count, first_cursor) = print_stream(stream, json).await?;
     if let Some(cursor) = first_cursor.filter(|_| record_count == limit) {
-        eprintln!("for older records, repeat the command with --before {}", escape_line(&cursor));
+        print_diagnostic!("for older records, repeat the command with --before {}", escape_line(&cursor));
     }
     Ok(())
 }
@@ -56,7 +55,7 @@ pub async fn print_replies(arguments: RepliesArguments, json: bool) -> Result<()
     let RepliesArguments { id, limit, fields, node } = arguments;
     let client = node.connect()?;
     warn_if_incomplete(&client).await?;
-    print_stream(client.stream_replies(&id, create_options(&fields, limit)).await?, &fields, json).await.map(drop)
+    print_stream(client.stream_replies(&id, create_options(&fields, limit)).await?, json).await.map(drop)
 }
 
 fn create_options(fields: &FieldArguments, limit: Option<u64>) -> StreamOptions {
@@ -64,30 +63,20 @@ fn create_options(fields: &FieldArguments, limit: Option<u64>) -> StreamOptions 
         follow: false,
         payload: !fields.no_payload,
         header: fields.header,
+        aliases: Some(fields.aliases),
         limit,
         ..StreamOptions::default()
     }
 }
 
 /// Returns the number of records in `stream` and the cursor of the first.
-async fn print_stream(
-    mut stream: DeliveryStream,
-    fields: &FieldArguments,
-    json: bool,
-) -> Result<(u64, Option<String>)> {
+async fn print_stream(mut stream: DeliveryStream, json: bool) -> Result<(u64, Option<String>)> {
     let (mut record_count, mut first_cursor) = (0, None);
     while let Some(line) = stream.next_event().await? {
-        let (cursor, is_printed) = match &line {
-            StreamLine::Delivery(delivery) => (&delivery.cursor, true),
-            StreamLine::Gap(gap) => (&gap.cursor, true),
-            StreamLine::Alias(alias) => (&alias.cursor, fields.aliases),
-            _ => continue,
-        };
+        let Some(cursor) = get_cursor(&line) else { continue };
         record_count += 1;
-        first_cursor.get_or_insert_with(|| cursor.clone());
-        if is_printed {
-            print_record(&line, json)?;
-        }
+        first_cursor.get_or_insert_with(|| cursor.to_owned());
+        print_record(&line, json)?;
     }
     flush_stdout()?;
     Ok((record_count, first_cursor))

@@ -32,6 +32,16 @@ pub fn format_record(record: &StreamLine, json: bool) -> Result<String> {
     }
 }
 
+/// Returns `None` if `line` is not a record.
+pub fn get_cursor(line: &StreamLine) -> Option<&str> {
+    match line {
+        StreamLine::Delivery(Delivery { cursor, .. })
+        | StreamLine::Gap(Gap { cursor, .. })
+        | StreamLine::Alias(Alias { cursor, .. }) => Some(cursor),
+        _ => None,
+    }
+}
+
 /// Returns the sender id and the sequence numbers that `line` covers, or `None` if it is not a record.
 pub fn get_seq_range(line: &StreamLine) -> Option<(u16, RangeInclusive<u64>)> {
     match *line {

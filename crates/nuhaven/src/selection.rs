@@ -1,7 +1,7 @@
 //! The options that select records and their fields.
 
 use jiff::{Span, Timestamp, tz::TimeZone};
-use nuhaven_client::Filter;
+use nuhaven_client::{Filter, parse_unix_micros};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Filters")]
@@ -42,12 +42,10 @@ pub struct FieldArguments {
 }
 
 fn parse_time(text: &str) -> Result<String, &'static str> {
+    let now = Timestamp::now().to_zoned_datetime(TimeZone::UTC);
     let time = match text.parse::<Span>() {
-        Ok(age) => {
-            Timestamp::now().to_zoned_datetime(TimeZone::UTC).checked_sub(age.abs()).map(|time| time.timestamp())
-        }
-        Err(_) => text.parse(),
+        Ok(age) => now.checked_sub(age.abs()).ok().map(|time| time.timestamp().to_string()),
+        Err(_) => parse_unix_micros(text).map(|_| text.to_owned()),
     };
-    time.map(|time| time.to_string())
-        .map_err(|_| "expected a time with a UTC offset, such as 2027-01-31T14:00:00Z, or an age such as 2h")
+    time.ok_or("expected a time with a UTC offset, such as 2027-01-31T14:00:00Z, or an age such as 2h")
 }

@@ -41,7 +41,7 @@ impl BodyLimit {
         match encoding {
             None => Ok(bytes),
             Some(Encoding::Gzip) => run_blocking(move || self.decompress(MultiGzDecoder::new(&bytes[..]))).await,
-            Some(Encoding::Deflate) => run_blocking(move || self.decompress(ZlibDecoder::new(&bytes[..]))).await,
+            Some(Encoding::Deflate) => run_blocking(move || self.decompress_zlib(&bytes)).await,
         }
     }
 
@@ -75,6 +75,17 @@ impl BodyLimit {
         })?;
         self.check_size(buffer.len() as u64, 0, " or more after decompression")?;
         Ok(buffer.into())
+    }
+
+    fn decompress_zlib(self, bytes: &[u8]) -> ApiResult<Bytes> {
+        let mut decoder = ZlibDecoder::new(bytes);
+        let content = self.decompress(&mut decoder)?;
+        let suffix_size = bytes.len() as u64 - decoder.total_in();
+        if suffix_size > 0 {
+            let detail = format!("the {} has {suffix_size} bytes after the end of its deflate stream", self.name);
+            return Err(ApiError::new(400, "invalid_body", detail));
+        }
+        Ok(content)
     }
 
     fn check_size(self, size: u64, overhead: usize, qualifier: &str) -> ApiResult<()> {

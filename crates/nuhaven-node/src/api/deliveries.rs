@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use nuhaven_client::types::{Checkpoint, Delivery, LogEnd};
 use nuhaven_proto::types::Slot;
-use nuhaven_store::{Cursor, Direction, Filter, ReadError, ReadOptions, Reader};
+use nuhaven_store::{Cursor, Direction, EntryBody, Filter, ReadError, ReadOptions, Reader};
 
 use super::body::BodyLimit;
 use super::messages::{Found, find_message};
@@ -67,8 +67,10 @@ pub async fn list_deliveries(
         Some(text) => reader.get_cursor(reader.parse_cursor(text)?.position().saturating_sub(1)),
     };
     if let Some(record_count) = last {
-        let position = if options.filter.is_none() && (before.is_none() || options.format.with_aliases) {
+        let position = if options.filter.is_none() && options.format.with_aliases {
             end.position().saturating_sub(record_count)
+        } else if options.filter.is_none() {
+            find_unfiltered_page_start(reader, start.position()..end.position(), record_count).await?
         } else {
             find_page_start(reader, start..end, record_count, &options).await?
         };
@@ -225,6 +227,32 @@ async fn find_page_start(
         (range, start_position, record_count) = run_blocking(search_page).await?;
     }
     Ok(start_position)
+}
+
+/// Returns the position before the last `record_count` entries of `positions` that are not aliases. It reads only the
+/// index and the aliases, so a damaged message in the page does not make it fail.
+async fn find_unfiltered_page_start(
+    reader: &Reader,
+    mut positions: Range<u64>,
+    mut record_count: u64,
+) -> Result<u64, ReadError> {
+    while record_count > 0 && !positions.is_empty() {
+        let mut unread = positions.end.saturating_sub(record_count).max(positions.start)..positions.end;
+        // Each alias among these positions extends the page by one more.
+        (positions.end, record_count) = (unread.start, 0);
+        while !unread.is_empty() && !positions.is_empty() {
+            let reader = reader.clone();
+            let count_aliases = move || {
+                for id in reader.list_alias_ids(&mut unread)? {
+                    let Some((_, delivery)) = reader.read_by_id(id, false)? else { continue };
+                    record_count += u64::from(find_original(&reader, &EntryBody::Delivery(delivery))?.is_some());
+                }
+                Ok::<_, ReadError>((unread, record_count))
+            };
+            (unread, record_count) = run_blocking(count_aliases).await?;
+        }
+    }
+    Ok(positions.end)
 }
 
 fn parse_checkpoint(api: &Api, body: &[u8]) -> ApiResult<Checkpoint> {

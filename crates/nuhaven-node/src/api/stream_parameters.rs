@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, header};
-use jiff::Timestamp;
+use nuhaven_client::parse_unix_micros;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::Filter;
@@ -121,12 +121,11 @@ fn parse_media_type(text: &str) -> ApiResult<String> {
 
 /// Returns Unix microseconds, rounded up.
 fn parse_time(name: &str, text: &str) -> ApiResult<u64> {
-    let time = text.parse().or_else(|_| restore_plus_signs(text).parse::<Timestamp>()).map_err(|_| {
+    parse_unix_micros(text).or_else(|| parse_unix_micros(&restore_plus_signs(text))).ok_or_else(|| {
         create_parameter_error(format!(
             "{name} {text:?} is not an RFC 3339 time with an offset, such as 2027-01-08T05:00:00Z"
         ))
-    })?;
-    Ok(u128::try_from(time.as_nanosecond()).unwrap_or(0).div_ceil(1000) as u64)
+    })
 }
 
 /// A query string decodes an unescaped `+`, as in `application/geo+json` or `05:00:00+01:00`, to a space.

@@ -12,6 +12,8 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
+use super::get_send_queue_size;
+
 /// A connection whose client accepts no response bytes for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
@@ -31,6 +33,7 @@ struct Activity {
     is_authenticated: bool,
     is_protected: bool,
     is_write_blocked: bool,
+    is_reusable: bool,
     last_request: Instant,
     last_transfer: Instant,
 }
@@ -42,6 +45,7 @@ impl Connection {
             is_authenticated: false,
             is_protected: false,
             is_write_blocked: false,
+            is_reusable: true,
             last_request: now,
             last_transfer: now,
         };
@@ -57,7 +61,7 @@ impl Connection {
         self.activity.lock().is_authenticated
     }
 
-    /// The time since the socket last read or wrote a byte.
+    /// The time since the socket last read or wrote a byte, or its client acknowledged one.
     pub fn get_stall_time(&self) -> Duration {
         self.activity.lock().last_transfer.elapsed()
     }
@@ -75,12 +79,21 @@ impl Connection {
         is_evictable.then_some((activity.is_authenticated, activity.last_request))
     }
 
+    /// Makes the next response the last one.
+    pub fn disable_reuse(&self) {
+        self.activity.lock().is_reusable = false;
+    }
+
+    pub fn is_reusable(&self) -> bool {
+        self.activity.lock().is_reusable
+    }
+
     pub fn close(&self) {
         self.close_request.notify_one();
     }
 
     /// Completes after [`Self::close`], after [`WRITE_TIMEOUT`], or when the client has stopped reading and none of
-    /// `stall_permits` is available.
+    /// `stall_permits` is available. It must share a task with the socket, so that its timer retries a blocked write.
     pub async fn wait_for_close(&self, stall_permits: &Semaphore) {
         let mut permit = None;
         while timeout(WRITE_CHECK_INTERVAL, self.close_request.notified()).await.is_err() {
@@ -117,6 +130,8 @@ impl Drop for Protection {
 pub struct TrackedSocket {
     pub socket: TcpStream,
     pub connection: Arc<Connection>,
+    /// The size of the kernel's send queue at the last blocked write.
+    pub send_queue_size: usize,
 }
 
 impl AsyncRead for TrackedSocket {
@@ -144,12 +159,15 @@ impl AsyncWrite for TrackedSocket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        // A slow client can read for minutes before the socket is writable again.
+        let queue_size = if result.is_pending() { get_send_queue_size(&self.socket)? } else { 0 };
+        let has_queue_shrunk = queue_size < std::mem::replace(&mut self.send_queue_size, queue_size);
         let mut activity = self.connection.activity.lock();
         if activity.is_write_blocked && result.is_ready() {
             self.connection.write_resumed.notify_one();
         }
         activity.is_write_blocked = result.is_pending();
-        if result.is_ready() {
+        if result.is_ready() || has_queue_shrunk {
             activity.last_transfer = Instant::now();
         }
         result

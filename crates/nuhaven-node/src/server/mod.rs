@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 use axum::Router;
 use connection::TrackedSocket;
 pub use connection::{Connection, MIN_STALL_TIME, Protection};
+use futures_util::TryFutureExt;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -25,6 +27,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObj
 use tokio_rustls::{TlsAcceptor, rustls};
 
 use crate::config::{ApiConfig, TlsConfig};
+use crate::files::read_secret;
 
 /// Bounds a request's head, and the response bytes that a connection queues before it writes.
 const MAX_BUFFER_SIZE: usize = 64 << 10;
@@ -112,7 +115,7 @@ pub fn load_tls(TlsConfig { certificate_file, key_file, .. }: &TlsConfig) -> Res
     let chain = CertificateDer::pem_file_iter(certificate_file)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read PEM certificates from api.tls.certificate_file {certificate_file:?}"))?;
-    let key = PrivateKeyDer::from_pem_file(key_file)
+    let key = PrivateKeyDer::from_pem_slice(read_secret(key_file).context("api.tls.key_file is refused")?.as_bytes())
         .with_context(|| format!("cannot read a PEM private key from api.tls.key_file {key_file:?}"))?;
     let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()?
@@ -147,7 +150,7 @@ async fn accept_connections(
         let permit = acquire_permit(&permits, &connections, &end_waits).await?;
         let connection = Connection::new();
         connections.lock().insert(number, connection.clone());
-        let socket = TrackedSocket { socket, connection: connection.clone() };
+        let socket = TrackedSocket { socket, connection: connection.clone(), send_queue_size: 0 };
         let (tls, router, shutdown, connections) = (tls.clone(), router.clone(), shutdown.clone(), connections.clone());
         let stall_permits = stall_permits.clone();
         tokio::spawn(async move {
@@ -177,8 +180,8 @@ async fn accept_socket(listener: &TcpListener) -> std::io::Result<TcpStream> {
     Ok(socket)
 }
 
-/// At the connection limit, closes the connection that has been unused for longest. If all are in use for
-/// [`CONNECTION_WAIT_TIMEOUT`], calls `end_waits`.
+/// At the connection limit, closes the connection that has been unused for longest. If all are in use, each closes
+/// after its next response, and after [`CONNECTION_WAIT_TIMEOUT`] `end_waits` is called.
 async fn acquire_permit(
     permits: &Arc<Semaphore>,
     connections: &Connections,
@@ -186,11 +189,12 @@ async fn acquire_permit(
 ) -> Result<OwnedSemaphorePermit> {
     let start = Instant::now();
     loop {
-        if permits.available_permits() == 0
-            && !evict_connection(connections)
-            && start.elapsed() >= CONNECTION_WAIT_TIMEOUT
-        {
-            end_waits().await;
+        if permits.available_permits() == 0 && !evict_connection(connections) {
+            connections.lock().values().for_each(|connection| connection.disable_reuse());
+            if start.elapsed() >= CONNECTION_WAIT_TIMEOUT {
+                // The engine thread may be blocked.
+                let _ = timeout(ACCEPT_RETRY_INTERVAL, end_waits()).await;
+            }
         }
         if let Ok(permit) = timeout(ACCEPT_RETRY_INTERVAL, permits.clone().acquire_owned()).await {
             return Ok(permit?);
@@ -214,7 +218,12 @@ async fn serve_connection(
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(state.clone());
-        router.call(request)
+        router.call(request).map_ok(|mut response| {
+            if !state.is_reusable() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let wait_for_close = async {
         if timeout(AUTHENTICATION_TIMEOUT, shutdown.wait()).await.is_err() && state.is_authenticated() {
@@ -224,6 +233,7 @@ async fn serve_connection(
     {
         let mut builder = hyper::server::conn::http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_BUFFER_SIZE);
+        builder.max_header_size(MAX_BUFFER_SIZE);
         let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));
         tokio::select! {
             biased;

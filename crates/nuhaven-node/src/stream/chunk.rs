@@ -37,7 +37,7 @@ impl Format {
     pub fn encode_line(self, cursor: Cursor, line: &StreamLine) -> Bytes {
         let mut output = Vec::new();
         // Gaps and errors have the default event type, so that a client with only `onmessage` cannot miss them.
-        if self.is_sse && matches!(line, StreamLine::Heartbeat(_)) {
+        if self.is_sse && matches!(line, StreamLine::Heartbeat(_) | StreamLine::Progress(_)) {
             output.extend_from_slice(b"event: heartbeat\n");
         }
         self.write_line(&mut output, cursor, |output| JsonWriter(output).write_value(line));

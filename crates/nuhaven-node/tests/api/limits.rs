@@ -107,3 +107,44 @@ fn subscriber_that_does_not_read_yields_to_a_new_one() {
     let read_metrics = || node.get("/metrics").expect_status(200).text().unwrap();
     wait_until("256 streams", || read_metrics().lines().any(|line| line.ends_with("open_streams 256")));
 }
+
+#[test]
+fn token_that_keeps_every_connection_busy_excludes_no_other_client() {
+    let network = Network::start(2, |node| node.config.api.max_connections = 8);
+    let node = &network.nodes[0];
+    let token = node.read_token(READ_TOKEN_INDEX);
+    let request = format!("GET /v1/token HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let sockets = [(); 8].map(|()| send_request_head(node, READ_TOKEN_INDEX, "GET /v1/token", 0));
+    std::thread::scope(|scope| {
+        let client = scope.spawn(|| node.get("/livez").timeout(RESPONSE_TIMEOUT).expect_status(200));
+        while !client.is_finished() {
+            sockets.iter().for_each(|mut socket| drop(socket.write_all(request.as_bytes())));
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
+}
+
+#[test]
+fn subscriber_that_reads_slowly_does_not_count_as_stalled() {
+    let network = Network::start(2, |node| node.config.api.max_connections = 8);
+    let node = &network.nodes[0];
+    (0..16).for_each(|index| drop(node.publish([index; 65_536])));
+    // A small receive buffer makes the kernel acknowledge each read.
+    let mut socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(2048).and_then(|()| socket.connect(&node.config.api.listen.into())).unwrap();
+    write!(socket, "GET /v1/deliveries HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", node.read_token(0)).unwrap();
+    let _idle_streams = [(); 3].map(|()| node.get("/v1/deliveries?follow=true&last=0").expect_status(200));
+    for _ in 0..80 {
+        socket.read_exact(&mut [0; 1000]).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    node.get("/v1/deliveries").expect_problem(429, "too_many_streams");
+}
+
+#[test]
+fn request_head_is_limited_to_64_kib() {
+    let network = Network::start(2, |_| {});
+    for (size, expected_status) in [(60_000, 200), (66_000, 431), (100_000, 431)] {
+        network.nodes[0].get("/v1/token").header("padding", "x".repeat(size)).expect_status(expected_status);
+    }
+}

@@ -10,5 +10,6 @@ mod network;
 mod operations;
 mod outbox;
 mod publish;
+mod requests;
 mod stalls;
 mod verification;

@@ -56,6 +56,10 @@ fn api_is_served_over_tls() {
     std::fs::write(&key_file, generated.signing_key.serialize_pem()).unwrap();
     let tls = TlsConfig { certificate_file, key_file, ca_file: None };
     let mut network = Network::create(2, |node| node.config.api.tls = Some(tls.clone()));
+    for (mode, is_accepted) in [(0o666, false), (0o604, false), (0o640, true)] {
+        std::fs::set_permissions(&tls.key_file, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
+        assert_eq!(nuhaven_node::check_config(&network.nodes[0].config).is_ok(), is_accepted, "mode {mode:o}");
+    }
     let certificate = Certificate::from_der(generated.cert.der()).unwrap();
     let client = Client::builder().no_proxy().tls_certs_only([certificate]).build().unwrap();
     network.nodes.iter_mut().for_each(|node| node.client = client.clone());
@@ -114,4 +118,15 @@ fn list_missing_alert_metrics(metrics: &str) -> Vec<&'static str> {
     let words = rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let names = words.filter(|word| word.starts_with("nuhaven_") || word.starts_with("process_"));
     names.filter(|name| !metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name))).collect()
+}
+
+#[test]
+fn readiness_names_no_member_and_no_address() {
+    let mut network = Network::create(2, |_| {});
+    let node = &mut network.nodes[0];
+    node.start();
+    let read_text = |path| node.get(path).send().unwrap().text().unwrap();
+    wait_until("an unreachable member in the status", || read_text("/v1/status").contains("node-0001"));
+    let detail = node.get("/readyz").expect_problem(503, "recovering").detail;
+    assert!(!detail.contains("node-0001") && !detail.contains("127.0.0.1"), "{detail}");
 }

@@ -64,10 +64,11 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
     let checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
         (Some(checkpoint), _) => checkpoint,
-        (None, Some(record_count)) => get_checkpoint(&clients, record_count, &filter).await?,
+        (None, Some(record_count)) => get_checkpoint(&clients, record_count, &filter, fields.aliases).await?,
         (None, None) => Checkpoint::default(),
     };
-    let end_checkpoint = if no_follow { Some(get_checkpoint(&clients, 0, &filter).await?) } else { None };
+    let end_checkpoint =
+        if no_follow { Some(get_checkpoint(&clients, 0, &filter, fields.aliases).await?) } else { None };
     let mut unseen_entries = end_checkpoint.as_ref().map(|end| end.entries().peekable());
     let options = SubscriptionOptions {
         payload: !fields.no_payload,

@@ -2,6 +2,7 @@
 //!
 //! `NUHAVEN_BINARY` selects an installed binary instead of the one that cargo built.
 
+mod aliases;
 mod commands;
 mod consumers;
 mod diagnostics;
