@@ -3,6 +3,7 @@
 use nuhaven_harness::scenario::Operation::{Kill, Restart};
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::types::Class;
+use nuhaven_proto::wire;
 
 use crate::script::{Script, TOTALITY_MS};
 
@@ -51,13 +52,21 @@ fn sender_delivers_its_unvoted_message_after_the_peers_have_pruned_it() {
 }
 
 #[test]
-fn node_without_a_quorum_delivers_from_delivery_reports() {
+fn node_without_a_quorum_of_votes_delivers_from_reports_once_its_roster_is_confirmed() {
     let mut script = Script::new(10);
     let update = script.add_publication(8000, 1, &[]);
     let mut run = script.start_run();
     run.set_reachability(|sender, receiver| sender.min(receiver) > 0 || sender.max(receiver) < 5);
     run.run_until(8000);
-    assert!(!run.is_ready(0), "precondition: node 0 has no quorum");
+    run.run_for(TOTALITY_MS);
+    assert!(run.list_publications(0).is_empty(), "4 of 10 members may be retired keys");
+    // The other members now answer probes, and still send no vote or report.
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        let [sender, receiver] = [packet.sender, packet.receiver].map(|member| member.index());
+        let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
+        let is_probe = matches!(control, Some(wire::Packet::Probe(_) | wire::Packet::ProbeReply(_)));
+        is_probe || sender.min(receiver) > 0 || sender.max(receiver) < 5
+    })));
     run.run_for(TOTALITY_MS);
     assert_eq!(run.list_publications(0), [update]);
 }

@@ -12,6 +12,7 @@ mod rosters;
 mod rules;
 mod send_window;
 mod slow_disks;
+mod stale_roster;
 mod stalls;
 mod stolen_key;
 mod support;

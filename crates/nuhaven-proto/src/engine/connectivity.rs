@@ -43,6 +43,8 @@ impl Engine {
     pub(super) fn handle_probe_reply(&mut self, peer: MemberId, received_at: Duration, reply: ProbeReply) {
         let (now, roster) = (self.now.monotonic, self.get_roster_summary());
         self.handle_roster_summary(peer, reply.roster);
+        let elapsed = Duration::from_micros((received_at.as_micros() as u32).wrapping_sub(reply.nonce).into());
+        self.confirmation.record_answer(peer, received_at.saturating_sub(elapsed), reply.roster);
         // A member on another branch of the roster is not part of this node's network.
         if reply.roster.version == roster.version && reply.roster != roster {
             return;
@@ -98,6 +100,10 @@ impl Engine {
         if self.liveness.update_connectivity(now, self.broadcast.samples()) {
             self.handle_outage_end();
         }
+        if !was_disconnected && self.liveness.is_disconnected() {
+            self.confirmation.restart_count(now);
+        }
+        self.maintain_confirmation();
         if was_disconnected != self.liveness.is_disconnected() {
             tracing::info!(
                 is_disconnected = !was_disconnected,

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use super::{Engine, Event};
+use super::{Engine, Event, VoterInput};
 use crate::config::Limits;
 use crate::flow::Allowances;
 use crate::roster::{RosterError, RosterPacket, SignedRoster};
 use crate::storage::Record;
+use crate::sync::RosterConfirmation;
 use crate::types::{Class, MemberId, Now, REVOCATION_GRACE_PERIOD};
-use crate::wire::{Packet, ProbeReply, RosterSummary};
+use crate::wire::{Frame, Packet, ProbeReply, RosterSummary};
 
 const ROSTER_GOSSIP_FANOUT: usize = 16;
 /// Probes and roster requests are smaller than this.
@@ -50,6 +51,49 @@ impl Engine {
         }
     }
 
+    /// Returns the voters' inputs if the roster is confirmed. Otherwise it applies the probe replies and holds the rest.
+    pub(super) fn take_confirmed_inputs(&mut self) -> Vec<(MemberId, VoterInput)> {
+        if !self.confirmation.is_confirmed() {
+            for (peer, input) in std::mem::take(&mut self.voter_inputs) {
+                if let VoterInput::Packet(received_at, packet) = &input
+                    && let Packet::ProbeReply(reply) = &**packet
+                {
+                    self.handle_probe_reply(peer, *received_at, reply.clone());
+                } else if self.broadcast.samples().get_voter(peer).is_some() {
+                    self.unconfirmed_inputs.push_back((self.now.monotonic + RosterConfirmation::TIMEOUT, peer, input));
+                }
+            }
+            self.try_confirm_roster();
+        }
+        std::mem::take(&mut self.voter_inputs)
+    }
+
+    fn try_confirm_roster(&mut self) {
+        let is_held = |RosterSummary { version, digest }| {
+            self.rosters
+                .get_signed(version)
+                .map_or(version < self.rosters.current_version(), |held| held.digest() == digest)
+        };
+        if self.confirmation.try_finish(self.member_id, self.broadcast.samples().current(), is_held) {
+            self.voter_inputs.splice(..0, self.unconfirmed_inputs.drain(..).map(|(_, peer, input)| (peer, input)));
+        }
+    }
+
+    pub(super) fn maintain_confirmation(&mut self) {
+        self.try_confirm_roster();
+        let (now, samples) = (self.now.monotonic, self.broadcast.samples());
+        let mut members = self.confirmation.poll_probes(now, samples.current());
+        // `liveness` repeats an unanswered probe by itself.
+        members.retain(|&member| member != self.member_id && !self.liveness.is_awaiting_reply(member));
+        self.liveness.request_probes(members);
+        while let Some((_, peer, input)) = self.unconfirmed_inputs.pop_front_if(|(deadline, ..)| *deadline <= now) {
+            // A discarded frame counts as lost. The other inputs answer requests, which are repeated.
+            if let (Some(voter), VoterInput::Frame(bytes)) = (samples.get_voter(peer), input) {
+                self.subscriptions.handle_position(voter, Frame::peek_position(&bytes), true);
+            }
+        }
+    }
+
     fn handle_new_roster(&mut self, signed: &SignedRoster) {
         self.durability.log().append(Record::Roster(&signed.encode()));
         self.durability.log().request_sync();
@@ -62,6 +106,13 @@ impl Engine {
         self.output.events.push(Event::RosterChanged(roster.clone()));
         self.limits = Limits::new(&self.settings, &roster);
         self.apply_limits();
+        let has_same_key = |member| {
+            let [old_keys, new_keys] = [&previous, &roster].map(|roster| Some(roster.get_active(member)?.keys));
+            old_keys == new_keys
+        };
+        self.confirmation.retain_answers(has_same_key);
+        self.unconfirmed_inputs.retain(|&(_, member, _)| has_same_key(member));
+        self.voter_inputs.retain(|&(member, _)| has_same_key(member));
         // Only a stall under this roster shows that an older one has too few members left.
         self.timers.degraded_at = self.now.monotonic;
         self.binder.remove_obsolete(&self.broadcast, self.broadcast.samples());

@@ -30,7 +30,7 @@ mod repairing;
 mod status;
 mod voting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub use api::*;
@@ -52,7 +52,7 @@ use crate::repair::{DamagedMessages, Queries, Requester, Responder, Searches};
 use crate::roster::{RosterHistory, RosterSync};
 use crate::sample::Samples;
 use crate::storage::{Record, Recovered, Storage};
-use crate::sync::{Following, Liveness, Recovery, TransitDelays};
+use crate::sync::{Following, Liveness, Recovery, RosterConfirmation, TransitDelays};
 use crate::types::{Class, MemberId, Now, SendQueues, Transmit};
 use crate::verify::Verifier;
 use crate::votes::{Announcer, Binder, Subscriptions};
@@ -123,10 +123,13 @@ pub struct Engine {
     counters: Counters,
     output: Output,
     voter_inputs: Vec<(MemberId, VoterInput)>,
+    /// These wait for the confirmation of the roster until their deadline. The voters' allowances bound them.
+    unconfirmed_inputs: VecDeque<(Duration, MemberId, VoterInput)>,
     frame_requests: BTreeMap<MemberId, FrameRequest>,
 
     rosters: RosterHistory,
     roster_sync: RosterSync,
+    confirmation: RosterConfirmation,
     revocations: membership::Revocations,
     durability: Durability<HeldOutputs>,
     lookups: Lookups,
@@ -181,9 +184,11 @@ impl Engine {
             counters: Counters::default(),
             output: Output::default(),
             voter_inputs: Vec::new(),
+            unconfirmed_inputs: VecDeque::new(),
             frame_requests: BTreeMap::new(),
             rosters,
             roster_sync: RosterSync::default(),
+            confirmation: RosterConfirmation::new(now.monotonic),
             revocations: Default::default(),
             durability: Durability::new(storage),
             lookups: Lookups::default(),
@@ -292,6 +297,7 @@ impl Engine {
         self.broadcast.set_time(self.now.monotonic);
         if is_resumed {
             self.liveness.handle_resume(now.monotonic);
+            self.confirmation.restart_count(now.monotonic);
             self.handle_outage_end();
         }
     }
@@ -322,6 +328,9 @@ impl Engine {
         };
         let now = self.now.monotonic;
         match packet {
+            Packet::MergedFrame(_) | Packet::Answers(_)
+                if !self.confirmation.is_confirmed()
+                    && !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             // This node's own requests bound the work for these.
             Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) => {
                 self.voter_inputs.push((peer, VoterInput::Packet(now, Box::new(packet))));

@@ -273,8 +273,8 @@ impl Engine {
                 slots.chunks(MAX_QUERY_SLOTS).for_each(|slots| self.send_packet(peer, &Packet::Query(slots.to_vec())));
             }
         }
-        // A node without a quorum can still decide from delivery reports, but it cannot reach every holder.
-        if !self.liveness.is_disconnected() {
+        // A node without a quorum cannot reach every holder, and one with a stale roster does not know them.
+        if !self.liveness.is_disconnected() && self.confirmation.is_confirmed() {
             self.search_history();
         }
     }

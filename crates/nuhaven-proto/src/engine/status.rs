@@ -36,7 +36,7 @@ impl Engine {
     pub fn mode(&self) -> Mode {
         if self.recovery.is_some() {
             Mode::Recovering
-        } else if self.liveness.is_disconnected() {
+        } else if self.liveness.is_disconnected() || self.confirmation.is_overdue(self.now.monotonic) {
             Mode::Disconnected
         } else if self.following.is_following() {
             Mode::Following

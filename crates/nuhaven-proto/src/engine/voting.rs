@@ -73,7 +73,7 @@ impl Engine {
         if self.get_count_time().is_none_or(|due_at| due_at > self.get_batch_horizon()) {
             return;
         }
-        let (now, mut inputs) = (self.now.monotonic, std::mem::take(&mut self.voter_inputs));
+        let (now, mut inputs) = (self.now.monotonic, self.take_confirmed_inputs());
         self.timers.counted_at = now;
         let mut late_members = Vec::new();
         // Neighboring voters share cache lines. The sort is stable, so each voter's inputs stay in order.

@@ -91,6 +91,10 @@ impl Liveness {
         peer.unanswered_count == 0 || now < peer.unanswered_since + RETRY_INTERVAL + self.median_round_trip_time()
     }
 
+    pub fn is_awaiting_reply(&self, member: MemberId) -> bool {
+        self.peers[member].unanswered_count > 0
+    }
+
     /// Returns whether [`Self::record_reply`] has accepted a reply of the member since this process started.
     pub fn has_replied(&self, member: MemberId) -> bool {
         self.peers[member].has_replied

@@ -3,14 +3,17 @@
 //! | Module | Question |
 //! |---|---|
 //! | `recovery` | Has this process caught up with what its predecessor may have delivered? |
+//! | `confirmation` | Is this node's roster still the current one? |
 //! | `liveness` | Which voters answer? |
 //! | `following`, `transit` | Is this node behind the frontier that others report? |
 
+mod confirmation;
 mod following;
 mod liveness;
 mod recovery;
 mod transit;
 
+pub use confirmation::RosterConfirmation;
 pub use following::{Following, Progress};
 pub use liveness::{Demand, Liveness};
 pub use recovery::Recovery;
