@@ -306,3 +306,22 @@ fn signed_roster_with_unusable_addresses_stays_valid_and_editable() {
     assert_eq!(workspace.run_json("roster show list")["state"], "signed");
     assert_eq!(workspace.run_json("roster update list --name agency-0 --quota hub")["version"], 2);
 }
+
+#[test]
+fn sign_refuses_more_new_members_than_can_learn_the_history() {
+    let workspace = Workspace::with_signed_roster();
+    (5..10).for_each(|index| workspace.add_member(index));
+    workspace.assert_refused("roster sign list --key a", "add at most 4 in this version");
+    workspace.write_file("list", workspace.read_file("list.v1"));
+    (5..9).for_each(|index| workspace.add_member(index));
+    workspace.sign_roster();
+}
+
+#[test]
+fn sign_refuses_a_key_that_an_earlier_version_retired() {
+    let workspace = Workspace::with_signed_roster();
+    workspace.run_json(&format!("roster rotate list --name agency-0 --public-key {}", create_public_key(9)));
+    workspace.sign_roster();
+    workspace.run_json(&format!("roster rotate list --name agency-0 --public-key {}", create_public_key(0)));
+    workspace.assert_refused("roster sign list --key a", "a key of version 1 that was since revoked or replaced");
+}

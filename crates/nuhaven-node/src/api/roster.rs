@@ -1,6 +1,6 @@
 //! Reading and applying the roster.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -8,13 +8,15 @@ use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use nuhaven_client::types;
-use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, SignedRoster};
+use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, RosterError, SignedRoster};
 
 use super::body::BodyLimit;
 use super::request::{NoQuery, Query};
 use super::{Api, ApiError, ApiResult, Caller, check_storage, run_blocking, wait_until_durable};
 
 const ROSTER_LIMIT: BodyLimit = BodyLimit { name: "roster", max_size: MAX_ROSTER_SIZE };
+/// The time for which members that were not known to be ready may answer a probe.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Get the current roster
 #[utoipa::path(get, path = "/v1/roster", responses((status = 200, body = types::Roster, description = "The roster")))]
@@ -49,7 +51,7 @@ pub async fn get_roster_file(State(api): State<Arc<Api>>, mut query: Query) -> A
         (status = 200, body = types::Roster, description = "The roster is applied and on disk"),
         (status = 409, description = "Stale, conflicting, or not the next version"),
         (status = 413, description = "The file exceeds 8 MiB"),
-        (status = 422, description = "Under-signed, unsafe, or from another federation"),
+        (status = 422, description = "Under-signed, unsafe, too large a step, or from another federation"),
         (status = 503, description = "Storage has failed"),
     ),
 )]
@@ -66,12 +68,30 @@ pub async fn apply_roster(
     let signed = run_blocking(|| SignedRoster::decode(bytes)).await?;
     let roster = signed.roster().clone();
     check_storage(&api.handle)?;
+    check_step(&api, signed.clone()).await?;
     let application = api.handle.call(|event_loop| {
         let now = event_loop.now();
         event_loop.engine().apply_roster(now, signed)
     });
     wait_until_durable(&api.handle, application.await??).await?;
     Ok(Json(describe_roster(&roster)))
+}
+
+/// Applies the rules for a new version, if `signed` is the successor of the current one.
+async fn check_step(api: &Api, signed: SignedRoster) -> ApiResult<()> {
+    let run_check = async || {
+        let state = api
+            .handle
+            .call(|event_loop| (event_loop.engine().rosters().clone(), event_loop.engine().poll_ready_members()));
+        let ((rosters, ready_members), signed) = (state.await?, signed.clone());
+        run_blocking(move || ApiResult::Ok(rosters.check_step(&signed, &ready_members))).await
+    };
+    let mut result = run_check().await?;
+    if matches!(result, Err(RosterError::UnreadyMembers { .. })) {
+        tokio::time::sleep(PROBE_TIMEOUT).await;
+        result = run_check().await?;
+    }
+    Ok(result?)
 }
 
 fn describe_roster(Roster { federation, version, thresholds, budget, members, .. }: &Roster) -> types::Roster {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::membership::is_in_history;
 use super::{Engine, NodeState};
 use crate::broadcast::Permission;
 use crate::flow::Allowances;
@@ -46,7 +47,7 @@ impl Engine {
         let elapsed = Duration::from_micros((received_at.as_micros() as u32).wrapping_sub(reply.nonce).into());
         self.confirmation.record_answer(peer, received_at.saturating_sub(elapsed), reply.roster);
         // A member on another branch of the roster is not part of this node's network.
-        if reply.roster.version == roster.version && reply.roster != roster {
+        if reply.roster.version <= roster.version && !is_in_history(&self.rosters, reply.roster) {
             return;
         }
         let Some(has_returned) = self.liveness.record_reply(received_at, peer, reply.nonce, reply.is_voting) else {

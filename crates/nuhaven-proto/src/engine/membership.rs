@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use super::{Engine, Event, VoterInput};
 use crate::config::Limits;
 use crate::flow::Allowances;
-use crate::roster::{RosterError, RosterPacket, SignedRoster};
+use crate::roster::{RosterError, RosterFork, RosterHistory, RosterPacket, SignedRoster};
 use crate::storage::Record;
 use crate::sync::RosterConfirmation;
 use crate::types::{Class, MemberId, Now, REVOCATION_GRACE_PERIOD};
@@ -25,10 +25,34 @@ impl Engine {
     /// Applies and spreads a roster. Returns the batch that makes it durable.
     pub fn apply_roster(&mut self, now: Now, roster: SignedRoster) -> Result<u64, RosterError> {
         self.set_time(now);
-        if self.rosters.insert(roster.clone())? {
+        let mut rosters = self.rosters.clone();
+        if rosters.insert(roster.clone())? {
+            if roster.roster().version >= self.rosters.current_version() {
+                self.rosters.check_deliveries(std::slice::from_ref(&roster), self.broadcast.frontier())?;
+            }
+            self.rosters = rosters;
             self.handle_new_roster(&roster);
         }
         Ok(self.durability.log().request_sync())
+    }
+
+    /// Returns the members of the sample that have caught up, and asks the others again.
+    pub fn poll_ready_members(&mut self) -> Vec<MemberId> {
+        let is_ready = |&member: &MemberId| match member == self.member_id {
+            true => self.recovery.is_none(),
+            false => self.liveness.has_replied(member) && self.liveness.is_voting(self.now.monotonic, member),
+        };
+        let (ready, others): (Vec<_>, Vec<_>) = self.sample().iter().copied().partition(is_ready);
+        self.liveness.request_probes(others);
+        ready
+    }
+
+    pub(super) fn find_roster_fork(&self) -> Option<RosterFork> {
+        self.roster_sync.get_fork(self.now.monotonic, &self.rosters, || {
+            let sample = self.broadcast.samples().current();
+            self.confirmation.count_answers(sample, |roster| !is_in_history(&self.rosters, roster))
+                >= sample.thresholds.feedback_threshold.into()
+        })
     }
 
     pub(super) fn get_roster_summary(&self) -> RosterSummary {
@@ -40,7 +64,8 @@ impl Engine {
     }
 
     pub(super) fn handle_roster_packet(&mut self, peer: MemberId, packet: RosterPacket) {
-        if let Some(roster) = self.roster_sync.handle_packet(self.now.monotonic, peer, packet, &mut self.rosters) {
+        let (now, frontier) = (self.now.monotonic, self.broadcast.frontier());
+        for roster in self.roster_sync.handle_packet(now, peer, packet, &mut self.rosters, frontier) {
             self.handle_new_roster(&roster);
         }
     }
@@ -69,11 +94,7 @@ impl Engine {
     }
 
     fn try_confirm_roster(&mut self) {
-        let is_held = |RosterSummary { version, digest }| {
-            self.rosters
-                .get_signed(version)
-                .map_or(version < self.rosters.current_version(), |held| held.digest() == digest)
-        };
+        let is_held = |roster| is_in_history(&self.rosters, roster);
         if self.confirmation.try_finish(self.member_id, self.broadcast.samples().current(), is_held) {
             self.voter_inputs.splice(..0, self.unconfirmed_inputs.drain(..).map(|(_, peer, input)| (peer, input)));
         }
@@ -152,4 +173,9 @@ impl Engine {
     fn advertise_revocation(&mut self, peer: MemberId, roster: RosterSummary) {
         self.send_packet(peer, &Packet::ProbeReply(ProbeReply { roster, ..ProbeReply::default() }));
     }
+}
+
+/// Returns whether the roster is the current version or an earlier one of its branch, as far as that is known.
+pub(super) fn is_in_history(rosters: &RosterHistory, RosterSummary { version, digest }: RosterSummary) -> bool {
+    rosters.get_signed(version).map_or(version < rosters.current_version(), |held| held.digest() == digest)
 }

@@ -108,7 +108,7 @@ impl Engine {
             self.broadcast.has_window_room(*Slot::range_of(self.member_id).end(), self.publisher.signing_key());
         let problems = [
             self.get_send_error().map(Problem::CannotSign),
-            self.roster_sync.get_fork(self.now.monotonic, &self.rosters).map(Problem::RosterFork),
+            self.find_roster_fork().map(Problem::RosterFork),
             (voting_count < required_count).then_some(Problem::NoQuorum { voting_count, sample_size, required_count }),
             (!has_window_room).then_some(Problem::WindowExhausted),
         ];

@@ -24,6 +24,23 @@ pub enum RosterError {
     UnstableId { id: usize, name: String },
     #[error("member {name:?} has a key that is revoked, or belongs to another member, in the previous version")]
     ReusedKey { name: String },
+    #[error("member {name:?} has a key of version {version} that was since revoked or replaced; create a new key")]
+    RetiredKey { name: String, version: u16 },
+    #[error(
+        "too many new members: {holder_count} continuing members cannot pass the history on to {added_count} new ones; \
+         add at most {max_added_count} in this version, and more once those are ready"
+    )]
+    Growth { added_count: usize, holder_count: usize, max_added_count: usize },
+    #[error(
+        "members that were added earlier have not caught up: this node sees no quorum of ready members in version \
+         {version}; start or revoke the others, and then add new ones"
+    )]
+    UnreadyMembers { version: u16 },
+    #[error(
+        "conflicting roster: this node has delivered a message that {name:?} signed under version {version}, and this \
+         roster's branch has another member or key for it; repeat the change on the current roster"
+    )]
+    ContradictedDelivery { name: String, version: u16 },
     #[error("unsafe roster for {member_count} active members: {reason}")]
     Unsafe { member_count: usize, reason: String },
     #[error("roster version {version} has a signature that is invalid, repeated or not from an authority key")]

@@ -1,14 +1,15 @@
 //! The hash chain of roster versions that a node holds.
 //!
-//! If the authorities sign two rosters with one version, the chain forks. The next version ends the fork: every node
-//! accepts it on the signatures of its current authority, and then replaces each held version that its hash chain
-//! contradicts. A replaced version stays readable until its replacement has arrived.
+//! If the authorities sign two rosters with one version, the chain forks. A higher version ends the fork: a node
+//! accepts it on the signatures of its current authority, fetches its branch back to a held version, and switches to
+//! that branch unless it contradicts the sender or key of a delivered message.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 
-use super::{Manifest, Roster, RosterDigest, RosterError, RosterHash, SignedRoster};
+use super::{Manifest, Roster, RosterError, RosterHash, SignedRoster};
+use crate::frontier::Frontier;
 
 const MAX_FORK_HASH_COUNT: usize = 16;
 
@@ -17,8 +18,10 @@ const MAX_FORK_HASH_COUNT: usize = 16;
 pub struct RosterHistory {
     versions: Arc<BTreeMap<u16, SignedRoster>>,
     missing_version: Option<u16>,
-    /// Other validly signed rosters with the current version number, which peers hold.
+    /// Other rosters with the current version number and authority, which peers hold.
     fork_hashes: Vec<RosterHash>,
+    /// The fetched part of a higher branch, in descending order from the next version.
+    branch: Vec<SignedRoster>,
 }
 
 impl RosterHistory {
@@ -31,7 +34,7 @@ impl RosterHistory {
         configured.verify()?;
         let configured_version = configured.roster().version;
         let versions = Arc::new([(configured_version, configured.clone())].into());
-        let mut history = Self { versions, missing_version: None, fork_hashes: Vec::new() };
+        let mut history = Self { versions, missing_version: None, fork_hashes: Vec::new(), branch: Vec::new() };
         let mut is_configured_stored = false;
         for bytes in stored {
             let roster = SignedRoster::decode(bytes.clone())?;
@@ -101,16 +104,91 @@ impl RosterHistory {
                 return Err(RosterError::Conflict { version: current });
             }
         }
-        self.insert_authorized(roster).map(|()| true)
+        roster.verify()?;
+        self.insert_verified(roster).map(|()| true)
     }
 
-    /// Verifies and adds a roster that [`Self::check_insertable`] or [`Self::record_fork`] has accepted.
+    /// Verifies a peer's roster that [`Self::check_insertable`] has accepted, and adds it to the history or the branch.
     pub(super) fn insert_authorized(&mut self, roster: SignedRoster) -> Result<(), RosterError> {
         roster.verify()?;
+        if self.is_next_of_other_branch(&roster.manifest) {
+            self.branch = vec![roster];
+        } else if let Some(successor) = self.find_branch_successor(&roster.manifest) {
+            successor.check_successor_of(&roster)?;
+            self.branch.push(roster);
+        } else {
+            self.insert_verified(roster)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_next_of_other_branch(&self, manifest: &Manifest) -> bool {
+        manifest.header.version == self.current_version() + 1 && manifest.header.previous_hash != self.current().hash()
+    }
+
+    pub(super) fn is_in_branch(&self, hash: RosterHash) -> bool {
+        self.branch.iter().any(|roster| roster.hash() == hash)
+    }
+
+    /// Returns the held version that the fetched part of the branch contradicts and does not yet replace.
+    pub(super) fn find_missing_branch_version(&self) -> Option<u16> {
+        self.find_contradicted_version(self.branch.last()?)
+    }
+
+    fn find_contradicted_version(&self, successor: &SignedRoster) -> Option<u16> {
+        let version = successor.roster().version - 1;
+        (self.get_signed(version)?.hash() != successor.roster().previous_hash).then_some(version)
+    }
+
+    fn find_branch_successor(&self, manifest: &Manifest) -> Option<&SignedRoster> {
+        self.branch.last().filter(|lowest| lowest.manifest.check_successor_of(manifest).is_ok())
+    }
+
+    /// Switches to the fetched branch if it is complete and agrees with `frontier`. Returns the added versions.
+    /// A refused branch is kept, so that it is not fetched again.
+    pub(super) fn try_switch_branch(&mut self, frontier: &Frontier) -> Vec<SignedRoster> {
+        if self.find_missing_branch_version().is_some() {
+            return Vec::new();
+        }
+        let (branch, mut switched) = (self.branch.clone(), self.clone());
+        let result = self.check_deliveries(&branch, frontier);
+        if let Err(error) =
+            result.and_then(|()| branch.iter().try_for_each(|roster| switched.insert_verified(roster.clone())))
+        {
+            tracing::warn!(%error, "refused a roster branch with valid authority signatures");
+            return Vec::new();
+        }
+        *self = switched;
+        branch
+    }
+
+    /// Checks that each delivery in `frontier` keeps its sender and key under `branch`, which is in descending order
+    /// from the version that would become current.
+    pub fn check_deliveries(&self, branch: &[SignedRoster], frontier: &Frontier) -> Result<(), RosterError> {
+        let Some((highest, lowest)) = branch.first().zip(branch.last()) else { return Ok(()) };
+        for slot in frontier.chains().map(|chain| chain.last) {
+            let Some(sender) = self.current().roster().members.get(slot.sender.index()) else { continue };
+            let version = slot.seq.roster_version();
+            let has_same_key = match branch.iter().map(SignedRoster::roster).find(|roster| roster.version == version) {
+                Some(roster) => {
+                    roster.get_active(slot.sender).map(|member| member.keys.signing) == self.get_signing_key(slot)
+                }
+                None => self.find_contradicted_version(lowest) != Some(version),
+            };
+            let member = highest.roster().members.get(slot.sender.index());
+            if !has_same_key || member.is_none_or(|member| member.name != sender.name) {
+                return Err(RosterError::ContradictedDelivery { name: sender.name.clone(), version });
+            }
+        }
+        Ok(())
+    }
+
+    fn insert_verified(&mut self, roster: SignedRoster) -> Result<(), RosterError> {
         let is_current = roster.roster().version >= self.current_version();
         self.add_version(roster)?;
         if is_current {
             self.fork_hashes.clear();
+            self.branch.clear();
         }
         self.update_missing_version();
         Ok(())
@@ -128,7 +206,9 @@ impl RosterHistory {
             return if is_authorized { Ok(()) } else { Err(RosterError::Unauthorized { version }) };
         }
         // Only the hash in its successor vouches for an older version, because its authority keys may be retired.
-        if self.missing_version == Some(version) {
+        if self.find_branch_successor(manifest).is_some() {
+            Ok(())
+        } else if self.missing_version == Some(version) {
             self.versions[&(version + 1)].manifest.check_successor_of(manifest)
         } else if self.get_signed(version).is_some_and(|held| held.manifest.header != manifest.header) {
             Err(RosterError::Conflict { version })
@@ -137,25 +217,28 @@ impl RosterHistory {
         }
     }
 
-    /// Verifies and records a peer's manifest, which has the current version number and another hash.
-    pub(super) fn record_fork(&mut self, manifest: &Manifest) -> Result<(), RosterError> {
-        let current = &self.current().manifest;
-        manifest.check_federation(current.header.federation)?;
-        if ![current.get_previous_authority(), &current.header.authority].contains(&manifest.get_previous_authority()) {
+    /// Verifies a peer's manifest, which has the number of the `held` version and another hash. Returns whether the
+    /// operator may select it: it has the current version number, and the current authority has signed it.
+    pub(super) fn record_fork(&mut self, held: &Manifest, manifest: &Manifest) -> Result<bool, RosterError> {
+        manifest.check_federation(held.header.federation)?;
+        if ![held.get_previous_authority(), &held.header.authority].contains(&manifest.get_previous_authority()) {
             return Err(RosterError::Unauthorized { version: manifest.header.version });
         }
-        let hash = manifest.compute_hash();
+        manifest.verify_signatures()?;
+        let is_current = manifest.header.version == self.current_version()
+            && [manifest.get_previous_authority(), &manifest.header.authority]
+                .contains(&&self.current().roster().authority);
+        if is_current {
+            self.record_fork_hash(manifest.compute_hash());
+        }
+        Ok(is_current)
+    }
+
+    pub(super) fn record_fork_hash(&mut self, hash: RosterHash) {
         if !self.fork_hashes.contains(&hash) {
-            manifest.verify_signatures()?;
             self.fork_hashes.insert(0, hash);
             self.fork_hashes.truncate(MAX_FORK_HASH_COUNT);
         }
-        Ok(())
-    }
-
-    /// Returns the hash that [`Self::record_fork`] has recorded for `digest`.
-    pub(super) fn find_fork_hash(&self, digest: RosterDigest) -> Option<RosterHash> {
-        self.fork_hashes.iter().copied().find(|hash| hash.starts_with(&digest))
     }
 
     pub(super) fn contains(&self, version: u16, hash: RosterHash) -> bool {

@@ -4,6 +4,7 @@ mod draft;
 mod error;
 mod history;
 mod signed;
+mod step;
 mod sync;
 #[cfg(test)]
 mod tests;

@@ -5,7 +5,7 @@
 //! chunks from the peers that sent the manifest.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::signed::encode_value;
 use super::transfer::Transfer;
 use super::{Manifest, RosterDigest, RosterHash, RosterHistory, SignedRoster};
+use crate::frontier::Frontier;
 use crate::types::MemberId;
 
 /// Interval between manifest requests to one peer. It doubles with each request that gets no valid response.
@@ -43,7 +44,7 @@ pub enum RosterPacket {
     Chunk { version: u16, index: u16, bytes: Bytes },
 }
 
-/// Two validly signed rosters with one version number: this node's current one, and a peer's.
+/// Two validly signed rosters with one version number: one that this node holds or has held, and a peer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RosterFork {
     pub version: u16,
@@ -59,11 +60,31 @@ pub struct RosterSync {
     transfers: VecDeque<(RosterHash, Transfer)>,
     /// Rosters with valid signatures and invalid content, which are not fetched again.
     rejected: VecDeque<RosterHash>,
-    /// The last advertised digest of a verified fork, and the time of the advertisement.
-    last_fork: Option<(RosterDigest, Duration)>,
+    /// The last fork of the current version that the current authority has signed.
+    current_fork: Option<SeenFork>,
+    /// The last one of an older version or a retired authority. A single hostile member may show it at any time.
+    outdated_fork: Option<SeenFork>,
     next_poll: Duration,
     served: ServeWindow,
     packets: Vec<(MemberId, RosterPacket)>,
+}
+
+struct SeenFork {
+    fork: RosterFork,
+    advertised_at: Duration,
+    /// The versions that the other branch was ahead by when the fork was first seen. The authorities may have signed
+    /// them without knowing of the fork, so switching to them does not end the report.
+    unaware_versions: RangeInclusive<u16>,
+}
+
+impl SeenFork {
+    fn is_active(&self, now: Duration, history: &RosterHistory) -> bool {
+        if history.contains(self.fork.version, self.fork.held_hash) {
+            now < self.advertised_at + FORK_TIMEOUT && history.current_version() < *self.unaware_versions.start()
+        } else {
+            self.unaware_versions.contains(&history.current_version())
+        }
+    }
 }
 
 #[derive(Default)]
@@ -101,20 +122,29 @@ impl RosterSync {
         digest: RosterDigest,
         history: &RosterHistory,
     ) {
-        if version != history.current_version() || digest == history.current().digest() {
+        let mut forks = self.current_fork.iter_mut().chain(&mut self.outdated_fork);
+        if history.get_signed(version).is_none_or(|held| held.digest() == digest) {
             self.handle_advertisement(now, peer, version, history);
-        } else if history.find_fork_hash(digest).is_some() {
-            self.last_fork = Some((digest, now));
+        } else if let Some(seen) =
+            forks.find(|seen| seen.fork.other_hash.starts_with(&digest) && seen.is_active(now, history))
+        {
+            seen.advertised_at = now;
         } else {
             self.request_manifest(now, peer, version, version);
         }
     }
 
-    /// Returns a fork of the current version. A false digest causes none: the peer must send the signed manifest.
-    pub fn get_fork(&self, now: Duration, history: &RosterHistory) -> Option<RosterFork> {
-        let (digest, _) = self.last_fork.filter(|(_, time)| now < *time + FORK_TIMEOUT)?;
-        let other_hash = history.find_fork_hash(digest)?;
-        Some(RosterFork { version: history.current_version(), held_hash: history.current().hash(), other_hash })
+    /// Returns a fork. A false digest causes none: the peer must send the signed manifest. `has_honest_witness` says
+    /// whether so many members advertise a roster that this node lacks that one of them is honest.
+    pub fn get_fork(
+        &self,
+        now: Duration,
+        history: &RosterHistory,
+        has_honest_witness: impl FnOnce() -> bool,
+    ) -> Option<RosterFork> {
+        let [current, outdated] = [&self.current_fork, &self.outdated_fork]
+            .map(|seen| seen.as_ref().filter(|seen| seen.is_active(now, history)).map(|seen| seen.fork));
+        current.or_else(|| outdated.filter(|_| has_honest_witness()))
     }
 
     fn request_manifest(&mut self, now: Duration, peer: MemberId, version: u16, needed_version: u16) {
@@ -128,14 +158,15 @@ impl RosterSync {
         }
     }
 
-    /// Returns a roster that `packet` completed and that was added to `history`.
+    /// Returns the rosters that `packet` completed and that were added to `history`. They agree with `frontier`.
     pub fn handle_packet(
         &mut self,
         now: Duration,
         peer: MemberId,
         packet: RosterPacket,
         history: &mut RosterHistory,
-    ) -> Option<SignedRoster> {
+        frontier: &Frontier,
+    ) -> Vec<SignedRoster> {
         match packet {
             RosterPacket::GetManifest { version } => self.send_response(now, peer, || {
                 let manifest = Manifest::clone(&history.get_signed(version)?.manifest);
@@ -154,7 +185,7 @@ impl RosterSync {
                 }
             }
         }
-        self.finish_transfer(now, history)
+        self.finish_transfer(now, history, frontier).unwrap_or_default()
     }
 
     /// Handles timeouts and returns the packets to send. Called after each input and at least every 250 ms.
@@ -197,10 +228,14 @@ impl RosterSync {
             return;
         }
         state.is_response_pending = false;
-        let current = history.current_version();
-        if version == current {
-            if history.record_fork(&manifest).is_ok() {
-                self.last_fork = hash.first_chunk().map(|digest| (*digest, now));
+        let (current, peer_version) = (history.current_version(), state.version);
+        if let Some(held) =
+            history.get_signed(version).filter(|_| history.check_insertable(&manifest).is_err()).cloned()
+        {
+            if let Ok(is_current) = history.record_fork(&held.manifest, &manifest) {
+                let seen = if is_current { &mut self.current_fork } else { &mut self.outdated_fork };
+                let fork = RosterFork { version, held_hash: held.hash(), other_hash: hash };
+                record_fork(seen, now, history, fork, peer_version);
             }
             return;
         }
@@ -212,12 +247,26 @@ impl RosterSync {
             if let Err(error) = history.check_insertable(&manifest).and_then(|()| manifest.verify_signatures()) {
                 tracing::debug!(%peer, %error, "refused a roster manifest");
                 // The branches of a fork may list different authorities. The predecessor then proves the fork.
-                if version == current + 1
-                    && manifest.header.previous_hash != history.current().hash()
+                if history.is_next_of_other_branch(&manifest)
                     && !std::mem::replace(&mut state.is_predecessor_requested, true)
                 {
                     state.is_response_pending = true;
                     self.packets.push((peer, RosterPacket::GetManifest { version: current }));
+                }
+                return;
+            }
+            if history.is_next_of_other_branch(&manifest) {
+                let (held_hash, other_hash) = (history.current().hash(), manifest.header.previous_hash);
+                history.record_fork_hash(other_hash);
+                let fork = RosterFork { version: current, held_hash, other_hash };
+                record_fork(&mut self.current_fork, now, history, fork, peer_version);
+            }
+            if history.is_in_branch(hash) {
+                if let Some(version) = history.find_missing_branch_version()
+                    && !std::mem::replace(&mut state.is_predecessor_requested, true)
+                {
+                    state.is_response_pending = true;
+                    self.packets.push((peer, RosterPacket::GetManifest { version }));
                 }
                 return;
             }
@@ -229,7 +278,12 @@ impl RosterSync {
         self.next_poll = now;
     }
 
-    fn finish_transfer(&mut self, now: Duration, history: &mut RosterHistory) -> Option<SignedRoster> {
+    fn finish_transfer(
+        &mut self,
+        now: Duration,
+        history: &mut RosterHistory,
+        frontier: &Frontier,
+    ) -> Option<Vec<SignedRoster>> {
         let index = self.transfers.iter().position(|(_, transfer)| transfer.is_complete())?;
         let (hash, transfer) = self.transfers.remove(index).filter(|(_, transfer)| transfer.is_needed(history))?;
         let best_sources = transfer.select_best_sources();
@@ -240,12 +294,28 @@ impl RosterSync {
             self.rejected.truncate(MAX_REJECTED_COUNT);
             return None;
         }
+        let added = match history.is_in_branch(hash) {
+            true => history.try_switch_branch(frontier),
+            false => history.get_signed(version).cloned().into_iter().collect(),
+        };
         // Requests the next version without waiting for another advertisement.
         for peer in best_sources {
             if let Some(state) = self.peers.remove(&peer) {
                 self.handle_advertisement(now, peer, state.version, history);
             }
         }
-        history.get_signed(version).cloned()
+        Some(added)
     }
+}
+
+fn record_fork(
+    seen: &mut Option<SeenFork>,
+    now: Duration,
+    history: &RosterHistory,
+    fork: RosterFork,
+    peer_version: u16,
+) {
+    let earlier = seen.take().filter(|seen| seen.fork == fork && seen.is_active(now, history));
+    let unaware_versions = earlier.map_or(history.current_version() + 1..=peer_version, |seen| seen.unaware_versions);
+    *seen = Some(SeenFork { fork, advertised_at: now, unaware_versions });
 }

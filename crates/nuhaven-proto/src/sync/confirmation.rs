@@ -56,10 +56,14 @@ impl RosterConfirmation {
 
     /// Returns true when the confirmation finishes. `is_held` says whether this node holds a roster.
     pub fn try_finish(&mut self, own_id: MemberId, sample: &Sample, is_held: impl Fn(RosterSummary) -> bool) -> bool {
-        let is_confirming =
-            |member: &&MemberId| **member == own_id || self.answers.get(member).is_some_and(|&roster| is_held(roster));
-        let threshold = usize::from(sample.thresholds.commit_threshold);
-        self.started_at.take_if(|_| sample.members().iter().filter(is_confirming).count() >= threshold).is_some()
+        let required_count = usize::from(sample.thresholds.commit_threshold) - usize::from(sample.contains(own_id));
+        !self.is_confirmed()
+            && self.count_answers(sample, is_held) >= required_count
+            && self.started_at.take().is_some()
+    }
+
+    pub fn count_answers(&self, sample: &Sample, is_counted: impl Fn(RosterSummary) -> bool) -> usize {
+        self.answers.iter().filter(|&(&member, &roster)| sample.contains(member) && is_counted(roster)).count()
     }
 
     /// Returns the members to ask now.

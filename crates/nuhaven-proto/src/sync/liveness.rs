@@ -91,6 +91,11 @@ impl Liveness {
         peer.unanswered_count == 0 || now < peer.unanswered_since + RETRY_INTERVAL + self.median_round_trip_time()
     }
 
+    /// Returns whether the member is responsive, and not known to follow or recover.
+    pub fn is_voting(&self, now: Duration, member: MemberId) -> bool {
+        self.is_responsive(now, member) && !self.peers[member].is_following
+    }
+
     pub fn is_awaiting_reply(&self, member: MemberId) -> bool {
         self.peers[member].unanswered_count > 0
     }
@@ -242,8 +247,7 @@ impl Liveness {
         let sample = samples.current();
         self.median_round_trip_time = self.round_trip_times.compute();
         self.responsive_count = sample.members().iter().filter(|&&member| self.is_responsive(now, member)).count();
-        let is_voting = |member: MemberId| self.is_responsive(now, member) && !self.peers[member].is_following;
-        self.voting_count = sample.members().iter().filter(|&&member| is_voting(member)).count();
+        self.voting_count = sample.members().iter().filter(|&&member| self.is_voting(now, member)).count();
         let is_disconnected = self.responsive_count < sample.thresholds.commit_threshold.into();
         std::mem::replace(&mut self.is_disconnected, is_disconnected) && !is_disconnected
     }

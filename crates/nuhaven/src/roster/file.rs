@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs::File, io::Read};
 
 use anyhow::{Context, Result, ensure};
-use nuhaven_proto::roster::{MAX_ROSTER_SIZE, RosterError, SignedRoster};
+use nuhaven_proto::roster::{MAX_ROSTER_SIZE, Roster, RosterError, SignedRoster};
 
 use crate::files::{IfExists, PUBLIC_MODE, write_file};
 
@@ -29,6 +29,15 @@ pub fn read_previous(successor: &SignedRoster, path: &Path) -> Result<SignedRost
     result
         .with_context(|| format!("{path:?} is not the signed predecessor of version {}", successor.roster().version))?;
     Ok(previous)
+}
+
+/// Checks that `roster` lists no retired key of the versions that are archived beside `path`.
+pub fn check_new_keys(path: &Path, roster: &Roster, previous: &Roster) -> Result<()> {
+    let archives = (1..previous.version).map(|version| get_archive_path(path, version));
+    for archive in archives.filter(|archive| archive.exists()) {
+        roster.check_new_keys(previous, read_roster(&archive)?.roster())?;
+    }
+    Ok(())
 }
 
 /// Returns whether `roster` has enough signatures. An invalid signature is an error.

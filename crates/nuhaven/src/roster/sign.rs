@@ -48,6 +48,10 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
     let previous = previous.or_else(|| (roster.version > 1).then(|| file::get_archive_path(&path, roster.version - 1)));
     let previous = previous.map(|previous| file::read_previous(&signed, &previous)).transpose();
     let previous = previous.context("cannot list the changes; pass the previous version as --previous FILE")?;
+    if let Some(previous) = &previous {
+        roster.check_growth(previous.roster(), |_| true)?;
+        file::check_new_keys(&path, roster, previous.roster())?;
+    }
     let changes = list_changes(previous.as_ref().map(|previous| &**previous.roster()), roster);
     let review = format!(
         "{}Federation {}, version {}, hash {}",

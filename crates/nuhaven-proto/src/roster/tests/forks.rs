@@ -1,17 +1,21 @@
 use std::time::Duration;
 
 use super::*;
+use crate::frontier::Frontier;
+use crate::types::{Seq, Slot};
 
 struct Node {
     history: RosterHistory,
     sync: RosterSync,
     log: Vec<Bytes>,
+    frontier: Frontier,
 }
 
 fn create_node(chain: &[SignedRoster]) -> Node {
     Node {
         history: create_history(chain),
         sync: RosterSync::default(),
+        frontier: Frontier::default(),
         log: chain.iter().map(SignedRoster::encode).collect(),
     }
 }
@@ -35,12 +39,12 @@ fn exchange_packets(nodes: &mut [Node; 2]) -> [Option<RosterFork>; 2] {
         let (version, digest) = (sender.history.current_version(), sender.history.current().digest());
         receiver.sync.handle_digest(now, peer, version, digest, &receiver.history);
         for (_, packet) in sender.sync.poll_packets(now, &sender.history) {
-            let roster = receiver.sync.handle_packet(now, peer, packet, &mut receiver.history);
-            receiver.log.extend(roster.as_ref().map(SignedRoster::encode));
+            let rosters = receiver.sync.handle_packet(now, peer, packet, &mut receiver.history, &receiver.frontier);
+            receiver.log.extend(rosters.iter().map(SignedRoster::encode));
         }
         nodes.swap(0, 1);
     }
-    nodes.each_ref().map(|node| node.sync.get_fork(Duration::from_secs(5), &node.history))
+    nodes.each_ref().map(|node| node.sync.get_fork(Duration::from_secs(5), &node.history, || true))
 }
 
 #[track_caller]
@@ -57,11 +61,14 @@ fn both_sides_report_a_fork_and_the_operator_can_select_the_other_branch() {
         Some(RosterFork { version: 2, held_hash: held.hash(), other_hash: other.hash() })
     };
     assert_eq!(exchange_packets(&mut nodes), [create_fork(&branch[1], &chain[1]), create_fork(&chain[1], &branch[1])]);
-    assert_eq!(nodes[0].sync.get_fork(Duration::from_secs(60), &nodes[0].history), None);
+    assert_eq!(nodes[0].sync.get_fork(Duration::from_secs(60), &nodes[0].history, || true), None);
     for roster in &chain[1..] {
         let mut history = nodes[0].history.clone();
         assert_eq!(history.insert(roster.clone()), Ok(true));
-        assert_eq!((history.current().hash(), nodes[0].sync.get_fork(Duration::ZERO, &history)), (roster.hash(), None));
+        assert_eq!(
+            (history.current().hash(), nodes[0].sync.get_fork(Duration::ZERO, &history, || true)),
+            (roster.hash(), None)
+        );
     }
 }
 
@@ -70,7 +77,9 @@ fn higher_version_replaces_a_branch_of_any_length_and_survives_a_restart() {
     for branch_length in 2..5 {
         let (chain, branch) = (create_chain(4, 5), create_branch(branch_length));
         let mut nodes = [create_node(&branch), create_node(&chain)];
-        assert_eq!(exchange_packets(&mut nodes), [None, None]);
+        let [first, second] = exchange_packets(&mut nodes);
+        assert_eq!(first.map(|fork| fork.held_hash), branch.last().map(SignedRoster::hash), "it discarded a branch");
+        assert_eq!(nodes[1].sync.get_fork(Duration::from_secs(5), &nodes[1].history, || false), None, "{second:?}");
         nodes.iter().for_each(|node| assert_chain(&node.history, &chain));
         for configured in branch.iter().chain(&chain) {
             for node in &nodes {
@@ -103,4 +112,43 @@ fn roster_without_authority_signatures_is_no_fork() {
     let chain = create_chain(4, 1);
     let forged = sign_modified(&chain[0], &[9], |roster| roster.authority = create_authority(1, &[9]));
     assert_eq!(exchange_packets(&mut [create_node(&chain), create_node(&[forged])]), [None, None]);
+}
+
+#[test]
+fn discarded_branch_is_reported_until_a_later_version() {
+    let chain = create_chain(4, 5);
+    let mut nodes = [create_node(&create_branch(2)), create_node(&chain[..4])];
+    exchange_packets(&mut nodes);
+    let Node { history, sync, .. } = &mut nodes[0];
+    assert!(sync.get_fork(Duration::from_secs(86_400), history, || false).is_some());
+    assert_eq!(history.insert(chain[4].clone()), Ok(true));
+    assert_eq!(sync.get_fork(Duration::from_secs(5), history, || true), None);
+}
+
+#[test]
+fn longer_branch_that_contradicts_a_delivery_is_reported_and_refused() {
+    let chain = create_chain(4, 4);
+    let rotation = chain[0].create_successor(SEED, |draft| draft.members[1].keys = create_member(99).keys).unwrap();
+    let successor = rotation.create_successor(SEED, |draft| draft.budget.messages_per_second = 1).unwrap();
+    for (branch, sender) in [(create_branch(2), 4), (vec![chain[0].clone(), rotation, successor], 1)] {
+        let mut nodes = [create_node(&branch), create_node(&chain)];
+        nodes[0].frontier.advance(Slot { sender: MemberId(sender), seq: Seq::new(2, 1, 0) }, None, None);
+        assert!(exchange_packets(&mut nodes).iter().all(Option::is_some));
+        assert_chain(&nodes[0].history, &branch);
+
+        let mut nodes = [create_node(&branch), create_node(&chain)];
+        nodes[0].frontier.advance(Slot { sender: MemberId(0), seq: Seq::new(2, 1, 0) }, None, None);
+        exchange_packets(&mut nodes);
+        assert_chain(&nodes[0].history, &chain);
+    }
+}
+
+#[test]
+fn retired_authority_alone_neither_raises_a_fork_nor_replaces_the_roster() {
+    let chain = create_chain(4, 2);
+    let change = chain[0].create_successor(SEED, |draft| draft.authority = create_authority(1, &[1])).unwrap();
+    let mut nodes = [create_node(&[chain[0].clone(), sign_modified(&change, &[0, 1], |_| {})]), create_node(&chain)];
+    assert!(exchange_packets(&mut nodes)[0].is_some(), "an honest member on that branch shows a real fork");
+    assert_eq!(nodes[0].sync.get_fork(Duration::from_secs(5), &nodes[0].history, || false), None);
+    assert_refused(&nodes[0].history, chain[1].clone(), "conflicting roster");
 }

@@ -1,4 +1,5 @@
 mod forks;
+mod steps;
 mod sync;
 
 use bytes::Bytes;

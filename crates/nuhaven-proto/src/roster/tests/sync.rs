@@ -51,7 +51,7 @@ impl Network {
             outcome.elapsed += ROUND_TRIP;
             for (peer, request) in sync.poll_packets(now, &history) {
                 let mut server = RosterSync::default();
-                server.handle_packet(now, MemberId(0), request, &mut self.honest_history.clone());
+                server.handle_packet(now, MemberId(0), request, &mut self.honest_history.clone(), &Default::default());
                 let fault = (peer.0 < self.faulty_count).then_some(peer.0 % 4);
                 outcome.fault_count += usize::from(fault.is_some());
                 let Some((_, mut response)) = server.poll_packets(now, &self.honest_history).pop() else { continue };
@@ -66,7 +66,7 @@ impl Network {
                 assert!(size < MAX_PACKET_SIZE);
                 outcome.received_bytes += size;
                 missing_count -=
-                    usize::from(sync.handle_packet(outcome.elapsed, peer, response, &mut history).is_some());
+                    sync.handle_packet(outcome.elapsed, peer, response, &mut history, &Default::default()).len();
             }
         }
         assert!(history.iter().map(SignedRoster::encode).eq(self.honest_history.iter().map(SignedRoster::encode)));
@@ -146,7 +146,13 @@ fn request_flood_is_bounded_and_does_not_starve_another_peer() {
     let mut count_served_bytes = |seconds, peer| {
         let now = Duration::from_secs(seconds);
         for _ in 0..1_000 {
-            sync.handle_packet(now, MemberId(peer), RosterPacket::GetChunk { version: 1, index: 0 }, &mut history);
+            sync.handle_packet(
+                now,
+                MemberId(peer),
+                RosterPacket::GetChunk { version: 1, index: 0 },
+                &mut history,
+                &Default::default(),
+            );
         }
         encode_value(&sync.poll_packets(now, &history)).len()
     };
@@ -161,6 +167,6 @@ fn node_with_all_versions_sends_nothing_and_ignores_unsolicited_manifests() {
     let (mut history, mut sync) = (create_history(&chain[..2]), RosterSync::default());
     (0..=2).for_each(|version| sync.handle_advertisement(Duration::ZERO, MemberId(1), version, &history));
     let manifest = RosterPacket::Manifest(Box::new(Manifest::clone(&chain[2].manifest)));
-    assert!(sync.handle_packet(Duration::ZERO, MemberId(1), manifest, &mut history).is_none());
+    assert!(sync.handle_packet(Duration::ZERO, MemberId(1), manifest, &mut history, &Default::default()).is_empty());
     assert_eq!(sync.poll_packets(Duration::ZERO, &history), []);
 }
