@@ -451,6 +451,9 @@ pub struct Roster {
     pub thresholds: Thresholds,
     pub budget: Budget,
     pub members: Vec<Member>,
+    /// In the response to `PUT`: the highest earlier version that the node lacks, and so cannot pass on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_version: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

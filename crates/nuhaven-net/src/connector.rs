@@ -71,6 +71,13 @@ impl Connector {
         });
     }
 
+    pub fn replace_key(&mut self, context: &mut Context, id: MemberId, transport_key: [u8; 32]) {
+        self.take_initiator(context);
+        context.key_exchange_count += 1;
+        self.peer_key = Some(PeerKey::new(&context.identity, id, transport_key));
+        (self.attempt_count, self.next_attempt_time) = (0, context.now);
+    }
+
     pub fn send_initiation(&mut self, context: &mut Context, id: MemberId, member: &Member) {
         let timeout = RETRY_TIMEOUTS_MILLIS[self.attempt_count.min(RETRY_TIMEOUTS_MILLIS.len() - 1)];
         let routes = self.select_routes(context, member);
@@ -105,7 +112,8 @@ impl Connector {
             self.mismatch = (version != wire::VERSION).then_some((context.now, version));
         }
         let Some(initiation) = initiation.filter(|_| version == wire::VERSION) else {
-            rejection::send_rejection(context, route, datagram);
+            let introduction = (version == wire::VERSION).then_some(context.own_introduction);
+            rejection::send_rejection(context, route, datagram, introduction);
             return None;
         };
         let timestamp = initiation.timestamp;
@@ -167,6 +175,11 @@ impl Connector {
         let initiator = self.initiator.take()?;
         context.initiations.remove(initiator.get_mac());
         Some(initiator)
+    }
+
+    /// Returns whether so many attempts have failed that the listed key's holder would have answered one.
+    pub fn has_failed_repeatedly(&self) -> bool {
+        self.attempt_count >= RETRY_TIMEOUTS_MILLIS.len()
     }
 
     pub fn handle_rejection(&mut self, now: Duration, version: u8) {

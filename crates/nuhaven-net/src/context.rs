@@ -9,6 +9,7 @@ use nuhaven_proto::types::MemberId;
 
 use crate::batch::Batch;
 use crate::handshake::{Identity, MAC_SIZE};
+use crate::introduction::Introduction;
 use crate::rate_limit::RateLimit;
 use crate::resolver::Resolver;
 use crate::{Config, Counters};
@@ -31,6 +32,7 @@ pub struct Context {
     /// The peer of each unanswered initiation, by its MAC.
     pub initiations: BTreeMap<[u8; MAC_SIZE], MemberId>,
     pub rejection_limit: RateLimit,
+    pub own_introduction: Introduction,
     pub counters: Counters,
     pub memory: MemoryUsage,
     /// Queued bytes that wait only for the scheduler.
@@ -70,6 +72,7 @@ impl Context {
             source_resolver: Resolver::default(),
             initiations: BTreeMap::new(),
             rejection_limit: RateLimit::default(),
+            own_introduction: Introduction::default(),
             counters: Counters::default(),
             memory: MemoryUsage::default(),
             uplink_backlog: 0,
@@ -79,7 +82,14 @@ impl Context {
         }
     }
 
-    pub fn update_source_names(&mut self, roster: &Roster) {
+    pub fn set_roster(&mut self, roster: &Roster) {
+        let transport_key = roster.members.get(self.identity.id.index()).map(|member| member.keys.transport);
+        self.own_introduction =
+            Introduction { roster_version: roster.version, transport_key: transport_key.unwrap_or_default() };
+        self.update_source_names(roster);
+    }
+
+    fn update_source_names(&mut self, roster: &Roster) {
         let names = roster.members.get(self.identity.id.index()).map_or(&[][..], |member| &member.addresses);
         let is_single_address = matches!(names, [name] if name.parse::<SocketAddr>().is_ok());
         self.source_names =

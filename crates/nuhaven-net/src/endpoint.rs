@@ -65,7 +65,7 @@ impl Endpoint {
     ) -> Result<Self, ConfigError> {
         config.validate()?;
         let mut context = Context::new(identity, config, socket.local_address().ip());
-        context.update_source_names(&roster);
+        context.set_roster(&roster);
         let table = PeerTable {
             context,
             roster,
@@ -79,7 +79,7 @@ impl Endpoint {
     /// Replaces the roster, and closes the sessions of replaced keys. Those of revoked members carry only control
     /// packets, and close after `REVOCATION_GRACE_PERIOD`.
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
-        self.table.context.update_source_names(&roster);
+        self.table.context.set_roster(&roster);
         for (index, entry) in self.table.peers.iter_mut().enumerate() {
             let member = roster.members.get(index);
             if let Some(peer) =
@@ -304,7 +304,7 @@ impl PeerTable {
             && self.context.key_exchange_count < key_exchange_limit
         {
             self.timers.pop_first();
-            let is_expired = |peer: &mut Box<Peer>| peer.close_time.is_some_and(|time| time <= self.context.now);
+            let is_expired = |peer: &mut Box<Peer>| peer.get_expiry().is_some_and(|time| time <= self.context.now);
             if let Some(peer) = self.peers[id.index()].take_if(is_expired) {
                 peer.close(&mut self.context);
             }
@@ -352,10 +352,13 @@ impl PeerTable {
             })
         });
         for datagram in datagrams.iter().take_while(|_| accepted_count.unwrap_or(0) == 0) {
-            if let Some((id, version)) = rejection::parse_rejection(&self.context, datagram) {
-                self.update_peer(id, |peer, _| peer.connector.handle_rejection(now, version));
+            if let Some((id, version, introduction)) = rejection::parse_rejection(&self.context, datagram) {
+                self.update_peer(id, |peer, context| {
+                    peer.connector.handle_rejection(now, version);
+                    introduction.into_iter().for_each(|introduction| peer.handle_introduction(context, introduction));
+                });
             } else if accepted_count.is_none() {
-                rejection::send_rejection(&mut self.context, route, datagram);
+                rejection::send_rejection(&mut self.context, route, datagram, None);
             }
         }
         let counters = &mut self.context.counters;

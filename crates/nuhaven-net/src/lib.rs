@@ -22,6 +22,7 @@ mod endpoint;
 mod entropy;
 mod gaps;
 mod handshake;
+mod introduction;
 mod liveness;
 mod parity;
 mod path_mtu;

@@ -10,6 +10,7 @@ use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
 use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
 use crate::connector::Connector;
 use crate::context::{Context, find_earliest};
+use crate::introduction::{Introduction, is_roster_request, is_roster_response};
 use crate::liveness::PEER_TIMEOUT;
 use crate::queue::{Lane, LaneSet, PeerQueues};
 use crate::reassembly::Reassembly;
@@ -49,6 +50,8 @@ pub struct Peer {
     last_received: Duration,
     /// Set once the member is revoked. Until then its existing sessions carry control packets, and no handshake runs.
     pub close_time: Option<Duration>,
+    /// The unlisted key that the sessions use instead of the member's, and when this peer is closed unless they are used.
+    introduction: Option<Box<(Introduction, Duration)>>,
     /// The lanes under which the scheduler lists this peer.
     pub scheduled_lanes: LaneSet,
     /// The deadline of this peer's entry in the endpoint's timers.
@@ -72,6 +75,7 @@ impl Peer {
             failed_since: None,
             last_received: Duration::ZERO,
             close_time: None,
+            introduction: None,
             scheduled_lanes: LaneSet::default(),
             scheduled_deadline: None,
             backlog_bytes: 0,
@@ -91,6 +95,24 @@ impl Peer {
         self.member = member.clone();
         self.update_alternative_routes(context);
         true
+    }
+
+    /// Continues the handshakes with the introduced key, if the listed one fails and the peer claims a newer roster.
+    pub fn handle_introduction(&mut self, context: &mut Context, introduction: Introduction) {
+        if introduction.roster_version > context.own_introduction.roster_version
+            && introduction.transport_key != self.member.keys.transport
+            && self.introduction.is_none()
+            && self.connector.has_failed_repeatedly()
+        {
+            self.introduction = Some(Box::new((introduction, context.now + PEER_TIMEOUT)));
+            self.queues.drop_packets(context, LaneSet::ALL, Duration::MAX);
+            self.connector.replace_key(context, self.id, introduction.transport_key);
+            self.extend_demand(context.now, PEER_TIMEOUT);
+        }
+    }
+
+    pub fn get_expiry(&self) -> Option<Duration> {
+        self.introduction.as_ref().map(|introduction| introduction.1).or(self.close_time)
     }
 
     /// Removes this peer's buffers and sessions from the totals in `context`.
@@ -167,6 +189,13 @@ impl Peer {
             context.counters.dropped_packets += 1;
             return;
         }
+        if let Some(introduction) = &mut self.introduction {
+            if !is_roster_request(class, &packet) {
+                context.counters.dropped_packets += 1;
+                return;
+            }
+            introduction.1 = context.now + PEER_TIMEOUT;
+        }
         self.extend_demand(context.now, PEER_TIMEOUT);
         let lane = Lane::from_packet(class, packet.len());
         self.queues.push_packet(context, lane, packet);
@@ -181,7 +210,7 @@ impl Peer {
 
     /// Returns the session on which a vote can leave now, if it is in a state that needs no timer.
     pub fn prepare_direct_send(&mut self, now: Duration) -> Option<&mut Session> {
-        if self.close_time.is_some() || !self.queues.filter_non_empty(LaneSet::UNSEQUENCED).is_empty() {
+        if self.get_expiry().is_some() || !self.queues.filter_non_empty(LaneSet::UNSEQUENCED).is_empty() {
             return None;
         }
         self.extend_demand(now, PEER_TIMEOUT);
@@ -251,6 +280,9 @@ impl Peer {
                     session.send_probe(context, true);
                 }
                 self.install_session(context, session);
+                self.introduction
+                    .iter()
+                    .for_each(|introduction| handler(Class::Control, introduction.0.create_advertisement()));
             }
             _ => return None,
         }
@@ -265,7 +297,7 @@ impl Peer {
             self.get_handshake_deadline(),
             vote_expiry,
             self.get_queue_expiry(),
-            self.close_time,
+            self.get_expiry(),
         ]))
     }
 
@@ -349,8 +381,10 @@ impl Peer {
             return None;
         };
         let session = self.sessions[index].as_mut()?;
-        let handler = &mut |class, packet| {
-            if self.close_time.is_none() || class == Class::Control {
+        let handler = &mut |class, packet: Bytes| {
+            if (self.close_time.is_none() || class == Class::Control)
+                && (self.introduction.is_none() || is_roster_response(class, &packet))
+            {
                 handler(class, packet);
             }
         };

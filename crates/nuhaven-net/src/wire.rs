@@ -4,6 +4,7 @@
 //! datagram   = type:u8 sender:u16 (handshake | rejection | data)      type = version << 4 | kind
 //! handshake  = timestamp:u64 noise_message:[u8; 48] mac:[u8; 16]
 //! rejection  = mac:[u8; 16]                               the MAC of an initiation that the sender cannot accept
+//!              (roster_version:u16 key:[u8; 32])?         the sender's, if a member's MAC of this wire version is wrong
 //! data       = session_tag:u8 nonce:u32 AES-GCM(plaintext), with the preceding 8 bytes as associated data
 //! plaintext  = 0 frame*                                   unsequenced
 //!            | 1 prefix frame*                            sequenced; group is 0, or 1 + index in the parity group

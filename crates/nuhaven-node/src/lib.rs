@@ -4,6 +4,7 @@
 //! writes and syncs the log. The calling thread serves HTTP.
 
 mod api;
+pub mod atomic_file;
 pub mod config;
 mod console;
 mod driver;
@@ -13,6 +14,7 @@ mod logger;
 mod metrics;
 mod node;
 mod outbox;
+mod roster_backup;
 mod server;
 mod stream;
 

@@ -18,6 +18,7 @@ use crate::driver::{self, Clock};
 use crate::files::{read_key, read_roster};
 use crate::logger::{flush_logger, install_logger};
 use crate::outbox::{Outbox, StoredOutbox};
+use crate::roster_backup::RosterBackup;
 use crate::server::{self, Server};
 
 /// Threads that read old records for clients. All but the first start on demand.
@@ -118,7 +119,8 @@ pub fn run_until(
         .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
     let stored_outbox = StoredOutbox::open(&config.data_directory)
         .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
-    let rosters = RosterHistory::new(configured_roster, &recovered.rosters)
+    let roster_backup = RosterBackup::new(&config.data_directory);
+    let rosters = RosterHistory::new(roster_backup.select_latest(configured_roster.clone())?, &recovered.rosters)
         .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
     let roster = rosters.current().roster().clone();
     let clock = Clock::new(hooks.clock_offset_ms);
@@ -148,6 +150,7 @@ pub fn run_until(
 
     let outbox = Outbox::new(stored_outbox, handle.clone(), reader.clone());
     runtime.spawn(outbox.clone().run_signer());
+    runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
     let router = api::create_router(member_id, handle.clone(), reader, outbox.clone(), tokens, &server);
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
     let result = runtime.block_on(server.serve(router, end_waits, async {

@@ -1,7 +1,6 @@
 //! The `nuhaven` binary: the node, its client commands and the authority commands.
 
 mod connection;
-mod files;
 mod history;
 mod inspect;
 mod listen_check;
@@ -19,6 +18,7 @@ mod subscribe;
 mod testnet;
 mod verify;
 
+use nuhaven_node::atomic_file as files;
 use std::{io, process::ExitCode};
 
 use anyhow::Result;

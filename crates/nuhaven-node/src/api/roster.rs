@@ -71,10 +71,12 @@ pub async fn apply_roster(
     check_step(&api, signed.clone()).await?;
     let application = api.handle.call(|event_loop| {
         let now = event_loop.now();
-        event_loop.engine().apply_roster(now, signed)
+        let engine = event_loop.engine();
+        engine.apply_roster(now, signed).map(|batch| (batch, engine.rosters().find_missing_version()))
     });
-    wait_until_durable(&api.handle, application.await??).await?;
-    Ok(Json(describe_roster(&roster)))
+    let (batch, missing_version) = application.await??;
+    wait_until_durable(&api.handle, batch).await?;
+    Ok(Json(types::Roster { missing_version, ..describe_roster(&roster) }))
 }
 
 /// Applies the rules for a new version, if `signed` is the successor of the current one.
@@ -123,5 +125,6 @@ fn describe_roster(Roster { federation, version, thresholds, budget, members, ..
             bytes_per_second: budget.bytes_per_second,
         },
         members: members.collect(),
+        missing_version: None,
     }
 }

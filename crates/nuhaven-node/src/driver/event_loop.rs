@@ -162,7 +162,10 @@ impl EventLoop {
 
     fn list_problems(&self, status: &engine::Status) -> Vec<NodeProblem> {
         let list_unreachable_peers = || self.endpoint.list_unreachable_peers(self.now.monotonic);
-        problems::list_problems(status, &self.shared.roster.borrow(), list_unreachable_peers)
+        let mut problems = problems::list_problems(status, &self.shared.roster.borrow(), list_unreachable_peers);
+        let backup_error = self.shared.roster_backup_error.borrow().clone();
+        problems.extend(backup_error.map(|detail| NodeProblem { kind: "roster_backup".to_owned(), detail }));
+        problems
     }
 
     pub(super) fn run(mut self, mut jobs: mpsc::Receiver<Job>, lookups: Receiver<FinishedLookup>) {

@@ -85,6 +85,14 @@ impl Handle {
         self.jobs.closed().await;
     }
 
+    pub fn watch_roster(&self) -> watch::Receiver<Arc<Roster>> {
+        self.shared.roster.subscribe()
+    }
+
+    pub fn set_roster_backup_error(&self, error: Option<String>) {
+        self.shared.roster_backup_error.send_replace(error);
+    }
+
     pub fn get_roster(&self) -> Arc<Roster> {
         self.shared.roster.borrow().clone()
     }
@@ -142,6 +150,7 @@ pub fn start(
         is_stopping: AtomicBool::new(false),
         storage_failure: OnceLock::new(),
         replacements: Mutex::default(),
+        roster_backup_error: watch::Sender::new(None),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
         health: parking_lot::Mutex::new(Health {
@@ -178,6 +187,7 @@ struct Shared {
     is_stopping: AtomicBool,
     storage_failure: OnceLock<StorageFailure>,
     replacements: Mutex<Vec<(MessageId, MessageId)>>,
+    roster_backup_error: watch::Sender<Option<String>>,
     roster: watch::Sender<Arc<Roster>>,
     clock: Clock,
     health: parking_lot::Mutex<Health>,

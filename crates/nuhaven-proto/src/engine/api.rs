@@ -50,6 +50,8 @@ pub enum Event {
 pub enum StartError {
     #[error("no member of roster version {0} has this node's public key; install a roster that lists it")]
     NotAMember(u16),
+    #[error("roster_file is on another branch than the log ({0}); to use that branch, empty the data directory")]
+    OtherBranch(crate::roster::RosterError),
 }
 
 /// An accepted publish request.

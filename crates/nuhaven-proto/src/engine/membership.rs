@@ -32,8 +32,18 @@ impl Engine {
             }
             self.rosters = rosters;
             self.handle_new_roster(&roster);
+        } else if self.may_be_unknown_to_peers() {
+            return Err(RosterError::UnknownToPeers { version: roster.roster().version });
         }
         Ok(self.durability.log().request_sync())
+    }
+
+    /// Returns whether a later version than the first has introduced this node's key, and no peer has answered it.
+    fn may_be_unknown_to_peers(&self) -> bool {
+        let get_keys = |version| Some(self.rosters.get(version)?.get_active(self.member_id)?.keys);
+        get_keys(1) != get_keys(self.rosters.current_version())
+            && !self.confirmation.is_confirmed()
+            && !self.sample().iter().any(|&member| self.liveness.has_replied(member))
     }
 
     /// Returns the members of the sample that have caught up, and asks the others again.

@@ -166,6 +166,7 @@ impl Engine {
             move |member| member.keys == public_keys
         });
         let member_id = MemberId(member_index.ok_or(StartError::NotAMember(roster.version))? as u16);
+        rosters.check_stored_branch(&recovered.rosters, &recovered.frontier).map_err(StartError::OtherBranch)?;
         let (mut rng, limits, samples) =
             (ChaCha12Rng::from_seed(seed), Limits::new(&settings, &roster), Samples::new(&key, &roster));
         recovered.load_omitted_headers(storage.as_mut(), |reference| reference.slot.sender == member_id);

@@ -41,6 +41,11 @@ pub enum RosterError {
          roster's branch has another member or key for it; repeat the change on the current roster"
     )]
     ContradictedDelivery { name: String, version: u16 },
+    #[error(
+        "this node already has roster version {version} and cannot spread it: no member has accepted its key; apply it \
+         at another member"
+    )]
+    UnknownToPeers { version: u16 },
     #[error("unsafe roster for {member_count} active members: {reason}")]
     Unsafe { member_count: usize, reason: String },
     #[error("roster version {version} has a signature that is invalid, repeated or not from an authority key")]

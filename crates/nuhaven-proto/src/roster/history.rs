@@ -183,6 +183,14 @@ impl RosterHistory {
         Ok(())
     }
 
+    /// Checks that the configured roster has not replaced the branch of the `stored` ones with one that contradicts the
+    /// deliveries in `frontier`.
+    pub fn check_stored_branch(&self, stored: &[Bytes], frontier: &Frontier) -> Result<(), RosterError> {
+        let Some(last) = stored.last().filter(|_| !stored.contains(&self.current().encode())) else { return Ok(()) };
+        Self::new(SignedRoster::decode(last.clone())?, stored)?
+            .check_deliveries(std::slice::from_ref(self.current()), frontier)
+    }
+
     fn insert_verified(&mut self, roster: SignedRoster) -> Result<(), RosterError> {
         let is_current = roster.roster().version >= self.current_version();
         self.add_version(roster)?;

@@ -38,10 +38,23 @@ const MIN_RESPONSE_COST: usize = 1 << 10;
 /// Packets of [`RosterSync`], carried inside `wire::Packet::Roster`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RosterPacket {
-    GetManifest { version: u16 },
+    GetManifest {
+        version: u16,
+    },
     Manifest(Box<Manifest>),
-    GetChunk { version: u16, index: u16 },
-    Chunk { version: u16, index: u16, bytes: Bytes },
+    GetChunk {
+        version: u16,
+        index: u16,
+    },
+    Chunk {
+        version: u16,
+        index: u16,
+        bytes: Bytes,
+    },
+    /// The version of a peer whose key this node does not know yet.
+    Advertisement {
+        version: u16,
+    },
 }
 
 /// Two validly signed rosters with one version number: one that this node holds or has held, and a peer's.
@@ -176,6 +189,7 @@ impl RosterSync {
                 let bytes = Bytes::from(encode_value(history.get_signed(version)?.get_chunk(index.into())?));
                 Some((bytes.len(), RosterPacket::Chunk { version, index, bytes }))
             }),
+            RosterPacket::Advertisement { version } => self.handle_advertisement(now, peer, version, history),
             RosterPacket::Manifest(manifest) => self.handle_manifest(now, peer, *manifest, history),
             RosterPacket::Chunk { version, index, bytes } => {
                 for (_, transfer) in self.transfers.iter_mut().filter(|(_, transfer)| transfer.version() == version) {

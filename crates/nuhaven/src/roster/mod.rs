@@ -95,6 +95,21 @@ async fn apply_roster(path: &Path, node: NodeArguments, json: bool) -> Result<()
         let response = client.put_roster(roster.encode()).await;
         current = response.with_context(|| format!("cannot apply roster version {}", roster.roster().version))?;
     }
+    // Members that lack such a version cannot get a later one from this node.
+    let mut missing_version = current.missing_version;
+    while let Some(version) = missing_version {
+        let describe_error =
+            || format!("the node lacks roster version {version}, and may be unable to spread later ones");
+        let roster = file::read_roster(&file::get_archive_path(path, version)).with_context(describe_error)?;
+        missing_version = match client.put_roster(roster.encode()).await {
+            Ok(response) => response.missing_version,
+            // The node may have fetched that version from a peer meanwhile.
+            Err(error) => match client.put_roster(pending[0].encode()).await?.missing_version {
+                next if next == missing_version => return Err(error).with_context(describe_error),
+                next => next,
+            },
+        };
+    }
     let active_count = current.members.iter().filter(|member| !member.revoked).count();
     if json {
         return print_json(&serde_json::json!({ "version": current.version, "active_member_count": active_count }));

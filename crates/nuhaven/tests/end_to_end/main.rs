@@ -13,6 +13,7 @@ mod outbox;
 mod outputs;
 mod roster_fork;
 mod search;
+mod stale_roster;
 mod support;
 mod testnet;
 mod verify;
