@@ -196,6 +196,19 @@ mod tests {
         fn find_by_key(&mut self, _: MemberId, _: KeyHash) -> Option<MessageRef> {
             None
         }
+        fn find_duplicate_of(&mut self, _: MessageRef) -> Option<MessageId> {
+            None
+        }
+        fn find_saved_key(&mut self, _: KeyHash, _: bool) -> Option<crate::storage::SavedKey> {
+            None
+        }
+        fn find_pruned_update(
+            &mut self,
+            _: MemberId,
+            _: KeyHash,
+        ) -> Option<(MessageRef, crate::message::UpdateDigest)> {
+            None
+        }
         fn try_look_up(&mut self, _: Lookup) -> Result<Found, NotInMemory> {
             Err(NotInMemory)
         }

@@ -1,12 +1,13 @@
 //! Answers questions about the log without blocking. What is not in memory goes to the log's background reader.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use crate::durability::Log;
+use crate::frontier::Chain;
 use crate::member_table::MemberTable;
-use crate::message::Header;
-use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage};
+use crate::message::{Header, UpdateDigest};
+use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage, derive_alias_key, derive_content_key};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 
 /// Bounds the unfinished lookups that one sender's messages cause.
@@ -23,8 +24,23 @@ pub trait History {
     /// Returns the header of a stored message, or `None` if it is damaged.
     fn poll_header(&mut self, reference: MessageRef) -> Poll<Option<Header>>;
 
-    /// Returns the retained delivery of which `header` is a second copy.
-    fn poll_original(&mut self, header: &Header) -> Poll<Option<MessageRef>>;
+    /// Returns the update digest of `header`, whose links are delivered.
+    fn poll_update_digest(&mut self, header: &Header) -> Poll<UpdateDigest>;
+
+    /// Compares `header`, whose links are delivered, with the deliveries that have its sender and idempotency key.
+    fn poll_key_use(&mut self, header: &Header) -> Poll<KeyUse>;
+
+    /// Returns whether `newer_chains`, the delivered incarnations above `slot`, have an update that was first signed
+    /// after `slot`. They have none while they only repeat its ancestors.
+    fn poll_is_late(&mut self, slot: Slot, newer_chains: &[Chain]) -> Poll<bool>;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeyUse {
+    /// The first delivery of the same update.
+    pub original: Option<MessageRef>,
+    /// See [`crate::storage::DeliveryNotes::content_key`].
+    pub content_key: Option<KeyHash>,
 }
 
 #[derive(Clone)]
@@ -91,11 +107,30 @@ impl<'a> LogHistory<'a> {
         Poll::Pending
     }
 
-    /// The copy that extends a chain into a newer roster can be decided long after its original, which is its `prev`.
+    /// A copy in a newer roster version can be decided long after its original, if that is its `prev`.
     fn find_pruned_original(&mut self, header: &Header) -> Option<MessageRef> {
         let slot = header.slot();
         let prev = header.prev().filter(|prev| prev.slot.seq.roster_version() < slot.seq.roster_version())?;
-        (self.storage.get_pruned_tip(slot.sender)? == header.compute_update_digest(prev.id)).then_some(prev)
+        (self.storage.get_pruned_tip(slot.sender)? == header.compute_tip_digest(prev.id)).then_some(prev)
+    }
+
+    fn poll_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Poll<Option<MessageRef>> {
+        let position = self.lookups.key_positions.iter().find_map(|positions| positions.get(&(sender, key_hash)));
+        self.poll_reference(sender, Lookup::Key(sender, key_hash, position.copied().unwrap_or(0)))
+    }
+
+    /// Returns whether the update in the delivered `slot` is also delivered below `end`.
+    fn poll_has_copy_below(&mut self, slot: Slot, end: Slot) -> Poll<bool> {
+        let Some(reference) = ready!(self.poll_reference(slot.sender, Lookup::Id(slot))) else {
+            return Poll::Ready(false);
+        };
+        let Some(header) = ready!(self.poll_header(reference)) else { return Poll::Ready(false) };
+        let first = ready!(self.poll_key_use(&header)).original.unwrap_or(reference);
+        if first.slot < end {
+            return Poll::Ready(true);
+        }
+        self.poll_key(slot.sender, derive_alias_key(first.id, end.seq.roster_version()))
+            .map(|alias| alias.is_some_and(|alias| alias.slot < end))
     }
 
     fn poll_reference(&mut self, member: MemberId, lookup: Lookup) -> Poll<Option<MessageRef>> {
@@ -118,17 +153,51 @@ impl History for LogHistory<'_> {
             .map(|outcome| if let Outcome::Header(header) = outcome { header } else { None })
     }
 
-    fn poll_original(&mut self, header: &Header) -> Poll<Option<MessageRef>> {
-        let key @ (sender, key_hash) = (header.slot().sender, header.key_hash());
-        let position = self.lookups.key_positions.iter().find_map(|positions| positions.get(&key));
-        let lookup = Lookup::Key(sender, key_hash, position.copied().unwrap_or(0));
-        let Some(first) = std::task::ready!(self.poll_reference(sender, lookup)) else {
-            return Poll::Ready(self.find_pruned_original(header));
+    fn poll_update_digest(&mut self, header: &Header) -> Poll<UpdateDigest> {
+        // The lookups of all links run in parallel.
+        let mut link_ids = Vec::new();
+        for link in header.links() {
+            if let Poll::Ready(original) = self.poll_reference(header.slot().sender, Lookup::DuplicateOf(link)) {
+                link_ids.push(original.unwrap_or(link).id);
+            }
+        }
+        if link_ids.len() == header.links().len() {
+            Poll::Ready(header.compute_update_digest(link_ids))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    fn poll_key_use(&mut self, header: &Header) -> Poll<KeyUse> {
+        let sender = header.slot().sender;
+        if let Some((original, digest)) = self.storage.find_pruned_update(sender, header.key_hash())
+            && ready!(self.poll_update_digest(header)) == digest
+        {
+            return Poll::Ready(KeyUse { original: Some(original), content_key: None });
+        }
+        let Some(first) = ready!(self.poll_key(sender, header.key_hash())) else {
+            return Poll::Ready(KeyUse { original: self.find_pruned_original(header), content_key: None });
         };
-        // The holder of a stolen key can copy the key hash. A first copy that is unreadable must not hide the second.
-        self.poll_header(first).map(|original| match original {
-            Some(original) => original.is_same_update(header).then_some(first),
-            None => self.find_pruned_original(header),
-        })
+        // A key is used again after it has expired at its sender, or by the holder of a stolen signing key. A first
+        // delivery that is unreadable must not hide this one.
+        let (first_header, digest) = (self.poll_header(first), ready!(self.poll_update_digest(header)));
+        if let Some(first_header) = ready!(first_header)
+            && ready!(self.poll_update_digest(&first_header)) == digest
+        {
+            return Poll::Ready(KeyUse { original: Some(first), content_key: None });
+        }
+        let content_key = derive_content_key(digest);
+        let original = ready!(self.poll_key(sender, content_key)).or_else(|| self.find_pruned_original(header));
+        Poll::Ready(KeyUse { original, content_key: original.is_none().then_some(content_key) })
+    }
+
+    fn poll_is_late(&mut self, slot: Slot, newer_chains: &[Chain]) -> Poll<bool> {
+        // A sender signs its copies before any new update, so both ends of a chain show what lies between them.
+        for newer in newer_chains.iter().flat_map(|chain| [chain.last, chain.last.chain()]) {
+            if !ready!(self.poll_has_copy_below(newer, slot)) {
+                return Poll::Ready(true);
+            }
+        }
+        Poll::Ready(false)
     }
 }

@@ -72,6 +72,11 @@ impl Content {
     pub fn check_limits(&self) -> Result<(), MessageError> {
         check_limits(self.payload.len(), self.links.len(), self.content_type.as_bytes())
     }
+
+    /// Equals [`Header::compute_update_digest`] of a message with this content.
+    pub fn compute_update_digest(&self, link_ids: impl IntoIterator<Item = MessageId>) -> UpdateDigest {
+        compute_update_digest(self.key_hash, blake3::hash(&self.payload).into(), &self.content_type, link_ids)
+    }
 }
 
 /// A message before it is signed.
@@ -219,22 +224,15 @@ impl Header {
         str::from_utf8(&self.bytes[offset..]).expect("decode accepts only ASCII content types")
     }
 
-    /// Returns whether both headers are copies of one update. A copy may cite other copies of its sender's own updates.
-    pub fn is_same_update(&self, other: &Self) -> bool {
-        (self.slot().sender, self.key_hash(), self.payload_hash(), self.content_type())
-            == (other.slot().sender, other.key_hash(), other.payload_hash(), other.content_type())
-            && self.iter_foreign_links().eq(other.iter_foreign_links())
+    /// Two messages of one sender are copies of one update if, and only if, their digests are equal. `link_ids` has
+    /// the id of the first copy of each link, because copies of a reply may cite different copies of an update.
+    pub fn compute_update_digest(&self, link_ids: impl IntoIterator<Item = MessageId>) -> UpdateDigest {
+        compute_update_digest(self.key_hash(), self.payload_hash(), self.content_type(), link_ids)
     }
 
-    /// Hashes `id` and the fields that [`Self::is_same_update`] compares.
-    pub fn compute_update_digest(&self, id: MessageId) -> UpdateDigest {
-        let links: Vec<_> = self.iter_foreign_links().collect();
-        let fields = (id, self.key_hash(), self.payload_hash(), self.content_type(), links);
-        *blake3::hash(&postcard::to_allocvec(&fields).expect("every length is known")).as_bytes()
-    }
-
-    fn iter_foreign_links(&self) -> impl Iterator<Item = MessageRef> {
-        self.links().filter(|link| link.slot.sender != self.slot().sender)
+    /// Hashes `id` and the update digest with the signed links.
+    pub fn compute_tip_digest(&self, id: MessageId) -> UpdateDigest {
+        blake3::keyed_hash(&id.0, &self.compute_update_digest(self.links().map(|link| link.id))).into()
     }
 
     fn read_array<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {
@@ -311,6 +309,16 @@ fn check_limits(payload_size: usize, link_count: usize, content_type: &[u8]) -> 
     } else {
         Ok(())
     }
+}
+
+fn compute_update_digest(
+    key_hash: KeyHash,
+    payload_hash: [u8; 32],
+    content_type: &str,
+    link_ids: impl IntoIterator<Item = MessageId>,
+) -> UpdateDigest {
+    let fields = (key_hash, payload_hash, content_type, Vec::from_iter(link_ids));
+    blake3::hash(&postcard::to_allocvec(&fields).expect("every length is known")).into()
 }
 
 fn compute_id(signed_header: &[u8]) -> MessageId {

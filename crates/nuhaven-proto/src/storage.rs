@@ -29,7 +29,14 @@ pub trait Storage: Send {
     /// Returns the first retained delivery of `sender` with this idempotency key.
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef>;
 
-    /// Answers `lookup` without reading a file, which the three methods above may do.
+    /// Returns the id of the first copy if `reference` is delivered as an alias.
+    fn find_duplicate_of(&mut self, reference: MessageRef) -> Option<MessageId>;
+
+    /// Returns the first unexpired [`Record::SavedKey`] with `key_hash`. That of a client takes precedence.
+    /// Without `may_be_retained`, it reads only the keys of pruned segments.
+    fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey>;
+
+    /// Answers `lookup` without reading a file, which the methods above may do.
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory>;
 
     /// Queues `lookups` for the background reader, which sees only durable records. The caller bounds their number.
@@ -48,6 +55,9 @@ pub trait Storage: Send {
     /// Returns the digest, with its own id, of the latest message that was the last delivery of `sender` when it was pruned.
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest>;
 
+    /// Returns a pruned delivery with this idempotency key and its update digest, if the log still has both.
+    fn find_pruned_update(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<(MessageRef, UpdateDigest)>;
+
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 
@@ -65,8 +75,11 @@ pub enum Lookup {
     /// The reference of the retained delivery in a slot.
     Id(Slot),
     /// The reference of a sender's first retained delivery with an idempotency key. The log must have none before the
-    /// given position, which is 0 or comes from [`Found::NothingBefore`].
+    /// given position, which is 0 or comes from [`Found::NothingBefore`]. It matches secondary keys too; see
+    /// [`DeliveryNotes::get_secondary_key`].
     Key(MemberId, KeyHash, u64),
+    /// For a delivered alias, its slot with the id of the first copy.
+    DuplicateOf(MessageRef),
     /// An open or delivered message.
     Message(MessageRef),
     /// The message of the retained delivery in a slot.
@@ -173,8 +186,55 @@ pub enum Record<'a> {
     /// The first sequence number of an incarnation that this node opened. The last one is kept forever.
     Incarnation(Seq),
     /// Precedes the other records of a version with this node as its sender, unless this node signs it, or follows its
-    /// replacement. It is released like the echo vote. [`Origin::Client`] overrides [`Origin::Peer`].
+    /// replacement. It is released like the echo vote. [`Origin::Client`] overrides [`Origin::Peer`], and
+    /// [`Origin::Retired`] overrides both.
     Origin(MessageRef, Origin),
+    /// Sets or removes the state of a client's message. Its delivery removes it too.
+    Unsaved(MessageRef, Option<UnsavedUpdate>),
+    /// Kept for the age limit, whatever the size limit prunes.
+    SavedKey(SavedKey),
+}
+
+/// What the log knows about a client's undelivered message even if every copy of that message is damaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsavedUpdate {
+    pub key_hash: KeyHash,
+    pub failure: Option<FailureCause>,
+}
+
+/// Why a node has stopped sending a signed update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FailureCause {
+    #[error("every copy of the message on this node's disk was unreadable")]
+    Damaged,
+    #[error("it cites message {0}, which the other members cannot deliver")]
+    LostLink(MessageId),
+    #[error("all members have pruned its slot, so this node cannot know whether it was delivered")]
+    UnknownOutcome,
+}
+
+/// The idempotency key of a delivered message of this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedKey {
+    pub key_hash: KeyHash,
+    /// The first delivered copy.
+    pub reference: MessageRef,
+    /// The result of [`derive_content_key`].
+    pub content_key: KeyHash,
+    pub is_from_client: bool,
+}
+
+impl SavedKey {
+    /// Returns the entry that leads from a message's id to the message that has replaced it, which may be pending.
+    pub fn from_replacement(old_id: MessageId, reference: MessageRef) -> Self {
+        let key_hash = derive_replacement_key(old_id);
+        Self { key_hash, reference, content_key: KeyHash::default(), is_from_client: true }
+    }
+}
+
+/// Returns the `key_hash` of [`SavedKey::from_replacement`]. No roster has version 0.
+pub fn derive_replacement_key(old_id: MessageId) -> KeyHash {
+    derive_alias_key(old_id, 0)
 }
 
 /// Returns the reference that reads and discards a [`Record::Displaced`]. No roster has version 0, so no delivery closes it.
@@ -187,18 +247,75 @@ pub fn to_displaced_reference(MessageRef { slot, id }: MessageRef) -> MessageRef
 pub enum Origin {
     /// One of its clients published it.
     Client,
-    /// It must not be signed again: it predates a disk loss, is signed with a stolen key, or has a replacement.
+    /// It must not be signed again: it predates a disk loss or is signed with a stolen key. Log format 2 also gives
+    /// this origin to a message that has a replacement.
     Peer,
+    /// It has a replacement or has failed, and never enters the outbox again.
+    Retired,
 }
 
 /// The node-local fields of a delivery record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredNotes", into = "StoredNotes")]
 pub struct DeliveryNotes {
     pub delivered_at_micros: u64,
     pub is_late: bool,
     pub duplicate_of: Option<MessageId>,
     /// Bit `i` is set if the id of link `i` could not be matched to a delivered message.
     pub unverified_links: u64,
+    /// The result of [`derive_content_key`], for a first copy whose idempotency key an earlier update has too.
+    pub content_key: Option<KeyHash>,
+}
+
+impl DeliveryNotes {
+    /// The index has only the first delivery with each idempotency key. It finds a later one, in `slot`, by this key.
+    pub fn get_secondary_key(&self, slot: Slot) -> Option<KeyHash> {
+        self.duplicate_of.map(|id| derive_alias_key(id, slot.seq.roster_version())).or(self.content_key)
+    }
+}
+
+pub fn derive_content_key(digest: UpdateDigest) -> KeyHash {
+    KeyHash(std::array::from_fn(|index| digest[index]))
+}
+
+/// Returns the secondary key of the aliases of `original_id` that are signed under `roster_version`.
+pub fn derive_alias_key(original_id: MessageId, roster_version: u16) -> KeyHash {
+    derive_content_key(blake3::keyed_hash(&original_id.0, &roster_version.to_le_bytes()).into())
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredNotes {
+    delivered_at_micros: u64,
+    is_late: bool,
+    key_use: StoredKeyUse,
+    unverified_links: u64,
+}
+
+/// The first two variants have the encoding of the `Option` that log formats 1 and 2 store.
+#[derive(Serialize, Deserialize)]
+enum StoredKeyUse {
+    First,
+    Alias(MessageId),
+    Reused(KeyHash),
+}
+
+impl From<StoredNotes> for DeliveryNotes {
+    fn from(StoredNotes { delivered_at_micros, is_late, key_use, unverified_links }: StoredNotes) -> Self {
+        let (duplicate_of, content_key) = match key_use {
+            StoredKeyUse::First => (None, None),
+            StoredKeyUse::Alias(id) => (Some(id), None),
+            StoredKeyUse::Reused(content_key) => (None, Some(content_key)),
+        };
+        Self { delivered_at_micros, is_late, duplicate_of, unverified_links, content_key }
+    }
+}
+
+impl From<DeliveryNotes> for StoredNotes {
+    fn from(notes: DeliveryNotes) -> Self {
+        let DeliveryNotes { delivered_at_micros, is_late, duplicate_of, unverified_links, content_key } = notes;
+        let key_use = duplicate_of.map(StoredKeyUse::Alias).or(content_key.map(StoredKeyUse::Reused));
+        Self { delivered_at_micros, is_late, key_use: key_use.unwrap_or(StoredKeyUse::First), unverified_links }
+    }
 }
 
 /// The indexes `first_index..=last.index()` of one incarnation, which this node will never deliver.
@@ -217,9 +334,12 @@ pub struct Recovered {
     pub messages: Vec<Header>,
     /// Headers of the messages of [`Record::Displaced`].
     pub displaced_messages: Vec<Header>,
+    /// The open messages that are damaged or omitted, sorted. A version of which the log has only votes is not listed.
+    pub unread_messages: Vec<MessageRef>,
     /// This node's votes in undelivered slots, sorted by reference.
     pub votes: Vec<(MessageRef, Votes)>,
     pub origins: BTreeMap<MessageRef, Origin>,
+    pub unsaved_updates: BTreeMap<MessageRef, UnsavedUpdate>,
     pub evidence: Vec<Evidence>,
     /// In append order.
     pub rosters: Vec<Bytes>,

@@ -62,8 +62,16 @@ impl History for HeaderLog {
         Poll::Ready(self.0.iter().find(|header| header.reference() == reference).cloned())
     }
 
-    fn poll_original(&mut self, _: &Header) -> Poll<Option<MessageRef>> {
-        Poll::Ready(None)
+    fn poll_update_digest(&mut self, header: &Header) -> Poll<crate::message::UpdateDigest> {
+        Poll::Ready(header.compute_update_digest(header.links().map(|link| link.id)))
+    }
+
+    fn poll_key_use(&mut self, _: &Header) -> Poll<crate::history::KeyUse> {
+        Poll::Ready(Default::default())
+    }
+
+    fn poll_is_late(&mut self, _: Slot, newer_chains: &[crate::frontier::Chain]) -> Poll<bool> {
+        Poll::Ready(!newer_chains.is_empty())
     }
 }
 

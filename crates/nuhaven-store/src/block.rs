@@ -21,6 +21,7 @@
 //! | 45 | 4 + 1 | CRC-32 of the preceding fields and of [`BlockFile::tag`]; `0xff` |
 //!
 //! Format 1 has no sample hashes and no tag, and its field at offset 33 counts the zero units of the whole block.
+//! Format 3 has the layout of format 2, and more kinds of metadata.
 
 use std::ops::Range;
 
@@ -33,7 +34,7 @@ use crate::{FileId, FileSystem, StoreError};
 
 pub const FRAME_SIZE: u64 = 50;
 const FORMAT_1_FRAME_SIZE: u64 = 42;
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 const MAGIC: &[u8; 4] = b"NUHL";
 /// Lets one system call read both copies of a block's metadata and the next block's frame.
 const READ_AHEAD_SIZE: u64 = 16 << 10;
@@ -63,6 +64,21 @@ impl BlockFile {
     ) -> Result<u64, StoreError> {
         let sector_size = file_system.get_sector_size();
         let offset = min_offset.next_multiple_of(sector_size);
+        let (chunks, end_offset) = self.encode_block(sector_size, offset, salt, metadata, data);
+        file_system.write_chunks(self.file, offset, &chunks)?;
+        file_system.sync_file(self.file)?;
+        Ok(end_offset)
+    }
+
+    /// Returns the bytes of a block that starts at the sector boundary `offset`, and its end.
+    pub fn encode_block(
+        self,
+        sector_size: u64,
+        offset: u64,
+        salt: u64,
+        metadata: Bytes,
+        data: impl IntoIterator<Item = Bytes>,
+    ) -> (Vec<Bytes>, u64) {
         let mut chunks: Vec<_> = std::iter::once(Bytes::new()).chain(data).collect();
         let (data_size, metadata_size) = (chunks.iter().map(|chunk| chunk.len() as u64).sum(), metadata.len() as u64);
         let padded_size = compute_block_size(sector_size, metadata_size, data_size) - 2 * (FRAME_SIZE + metadata_size);
@@ -78,9 +94,7 @@ impl BlockFile {
         };
         chunks[0] = frame.encode(self.tag);
         chunks.extend([metadata.clone(), create_filler(frame.padding_size.into()), metadata, chunks[0].clone()]);
-        file_system.write_chunks(self.file, offset, &chunks)?;
-        file_system.sync_file(self.file)?;
-        Ok(frame.end_offset())
+        (chunks, frame.end_offset())
     }
 }
 
@@ -89,6 +103,7 @@ impl From<FileId> for BlockFile {
         let tag = match file {
             FileId::Segment(log_offset) => log_offset,
             FileId::Snapshot(number) => 1 << 62 | number,
+            FileId::Keys(start, end) => 3 << 62 | (start.rotate_left(31) ^ end),
             _ => 3 << 62,
         };
         Self { file, tag }
@@ -371,7 +386,7 @@ impl Frame {
         };
         match frame.version {
             1 => {}
-            FORMAT_VERSION => {
+            2..=FORMAT_VERSION => {
                 frame.fingerprint.sample_hashes = Some([fields.get_u32_le(), fields.try_get_u32_le().ok()?])
             }
             _ => return None,

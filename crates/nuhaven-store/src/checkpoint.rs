@@ -1,8 +1,8 @@
 //! Writes and reads the first block of a segment.
 //!
 //! Its metadata is the frontier, the open versions that differ from the [`Snapshot`], the serialized fields of
-//! [`Checkpoint`], its [`crate::state::Extension`], and the versions of the snapshot that a discard has changed.
-//! Format 1 lacks the last two.
+//! [`Checkpoint`], its [`Extension`], the versions of the snapshot that a discard has changed, and its [`Updates`].
+//! Format 1 lacks the last three, and format 2 the last one.
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::types::MessageRef;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, BlockFile, BlockReader};
 use crate::record::encode_metadata;
-use crate::state::{Checkpoint, Extension};
+use crate::state::{Checkpoint, Extension, Updates};
 use crate::version_map::StoredVersion;
 use crate::{FileId, FileSystem, StoreError};
 
@@ -37,7 +37,7 @@ pub fn write_checkpoint(
     log: &Checkpoint,
 ) -> Result<u64, StoreError> {
     let (versions, discards) = log.open_versions.list_changes(log.extension.snapshot);
-    let metadata = encode_metadata(&(&log.frontier, versions, log, &log.extension, discards));
+    let metadata = encode_metadata(&(&log.frontier, versions, log, &log.extension, discards, &log.updates));
     let target = BlockFile { file: FileId::Temporary(0), ..file.into() };
     let size = target.write_block(file_system, 0, salt, metadata, [])?;
     file_system.rename_file(target.file, file)?;
@@ -47,13 +47,14 @@ pub fn write_checkpoint(
 
 pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Checkpoint, StoreError> {
     type Format1 = (Frontier, Vec<StoredVersion>, Checkpoint);
-    let ((frontier, versions, mut log), extension, discards): (Format1, Extension, Vec<MessageRef>) =
-        match block.version() {
-            1 => (block.decode_metadata()?, Extension::default(), Vec::new()),
-            _ => block.decode_metadata()?,
-        };
+    type Format2 = (Format1, Extension, Vec<MessageRef>);
+    let (((frontier, versions, mut log), extension, discards), updates): (Format2, Updates) = match block.version() {
+        1 => ((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default()),
+        2 => (block.decode_metadata()?, Updates::default()),
+        _ => block.decode_metadata()?,
+    };
     let snapshot = extension.snapshot;
-    (log.frontier, log.extension) = (frontier, extension);
+    (log.frontier, log.extension, log.updates) = (frontier, extension, updates);
     if !log.is_valid() {
         return Err(block.to_error());
     }

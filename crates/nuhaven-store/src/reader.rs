@@ -82,6 +82,21 @@ impl Reader {
         Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.reference))
     }
 
+    /// Returns the `duplicate_of` note of a pruned alias that a retained delivery cites.
+    pub fn find_pruned_duplicate_of(&self, alias: MessageRef) -> Option<MessageId> {
+        self.shared.state.read().log.updates.pruned_copies.find_duplicate_of(alias)
+    }
+
+    /// Lists the ids that [`Self::find_pruned_duplicate_of`] knows.
+    pub fn list_pruned_alias_ids(&self) -> Vec<MessageId> {
+        self.shared.state.read().log.updates.pruned_copies.list_alias_ids().collect()
+    }
+
+    /// Given a slot of [`Self::get_pruned_frontier`], returns the last slot up to it that is not an alias.
+    pub fn skip_trailing_aliases(&self, last: Slot) -> Option<Slot> {
+        self.shared.state.read().log.updates.pruned_copies.skip_trailing_aliases(last)
+    }
+
     /// Returns the number of entries before the retained delivery in `slot`.
     pub fn find_position(&self, slot: Slot) -> Result<Option<u64>, ReadError> {
         Ok(self.shared.find_delivery(Key::Slot(slot))?.map(|(position, _)| position))
@@ -93,14 +108,16 @@ impl Reader {
     }
 
     /// The cursor before the first entry that a client lacks, given its last seen slot of each incarnation. Later
-    /// entries may include some that it has seen. Fails with [`ReadError::Pruned`] if it lacks a pruned entry.
+    /// entries may include some that it has seen. Fails with [`ReadError::Pruned`] if it lacks a pruned entry
+    /// other than an alias.
     pub fn find_resume_cursor(&self, last_seen: &[Slot]) -> Result<Cursor, ReadError> {
         let mut seen = Floors::default();
         seen.extend(last_seen.iter().copied());
         let position = self.find_first_unseen_position(&seen);
         // This check follows the search, because retention may prune entries during it.
         let state = self.shared.state.read();
-        if !state.log.pruned_floors.last_slots().all(|slot| seen.contains(slot)) {
+        let skip_aliases = |last| state.log.updates.pruned_copies.skip_trailing_aliases(last);
+        if !state.log.pruned_floors.last_slots().filter_map(skip_aliases).all(|slot| seen.contains(slot)) {
             return Err(ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() });
         }
         Ok(state.get_cursor(position?.max(state.positions().start)))
@@ -124,6 +141,10 @@ impl Reader {
                 let reference = shared.find_reference(Key::Idempotency(sender, key_hash));
                 reference.map_or(Found::NothingBefore(end_position), Found::Reference)
             }
+            Lookup::DuplicateOf(alias) => shared
+                .get_duplicate_of(alias, shared.find_and_load_index(alias.slot))
+                .map(|id| MessageRef { id, ..alias })
+                .into(),
             Lookup::Message(reference @ MessageRef { slot, id }) => shared
                 .read_open_message(reference)
                 .or_else(|| shared.read_delivered_message(shared.find_and_load_index(slot), Some(id)))

@@ -10,21 +10,24 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message, UpdateDigest};
-use nuhaven_proto::storage::{DeliveryNotes, Gap};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, SavedKey, UnsavedUpdate};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
 use crate::index::terms::HeaderTerms;
+use crate::key_file::KeyFile;
+use crate::pruned_copies::PrunedCopies;
 use crate::version_map::StoredVersion;
 
 /// The checksums and the encoding of a message.
 pub type StoredMessage = [Bytes; 2];
 
 pub const CHECKSUMS_SIZE: usize = 8;
-/// The origin of an open version is stored in two bits of its votes that name no vote.
+/// The origin of an open version is stored in three bits of its votes that name no vote.
+pub const RETIRED_ORIGIN_BIT: Votes = Votes(1 << 5);
 pub const PEER_ORIGIN_BIT: Votes = Votes(1 << 6);
 pub const CLIENT_ORIGIN_BIT: Votes = Votes(1 << 7);
-pub const ORIGIN_BITS: Votes = Votes(PEER_ORIGIN_BIT.0 | CLIENT_ORIGIN_BIT.0);
+pub const ORIGIN_BITS: Votes = Votes(RETIRED_ORIGIN_BIT.0 | PEER_ORIGIN_BIT.0 | CLIENT_ORIGIN_BIT.0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogRecord {
@@ -51,6 +54,13 @@ pub enum LogRecord {
     Delete(u64),
     /// Identifies each sender's last delivery, if the next [`Self::Prune`] removes it. A later copy of it is an alias.
     PrunedTips(Vec<(MemberId, UpdateDigest)>),
+    /// Format 2 lacks this variant and the following ones.
+    Unsaved(#[serde(with = "packed_reference")] MessageRef, Option<UnsavedUpdate>),
+    SavedKey(SavedKey),
+    /// Removes key files, and adds the result of their merge.
+    KeyFiles(Vec<KeyFile>, Option<KeyFile>),
+    /// The new value, if the next [`Self::Prune`] changes it.
+    PrunedCopies(PrunedCopies),
 }
 
 /// Votes for a version that is already open: sender, `seq`, the first two bytes of the id, and the votes.

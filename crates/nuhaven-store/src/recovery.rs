@@ -11,7 +11,9 @@ use crate::block::{Block, BlockFile, BlockReader};
 use crate::checkpoint::{read_checkpoint, write_checkpoint};
 use crate::file_system::sectors::Patch;
 use crate::index::{page::PAGE_SIZE, run::Run};
-use crate::record::{CLIENT_ORIGIN_BIT, Location, ORIGIN_BITS, PEER_ORIGIN_BIT, PermanentRecord, decode_records};
+use crate::record::{
+    CLIENT_ORIGIN_BIT, Location, ORIGIN_BITS, PEER_ORIGIN_BIT, PermanentRecord, RETIRED_ORIGIN_BIT, decode_records,
+};
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::{Checkpoint, Epoch, Segment, State};
 use crate::tail::Increment;
@@ -113,9 +115,11 @@ fn recover_messages(shared: &Shared, mut open_messages: Vec<(MessageRef, Locatio
                 headers.push(loaded.header().to_detached());
             } else {
                 tracing::warn!(id = %reference.id, "an undelivered message is damaged or unreadable");
+                recovered.unread_messages.push(*reference);
             }
         }
     }
+    recovered.unread_messages.sort_unstable();
     for headers in [&mut recovered.messages, &mut recovered.displaced_messages] {
         headers.sort_by_cached_key(Header::reference);
         headers.dedup_by_key(|header| header.id());
@@ -131,8 +135,12 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
         recovered.votes.extend((!votes.is_empty()).then_some((reference, votes)));
         if votes.is_empty() || totals.message_count <= MAX_RECOVERED_HEADER_COUNT {
             open_messages.extend(location.map(|location| (reference, location)));
+        } else {
+            recovered.unread_messages.extend(location.map(|_| reference));
         }
-        if bits.contains(CLIENT_ORIGIN_BIT) {
+        if bits.contains(RETIRED_ORIGIN_BIT) {
+            recovered.origins.insert(reference, Origin::Retired);
+        } else if bits.contains(CLIENT_ORIGIN_BIT) {
             recovered.origins.insert(reference, Origin::Client);
         } else if bits.contains(PEER_ORIGIN_BIT) {
             recovered.origins.insert(reference, Origin::Peer);
@@ -140,6 +148,7 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
     }
     recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     recovered.frontier = state.log.frontier.clone();
+    recovered.unsaved_updates = state.log.updates.unsaved.clone();
     recovered.last_incarnation = state.log.last_incarnation;
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
         match record {
@@ -213,6 +222,9 @@ fn replay_segment(
 fn match_files(state: &mut State, files: &FileSizes) -> Result<(), StoreError> {
     let is_present = |segment: &Segment| files.contains_key(&segment.file()) || state.is_needed(segment);
     state.log.segments = state.log.segments.iter().copied().filter(is_present).collect();
+    for missing in state.log.updates.key_files.extract_if(.., |key_file| !files.contains_key(&key_file.file())) {
+        tracing::error!(file = %missing.file(), "a key file is missing; its idempotency keys expire with their messages");
+    }
     for (file, expected) in state.iter_files().filter(|(file, _)| !file.is_index()) {
         if get_size(files, file) < expected {
             return Err(StoreError::from_damage(file, get_size(files, file)));

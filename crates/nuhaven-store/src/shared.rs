@@ -185,10 +185,27 @@ impl Shared {
     /// The engine takes `None` for "no such delivery", so a failed lookup stops the store before anything that
     /// follows from it becomes durable.
     pub fn find_delivery_or_fail(&self, key: Key) -> Option<(u64, StoredDelivery)> {
-        self.find_delivery(key).unwrap_or_else(|error| {
+        self.stop_on_error(self.find_delivery(key))
+    }
+
+    pub fn stop_on_error<T>(&self, result: Result<Option<T>, StoreError>) -> Option<T> {
+        result.unwrap_or_else(|error| {
             self.failure.get_or_init(|| error.to_string());
             None
         })
+    }
+
+    /// Returns the `duplicate_of` note of a delivery that is retained, or that a retained one may cite.
+    pub fn find_duplicate_of(&self, alias: MessageRef) -> Result<Option<MessageId>, StoreError> {
+        Ok(self.get_duplicate_of(alias, self.find_delivery(Key::Slot(alias.slot))?))
+    }
+
+    /// Like [`Self::find_duplicate_of`], given the delivery that a search has `found` in the slot of `alias`.
+    pub fn get_duplicate_of(&self, alias: MessageRef, found: Option<(u64, StoredDelivery)>) -> Option<MessageId> {
+        match found {
+            Some((_, delivery)) => delivery.notes.duplicate_of.filter(|_| delivery.reference == alias),
+            None => self.state.read().log.updates.pruned_copies.find_duplicate_of(alias),
+        }
     }
 
     pub fn find_reference(&self, key: Key) -> Option<MessageRef> {

@@ -8,7 +8,8 @@ use std::{
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::{Message, UpdateDigest};
-use nuhaven_proto::types::{MemberId, Seq, Slot, Votes};
+use nuhaven_proto::storage::UnsavedUpdate;
+use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{BlockFile, FORMAT_VERSION, FRAME_SIZE};
@@ -16,6 +17,8 @@ use crate::checkpoint::Snapshot;
 use crate::index::recent::RecentIndexes;
 use crate::index::terms::{Term, list_header_terms};
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
+use crate::key_file::{KeyEntry, KeyFile};
+use crate::pruned_copies::PrunedCopies;
 use crate::record::{
     CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference,
 };
@@ -31,13 +34,15 @@ const UNDATED_BIT: u64 = 1 << 63;
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// These three are encoded separately. See [`crate::checkpoint`].
+    /// These four are encoded separately. See [`crate::checkpoint`].
     #[serde(skip)]
     pub frontier: Frontier,
     #[serde(skip)]
     pub open_versions: VersionMap,
     #[serde(skip)]
     pub extension: Extension,
+    #[serde(skip)]
+    pub updates: Updates,
     /// Ascending, and contiguous unless pruned. In a [`State`], the last one is the active segment and the others are closed.
     pub segments: Vec<Segment>,
     pub pruned_floors: Floors,
@@ -59,6 +64,15 @@ pub struct Extension {
     pub pinned_segments: BTreeMap<u64, u64>,
     /// See [`LogRecord::PrunedTips`].
     pub pruned_tips: BTreeMap<MemberId, UpdateDigest>,
+}
+
+/// The fields of a [`Checkpoint`] that formats 1 and 2 lack.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Updates {
+    pub unsaved: BTreeMap<MessageRef, UnsavedUpdate>,
+    /// Ascending. They cover the closed segments, including pruned ones.
+    pub key_files: Vec<KeyFile>,
+    pub pruned_copies: PrunedCopies,
 }
 
 impl Checkpoint {
@@ -168,6 +182,10 @@ pub struct State {
     pub recent_indexes: RecentIndexes,
     /// The permanent records of the active segment.
     pub unarchived: Vec<PermanentRecord>,
+    /// The saved keys of the active segment, by `key_hash` and `is_from_client`.
+    pub active_keys: BTreeMap<(KeyHash, bool), KeyEntry>,
+    /// Keys that were saved earlier on the log's clock have expired.
+    pub min_key_micros: u64,
     /// Disjoint and ascending. They cover the retained entries of the closed segments.
     pub runs: Arc<Vec<Run>>,
     pub cache: MessageCache,
@@ -344,6 +362,7 @@ impl State {
         .chain(snapshots.map(|snapshot| (snapshot.file(), snapshot.size)))
         .filter(|(_, size)| *size > 0)
         .chain(self.log.segments.iter().map(|segment| (segment.file(), segment.size)))
+        .chain(self.log.updates.key_files.iter().map(|file| (file.file(), file.size)))
         .chain(self.indexed_segments().map(|segment| (FileId::Table(segment.offset), table::get_size(segment))))
         .chain(self.postings_sizes.iter().map(|(offset, size)| (FileId::Postings(*offset), *size)))
         .chain(self.runs.iter().map(|run| (run.file(), run.size)))
@@ -386,6 +405,19 @@ impl State {
             LogRecord::Incarnation(seq) => self.log.last_incarnation = Some(seq),
             LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
             LogRecord::PrunedTips(tips) => self.log.extension.pruned_tips.extend(tips),
+            LogRecord::PrunedCopies(copies) => self.log.updates.pruned_copies = copies,
+            LogRecord::Unsaved(reference, Some(update)) => _ = self.log.updates.unsaved.insert(reference, update),
+            LogRecord::Unsaved(reference, None) => _ = self.log.updates.unsaved.remove(&reference),
+            LogRecord::SavedKey(key) => {
+                let entry = KeyEntry { key, saved_at_micros: self.log.extension.clock_micros };
+                self.active_keys.entry((key.key_hash, key.is_from_client)).or_insert(entry);
+            }
+            LogRecord::KeyFiles(removed, added) => {
+                let files = &mut self.log.updates.key_files;
+                files.retain(|file| !removed.contains(file));
+                files.extend(added);
+                files.sort_by_key(|file| file.offsets.start);
+            }
             LogRecord::Prune(_) if self.retained_segments().len() == 1 => return false,
             LogRecord::Prune(last_slots) => {
                 let index = self.log.segments.len() - self.retained_segments().len();
@@ -408,6 +440,7 @@ impl State {
                 self.active_segment_mut().last_delivery_micros = Some(time);
                 self.first_delivery_micros.get_or_insert(time);
                 self.log.open_versions.close_slots(last.index(), last);
+                self.log.updates.unsaved.remove(&delivery.reference);
                 self.log.frontier.advance(last, Some(delivery.reference.id), prev);
             }
             StoredEntry::Gap(gap) => {

@@ -7,15 +7,16 @@ use std::sync::{Arc, atomic::Ordering};
 use foldhash::HashMap;
 use nuhaven_proto::message::{Message, UpdateDigest};
 use nuhaven_proto::storage::{
-    Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, Storage, to_displaced_reference,
+    Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, SavedKey, Storage, to_displaced_reference,
 };
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
 use crate::index::{Key, terms::list_header_terms};
+use crate::key_file::{find_saved_key, select_key};
 use crate::record::{
-    CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, StoredDelivery, StoredEntry,
-    StoredMessage, to_mirror_reference,
+    CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, RETIRED_ORIGIN_BIT, StoredDelivery,
+    StoredEntry, StoredMessage, to_mirror_reference,
 };
 use crate::retained_gaps::RetainedGaps;
 use crate::shared::Shared;
@@ -58,8 +59,12 @@ struct Overlay {
     /// `None` for a discarded message.
     messages: HashMap<MessageRef, (u64, Option<Message>)>,
     deliveries: HashMap<Slot, (u64, MessageId)>,
-    /// The deliveries with each idempotency key, in order.
+    /// The id of the first copy of each alias.
+    aliases: HashMap<MessageRef, (u64, MessageId)>,
+    /// The deliveries with each idempotency key or secondary key, in order.
     keys: HashMap<(MemberId, KeyHash), SmallVec<[Slot; 1]>>,
+    /// By `key_hash` and `is_from_client`.
+    saved_keys: HashMap<(KeyHash, bool), (u64, SavedKey)>,
     gaps: Vec<(u64, Gap)>,
 }
 
@@ -78,6 +83,8 @@ impl Writer {
         if std::mem::replace(&mut self.overlay.durable_batch, durable_batch) != durable_batch {
             evict_values(&mut self.overlay.messages, durable_batch);
             evict_values(&mut self.overlay.deliveries, durable_batch);
+            evict_values(&mut self.overlay.aliases, durable_batch);
+            evict_values(&mut self.overlay.saved_keys, durable_batch);
             self.overlay.keys.retain(|_, slots| {
                 slots.retain(|slot| self.overlay.deliveries.contains_key(slot));
                 !slots.is_empty()
@@ -91,6 +98,13 @@ impl Writer {
         match self.find_pending_delivery(slot) {
             None => Ok(self.shared.try_find_delivery(Key::Slot(slot), 0)?.map(|(_, delivery)| delivery.reference)),
             pending => Ok(pending),
+        }
+    }
+
+    fn try_find_duplicate_of(&self, alias: MessageRef) -> Result<Option<MessageId>, NotInMemory> {
+        match self.overlay.aliases.get(&alias) {
+            Some(&(_, id)) => Ok(Some(id)),
+            None => Ok(self.shared.get_duplicate_of(alias, self.shared.try_find_delivery(Key::Slot(alias.slot), 0)?)),
         }
     }
 
@@ -167,13 +181,20 @@ impl Storage for Writer {
             }
             Record::Votes(reference, votes) => Operation::Record(LogRecord::Votes(reference, votes)),
             Record::Origin(reference, origin) => {
-                let bit = if origin == Origin::Client { CLIENT_ORIGIN_BIT } else { PEER_ORIGIN_BIT };
+                let bit = match origin {
+                    Origin::Client => CLIENT_ORIGIN_BIT,
+                    Origin::Peer => PEER_ORIGIN_BIT,
+                    Origin::Retired => RETIRED_ORIGIN_BIT,
+                };
                 Operation::Record(LogRecord::Votes(reference, bit))
             }
             Record::Delivery(header, notes) => {
                 let (reference, key_hash) = (header.reference(), header.key_hash());
                 overlay.deliveries.insert(reference.slot, (batch, reference.id));
-                overlay.keys.entry((reference.slot.sender, key_hash)).or_default().push(reference.slot);
+                overlay.aliases.extend(notes.duplicate_of.map(|id| (reference, (batch, id))));
+                for key_hash in [key_hash].into_iter().chain(notes.get_secondary_key(reference.slot)) {
+                    overlay.keys.entry((reference.slot.sender, key_hash)).or_default().push(reference.slot);
+                }
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
                 let location = Location::new(0, header);
                 let delivery = StoredDelivery { reference, key_hash, location, notes: notes.clone() };
@@ -190,6 +211,11 @@ impl Storage for Writer {
                 Operation::Record(LogRecord::Permanent(PermanentRecord::Evidence(first, second)))
             }
             Record::Roster(bytes) => Operation::Record(LogRecord::Permanent(PermanentRecord::Roster(bytes.clone()))),
+            Record::Unsaved(reference, update) => Operation::Record(LogRecord::Unsaved(reference, update)),
+            Record::SavedKey(key) => {
+                overlay.saved_keys.entry((key.key_hash, key.is_from_client)).or_insert((batch, key));
+                Operation::Record(LogRecord::SavedKey(key))
+            }
             Record::Incarnation(seq) => Operation::Record(LogRecord::Incarnation(seq)),
         };
         self.operations.push_back(operation);
@@ -236,6 +262,19 @@ impl Storage for Writer {
         durable.or_else(|| self.find_pending_key(sender, key_hash))
     }
 
+    fn find_duplicate_of(&mut self, alias: MessageRef) -> Option<MessageId> {
+        self.evict_durable_batches();
+        self.try_find_duplicate_of(alias)
+            .unwrap_or_else(|NotInMemory| self.shared.stop_on_error(self.shared.find_duplicate_of(alias)))
+    }
+
+    fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey> {
+        self.evict_durable_batches();
+        let durable = self.shared.stop_on_error(find_saved_key(&self.shared, key_hash, may_be_retained));
+        let pending = [false, true].map(|is_from_client| self.overlay.saved_keys.get(&(key_hash, is_from_client)));
+        select_key(durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key)))
+    }
+
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory> {
         self.evict_durable_batches();
         Ok(match lookup {
@@ -246,6 +285,9 @@ impl Storage for Writer {
                     .map(|(_, delivery)| delivery.reference)
                     .or_else(|| self.find_pending_key(sender, key_hash))
                     .into()
+            }
+            Lookup::DuplicateOf(alias) => {
+                self.try_find_duplicate_of(alias)?.map(|id| MessageRef { id, ..alias }).into()
             }
             Lookup::Message(reference) => self.try_read_message(reference)?.into(),
             Lookup::Delivery(slot) => {
@@ -276,6 +318,10 @@ impl Storage for Writer {
 
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest> {
         self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
+    }
+
+    fn find_pruned_update(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<(MessageRef, UpdateDigest)> {
+        self.shared.state.read().log.updates.pruned_copies.find_update(sender, key_hash)
     }
 
     fn mark_unrepairable(&mut self, reference: MessageRef) {

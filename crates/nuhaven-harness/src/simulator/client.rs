@@ -150,7 +150,7 @@ impl Client {
                     self.pending.insert(new.reference.id, (request, *new));
                 }
             }
-            Event::RosterChanged(_) => {}
+            Event::Failed(_) | Event::RosterChanged(_) => {}
         }
     }
 

@@ -198,6 +198,22 @@ impl Storage for ObservedStorage {
         self.writer.find_by_key(sender, key_hash)
     }
 
+    fn find_duplicate_of(&mut self, reference: MessageRef) -> Option<MessageId> {
+        self.writer.find_duplicate_of(reference)
+    }
+
+    fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<nuhaven_proto::storage::SavedKey> {
+        self.writer.find_saved_key(key_hash, may_be_retained)
+    }
+
+    fn find_pruned_update(
+        &mut self,
+        sender: MemberId,
+        key_hash: KeyHash,
+    ) -> Option<(MessageRef, nuhaven_proto::message::UpdateDigest)> {
+        self.writer.find_pruned_update(sender, key_hash)
+    }
+
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<nuhaven_proto::message::UpdateDigest> {
         self.writer.get_pruned_tip(sender)
     }

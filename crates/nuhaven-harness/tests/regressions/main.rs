@@ -15,3 +15,4 @@ mod prepared_log;
 mod script;
 mod searches;
 mod sender_order;
+mod signing_again;

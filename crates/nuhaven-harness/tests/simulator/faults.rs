@@ -273,8 +273,7 @@ fn sender_repairs_a_damaged_pending_message_before_signing_it_with_a_new_key() {
     simulation.apply_action(&Action::SpreadRoster);
     simulation.wait_for_convergence();
     let publications: Vec<_> = simulation.list_deliveries(1).iter().map(|version| version.publication).collect();
-    // The last is the alias that the new key signs.
-    assert_eq!(publications, [Some(0), Some(1), Some(1)]);
+    assert_eq!(publications, [Some(0), Some(1)]);
     let counters = simulation.get_engine(0).get_counters();
     assert_eq!(counters.pulled_messages + counters.repaired_messages, 1);
     simulation.assert_all_delivered();

@@ -188,9 +188,9 @@ fn message_is_not_signed_a_third_time_after_its_replacement_is_pruned() {
     simulation.apply_action(&Action::SpreadRoster);
     simulation.set_packet_filter(None);
     simulation.run_until_ms(15_000);
-    // The new key signs only a copy of the last message.
+    // The new key signs one copy of each message.
     let replacement = simulation.list_deliveries(OWNER).pop().unwrap();
-    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, 1);
+    assert_eq!(simulation.get_engine(OWNER).get_status().counters.published_messages, PENDING_COUNT as u64);
     assert_eq!(simulation.get_reader(OWNER).find_by_id(replacement.id).unwrap(), None);
     [Kill, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(15_000, operation, [OWNER]));
     simulation.run_until_ms(20_000);

@@ -257,7 +257,7 @@ impl EventLoop {
                         .push((old, new.reference.id));
                     self.waiters.handle_replacement(old, new);
                 }
-                Event::Delivered(_) | Event::RosterChanged(_) => {}
+                Event::Delivered(_) | Event::Failed(_) | Event::RosterChanged(_) => {}
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuhaven_proto::message::Header;
-use nuhaven_proto::types::MessageId;
+use nuhaven_proto::types::{MessageId, MessageRef};
 use nuhaven_store::{EntryBody, ReadError, Reader};
 
 /// 128 KiB, which saves 99% of the lookups with 10,000 aliases.
@@ -12,7 +12,7 @@ const BITMAP_WORD_COUNT: usize = 1 << 14;
 /// Finds the originals of cited aliases. A bitmap of hashed alias ids saves the index lookup for most other ids.
 pub struct AliasResolver {
     words: Box<[AtomicU64]>,
-    /// The bitmap has every retained alias before this position.
+    /// The bitmap has every alias that a retained entry may cite before this position.
     end_position: AtomicU64,
 }
 
@@ -28,7 +28,11 @@ impl AliasResolver {
         let start_position = self.end_position.load(Ordering::Acquire);
         if start_position < end_position {
             let mut positions = start_position..reader.get_end_cursor().position();
-            for id in reader.list_alias_ids(&mut positions)? {
+            let mut ids = reader.list_alias_ids(&mut positions)?;
+            if start_position < reader.get_oldest_cursor().position() {
+                ids.extend(reader.list_pruned_alias_ids());
+            }
+            for id in ids {
                 let (word, mask) = self.locate_bit(id);
                 word.fetch_or(mask, Ordering::Relaxed);
             }
@@ -37,8 +41,9 @@ impl AliasResolver {
         Ok(())
     }
 
-    /// Returns the first copy of the update `id`, which the entry before `position` cites.
-    pub fn resolve_id(&self, reader: &Reader, position: u64, mut id: MessageId) -> Result<MessageId, ReadError> {
+    /// Returns the first copy of the update `cited`, which the entry before `position` cites.
+    pub fn resolve_id(&self, reader: &Reader, position: u64, cited: MessageRef) -> Result<MessageId, ReadError> {
+        let mut id = cited.id;
         let (word, mask) = self.locate_bit(id);
         if position <= self.end_position.load(Ordering::Acquire) && word.load(Ordering::Relaxed) & mask == 0 {
             return Ok(id);
@@ -50,7 +55,7 @@ impl AliasResolver {
         {
             id = original;
         }
-        Ok(id)
+        Ok(reader.find_pruned_duplicate_of(cited).unwrap_or(id))
     }
 
     fn locate_bit(&self, MessageId([low, high, bit, ..]): MessageId) -> (&AtomicU64, u64) {
@@ -64,13 +69,21 @@ impl AliasResolver {
 pub fn find_original(reader: &Reader, body: &EntryBody) -> Result<Option<MessageId>, ReadError> {
     let EntryBody::Delivery(delivery) = body else { return Ok(None) };
     let Some(id) = delivery.notes.duplicate_of else { return Ok(None) };
-    let original = reader.read_by_id(id, false)?;
-    Ok(original.is_none_or(|(_, original)| is_same_update(&original.header, &delivery.header)).then_some(id))
+    let Some((_, original)) = reader.read_by_id(id, false)? else { return Ok(Some(id)) };
+    Ok(is_same_update(reader, &original.header, &delivery.header)?.then_some(id))
 }
 
-/// Compares two messages with one sender and idempotency key. Their links may name different copies of an update.
-pub fn is_same_update(first: &Header, second: &Header) -> bool {
-    first.payload_hash() == second.payload_hash()
-        && first.content_type() == second.content_type()
-        && first.links().len() == second.links().len()
+/// Checks two messages that the log marks as copies. For a link that is pruned, only that mark remains to decide.
+pub fn is_same_update(reader: &Reader, first: &Header, second: &Header) -> Result<bool, ReadError> {
+    let [mut first_ids, mut second_ids] =
+        [first, second].map(|header| Vec::from_iter(header.links().map(|link| link.id)));
+    for (first_id, second_id) in first_ids.iter_mut().zip(&mut second_ids).filter(|(first, second)| first != second) {
+        if reader.find_by_id(*first_id)?.is_none() || reader.find_by_id(*second_id)?.is_none() {
+            *second_id = *first_id;
+        }
+        for id in [first_id, second_id] {
+            *id = reader.find_duplicate_of(*id)?.unwrap_or(*id);
+        }
+    }
+    Ok(first.compute_update_digest(first_ids) == second.compute_update_digest(second_ids))
 }

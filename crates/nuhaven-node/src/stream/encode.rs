@@ -8,7 +8,7 @@ use jiff::fmt::temporal::DateTimePrinter;
 pub use nuhaven_client::{convert_timestamp as to_timestamp, get_content_type};
 use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
-use nuhaven_proto::types::{MemberId, MessageId};
+use nuhaven_proto::types::{MemberId, MessageId, MessageRef};
 use nuhaven_store::{Cursor, Delivery, ReadError};
 use serde::Serialize;
 
@@ -30,7 +30,7 @@ impl DeliveryWriter {
         delivery: &Delivery,
         roster: &Roster,
         with_header: bool,
-        resolve_id: impl Fn(MessageId) -> Result<MessageId, ReadError>,
+        resolve_id: impl Fn(MessageRef) -> Result<MessageId, ReadError>,
     ) -> Result<Range<usize>, ReadError> {
         let Delivery { header, payload, notes } = delivery;
         let slot = header.slot();
@@ -38,12 +38,12 @@ impl DeliveryWriter {
             let links = header.links().enumerate();
             links
                 .filter(move |(index, _)| (notes.unverified_links >> index & 1 == 1) == is_unverified)
-                .map(|(_, link)| link.id)
+                .map(|(_, link)| link)
         };
-        let resolve_id = |id| if with_header { Ok(id) } else { resolve_id(id) };
+        let resolve_id = |cited: MessageRef| if with_header { Ok(cited.id) } else { resolve_id(cited) };
         self.links.clear();
-        for id in select_links(false) {
-            self.links.push(resolve_id(id)?);
+        for link in select_links(false) {
+            self.links.push(resolve_id(link)?);
         }
         let mut json = JsonWriter(output);
         json.write_raw(r#"{"cursor":""#).write_cursor(cursor);
@@ -52,7 +52,7 @@ impl DeliveryWriter {
         json.write_raw(r#","seq":""#).write_value(&{ slot.seq.0 });
         let citations_start = json.write_raw(r#"","prev":"#).0.len();
         match header.prev() {
-            Some(prev) => json.write_hex(&resolve_id(prev.id)?.0),
+            Some(prev) => json.write_hex(&resolve_id(prev)?.0),
             None => json.write_value(&()),
         }
         json.write_raw(r#","links":"#).write_ids(self.links.iter().copied());
@@ -70,7 +70,7 @@ impl DeliveryWriter {
             json.write_raw(r#","duplicate_of":"#).write_hex(&id.0);
         }
         if notes.unverified_links != 0 {
-            json.write_raw(r#","unverified_links":"#).write_ids(select_links(true));
+            json.write_raw(r#","unverified_links":"#).write_ids(select_links(true).map(|link| link.id));
         }
         if with_header {
             json.write_raw(r#","header":"#).write_value(&encode_canonical_header(header));

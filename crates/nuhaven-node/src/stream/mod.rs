@@ -156,7 +156,8 @@ impl DeliveryStream {
         let senders = options.filter.as_ref().map_or(&[][..], |filter| &filter.senders);
         let gaps: VecDeque<_> = (pruned_frontier.iter())
             .filter(|last| senders.is_empty() || senders.contains(&last.sender))
-            .filter_map(|&last| seen.find_unseen(SlotRange { first_index: 0, last }))
+            .filter_map(|&last| reader.skip_trailing_aliases(last))
+            .filter_map(|last| seen.find_unseen(SlotRange { first_index: 0, last }))
             .collect();
         let start = match resume_cursor {
             _ if !gaps.is_empty() && !accept_gap => return Err(ReadError::Pruned { oldest_cursor }.into()),

@@ -173,7 +173,7 @@ impl SeenSet {
             if let Some((_, copy)) = reader.read_by_id(copy_id, false)?
                 && self.find_unseen(copy.header.slot().into()).is_none()
                 && let Some((_, original)) = reader.read_by_id(id, false)?
-                && is_same_update(&original.header, &copy.header)
+                && is_same_update(reader, &original.header, &copy.header)?
             {
                 return Ok(Action::SendAlias(original.header, copy_id));
             }

@@ -7,7 +7,7 @@ use super::chain::{Chain, Details, Ends, KeyState};
 use super::links::poll_delivered_id;
 use super::progress::Certainty;
 use super::rules::{Facts, PrevState, Quorums, apply_rules};
-use crate::history::History;
+use crate::history::{History, KeyUse};
 use crate::message::Header;
 use crate::types::{MessageRef, Slot, Votes};
 
@@ -27,8 +27,9 @@ pub enum Permission {
 pub struct Delivery {
     pub header: Header,
     pub is_late: bool,
-    /// The earlier delivery of the same update.
-    pub original: Option<MessageRef>,
+    pub key_use: KeyUse,
+    /// Present if this node is the sender.
+    pub own_digest: Option<crate::message::UpdateDigest>,
     pub unverified_links: u64,
 }
 
@@ -327,23 +328,28 @@ impl Broadcast {
             return None;
         }
         let header = &chain.versions[position].details.as_ref()?.header;
-        let Poll::Ready(original) = history.poll_original(header) else {
+        let Poll::Ready(key_use) = history.poll_key_use(header) else {
             let following = chain.versions.range(position + 1..).take(MAX_PARALLEL_KEY_LOOKUPS);
             for details in following.filter_map(|version| version.details.as_ref()) {
-                let _ = history.poll_original(&details.header);
+                let _ = history.poll_key_use(&details.header);
             }
             return None;
         };
+        let (slot, chains) = (header.slot(), self.frontier.get_chains(header.slot().sender));
+        let newer_chains = &chains[chains.partition_point(|delivered| delivered.last.chain() <= slot.chain())..];
+        let is_late =
+            if key_use.original.is_some() { Poll::Ready(false) } else { history.poll_is_late(slot, newer_chains) };
+        let own_digest = if slot.sender == self.member_id {
+            history.poll_update_digest(header).map(Some)
+        } else {
+            Poll::Ready(None)
+        };
+        let (Poll::Ready(is_late), Poll::Ready(own_digest)) = (is_late, own_digest) else { return None };
         let Details { header, links, .. } = *chain.versions[position].details.take()?;
         if !chain.versions[position].is_history {
             self.charge_incarnation(&header);
         }
         chain.advance(self.now, header.slot().index(), Some(header.id()));
-        Some(Delivery {
-            is_late: self.is_superseded(header.slot()),
-            header,
-            original,
-            unverified_links: links.unverified_links,
-        })
+        Some(Delivery { header, is_late, key_use, own_digest, unverified_links: links.unverified_links })
     }
 }

@@ -241,11 +241,6 @@ impl Broadcast {
         }
     }
 
-    /// Returns whether the chain of `slot` has had no new vote, message or delivery for `timeout`.
-    pub fn is_unchanged(&self, slot: Slot, timeout: Duration) -> bool {
-        self.get_chain(slot).is_none_or(|chain| self.now >= chain.changed_at + timeout)
-    }
-
     /// Returns whether a long catch-up has accumulated so many pushed messages that it must fetch the rest later.
     pub fn is_full_of_later_messages(&self) -> bool {
         self.version_count > MAX_CATCH_UP_VERSIONS && self.backlog.delivered > MAX_CATCH_UP_VERSIONS as u64

@@ -9,8 +9,9 @@ use super::Engine;
 pub use crate::config::Settings;
 use crate::message::{Header, MessageError};
 use crate::roster::{Roster, RosterFork};
+pub use crate::storage::FailureCause;
 pub use crate::sync::Mode;
-use crate::types::{Class, MemberId, MessageId, MessageRef, Now, SendQueues, Transmit};
+use crate::types::{Class, KeyHash, MemberId, MessageId, MessageRef, Now, SendQueues, Transmit};
 
 /// The network side of a node. [`Engine`] implements it; the harness wraps an engine to alter its traffic.
 ///
@@ -42,6 +43,8 @@ pub enum Event {
     Delivered(Header),
     /// A pending message of this node can no longer be echoed or is a duplicate, and `new` carries its idempotency key.
     Replaced { old: MessageId, new: Published },
+    /// This node has stopped sending a pending message.
+    Failed(FailedUpdate),
     /// The current roster changed. The transport must open sessions with its active members only.
     RosterChanged(Arc<Roster>),
 }
@@ -61,6 +64,18 @@ pub struct Published {
     /// Nothing may be confirmed to the client until `Engine::durable_batch` reaches this number.
     pub batch: u64,
     pub state: PublishState,
+}
+
+/// A signed update that this node never sends or signs again on its own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FailedUpdate {
+    pub reference: MessageRef,
+    pub key_hash: KeyHash,
+    /// `None` if the message was unreadable at start-up.
+    pub header: Option<Header>,
+    pub cause: FailureCause,
+    /// The failure must not be reported until `Engine::durable_batch` reaches this number.
+    pub batch: u64,
 }
 
 /// What a client may be told about a message of this node. Every message is saved at its [`Event::Delivered`].
@@ -87,6 +102,8 @@ pub enum PublishError {
     UnknownLink(MessageId),
     #[error("the idempotency key belongs to message {0}, which has other content")]
     KeyReused(MessageId),
+    #[error("the idempotency key belongs to message {0}, which is damaged on disk, so its content cannot be compared")]
+    Damaged(MessageId),
     #[error(
         "this member has used a whole day of its quota of {messages_per_second} messages/s and {bytes_per_second} bytes/s"
     )]
@@ -144,6 +161,12 @@ pub enum Problem {
     CannotSign(PublishError),
     #[error("undelivered messages of this member's key fill its echo window; the authorities must rotate the key")]
     WindowExhausted,
+    #[error(
+        "message {0}, the oldest in the outbox, does not advance although a quorum votes; later updates wait behind it"
+    )]
+    OutboxStalled(MessageId),
+    #[error("{0} signed updates have failed; read their errors in the outbox, and publish them again or delete them")]
+    FailedUpdates(usize),
 }
 
 impl Problem {
@@ -154,6 +177,8 @@ impl Problem {
             Self::CannotSign(PublishError::Equivocated) => "equivocated",
             Self::CannotSign(_) => "revoked",
             Self::WindowExhausted => "window_exhausted",
+            Self::OutboxStalled(_) => "outbox_stalled",
+            Self::FailedUpdates(_) => "failed_updates",
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::wire::{MAX_PULL_TARGETS, Packet, Probe, ProbeReply, StreamKind, Targe
 /// The slots of other senders that are requested from one member on its word alone.
 const MAX_HINTS_PER_MEMBER: usize = 64;
 /// The members that are asked at once for one of this node's own lost chains.
-const OWN_CHAIN_SOURCE_COUNT: usize = 4;
+pub(super) const OWN_CHAIN_SOURCE_COUNT: usize = 4;
 
 impl Engine {
     pub(super) fn handle_probe(&mut self, peer: MemberId, probe: &Probe) {
@@ -317,7 +317,7 @@ impl Engine {
         self.pull_hints(hints);
     }
 
-    fn pull_hints(&mut self, hints: BTreeMap<MemberId, Vec<Slot>>) {
+    pub(super) fn pull_hints(&mut self, hints: BTreeMap<MemberId, Vec<Slot>>) {
         for (member, mut slots) in hints {
             slots.sort_unstable();
             slots.dedup();

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
-use super::{Engine, Event, PublishError, PublishState, Published};
+use super::connectivity::OWN_CHAIN_SOURCE_COUNT;
+use super::{Engine, FailedUpdate, PublishError, PublishState, Published};
 use crate::broadcast::Admission;
 use crate::message::{Content, Header, Message};
-use crate::publisher::{Context, Publisher, estimate_idle_latency};
+use crate::publisher::{Context, Publisher, estimate_idle_latency, find_replacement};
 use crate::relay::Spread;
 use crate::topology::Route;
-use crate::types::{Class, KeyHash, MessageId, MessageRef, Now, SendQueues};
+use crate::types::{Class, KeyHash, MessageId, MessageRef, Now, SendQueues, Seq};
 use crate::wire::{Reroute, RoutedMessage};
 
 /// It is above the limits of all other traffic, so that none of it can starve this node's own messages.
@@ -33,11 +35,8 @@ impl Engine {
         self.set_time(now);
         content.check_limits()?;
         self.check_outbox();
-        if let Some(published) = self.find_published(content.key_hash) {
-            return self
-                .publisher
-                .check_content(self.durability.log(), published.reference, &content)
-                .map(|()| published);
+        if let Some(published) = self.find_same_update(&content)? {
+            return Ok(published);
         }
         self.publisher.check_signing_key(&self.rosters, &self.broadcast)?;
         if self.recovery.is_some() {
@@ -52,6 +51,11 @@ impl Engine {
             self.run_publisher(|publisher, context| publisher.publish(context, content, timestamp_micros))?;
         self.usage.charge_quota(now.monotonic, self.member_id, &quota, size);
         Ok(published)
+    }
+
+    /// Returns this node's saved or pending copy of `content`, or `None` if its idempotency key is unused.
+    pub fn find_same_update(&mut self, content: &Content) -> Result<Option<Published>, PublishError> {
+        self.publisher.find_same_update(self.durability.log(), content)
     }
 
     /// Returns this node's saved or pending message with the idempotency key.
@@ -70,6 +74,16 @@ impl Engine {
         pending.or_else(|| find_unsynced().map(|reference| (reference, self.publisher.get_closed_state(id))))
     }
 
+    /// Returns the batch that makes the pending message `id` durable, or 0 if it is not pending.
+    pub fn get_pending_batch(&self, id: MessageId) -> u64 {
+        self.publisher.find_pending(id).map_or(0, |pending| pending.batch)
+    }
+
+    /// Returns the highest `seq` that this member had signed before this process, as far as the recovery has found.
+    pub fn get_last_recovered_seq(&self) -> Option<Seq> {
+        self.publisher.last_recovered_seq
+    }
+
     /// The undelivered messages of this node's clients, in order.
     pub fn list_pending(&self) -> Vec<Header> {
         self.publisher.list_pending()
@@ -79,6 +93,25 @@ impl Engine {
         let unsynced = self.find_pending(id).and_then(|_| self.find_unsynced_delivery(id));
         let log = self.durability.log();
         self.publisher.read_pending(log, id).or_else(|| log.storage.read_message(unsynced?))
+    }
+
+    /// Returns the message that replaced `old_id`, even if it is not durable yet. It may have a replacement itself.
+    pub fn find_replacement(&mut self, old_id: MessageId) -> Option<MessageRef> {
+        find_replacement(self.durability.log(), old_id)
+    }
+
+    /// The signed updates that this node has stopped sending, in order. Publishing with the key of one removes it.
+    pub fn list_failed(&self) -> Vec<FailedUpdate> {
+        self.publisher.list_failed()
+    }
+
+    pub fn read_failed(&mut self, id: MessageId) -> Option<Message> {
+        self.publisher.read_failed(self.durability.log(), id)
+    }
+
+    /// Returns the batch that makes the removal durable, or `None` if no failed update has `key_hash`.
+    pub fn discard_failed(&mut self, key_hash: KeyHash) -> Option<u64> {
+        self.publisher.discard_failed(self.durability.log(), key_hash)
     }
 
     /// Returns why this node's pending messages cannot be sent with its present key.
@@ -104,7 +137,7 @@ impl Engine {
             degraded_at: self.timers.degraded_at,
         };
         let result = function(&mut self.publisher, &mut context);
-        self.output.events.extend(self.publisher.replacements.drain(..).map(|(old, new)| Event::Replaced { old, new }));
+        self.output.events.append(&mut self.publisher.events);
         result
     }
 
@@ -191,6 +224,16 @@ impl Engine {
     pub(super) fn maintain_outbox(&mut self, queues: &dyn SendQueues) {
         let now = self.now.monotonic;
         self.check_outbox();
+        let unreadable = self.publisher.poll_repair_requests(now);
+        if !unreadable.is_empty() {
+            let sources = self.broadcast.samples().current().members().sample(&mut self.rng, OWN_CHAIN_SOURCE_COUNT);
+            let peers = sources.filter(|&&member| member != self.member_id);
+            self.pull_hints(peers.map(|&member| (member, unreadable.clone())).collect());
+        }
+        if self.state() == super::NodeState::Ready {
+            let queries = self.run_publisher(Publisher::poll_dependency_queries);
+            self.queries.add_requests(queries);
+        }
         if !self.durability.is_congested() {
             self.publisher.mirror_messages(now, self.durability.log());
         }

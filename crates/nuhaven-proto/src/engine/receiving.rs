@@ -64,6 +64,9 @@ impl Engine {
             );
         }
         let should_verify = match admission {
+            _ if class == Class::Pull && self.publisher.is_repair_awaited(reference) => {
+                push_action == PushAction::Receive
+            }
             Admission::Refused => false,
             Admission::Occupied => {
                 self.add_conflicting_header(peer, header);
@@ -156,6 +159,7 @@ impl Engine {
             log.request_sync();
             self.counters.repaired_messages += 1;
         }
+        self.counters.repaired_messages += u64::from(self.publisher.try_repair(log, message));
         let is_new = matches!(admission, Admission::Store | Admission::HeaderOnly);
         if let Some(roster) = roster.filter(|_| is_new) {
             if admission == Admission::Store {

@@ -111,6 +111,10 @@ impl Engine {
             self.find_roster_fork().map(Problem::RosterFork),
             (voting_count < required_count).then_some(Problem::NoQuorum { voting_count, sample_size, required_count }),
             (!has_window_room).then_some(Problem::WindowExhausted),
+            (self.publisher.find_stalled(self.now.monotonic, self.timers.degraded_at))
+                .filter(|_| voting_count >= required_count)
+                .map(Problem::OutboxStalled),
+            Some(self.publisher.count_failed()).filter(|&count| count > 0).map(Problem::FailedUpdates),
         ];
         problems.into_iter().flatten().collect()
     }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Engine, Event, PublishState, Published, VoterInput};
+use super::{Engine, Event, VoterInput};
 use crate::broadcast::{Delivery, Permission};
 use crate::flow::Allowances;
-use crate::history::LogHistory;
+use crate::history::{KeyUse, LogHistory};
 use crate::storage::{DeliveryNotes, Purpose, Record};
 use crate::types::{MemberId, MessageId, MessageRef, SendQueues};
 use crate::votes::FrameResult;
@@ -96,6 +96,8 @@ impl Engine {
                         self.subscriptions.handle_merged_frame(voter, &merged, &mut self.binder, &mut self.broadcast)
                     }
                     (Packet::Answers(answers), Some(voter)) => {
+                        let is_voting = self.liveness.is_voting(now, peer);
+                        answers.iter().for_each(|answer| self.publisher.record_answer(now, peer, is_voting, answer));
                         self.handle_answers(voter, &answers);
                         continue;
                     }
@@ -156,6 +158,7 @@ impl Engine {
                 .drain(..)
                 .for_each(|(reference, votes)| log.append(Record::Votes(reference, votes)));
             for reference in self.broadcast.changes.discarded.drain(..) {
+                self.publisher.handle_discard(log, reference);
                 log.append(Record::Discard(reference));
                 log.request_sync();
             }
@@ -172,22 +175,17 @@ impl Engine {
         changes.decision_times.drain(..).for_each(|time| self.following.record_decision_time(time));
     }
 
-    fn append_delivery(&mut self, Delivery { header, is_late, original, unverified_links }: Delivery) {
-        let (slot, log) = (header.slot(), self.durability.log());
-        if slot.sender == self.member_id {
-            self.publisher.close_slots(self.now.monotonic, &self.limits, log, slot.seq, slot.seq, Some(header.id()));
-            let new = original.map(|reference| Published {
-                reference,
-                batch: log.request_sync(),
-                state: PublishState::Saved,
-            });
-            self.output.events.extend(new.map(|new| Event::Replaced { old: header.id(), new }));
+    fn append_delivery(&mut self, Delivery { header, is_late, key_use, own_digest, unverified_links }: Delivery) {
+        let KeyUse { original, content_key } = key_use;
+        let (delivered_at_micros, duplicate_of) = (self.now.unix_micros, original.map(|reference| reference.id));
+        let notes = DeliveryNotes { delivered_at_micros, is_late, duplicate_of, unverified_links, content_key };
+        let log = self.durability.log();
+        if let Some(digest) = own_digest {
+            self.publisher.append_delivery(self.now.monotonic, &self.limits, log, &header, &notes, (original, digest));
+            self.output.events.append(&mut self.publisher.events);
+        } else {
+            log.append(Record::Delivery(&header, &notes));
         }
-        let duplicate_of = original.map(|reference| reference.id);
-        log.append(Record::Delivery(
-            &header,
-            &DeliveryNotes { delivered_at_micros: self.now.unix_micros, is_late, duplicate_of, unverified_links },
-        ));
         self.durability.hold_outputs().deliveries.push(header);
     }
 

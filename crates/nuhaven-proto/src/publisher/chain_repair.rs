@@ -1,22 +1,22 @@
-//! Keeps the outbox one chain that can be echoed: it restores lost messages, extends the chain under a new key or
-//! roster, and signs the messages of clients again when nothing else helps.
+//! Keeps the outbox one chain that can be echoed: it restores lost messages, and signs the messages of clients again
+//! after a roster change or a fork.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::outbox::Pending;
-use super::{Context, Publisher, WINDOW_DIVISOR, get_delivered_id, read_content};
-use crate::config::Window;
-use crate::engine::{PublishError, PublishState, Published};
-use crate::message::{Content, Header};
-use crate::storage::{Origin, Record};
-use crate::types::{MessageId, MessageRef, Seq};
+use super::stranded::StrandedSlots;
+use super::{
+    Context, Publisher, STALL_TIMEOUT, VOTE_TIMEOUT, find_replacement, get_delivered_id, has_stalled, record_unsaved,
+};
+use crate::durability::Log;
+use crate::engine::{Event, PublishState, Published};
+use crate::message::{Content, Message};
+use crate::storage::{FailureCause, Origin, Record, SavedKey};
+use crate::types::{MessageId, MessageRef, Seq, Slot};
+use crate::wire::MAX_PULL_TARGETS;
 
-/// A message that stalls this long on a connected node is extended if its roster is old and has lost voters, and given
-/// up if its log record is damaged.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// In the first case, its chain must have had no vote for this long. A network that is merely slow needs no copy.
-const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+const REPAIR_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Publisher {
     /// Adds this node's lost messages that peers have supplied, as far as they continue what it has.
@@ -34,7 +34,7 @@ impl Publisher {
             if header.prev().is_none_or(|prev| {
                 broadcast.frontier().contains(prev.slot) || self.outbox.find_by_id(prev.id).is_some()
             }) {
-                let is_from_client = self.damaged_client_ids.remove(&reference.id);
+                let is_from_client = self.damaged_messages.remove(&reference.id).is_some();
                 self.restore_pending(Pending::new(
                     context.now.monotonic,
                     header,
@@ -43,157 +43,253 @@ impl Publisher {
                 ));
             }
         }
+        let delivered = broadcast.frontier().chains_of(self.member_id).next_back().map(|chain| chain.last.seq);
+        self.last_recovered_seq = self.outbox.range(..).next_back().map(|last| last.header.slot().seq).max(delivered);
     }
 
-    /// Runs [`Self::repair_outbox`] if the first pending message cannot be echoed, or the last one lacks a quorum.
+    /// Runs [`Self::repair_outbox`] if the first pending message cannot be echoed.
     pub fn check_outbox(&mut self, context: &mut Context<'_>) {
-        if self.outbox.range(..).next().is_some_and(|first| !self.is_echoable(context, first))
-            || self.outbox.range(..).next_back().is_some_and(|last| is_roster_depleted(context, last))
-        {
+        let Some(first) = self.outbox.range(..).next() else { return };
+        // Peers that have delivered the original of a copy cannot check its `prev` once they have pruned that.
+        let lacks_echoes =
+            has_stalled(context, first, VOTE_TIMEOUT) && !context.broadcast.has_echo_quorum(first.header.reference());
+        if !self.is_echoable(context, first) || (lacks_echoes && self.is_redundant(context, first)) {
             self.repair_outbox(context);
         }
     }
 
     /// Makes the outbox one echoable chain. Of the other messages, it signs again those that a client published.
     pub fn repair_outbox(&mut self, context: &mut Context<'_>) {
-        if self.check_signing_key(context.rosters, context.broadcast).is_err() {
+        self.fail_damaged_messages(context.log);
+        let now = context.now.monotonic;
+        let is_overdue = self.repair_started_at.is_some_and(|at| now >= at.max(context.degraded_at) + STALL_TIMEOUT);
+        if (!self.awaited_repairs.is_empty() && !is_overdue) || !self.can_sign_again(context) {
             return;
         }
         let kept = self.list_kept_messages(context);
-        let orphans: Vec<_> =
-            self.outbox.range(..).map(|pending| pending.header.slot().seq).filter(|seq| !kept.contains(seq)).collect();
-        let orphans: Vec<_> = orphans.into_iter().filter_map(|seq| self.outbox.remove(seq)).collect();
-        self.signer.tail = self.signer.tail.filter(|_| orphans.is_empty());
-        let mut new_references = BTreeMap::new();
-        for orphan in orphans {
-            let (old, new) = (orphan.header.reference(), self.replace_orphan(context, &orphan, &new_references));
-            new_references
-                .insert(old.id, new.map(|new| new.reference).or(context.broadcast.is_decided(old).then_some(old)));
-            let Some(new) = new else { continue };
-            // Without these records, a restart after `new` is pruned would sign the message once more.
-            if orphan.is_displaced || !context.broadcast.is_stored(old) {
-                context.log.append(Record::Discard(orphan.get_stored_reference()));
-            } else {
-                context.log.append(Record::Origin(old, Origin::Peer));
-            }
-            tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
-            self.replacements.push((old.id, new));
+        let orphans = self
+            .outbox
+            .range(..)
+            .filter(|pending| pending.is_from_client && !kept.contains(&pending.header.slot().seq));
+        let unreadable = orphans
+            .filter(|orphan| !is_overdue && context.log.storage.read_message(orphan.get_stored_reference()).is_none());
+        self.awaited_repairs = unreadable.map(|orphan| orphan.header.reference()).collect();
+        if !self.awaited_repairs.is_empty() {
+            self.repair_started_at.get_or_insert(now);
+            return;
         }
-        self.extend_chain(context);
+        let orphans = self.take_orphans(&kept);
+        self.replace_orphans(context, orphans, &StrandedSlots::default());
     }
 
-    /// Returns the chain that ends at the last pending message, if it can be echoed. If all of it has a replaced key,
-    /// it is cut after the messages that may have been sent, so that it fits the echo window.
+    /// Lists the slots of the unreadable messages to request from peers now.
+    pub fn poll_repair_requests(&mut self, now: Duration) -> Vec<Slot> {
+        if self.outbox.len() == 0 {
+            self.repair_started_at = None;
+        }
+        self.awaited_repairs.retain(|reference| self.outbox.find_by_id(reference.id).is_some());
+        let is_due = self.repair_timer.try_fire(now, REPAIR_REQUEST_INTERVAL);
+        self.awaited_repairs
+            .iter()
+            .take(if is_due { MAX_PULL_TARGETS } else { 0 })
+            .map(|reference| reference.slot)
+            .collect()
+    }
+
+    pub fn is_repair_awaited(&self, reference: MessageRef) -> bool {
+        self.awaited_repairs.contains(&reference)
+    }
+
+    /// Stores `message` if it is awaited, and returns whether it was.
+    pub fn try_repair(&mut self, log: &mut Log, message: &Message) -> bool {
+        let is_awaited = self.awaited_repairs.remove(&message.header().reference());
+        if is_awaited {
+            log.append(Record::Message(message));
+        }
+        is_awaited
+    }
+
+    pub(super) fn can_sign_again(&mut self, context: &Context<'_>) -> bool {
+        if self.check_signing_key(context.rosters, context.broadcast).is_err() {
+            return false;
+        }
+        self.record_known_slots(context);
+        !self.signer.is_exhausted()
+    }
+
+    /// Removes all messages except `kept` from the outbox, and returns them in order.
+    pub(super) fn take_orphans(&mut self, kept: &BTreeSet<Seq>) -> Vec<Pending> {
+        let orphans: Vec<_> =
+            self.outbox.range(..).map(|pending| pending.header.slot().seq).filter(|seq| !kept.contains(seq)).collect();
+        orphans.into_iter().filter_map(|seq| self.outbox.remove(seq)).collect()
+    }
+
+    /// Gives each client's update among `orphans` a copy, or fails it.
+    pub(super) fn replace_orphans(
+        &mut self,
+        context: &mut Context<'_>,
+        orphans: Vec<Pending>,
+        stranded: &StrandedSlots,
+    ) {
+        (self.awaited_repairs, self.repair_started_at) = Default::default();
+        self.signer.tail = self.signer.tail.filter(|_| orphans.is_empty());
+        let mut new_references = BTreeMap::new();
+        for orphan in &orphans {
+            let old = orphan.header.reference();
+            match self.replace_orphan(context, orphan, &new_references, stranded) {
+                Ok(Some(new)) => {
+                    tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
+                    context.log.append(Record::SavedKey(SavedKey::from_replacement(old.id, new.reference)));
+                    self.events.push(Event::Replaced { old: old.id, new });
+                    new_references.insert(old.id, new.reference);
+                }
+                Ok(None) => {
+                    tracing::warn!(id = %old.id, "not signing a message again that is replaced, was lost with a disk or was signed with a stolen key")
+                }
+                Err(cause) => self.fail_pending(context.log, orphan, cause),
+            }
+        }
+        // A crash keeps a prefix of the records. In this order, it leaves every update with a copy, and every original
+        // with the originals that it cites.
+        for orphan in orphans.iter().rev() {
+            let old = orphan.header.reference();
+            let is_replaced = new_references.contains_key(&old.id);
+            if is_replaced {
+                context.log.append(Record::Unsaved(old, None));
+            }
+            let is_discarded = orphan.is_displaced || !context.broadcast.is_stored(old);
+            if is_discarded {
+                context.log.append(Record::Discard(orphan.get_stored_reference()));
+            }
+            if !(is_replaced && is_discarded) {
+                context.log.append(Record::Origin(old, Origin::Retired));
+            }
+            context.log.request_sync();
+        }
+    }
+
+    /// Returns the chain that ends at the last pending message, if it can be echoed and is needed.
     fn list_kept_messages(&self, context: &mut Context<'_>) -> BTreeSet<Seq> {
         let get_prev = |pending: &&Pending| self.outbox.find_by_id(pending.header.prev()?.id);
         let chain: Vec<_> = std::iter::successors(self.outbox.range(..).next_back(), get_prev).collect();
-        if !chain.iter().all(|pending| self.is_echoable(context, pending)) {
+        if !chain.iter().all(|pending| self.is_echoable(context, pending))
+            || chain.last().is_some_and(|first| self.is_redundant(context, first))
+        {
             return BTreeSet::new();
         }
-        let has_current_key = chain.first().is_some_and(|last| !self.has_replaced_key(context, &last.header));
-        let (window, mut usage) = (context.broadcast.get_window(self.member_id), Window::default());
-        let is_kept = |pending: &&&Pending| {
-            let may_be_sent = window.has_room(usage, 0, WINDOW_DIVISOR / 2);
-            usage.add_message(pending.header.message_size());
-            has_current_key || may_be_sent
-        };
-        chain.iter().rev().take_while(is_kept).map(|pending| pending.header.slot().seq).collect()
+        chain.iter().map(|pending| pending.header.slot().seq).collect()
     }
 
-    /// Messages of a replaced key are echoed only as ancestors of one with the current key, and those of a depleted
-    /// roster are decided only as ancestors of one in the current roster. If the outbox has no such message, a copy of
-    /// its last message serves, which nodes deliver directly after the original, as an alias.
-    fn extend_chain(&mut self, context: &mut Context<'_>) {
-        let last = self.outbox.range(..).next_back();
-        let last = last.filter(|last| {
-            (self.has_replaced_key(context, &last.header) || is_roster_depleted(context, last))
-                && !context.broadcast.is_decided(last.header.reference())
-        });
-        if let Some(message) = last.and_then(|last| read_content(context.log, last)) {
-            self.sign_copy(context, message.to_content(), message.header());
-        }
+    /// Returns whether every later message descends from a saved copy of `pending` that the other members can deliver.
+    fn is_redundant(&self, context: &mut Context<'_>, pending: &Pending) -> bool {
+        pending.is_from_client
+            && self.dependency_check.forked_chain != Some(pending.header.slot().chain())
+            && (self.find_saved_copy(context.log, &pending.header))
+                .is_some_and(|saved| !context.broadcast.is_superseded(saved.reference.slot))
     }
 
-    pub(super) fn has_replaced_key(&self, context: &Context<'_>, header: &Header) -> bool {
-        context.rosters.get_signing_key(header.slot()) != Some(self.public_keys.signing)
-    }
-
-    /// `new_references` maps the earlier orphans to what a link to them must become.
+    /// Returns `None` for a message that no client published and that has no copy. `new_references` has the results for
+    /// the earlier orphans.
+    ///
+    /// A decided orphan gets a copy too. Otherwise a node could deliver the copies of its successors before it.
     fn replace_orphan(
         &mut self,
         context: &mut Context<'_>,
         orphan: &Pending,
-        new_references: &BTreeMap<MessageId, Option<MessageRef>>,
-    ) -> Option<Published> {
-        let (header, is_decided) = (&orphan.header, context.broadcast.is_decided(orphan.header.reference()));
-        let message = (orphan.is_from_client && !is_decided).then(|| read_content(context.log, orphan)).flatten();
-        let content = message.map(|message| Content {
-            links: header
-                .links()
-                .filter_map(|link| new_references.get(&link.id).copied().unwrap_or(Some(link)))
-                .collect(),
-            ..message.to_content()
-        });
-        // The holder of a stolen key can copy `key_hash` from the header.
-        let copy = self.find_published(context.log, header.key_hash());
-        let comparison =
-            copy.zip(content.as_ref()).map(|(copy, content)| self.check_content(context.log, copy.reference, content));
-        let copy = copy.filter(|_| !matches!(comparison, Some(Err(PublishError::KeyReused(_)))));
-        if copy.is_some_and(|copy| copy.state != PublishState::Restored) {
-            return copy;
+        new_references: &BTreeMap<MessageId, MessageRef>,
+        stranded: &StrandedSlots,
+    ) -> Result<Option<Published>, FailureCause> {
+        let (header, broadcast) = (&orphan.header, context.broadcast);
+        let content = read_content(context, orphan, new_references, stranded);
+        if !orphan.is_from_client {
+            let copy = content.ok().and_then(|content| self.find_same_update(context.log, &content).ok()?);
+            return Ok(copy.filter(|copy| copy.state != PublishState::Restored));
         }
-        if !orphan.is_from_client && !is_decided {
-            tracing::warn!(id = %header.id(), "not signing a message again that is replaced, was lost with a disk or was signed with a stolen key");
+        // Two pending messages of clients have one key only if a crash has interrupted `replace_orphans`.
+        if let Some(copy) = self.outbox.find_by_key(header.key_hash()).filter(|copy| copy.is_from_client) {
+            return Ok(Some(copy.to_published()));
+        }
+        if let Some(saved) = self.find_saved_copy(context.log, header) {
+            // If the new chain does not descend from the saved message, only a copy keeps the order of the updates.
+            let slot = saved.reference.slot;
+            let needs_copy = stranded.is_above_fork(slot) || (slot < header.slot() && broadcast.is_superseded(slot));
+            let content =
+                content.ok().filter(|_| needs_copy && slot.index() >= context.log.storage.get_retention_floor(slot));
+            return Ok(Some(content.map_or(saved, |content| self.sign_copy(context, content, orphan))));
+        }
+        // After a restore, a later incarnation may have delivered a copy, followed by newer updates.
+        let mut later_chains =
+            broadcast.frontier().chains_of(self.member_id).filter(|chain| chain.last.chain() > header.slot());
+        if later_chains.any(|chain| context.log.storage.get_retention_floor(chain.last) > 0) {
+            return Err(FailureCause::UnknownOutcome);
         }
         let content = content?;
-        match copy.filter(|_| comparison == Some(Ok(()))).and_then(|copy| self.outbox.get_mut(copy.reference.slot.seq))
-        {
+        let restored = self.find_same_update(context.log, &content).ok().flatten();
+        Ok(Some(match restored.and_then(|copy| self.outbox.get_mut(copy.reference.slot.seq)) {
             // A restored message with the same content takes over.
             Some(restored) => {
                 context.log.append(Record::Origin(restored.header.reference(), Origin::Client));
+                record_unsaved(context.log, &restored.header);
                 (restored.is_from_client, restored.batch) = (true, context.log.request_sync());
-                Some(restored.to_published())
+                restored.to_published()
             }
-            None => self.sign_copy(context, content, header),
-        }
+            None => self.sign_copy(context, content, orphan),
+        }))
     }
 
-    fn sign_copy(&mut self, context: &mut Context<'_>, content: Content, original: &Header) -> Option<Published> {
-        let result = self.sign_message(context, content, original.timestamp_micros());
-        result.inspect_err(|error| tracing::error!(%error, "cannot sign a pending message again")).ok()
+    fn sign_copy(&mut self, context: &mut Context<'_>, content: Content, original: &Pending) -> Published {
+        self.sign_message(context, content, original.header.timestamp_micros())
+            .expect("the content was signed before, and can_sign_again has left an incarnation")
     }
 
     fn is_echoable(&self, context: &mut Context<'_>, pending: &Pending) -> bool {
         let (header, broadcast) = (&pending.header, context.broadcast);
+        // Only the current roster version has echoes, and it lists the current key.
+        if header.slot().seq.roster_version() != context.rosters.current_version() || pending.is_displaced {
+            return false;
+        }
         if broadcast.is_decided(header.reference()) {
             return true;
         }
-        let is_key_usable =
-            context.rosters.get_signing_key(header.slot()).is_some_and(|key| !broadcast.evidence().contains_key(&key));
-        is_key_usable
-            // The current key must not vouch for what the holder of a stolen key has signed.
-            && (pending.is_from_client || !self.has_replaced_key(context, header))
-            && !pending.is_displaced
+        // `publish` has checked the ids that a client's message cites.
+        let mut is_link_usable = |link: MessageRef| match broadcast.frontier().contains(link.slot) {
+            true => pending.is_from_client || get_delivered_id(context, link.slot).is_none_or(|id| id == link.id),
+            false => link.slot.sender != self.member_id || self.outbox.find_by_id(link.id).is_some(),
+        };
+        let has_usable_links = header.links().all(&mut is_link_usable);
+        let is_unreadable = pending.is_damaged && has_stalled(context, pending, STALL_TIMEOUT);
+        has_usable_links
             && !broadcast.is_superseded(header.slot())
             && !broadcast.is_refused_fork(header)
-            && !(pending.is_damaged && has_stalled(context, pending))
-            && header.prev().is_none_or(|prev| self.outbox.find_by_id(prev.id).is_some() || get_delivered_id(context, prev.slot) == Some(prev.id))
+            && !is_unreadable
+            && header.prev().is_none_or(|prev| {
+                self.outbox.find_by_id(prev.id).is_some() || get_delivered_id(context, prev.slot) == Some(prev.id)
+            })
     }
 }
 
-fn has_stalled(context: &Context<'_>, pending: &Pending) -> bool {
-    pending
-        .sending()
-        .is_some_and(|sending| context.now.monotonic >= sending.at.max(context.degraded_at) + STALL_TIMEOUT)
-}
-
-/// Returns whether `pending` gets no votes, and its roster is old and has lost members.
-fn is_roster_depleted(context: &Context<'_>, pending: &Pending) -> bool {
-    let (header, current) = (&pending.header, context.rosters.current().roster());
-    let roster =
-        context.rosters.get(header.slot().seq.roster_version()).filter(|roster| roster.version < current.version);
-    has_stalled(context, pending)
-        && !context.broadcast.is_decided(header.reference())
-        && context.broadcast.is_unchanged(header.slot(), VOTE_TIMEOUT)
-        && roster.is_some_and(|roster| roster.active_ids().any(|member| current.get_active(member).is_none()))
+/// Returns the content for a copy of `orphan`. It cites the copies of the messages that cannot be delivered.
+fn read_content(
+    context: &mut Context<'_>,
+    orphan: &Pending,
+    new_references: &BTreeMap<MessageId, MessageRef>,
+    stranded: &StrandedSlots,
+) -> Result<Content, FailureCause> {
+    let (sender, message) =
+        (orphan.header.slot().sender, context.log.storage.read_message(orphan.get_stored_reference()));
+    let mut content = message.ok_or(FailureCause::Damaged)?.to_content();
+    for link in &mut content.links {
+        let lost_link = FailureCause::LostLink(link.id);
+        while stranded.contains(link.slot)
+            || (link.slot.sender == sender && !context.broadcast.frontier().contains(link.slot))
+            || new_references.contains_key(&link.id)
+        {
+            if let Some(&new) = new_references.get(&link.id) {
+                *link = Some(new).filter(|new| !stranded.contains(new.slot)).ok_or(lost_link)?;
+                break;
+            }
+            *link = find_replacement(context.log, link.id).filter(|new| new.slot > link.slot).ok_or(lost_link)?;
+        }
+    }
+    Ok(content)
 }

@@ -5,14 +5,20 @@
 //! | `signer` | Incarnation numbers |
 //! | `outbox` | The undelivered messages |
 //! | `send_window` | How many of them are in the network |
-//! | `chain_repair` | Keeps them one chain that can be echoed, across disk losses and key changes |
+//! | `chain_repair` | Keeps them one chain that can be echoed, across disk losses and roster changes |
+//! | `updates` | Finds the message that carries an update |
+//! | `failures` | The updates that it has stopped sending |
+//! | `stranded` | Detects a `prev` or link that is delivered here and that the others cannot deliver |
 
 mod chain_repair;
+mod failures;
 mod outbox;
 mod send_window;
 mod signer;
+mod stranded;
+mod updates;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use outbox::{Outbox, Pending};
@@ -21,16 +27,17 @@ use send_window::SendWindow;
 pub use send_window::estimate_idle_latency;
 pub use signer::MAX_RANDOM_STEP;
 use signer::Signer;
+pub use updates::find_replacement;
 
 use crate::broadcast::Broadcast;
 use crate::config::Limits;
 use crate::durability::Log;
-use crate::engine::{PublishError, PublishState, Published};
-use crate::flow::{Bucket, Rate};
+use crate::engine::{Event, FailedUpdate, PublishError, PublishState, Published};
+use crate::flow::{Bucket, Rate, Timer};
 use crate::keys::{NodeKey, PublicKeys};
-use crate::message::{Content, Draft, Header, Message};
+use crate::message::{Content, Draft, Header, Message, UpdateDigest};
 use crate::roster::{Quota, RosterHistory};
-use crate::storage::{Origin, Record, Recovered};
+use crate::storage::{DeliveryNotes, FailureCause, Origin, Record, Recovered, UnsavedUpdate};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
 const MAX_OUTBOX_MESSAGES: usize = 16_384;
@@ -44,6 +51,10 @@ const WINDOW_DIVISOR: u64 = 4;
 /// A message that is pending for this long may have reached no peer, so the log gets a second copy of it.
 const MIRROR_DELAY: Duration = Duration::from_secs(2);
 const MAX_MIRRORS_PER_PASS: usize = 64;
+/// A sent message has stalled if a connected node has not delivered it for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Twice the bound of totality. What a quorum of voting members lacks for this long is not merely slow.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The log, and read-only views of what the publisher's decisions depend on.
 pub struct Context<'a> {
@@ -69,18 +80,31 @@ pub struct Publisher {
     public_keys: PublicKeys,
     member_id: MemberId,
     signer: Signer,
+    /// The last incarnation that an earlier process has opened, with any key.
+    last_recovered_incarnation: Option<Slot>,
+    /// The messages that an earlier process has marked with [`Origin::Retired`].
+    retired_ids: BTreeSet<MessageId>,
     outbox: Outbox,
     window: SendWindow,
     limited_until: Duration,
     overload_bucket: Bucket,
-    /// Messages of clients of which the log has only the votes, because they were damaged.
-    damaged_client_ids: BTreeSet<MessageId>,
+    /// Messages of clients that were unreadable at start-up. Log formats 1 and 2 lack their idempotency keys.
+    damaged_messages: BTreeMap<MessageId, (Slot, Option<KeyHash>)>,
+    /// The unreadable messages that must be signed again, and the time since which peers are asked for them.
+    awaited_repairs: BTreeSet<MessageRef>,
+    repair_started_at: Option<Duration>,
+    repair_timer: Timer,
+    failed_updates: BTreeMap<KeyHash, FailedUpdate>,
+    dependency_check: stranded::DependencyCheck,
+    /// The last delivery of an own message, or the time at which the outbox was last empty.
+    advanced_at: Duration,
     /// Delivered messages of clients, and the batches that make the deliveries durable.
     closed_client_ids: VecDeque<(u64, MessageId)>,
     /// The messages below this have a second copy.
     next_mirror_seq: Seq,
-    /// The ids of pending messages, and what carries their idempotency keys now.
-    pub replacements: Vec<(MessageId, Published)>,
+    /// The highest `seq` of this member that the recovery has found.
+    pub last_recovered_seq: Option<Seq>,
+    pub events: Vec<Event>,
     pub signed_count: u64,
 }
 
@@ -93,19 +117,29 @@ impl Publisher {
                 reference.slot.sender == member_id && Some(reference.slot.chain().seq) <= recovered.last_incarnation
             }
         };
+        let retired = recovered.origins.iter().filter(|&(_, &origin)| origin == Origin::Retired);
         let mut publisher = Self {
             public_keys: key.public_keys(),
             key,
             member_id,
-            signer: Signer::new(now.unix_micros, recovered.last_incarnation),
+            signer: Signer::new(now.unix_micros),
+            last_recovered_incarnation: recovered.last_incarnation.map(|seq| Slot { sender: member_id, seq }),
+            retired_ids: retired.map(|(reference, _)| reference.id).collect(),
             outbox: Outbox::default(),
             window: SendWindow::default(),
             limited_until: Duration::ZERO,
             overload_bucket: Bucket::default(),
-            damaged_client_ids: BTreeSet::new(),
+            damaged_messages: BTreeMap::new(),
+            awaited_repairs: BTreeSet::new(),
+            repair_started_at: None,
+            repair_timer: Timer::default(),
+            failed_updates: BTreeMap::new(),
+            dependency_check: Default::default(),
+            advanced_at: now.monotonic,
             closed_client_ids: VecDeque::new(),
             next_mirror_seq: Seq(0),
-            replacements: Vec::new(),
+            last_recovered_seq: None,
+            events: Vec::new(),
             signed_count: 0,
         };
         for header in recovered.messages.iter().filter(|header| header.slot().sender == member_id) {
@@ -121,16 +155,19 @@ impl Publisher {
             pending.is_displaced = true;
             publisher.outbox.insert(pending);
         }
-        let voted =
-            recovered.votes.iter().map(|&(reference, _)| reference).filter(|&reference| is_from_client(reference));
-        publisher.damaged_client_ids =
-            voted.map(|reference| reference.id).filter(|&id| publisher.outbox.find_by_id(id).is_none()).collect();
+        // A version with only votes may be forged: its origin is released together with its message.
+        let unread = recovered.unread_messages.iter().copied().filter(|&reference| is_from_client(reference));
+        for MessageRef { slot, id } in unread.filter(|unread| publisher.outbox.get_mut(unread.slot.seq).is_none()) {
+            publisher.damaged_messages.insert(id, (slot, None));
+        }
+        publisher.restore_unsaved_updates(recovered);
         publisher
     }
 
     /// A message that a peer supplied never displaces another version.
     fn restore_pending(&mut self, pending: Pending) {
-        if pending.is_from_client || self.outbox.get_mut(pending.header.slot().seq).is_none() {
+        let is_free = self.outbox.get_mut(pending.header.slot().seq).is_none();
+        if pending.is_from_client || (is_free && !self.retired_ids.contains(&pending.header.id())) {
             self.outbox.insert(pending);
         }
     }
@@ -151,6 +188,12 @@ impl Publisher {
     /// Returns how long the oldest unsent message has waited.
     pub fn get_send_delay(&self, now: Duration) -> Option<Duration> {
         self.outbox.first_unsent().map(|pending| now - pending.created_at)
+    }
+
+    /// Returns the oldest pending message if none has been delivered for [`VOTE_TIMEOUT`] since `degraded_at`.
+    pub fn find_stalled(&self, now: Duration, degraded_at: Duration) -> Option<MessageId> {
+        let first = self.outbox.range(..).next()?;
+        (now >= self.advanced_at.max(degraded_at) + VOTE_TIMEOUT).then(|| first.header.id())
     }
 
     pub fn list_pending(&self) -> Vec<Header> {
@@ -179,7 +222,7 @@ impl Publisher {
     pub fn is_from_client(&self, id: MessageId) -> bool {
         self.outbox
             .find_by_id(id)
-            .map_or_else(|| self.damaged_client_ids.contains(&id), |pending| pending.is_from_client)
+            .map_or_else(|| self.damaged_messages.contains_key(&id), |pending| pending.is_from_client)
     }
 
     /// Returns the state that an own message had before its delivery, which must not be durable yet.
@@ -193,23 +236,6 @@ impl Publisher {
 
     pub fn read_pending(&self, log: &mut Log, id: MessageId) -> Option<Message> {
         log.storage.read_message(self.outbox.find_by_id(id)?.get_stored_reference())
-    }
-
-    pub fn find_published(&self, log: &mut Log, key_hash: KeyHash) -> Option<Published> {
-        let saved = log.storage.find_by_key(self.member_id, key_hash);
-        let saved =
-            saved.map(|reference| Published { reference, batch: log.request_sync(), state: PublishState::Saved });
-        saved.or_else(|| self.outbox.find_by_key(key_hash).map(Pending::to_published))
-    }
-
-    /// Checks that the published message `reference` has `content`.
-    pub fn check_content(&self, log: &mut Log, reference: MessageRef, content: &Content) -> Result<(), PublishError> {
-        let stored_reference = self.outbox.find_by_id(reference.id).map_or(reference, Pending::get_stored_reference);
-        let original = log.storage.read_message(stored_reference).ok_or(PublishError::Recovering)?;
-        let is_same = original.payload() == content.payload
-            && original.header().content_type() == content.content_type
-            && original.header().links().map(|link| link.id).eq(content.links.iter().map(|link| link.id));
-        if is_same { Ok(()) } else { Err(PublishError::KeyReused(reference.id)) }
     }
 
     pub fn check_signing_key(&self, rosters: &RosterHistory, broadcast: &Broadcast) -> Result<(), PublishError> {
@@ -254,7 +280,13 @@ impl Publisher {
         if !self.try_admit(context, content.payload.len()) {
             return Err(PublishError::Overloaded);
         }
-        self.sign_message(context, content, timestamp_micros)
+        if message_count == 0 {
+            self.advanced_at = context.now.monotonic;
+        }
+        let key_hash = content.key_hash;
+        let published = self.sign_message(context, content, timestamp_micros)?;
+        self.discard_failed(context.log, key_hash);
+        Ok(published)
     }
 
     /// Storing what cannot be sent would take the CPU and the disk that the deliveries need. The limit lasts while it
@@ -299,6 +331,7 @@ impl Publisher {
         let timestamp_micros = (context.adjust_timestamp)(timestamp_micros, context.rng);
         let message = Draft { federation: roster.federation, slot, prev, timestamp_micros, content }.sign(&self.key)?;
         context.log.append(Record::Message(&message));
+        record_unsaved(context.log, message.header());
         let pending = Pending::new(
             context.now.monotonic,
             context.log.storage.detach_header(&message),
@@ -314,20 +347,23 @@ impl Publisher {
     /// Returns the first slot of a new incarnation and its `prev`.
     fn open_incarnation(&mut self, context: &mut Context<'_>) -> Result<(Slot, Option<MessageRef>), PublishError> {
         let (sender, broadcast) = (self.member_id, context.broadcast);
-        let delivered = broadcast.frontier().chains_of(sender).map(|chain| chain.last);
-        for slot in delivered.chain(broadcast.list_signed(sender).map(|reference| reference.slot)) {
-            self.record_own_slot(context.rosters, slot);
-        }
+        self.record_known_slots(context);
         let incarnation =
             self.signer.open_incarnation(context.now.unix_micros, context.rng).ok_or(PublishError::Equivocated)?;
         let seq = Seq::new(context.rosters.current_version(), incarnation, 0);
         context.log.append(Record::Incarnation(seq));
         let latest = broadcast.frontier().chains_of(sender).next_back();
         let latest = latest.and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
-        Ok((
-            Slot { sender, seq },
-            self.outbox.range(..).next_back().map(|pending| pending.header.reference()).max(latest),
-        ))
+        let prev = self.outbox.range(..).next_back().map(|pending| pending.header.reference()).max(latest);
+        Ok((Slot { sender, seq }, self.signer.fork_prev.take().unwrap_or(prev)))
+    }
+
+    fn record_known_slots(&mut self, context: &Context<'_>) {
+        let delivered = context.broadcast.frontier().chains_of(self.member_id).map(|chain| chain.last);
+        let signed = context.broadcast.list_signed(self.member_id).map(|reference| reference.slot);
+        for slot in delivered.chain(signed).chain(self.last_recovered_incarnation) {
+            self.record_own_slot(context.rosters, slot);
+        }
     }
 
     /// Records a slot that this member has signed. A stolen, replaced key may have exhausted its incarnations.
@@ -350,14 +386,7 @@ impl Publisher {
         let echo_window = context.broadcast.get_window(self.member_id);
         let has_room = self.outbox.in_flight_cost < self.get_window_size(context)
             && echo_window.has_room(self.outbox.in_flight, self.outbox.count_other_chains(seq), WINDOW_DIVISOR);
-        // Messages of a replaced key get no echo before the first one of the current key has arrived.
-        let is_awaited = || {
-            self.outbox
-                .range(..seq)
-                .next_back()
-                .is_some_and(|previous| self.has_replaced_key(context, &previous.header))
-        };
-        if !has_room && !is_awaited() {
+        if !has_room {
             return None;
         }
         self.outbox.record_sending(context.now.monotonic, seq, context.limits.get_cost(pending.header.message_size()));
@@ -372,7 +401,32 @@ impl Publisher {
         message
     }
 
-    /// Records a delivery or a gap in this node's own slots. It must precede the record that closes them.
+    /// Records the delivery of an own message and appends its record.
+    pub fn append_delivery(
+        &mut self,
+        now: Duration,
+        limits: &Limits,
+        log: &mut Log,
+        header: &Header,
+        notes: &DeliveryNotes,
+        (original, digest): (Option<MessageRef>, UpdateDigest),
+    ) {
+        let MessageRef { slot, id } = header.reference();
+        let has_failed = self.failed_updates.get(&header.key_hash()).is_some_and(|failed| failed.reference.id == id);
+        let is_from_client = has_failed || self.is_from_client(id);
+        if is_from_client {
+            self.damaged_messages.remove(&id);
+            self.discard_failed(log, header.key_hash());
+        }
+        self.close_slot(now, limits, log, slot.seq, id);
+        log.append(Record::Delivery(header, notes));
+        updates::save_key(log, header.key_hash(), digest, original.unwrap_or(header.reference()), is_from_client);
+        let new =
+            original.map(|reference| Published { reference, batch: log.request_sync(), state: PublishState::Saved });
+        self.events.extend(new.map(|new| Event::Replaced { old: id, new }));
+    }
+
+    /// Records a gap in this node's own slots. It must precede the record that closes them.
     pub fn close_slots(
         &mut self,
         now: Duration,
@@ -382,29 +436,66 @@ impl Publisher {
         last: Seq,
         last_id: Option<MessageId>,
     ) {
+        // An id covers its ancestors.
+        let is_saved = last_id.is_some_and(|id| self.outbox.find_by_id(id).is_some());
         let closed = self.outbox.range(first..=last).filter(|pending| !pending.is_displaced);
-        for seq in closed.map(|pending| pending.header.slot().seq).collect::<Vec<_>>() {
-            let mut pending = self.outbox.remove(seq).expect("the outbox has listed it");
-            if seq != last || last_id.is_none_or(|id| id == pending.header.id()) {
-                self.closed_client_ids
-                    .extend(pending.is_from_client.then(|| (log.request_sync(), pending.header.id())));
-                if let Some(sending) = pending.sending() {
-                    self.window.record_delivery(
-                        now,
-                        limits,
-                        now - sending.at,
-                        sending.in_flight_cost,
-                        self.outbox.len() == 0,
-                    );
-                }
-            } else if pending.is_from_client
-                && let Some(message) = read_content(log, &pending)
-            {
-                tracing::warn!(id = %pending.header.id(), "another holder of this key has used the slot of a pending message; rotate the key");
-                log.append(Record::Displaced(&message));
-                (pending.is_displaced, pending.batch) = (true, log.request_sync());
-                self.outbox.insert(pending);
+        for (header, is_from_client) in
+            Vec::from_iter(closed.map(|pending| (pending.header.clone(), pending.is_from_client)))
+        {
+            let seq = header.slot().seq;
+            if is_saved {
+                self.close_slot(now, limits, log, seq, header.id());
+                let digest = self.compute_digest(log, &header);
+                updates::save_key(log, header.key_hash(), digest, header.reference(), is_from_client);
+                log.append(Record::Unsaved(header.reference(), None));
+            } else if let Some(id) = last_id.filter(|_| seq == last) {
+                self.close_slot(now, limits, log, seq, id);
+            } else if let Some(pending) = self.outbox.remove(seq).filter(|_| is_from_client) {
+                self.fail_pending(log, &pending, FailureCause::UnknownOutcome);
             }
+        }
+    }
+
+    fn close_slot(&mut self, now: Duration, limits: &Limits, log: &mut Log, seq: Seq, delivered_id: MessageId) {
+        if self.outbox.get_mut(seq).is_none_or(|pending| pending.is_displaced) {
+            return;
+        }
+        let pending = self.outbox.remove(seq).expect("the outbox has seq");
+        if delivered_id == pending.header.id() {
+            self.advanced_at = now;
+            self.closed_client_ids.extend(pending.is_from_client.then(|| (log.request_sync(), delivered_id)));
+            if let Some(sending) = pending.sending() {
+                self.window.record_delivery(
+                    now,
+                    limits,
+                    now - sending.at,
+                    sending.in_flight_cost,
+                    self.outbox.len() == 0,
+                );
+            }
+        } else if pending.is_from_client {
+            tracing::warn!(id = %pending.header.id(), "another holder of this key has used the slot of a pending message; rotate the key");
+            self.displace_message(log, pending);
+        }
+    }
+
+    /// Keeps the content of a client's message that can never be echoed, and that no valid key has signed again yet.
+    /// It must precede the [`Record::Discard`].
+    pub fn handle_discard(&mut self, log: &mut Log, reference: MessageRef) {
+        if self.outbox.find_by_id(reference.id).is_some_and(|pending| pending.is_from_client && !pending.is_displaced)
+            && let Some(pending) = self.outbox.remove(reference.slot.seq)
+        {
+            self.displace_message(log, pending);
+        }
+    }
+
+    fn displace_message(&mut self, log: &mut Log, mut pending: Pending) {
+        if let Some(message) = log.storage.read_message(pending.get_stored_reference()) {
+            log.append(Record::Displaced(&message));
+            (pending.is_displaced, pending.batch) = (true, log.request_sync());
+            self.outbox.insert(pending);
+        } else {
+            self.fail_pending(log, &pending, FailureCause::Damaged);
         }
     }
 
@@ -435,9 +526,11 @@ fn get_delivered_id(context: &mut Context<'_>, slot: Slot) -> Option<MessageId> 
     if chain.last == slot { chain.last_id } else { context.log.storage.get_delivered_id(slot) }
 }
 
-fn read_content(log: &mut Log, pending: &Pending) -> Option<Message> {
-    log.storage.read_message(pending.get_stored_reference()).or_else(|| {
-        tracing::error!(id = %pending.header.id(), "every copy of a pending message is damaged; publish it again");
-        None
-    })
+fn record_unsaved(log: &mut Log, header: &Header) {
+    log.append(Record::Unsaved(header.reference(), Some(UnsavedUpdate { key_hash: header.key_hash(), failure: None })));
+}
+
+/// Returns whether this node has sent `pending`, and has been connected for `timeout` since.
+fn has_stalled(context: &Context<'_>, pending: &Pending, timeout: Duration) -> bool {
+    pending.sending().is_some_and(|sending| context.now.monotonic >= sending.at.max(context.degraded_at) + timeout)
 }

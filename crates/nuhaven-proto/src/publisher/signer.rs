@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
-use crate::types::{MessageRef, Seq};
+use crate::types::MessageRef;
 
 /// Incarnation numbers count ticks of the wall clock since 2026-01-01, which lasts until 2058.
 const CLOCK_EPOCH_MICROS: u64 = 1_767_225_600_000_000;
@@ -18,6 +18,8 @@ pub struct Signer {
     highest_incarnation: u32,
     /// The last message of the incarnation that this process has open.
     pub tail: Option<MessageRef>,
+    /// Overrides the `prev` of the next incarnation.
+    pub fork_prev: Option<Option<MessageRef>>,
 }
 
 fn get_clock_incarnation(unix_micros: u64) -> u32 {
@@ -25,11 +27,8 @@ fn get_clock_incarnation(unix_micros: u64) -> u32 {
 }
 
 impl Signer {
-    pub fn new(unix_micros: u64, last_incarnation: Option<Seq>) -> Self {
-        Self {
-            highest_incarnation: last_incarnation.map_or(0, Seq::incarnation).max(get_clock_incarnation(unix_micros)),
-            tail: None,
-        }
+    pub fn new(unix_micros: u64) -> Self {
+        Self { highest_incarnation: get_clock_incarnation(unix_micros), tail: None, fork_prev: None }
     }
 
     /// Records an incarnation in which this node's present key has signed.
@@ -37,10 +36,23 @@ impl Signer {
         self.highest_incarnation = self.highest_incarnation.max(incarnation);
     }
 
-    /// Returns `None` if a holder of the stolen key has exhausted the numbers.
+    /// Makes the next message open an incarnation with `prev`. Members echo a fork only if it is clearly the later one.
+    pub fn prepare_fork(&mut self, prev: Option<MessageRef>) {
+        self.record_incarnation(self.highest_incarnation.saturating_add(MAX_RANDOM_STEP).min(u32::MAX - 1));
+        (self.tail, self.fork_prev) = (None, Some(prev));
+    }
+
+    /// Returns whether a holder of the stolen key has left no incarnation to open.
+    pub fn is_exhausted(&self) -> bool {
+        self.highest_incarnation == u32::MAX
+    }
+
+    /// Returns `None` if [`Self::is_exhausted`].
     pub fn open_incarnation(&mut self, unix_micros: u64, rng: &mut ChaCha12Rng) -> Option<u32> {
         self.record_incarnation(get_clock_incarnation(unix_micros));
-        self.highest_incarnation = self.highest_incarnation.checked_add(rng.random_range(1..=MAX_RANDOM_STEP))?;
-        Some(self.highest_incarnation)
+        (!self.is_exhausted()).then(|| {
+            self.highest_incarnation = self.highest_incarnation.saturating_add(rng.random_range(1..=MAX_RANDOM_STEP));
+            self.highest_incarnation
+        })
     }
 }

@@ -157,6 +157,10 @@ impl Queries {
         false
     }
 
+    pub fn add_requests(&mut self, requests: Vec<(MemberId, Slot)>) {
+        requests.into_iter().for_each(|(member, slot)| _ = self.requests.entry(member).or_default().insert(slot));
+    }
+
     pub fn take_requests(&mut self) -> Vec<(MemberId, Vec<Slot>)> {
         let requests = std::mem::take(&mut self.requests).into_iter().filter(|(_, slots)| !slots.is_empty());
         let record_request = |(member, slots): (MemberId, BTreeSet<Slot>)| {

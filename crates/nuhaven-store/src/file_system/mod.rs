@@ -62,6 +62,8 @@ pub enum FileId {
     Archive,
     /// A list of open versions, with this number.
     Snapshot(u64),
+    /// The idempotency keys that this node saved from the first log offset up to the second.
+    Keys(u64, u64),
     /// The small syncs since the active segment's last block.
     Journal,
     /// Disk space that a start releases in order to prune on a full disk.
@@ -88,6 +90,7 @@ impl FileId {
             "log" => Self::Segment(numbers.next()??),
             "archive" => Self::Archive,
             "snapshot" => Self::Snapshot(numbers.next()??),
+            "keys" => Self::Keys(numbers.next()??, numbers.next()??),
             "journal" => Self::Journal,
             "reserve" => Self::Reserve,
             "postings" => Self::Postings(numbers.next()??),
@@ -106,6 +109,7 @@ impl fmt::Display for FileId {
             Self::Segment(offset) => write!(formatter, "{offset:016x}.log"),
             Self::Archive => formatter.write_str("permanent.archive"),
             Self::Snapshot(number) => write!(formatter, "{number:08x}.snapshot"),
+            Self::Keys(start, end) => write!(formatter, "{start:016x}-{end:016x}.keys"),
             Self::Journal => formatter.write_str("tail.journal"),
             Self::Reserve => formatter.write_str("space.reserve"),
             Self::Postings(offset) => write!(formatter, "{offset:016x}.postings"),

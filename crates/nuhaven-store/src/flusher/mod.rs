@@ -3,6 +3,7 @@
 mod append;
 mod clock;
 mod indexing;
+mod key_files;
 mod relocation;
 mod retention;
 mod scrub;
@@ -60,6 +61,7 @@ pub struct Flusher {
     /// This process's cursor tag, until it is written before the first entry.
     unwritten_epoch_tag: Option<u64>,
     merge: Option<Box<Merge>>,
+    key_merge: Option<key_files::KeyMerge>,
     /// The end position of the log at the last merge step.
     merge_step_position: u64,
     scrub: scrub::Scrub,
@@ -94,6 +96,7 @@ impl Flusher {
             unwritten_epoch_tag: Some(config.derive_value("nuhaven 1 cursor tag")),
             config,
             merge: None,
+            key_merge: None,
             merge_step_position: 0,
             scrub: scrub::Scrub::default(),
             last_maintenance: None,
@@ -109,6 +112,7 @@ impl Flusher {
         flusher.is_starting = false;
         flusher.build_missing_indexes()?;
         flusher.load_recent_indexes();
+        flusher.update_key_expiry();
         flusher.extend_reserve();
         Ok(flusher)
     }
@@ -178,6 +182,7 @@ impl Flusher {
             flusher.close_full_segment()?;
             flusher.advance_snapshot()?;
             flusher.advance_postings_build()?;
+            flusher.maintain_key_files()?;
             if flusher.relocation.is_some() {
                 flusher.delete_pruned_files()?;
             }
@@ -194,6 +199,7 @@ impl Flusher {
                     (now.monotonic, 0, false);
             }
             flusher.advance_clock(elapsed, now.unix_micros)?;
+            flusher.update_key_expiry();
             flusher.enforce_max_age()?;
             flusher.enforce_max_bytes(0)?;
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);

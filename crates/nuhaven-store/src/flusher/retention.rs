@@ -12,6 +12,8 @@ use nuhaven_proto::types::{MemberId, Slot};
 use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
+use crate::key_file::KeyFile;
+use crate::pruned_copies::PrunedCopies;
 use crate::record::{LogRecord, PermanentRecord, StoredEntry};
 use crate::shared::MAX_READ_MESSAGE_COUNT;
 use crate::state::{Floors, State};
@@ -19,7 +21,9 @@ use crate::writer::Operation;
 use crate::{FileId, StoreError};
 
 /// The active segment is closed when its first delivery has reached this fraction of `max_age`.
-const SEGMENTS_PER_MAX_AGE: u64 = 8;
+pub(super) const SEGMENTS_PER_MAX_AGE: u64 = 8;
+/// Key files displace deliveries up to `max_bytes` divided by this. Beyond that, they raise the limit.
+const KEY_FILE_DIVISOR: u64 = 4;
 
 /// The bytes of open messages that one step may copy, at least.
 const MIN_RELOCATION_BUDGET: u64 = 256 << 10;
@@ -165,8 +169,12 @@ impl Flusher {
         Ok(())
     }
 
+    pub(super) fn get_max_age_micros(&self) -> u64 {
+        u64::try_from(self.config.max_age.as_micros()).unwrap_or(u64::MAX)
+    }
+
     pub(super) fn enforce_max_age(&mut self) -> Result<(), StoreError> {
-        let max_age = u64::try_from(self.config.max_age.as_micros()).unwrap_or(u64::MAX);
+        let max_age = self.get_max_age_micros();
         let state = self.shared.state.read();
         let now_micros = state.log.extension.clock_micros;
         let get_age = |micros: u64| now_micros.saturating_sub(micros);
@@ -195,7 +203,9 @@ impl Flusher {
         let version_size = state.log.open_versions.count_unsaved(state.log.extension.snapshot) * RECORD_SIZE;
         let index_size = state.active_segment().entry_count * INDEX_BYTES_PER_ENTRY + 4 * PAGE_SIZE;
         let tail_size = state.tail.get_size() + 2 * self.shared.file_system.get_sector_size();
-        state.checkpoint_size + version_size + unarchived_size + index_size + tail_size
+        let key_size = KeyFile::estimate_size(state.active_keys.len() as u64)
+            + state.log.updates.unsaved.len() as u64 * RECORD_SIZE;
+        state.checkpoint_size + version_size + unarchived_size + index_size + tail_size + key_size
     }
 
     /// Returns the space for the copies of open messages that precede the deletion of a file.
@@ -229,7 +239,11 @@ impl Flusher {
         let exempt_segment_count = (open.message_bytes + version_bytes) / body_size + 1;
         let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
         let min_limit = self.open_peak.update_maximum(min_limit);
-        state.get_disk_bytes() > self.config.max_bytes.saturating_sub(headroom).max(min_limit)
+        // A merge needs as much space again as its inputs.
+        let key_bytes: u64 = state.log.updates.key_files.iter().map(|file| file.size).sum();
+        let counted_key_bytes = (2 * key_bytes).min(self.config.max_bytes / KEY_FILE_DIVISOR);
+        let headroom = headroom + counted_key_bytes;
+        state.get_disk_bytes() - key_bytes > self.config.max_bytes.saturating_sub(headroom).max(min_limit)
     }
 
     /// Returns the digest of each of `entries` that is its sender's last delivery and has a readable header.
@@ -243,7 +257,7 @@ impl Flusher {
         drop(state);
         let loaded =
             requests.chunks(MAX_READ_MESSAGE_COUNT).flat_map(|requests| self.shared.load_messages(requests, false));
-        let compute_digest = |header: &Header| (header.slot().sender, header.compute_update_digest(header.id()));
+        let compute_digest = |header: &Header| (header.slot().sender, header.compute_tip_digest(header.id()));
         loaded.flatten().map(|loaded| compute_digest(loaded.header())).collect()
     }
 
@@ -256,7 +270,10 @@ impl Flusher {
         let entries: Vec<_> = self.shared.read_stored_entries(segment.positions())?.into_iter().flatten().collect();
         floors.extend(entries.iter().map(StoredEntry::last_slot));
         let tips = Some(self.compute_tip_digests(&entries)).filter(|tips| !tips.is_empty()).map(LogRecord::PrunedTips);
-        let records = tips.into_iter().chain([LogRecord::Prune(floors.last_slots().collect())]);
+        let copies = Some(PrunedCopies::compute_after_pruning(&self.shared, &entries)?)
+            .filter(|copies| *copies != self.shared.state.read().log.updates.pruned_copies)
+            .map(LogRecord::PrunedCopies);
+        let records = tips.into_iter().chain(copies).chain([LogRecord::Prune(floors.last_slots().collect())]);
         self.sync_operations(Vec::from_iter(records.map(Operation::Record)))?;
         tracing::info!(file = %segment.file(), entry_count = segment.entry_count, limit = limit_name, "pruned a segment");
         self.min_deletion_offset = 0;

@@ -52,6 +52,11 @@ impl Flusher {
             file_system.sync_directory()?;
             state.with_upgraded(|state| state.log.archive_size = size);
         }
+        let key_file = self.write_key_file(&state)?;
+        state.with_upgraded(|state| {
+            state.log.updates.key_files.extend(key_file);
+            state.active_keys.clear();
+        });
         let checkpoint_size = write_checkpoint(file_system, FileId::Segment(segment.end_offset()), salt, &state.log)?;
         self.count_written_bytes(checkpoint_size);
         if state.required_snapshot != state.log.extension.snapshot {

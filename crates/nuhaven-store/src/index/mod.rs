@@ -49,7 +49,7 @@ impl Key {
     }
 
     pub fn matches(self, entry: &StoredEntry) -> bool {
-        entry.as_delivery().is_some_and(|delivery| Self::list_keys(delivery).contains(&self))
+        entry.as_delivery().is_some_and(|delivery| Self::list_keys(delivery).any(|key| key == self))
     }
 
     /// Returns a hash in the upper 48 bits. The secret `salt` keeps senders from choosing keys that collide.
@@ -71,8 +71,12 @@ impl Key {
         SipHasher13::new_with_keys(salt, 0).hash(&bytes[..size]) & !INDEX_MASK
     }
 
-    fn list_keys(StoredDelivery { reference, key_hash, .. }: &StoredDelivery) -> [Self; 3] {
-        [Self::Slot(reference.slot), Self::Id(reference.id), Self::Idempotency(reference.slot.sender, *key_hash)]
+    fn list_keys(
+        StoredDelivery { reference, key_hash, notes, .. }: &StoredDelivery,
+    ) -> impl Iterator<Item = Self> + use<> {
+        let MessageRef { slot, id } = *reference;
+        let secondary_key = notes.get_secondary_key(slot).map(|key_hash| Self::Idempotency(slot.sender, key_hash));
+        [Self::Slot(slot), Self::Id(id), Self::Idempotency(slot.sender, *key_hash)].into_iter().chain(secondary_key)
     }
 }
 
@@ -95,7 +99,14 @@ impl CompactEntry {
                 reference,
                 key_hash,
                 location,
-                notes: DeliveryNotes { delivered_at_micros, is_late: false, duplicate_of: None, unverified_links: 0 },
+                notes:
+                    DeliveryNotes {
+                        delivered_at_micros,
+                        is_late: false,
+                        duplicate_of: None,
+                        unverified_links: 0,
+                        content_key: None,
+                    },
             }) => Self::Delivery { reference, key_hash, location, delivered_at_micros },
             entry => Self::Other(Box::new(entry)),
         }

@@ -87,9 +87,8 @@ impl KeyFilter {
     /// `entries` start at `first_position`, and must adjoin the covered positions.
     pub fn insert_entries(&mut self, salt: u64, first_position: u64, entries: impl IntoIterator<Item = StoredEntry>) {
         for (position, entry) in (first_position..).zip(entries) {
-            if let Some(delivery) = entry.as_delivery() {
-                let hash = Key::Idempotency(delivery.reference.slot.sender, delivery.key_hash).compute_hash(salt);
-                self.filters.entry(position / POSITIONS_PER_FILTER).or_default().insert(hash);
+            for key in entry.as_delivery().into_iter().flat_map(Key::list_keys).filter(|key| !key.is_unique()) {
+                self.filters.entry(position / POSITIONS_PER_FILTER).or_default().insert(key.compute_hash(salt));
             }
         }
         let min_position = self.get_min_position();

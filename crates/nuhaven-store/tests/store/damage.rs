@@ -62,6 +62,7 @@ fn a_flipped_bit_in_any_byte_is_detected_and_repaired() {
             if store.recovered.messages.is_empty() {
                 store.commit_records(&[Record::Message(&messages[7])]);
                 store.recovered.messages.push(messages[7].header().clone());
+                assert_eq!(std::mem::take(&mut store.recovered.unread_messages), [messages[7].header().reference()]);
             }
             assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
             for header in messages[..7].iter().map(Message::header) {
@@ -152,8 +153,8 @@ fn lost_metadata_is_an_error_and_changes_no_file() {
 #[test]
 fn a_later_format_version_is_refused() {
     let disk = MemoryFileSystem::default();
-    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x03".into(), vec![1; 100].into()]).unwrap();
-    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 3, .. })));
+    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x04".into(), vec![1; 100].into()]).unwrap();
+    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 4, .. })));
 }
 
 #[test]

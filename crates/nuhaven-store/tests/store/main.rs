@@ -8,6 +8,7 @@ mod model;
 mod open_versions;
 mod reads;
 mod retention;
+mod saved_keys;
 mod search;
 mod sectors;
 mod support;

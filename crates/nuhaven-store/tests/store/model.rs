@@ -207,6 +207,7 @@ impl Model {
                     is_late: rng.random(),
                     duplicate_of,
                     unverified_links: rng.random(),
+                    content_key: None,
                 };
                 Event::Delivery(message.clone(), notes)
             }
@@ -302,9 +303,14 @@ impl Model {
             .iter()
             .enumerate()
             .filter(|(position, (slot, _))| *position < seen_count || Some(slot.chain()) != next_chain);
+        let mut unseen =
+            (seen_count..self.entries.len()).filter(|&position| Some(self.entries[position].0.chain()) == next_chain);
+        let is_alias = |position: usize| matches!(&self.entries[position].1, EntryBody::Delivery(delivery) if delivery.notes.duplicate_of.is_some());
+        let lacks_pruned_record = unseen.clone().any(|position| position < pruned_count && !is_alias(position));
+        let expected = unseen.find(|&position| position >= pruned_count).unwrap_or(self.entries.len());
         match store.reader.find_resume_cursor(&seen.map(|(_, (slot, _))| *slot).collect::<Vec<_>>()) {
-            Ok(cursor) => assert_eq!((cursor.position(), seen_count >= pruned_count), (seen_count as u64, true)),
-            Err(error) => assert!(matches!(error, ReadError::Pruned { .. }) && seen_count < pruned_count),
+            Ok(cursor) => assert_eq!((cursor.position(), lacks_pruned_record), (expected as u64, false)),
+            Err(error) => assert!(matches!(error, ReadError::Pruned { .. }) && lacks_pruned_record),
         }
     }
 }

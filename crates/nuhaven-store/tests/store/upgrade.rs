@@ -1,4 +1,4 @@
-//! Directories of log format 1.
+//! Directories of log formats 1 and 2.
 //!
 //! `format-1` is [`TestStore::write_sample_log`]. `release-0.1.0` is the directory of one of four nodes of that release,
 //! which was restarted once and killed with two pending messages, and what its API had returned.
@@ -118,4 +118,15 @@ fn torn_tail_of_format_1_is_truncated_even_with_stale_blocks() {
     disk.write_chunks(file, size, &[disk.read_range(FileId::Segment(0), 0..3000).unwrap()]).unwrap();
     assert_eq!(verify(disk.clone()).unwrap().torn_tail_bytes, 3000);
     assert_eq!(TestStore::open(&disk, 2).recovered.messages.len(), 1);
+}
+
+#[test]
+fn directory_of_format_2_opens_with_the_state_of_format_3() {
+    let (disk, expected) = (load_fixture("format-2"), TestStore::open(&load_fixture("format-3"), 2));
+    for nonce in [2, 3] {
+        let store = TestStore::open(&disk, nonce);
+        assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
+        assert_eq!(store.read_all_entries().unwrap(), expected.read_all_entries().unwrap());
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
 }

@@ -1,0 +1,176 @@
+//! Detects the dependencies of this node's messages that are *stranded*: delivered here, but held by too few members to
+//! spread. Revocations and disk losses cause that, and no member that lacks a `prev` or a link echoes the message.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::outbox::Pending;
+use super::{
+    Context, MAX_OUTBOX_BYTES, MAX_OUTBOX_MESSAGES, Publisher, STALL_TIMEOUT, VOTE_TIMEOUT, get_delivered_id,
+    has_stalled,
+};
+use crate::flow::Timer;
+use crate::params::Thresholds;
+use crate::types::{MemberId, MessageRef, Slot, Votes};
+use crate::wire::Answer;
+
+const QUERY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Asks the sample for the dependencies of one message.
+#[derive(Default)]
+pub struct DependencyCheck {
+    /// The roster version, and the first pending slot or else the last delivered one.
+    subject: Option<(u16, Slot)>,
+    /// The dependencies that no quorum has reported yet.
+    reports: BTreeMap<Slot, BTreeMap<MemberId, Report>>,
+    timer: Timer,
+    /// The last incarnation that this process has opened to bypass stranded messages.
+    pub forked_chain: Option<Slot>,
+}
+
+/// A member's answers for one slot since it has been voting.
+struct Report {
+    first_at: Duration,
+    last_at: Duration,
+    /// The number of slots of the chain that it has delivered.
+    delivered_end: u32,
+}
+
+#[derive(Default)]
+pub struct StrandedSlots {
+    /// The first stranded slot of each chain that has one.
+    first_slots: Vec<Slot>,
+    /// This node's next message descends from none of its delivered slots above this.
+    fork_slot: Option<Slot>,
+}
+
+impl StrandedSlots {
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.first_slots.iter().any(|first| first.chain() == slot.chain() && *first <= slot)
+    }
+
+    pub fn is_above_fork(&self, own_slot: Slot) -> bool {
+        self.contains(own_slot) || self.fork_slot.is_some_and(|fork_slot| fork_slot < own_slot)
+    }
+}
+
+impl DependencyCheck {
+    fn find_stranded(&self, thresholds: Thresholds) -> StrandedSlots {
+        // These include an honest member, and leave an echo quorum fewer holders than a message needs to spread.
+        let Thresholds { echo_threshold, feedback_threshold, .. } = thresholds;
+        let min_count = feedback_threshold.max((echo_threshold + 1).saturating_sub(feedback_threshold));
+        let first_slots = self.reports.iter().filter_map(|(slot, reports)| {
+            let overdue = reports.values().filter(|report| report.last_at >= report.first_at + VOTE_TIMEOUT);
+            let mut ends = Vec::from_iter(overdue.map(|report| report.delivered_end).filter(|&end| end < slot.end()));
+            ends.sort_unstable();
+            Some(slot.with_index(*ends.get(usize::from(min_count) - 1)?))
+        });
+        StrandedSlots { first_slots: first_slots.collect(), fork_slot: None }
+    }
+}
+
+impl Publisher {
+    /// Records an answer of a sample member. One that is not voting is behind, so what it lacks shows nothing.
+    pub fn record_answer(&mut self, now: Duration, member: MemberId, is_voting: bool, answer: &Answer) {
+        let Some(reports) = self.dependency_check.reports.get_mut(&answer.slot) else { return };
+        let delivered = answer.votes.iter().filter(|(_, votes)| votes.contains(Votes::DELIVERED));
+        let pruned_end = answer.floor.map(|floor| floor.last_index.saturating_add(1));
+        let delivered_end = delivered.map(|(reference, _)| reference.slot.end()).chain(pruned_end).max().unwrap_or(0);
+        let first_at = reports.get(&member).filter(|_| is_voting).map_or(now, |report| report.first_at);
+        reports.insert(member, Report { first_at, last_at: now, delivered_end });
+    }
+
+    /// Bypasses the stranded dependencies. Returns the slots to ask each member for.
+    pub fn poll_dependency_queries(&mut self, context: &mut Context<'_>) -> Vec<(MemberId, Slot)> {
+        let Some((subject, prev, links)) = self.find_dependencies(context) else {
+            self.dependency_check.subject.take_if(|_| !self.dependency_check.reports.is_empty());
+            return Vec::new();
+        };
+        let (check, sample) = (&mut self.dependency_check, context.broadcast.samples().current());
+        let subject = Some((context.rosters.current_version(), subject));
+        if std::mem::replace(&mut check.subject, subject) != subject {
+            check.reports = prev.iter().chain(&links).map(|cited| (cited.slot, BTreeMap::new())).collect();
+        }
+        let stranded = check.find_stranded(sample.thresholds);
+        if !stranded.first_slots.is_empty() {
+            check.reports.clear();
+            self.bypass_stranded(context, prev, stranded);
+            return Vec::new();
+        }
+        if check.reports.is_empty() || !check.timer.try_fire(context.now.monotonic, QUERY_INTERVAL) {
+            return Vec::new();
+        }
+        let mut queries = Vec::new();
+        check.reports.retain(|&slot, reports| {
+            let has_slot = |member: &MemberId| {
+                *member == self.member_id
+                    || reports.get(member).is_some_and(|report| report.delivered_end >= slot.end())
+            };
+            let (holders, others): (Vec<_>, Vec<_>) = sample.members().iter().copied().partition(has_slot);
+            let is_unconfirmed = holders.len() < sample.thresholds.echo_threshold.into();
+            queries.extend(others.into_iter().filter(|_| is_unconfirmed).map(|member| (member, slot)));
+            is_unconfirmed
+        });
+        queries
+    }
+
+    /// Returns the slot, `prev` and links of a first pending message that lacks echoes. Without a pending message, it
+    /// returns the last delivered one if a roster change has followed it.
+    fn find_dependencies(&self, context: &Context<'_>) -> Option<(Slot, Option<MessageRef>, Vec<MessageRef>)> {
+        if let Some(first @ Pending { header, .. }) = self.outbox.range(..).next() {
+            let lacks_echoes =
+                has_stalled(context, first, STALL_TIMEOUT) && !context.broadcast.has_echo_quorum(header.reference());
+            return lacks_echoes.then(|| (header.slot(), header.prev(), header.links().collect()));
+        }
+        let chain = context.broadcast.frontier().chains_of(self.member_id).next_back()?;
+        let tip = MessageRef { slot: chain.last, id: chain.last_id? };
+        (tip.slot.seq.roster_version() < context.rosters.current_version()).then_some((tip.slot, Some(tip), Vec::new()))
+    }
+
+    /// Signs this node's stranded messages up to `prev` again, followed by the pending ones. An update that cites a
+    /// stranded message of another sender fails.
+    fn bypass_stranded(
+        &mut self,
+        context: &mut Context<'_>,
+        mut prev: Option<MessageRef>,
+        mut stranded: StrandedSlots,
+    ) {
+        if !self.can_sign_again(context) {
+            return;
+        }
+        tracing::warn!(slots = ?stranded.first_slots, "too few members hold messages that this node has delivered");
+        let (now, (mut message_count, mut byte_count)) = (context.now.monotonic, self.get_outbox_size());
+        if message_count == 0 {
+            self.advanced_at = now;
+        }
+        let mut orphans = Vec::new();
+        while let Some(saved) = prev.take_if(|saved| stranded.contains(saved.slot)) {
+            stranded.fork_slot = Some(saved.slot);
+            let has_room = message_count < 2 * MAX_OUTBOX_MESSAGES && byte_count < 2 * MAX_OUTBOX_BYTES;
+            let Some(message) = context.log.storage.read_message(saved).filter(|_| has_room) else { break };
+            let header = message.header();
+            (prev, message_count, byte_count) = (header.prev(), message_count + 1, byte_count + header.message_size());
+            // The current key must not sign what the holder of a stolen, replaced key has signed.
+            let client_key =
+                context.log.storage.find_saved_key(header.key_hash(), true).filter(|key| key.is_from_client);
+            if context.rosters.get_signing_key(saved.slot) == Some(self.public_keys.signing)
+                || client_key.is_some_and(|key| key.reference == saved)
+            {
+                orphans.push(Pending::new(now, header.to_detached(), 0, true));
+            }
+        }
+        orphans.reverse();
+        orphans.append(&mut self.take_orphans(&BTreeSet::new()));
+        // A fork in progress continues from the same message.
+        let is_forked =
+            orphans.first().is_some_and(|first| Some(first.header.slot()) == self.dependency_check.forked_chain);
+        if stranded.fork_slot.is_some() || is_forked {
+            let first_own_slot = *Slot::range_of(self.member_id).start();
+            stranded.fork_slot = Some(prev.map_or(first_own_slot, |prev| prev.slot));
+            self.signer.prepare_fork(prev.filter(|prev| get_delivered_id(context, prev.slot) == Some(prev.id)));
+        }
+        self.replace_orphans(context, orphans, &stranded);
+        self.dependency_check.forked_chain = self.outbox.range(..).next().map(|first| first.header.slot().chain());
+        self.signer.fork_prev = None;
+    }
+}

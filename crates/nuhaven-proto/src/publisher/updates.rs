@@ -1,0 +1,108 @@
+//! Finds the message that carries an update of this node.
+
+use super::Publisher;
+use super::outbox::Pending;
+use crate::durability::Log;
+use crate::engine::{PublishError, PublishState, Published};
+use crate::message::{Content, Header, UpdateDigest};
+use crate::storage::{Record, SavedKey, derive_content_key, derive_replacement_key};
+use crate::types::{KeyHash, MessageId, MessageRef};
+
+/// A message with an idempotency key, and its content key unless the message is unreadable.
+type Candidate = (Published, Option<KeyHash>);
+
+impl Publisher {
+    /// The holder of a stolen signing key can copy `key_hash` from a header, so a client's update takes precedence.
+    pub fn find_published(&self, log: &mut Log, key_hash: KeyHash) -> Option<Published> {
+        let pending = self.outbox.find_by_key(key_hash);
+        let saved = match pending.filter(|pending| pending.is_from_client) {
+            Some(pending) => self.find_saved_copy(log, &pending.header),
+            None => self.find_saved(log, key_hash).map(|(saved, _)| saved),
+        };
+        saved.or(pending.map(Pending::to_published))
+    }
+
+    /// Returns the saved or pending copy of `content`, or `None` if its idempotency key is unused.
+    pub fn find_same_update(&self, log: &mut Log, content: &Content) -> Result<Option<Published>, PublishError> {
+        let saved = self.find_saved(log, content.key_hash);
+        let pending = (self.outbox.find_by_key(content.key_hash))
+            .map(|pending| (pending.to_published(), Some(self.compute_content_key(log, &pending.header))));
+        let Some((first, first_content_key)) = saved.or(pending) else { return Ok(None) };
+        let link_ids = self.resolve_links(log, content.links.iter().copied());
+        let content_key = derive_content_key(content.compute_update_digest(link_ids));
+        match select_copy(content_key, [saved, self.find_later_use(log, content_key), pending]) {
+            Some(copy) => Ok(Some(copy)),
+            None if first_content_key.is_none() => Err(PublishError::Damaged(first.reference.id)),
+            None => Err(PublishError::KeyReused(first.reference.id)),
+        }
+    }
+
+    /// Returns the first delivery of the update that the undelivered `header` carries.
+    pub(super) fn find_saved_copy(&self, log: &mut Log, header: &Header) -> Option<Published> {
+        let saved = self.find_saved(log, header.key_hash())?;
+        let content_key = self.compute_content_key(log, header);
+        select_copy(content_key, [Some(saved), self.find_later_use(log, content_key)])
+    }
+
+    fn find_saved(&self, log: &mut Log, key_hash: KeyHash) -> Option<Candidate> {
+        let retained = log.storage.find_by_key(self.member_id, key_hash);
+        if let Some(key) = log.storage.find_saved_key(key_hash, retained.is_some()) {
+            return Some((create_saved(log, key.reference), Some(key.content_key)));
+        }
+        // A delivery of log format 1 or 2 has no saved key.
+        let reference = retained?;
+        let content_key =
+            log.storage.read_message(reference).map(|message| self.compute_content_key(log, message.header()));
+        Some((create_saved(log, reference), content_key))
+    }
+
+    /// Returns the delivery with `content_key` if an earlier update has the same idempotency key.
+    fn find_later_use(&self, log: &mut Log, content_key: KeyHash) -> Option<Candidate> {
+        let reference = log.storage.find_by_key(self.member_id, content_key)?;
+        Some((create_saved(log, reference), Some(content_key)))
+    }
+
+    fn compute_content_key(&self, log: &mut Log, header: &Header) -> KeyHash {
+        derive_content_key(self.compute_digest(log, header))
+    }
+
+    pub(super) fn compute_digest(&self, log: &mut Log, header: &Header) -> UpdateDigest {
+        header.compute_update_digest(self.resolve_links(log, header.links()))
+    }
+
+    /// Returns the id of the first delivered copy of each link, or its own id if there is none.
+    fn resolve_links(&self, log: &mut Log, links: impl Iterator<Item = MessageRef>) -> Vec<MessageId> {
+        let mut find_original_id = |link: MessageRef| match self.outbox.find_by_id(link.id) {
+            Some(pending) => {
+                let retained = log.storage.find_by_key(self.member_id, pending.header.key_hash());
+                log.storage.find_saved_key(pending.header.key_hash(), retained.is_some()).map(|key| key.reference.id)
+            }
+            None => log.storage.find_duplicate_of(link),
+        };
+        links.map(|link| find_original_id(link).unwrap_or(link.id)).collect()
+    }
+}
+
+/// Returns the message that this node signed to replace `old_id`. It may have a replacement itself.
+pub fn find_replacement(log: &mut Log, old_id: MessageId) -> Option<MessageRef> {
+    let key = log.storage.find_saved_key(derive_replacement_key(old_id), true)?;
+    key.is_from_client.then_some(key.reference)
+}
+
+/// `reference` is the first delivery of the update.
+pub fn save_key(log: &mut Log, key_hash: KeyHash, digest: UpdateDigest, reference: MessageRef, is_from_client: bool) {
+    log.append(Record::SavedKey(SavedKey {
+        key_hash,
+        reference,
+        content_key: derive_content_key(digest),
+        is_from_client,
+    }));
+}
+
+fn create_saved(log: &mut Log, reference: MessageRef) -> Published {
+    Published { reference, batch: log.request_sync(), state: PublishState::Saved }
+}
+
+fn select_copy(content_key: KeyHash, candidates: impl IntoIterator<Item = Option<Candidate>>) -> Option<Published> {
+    candidates.into_iter().flatten().find(|&(_, other)| other == Some(content_key)).map(|(copy, _)| copy)
+}

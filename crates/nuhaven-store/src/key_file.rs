@@ -1,0 +1,174 @@
+//! The idempotency keys of this node's saved updates, which outlive the segments that recorded them.
+//!
+//! A key file is a sequence of blocks of one size, whose metadata lists entries in the order of their hashes. An entry
+//! is in its home block, which is proportional to its hash, or in the first later block with room. A lookup therefore
+//! reads about one block and needs nothing in memory. The last block is never full.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use nuhaven_proto::storage::SavedKey;
+use nuhaven_proto::types::{KeyHash, MemberId};
+use serde::{Deserialize, Serialize};
+
+use crate::block::{BlockFile, FRAME_SIZE};
+use crate::file_system::sectors::MAX_SECTOR_SIZE;
+use crate::index::Key;
+use crate::shared::Shared;
+use crate::{FileId, StoreError};
+
+const BLOCK_SIZE: u64 = 2 * MAX_SECTOR_SIZE;
+const METADATA_SIZE: usize = (MAX_SECTOR_SIZE - FRAME_SIZE) as usize;
+const MAX_ENCODED_ENTRY_SIZE: usize = 88;
+const MAX_BLOCK_ENTRY_COUNT: usize = (METADATA_SIZE - 1) / MAX_ENCODED_ENTRY_SIZE;
+/// Blocks are 87% full.
+const ENTRIES_PER_BLOCK: u64 = 39;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct KeyEntry {
+    pub key: SavedKey,
+    /// On the log's clock.
+    pub saved_at_micros: u64,
+}
+
+impl KeyEntry {
+    /// Orders the entries of a file. Only the first unexpired entry with each value is kept.
+    pub fn compute_sort_key(&self, salt: u64) -> (u64, KeyHash, bool) {
+        (compute_hash(salt, self.key.key_hash), self.key.key_hash, self.key.is_from_client)
+    }
+}
+
+fn compute_hash(salt: u64, key_hash: KeyHash) -> u64 {
+    Key::Idempotency(MemberId(0), key_hash).compute_hash(salt)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyFile {
+    /// The log offsets of the segments that recorded its entries.
+    pub offsets: Range<u64>,
+    /// An upper bound, which determines the home blocks.
+    pub entry_count: u64,
+    /// Bounds of [`KeyEntry::saved_at_micros`].
+    pub first_micros: u64,
+    pub last_micros: u64,
+    pub size: u64,
+}
+
+impl KeyFile {
+    pub fn estimate_size(entry_count: u64) -> u64 {
+        (entry_count.div_ceil(ENTRIES_PER_BLOCK) + entry_count.min(1)) * BLOCK_SIZE
+    }
+
+    pub fn file(&self) -> FileId {
+        FileId::Keys(self.offsets.start, self.offsets.end)
+    }
+
+    pub fn block_count(&self) -> u64 {
+        self.size / BLOCK_SIZE
+    }
+
+    pub fn read_block(&self, shared: &Shared, number: u64) -> Result<Vec<KeyEntry>, StoreError> {
+        let block = shared.open_blocks(self.file(), number * BLOCK_SIZE..(number + 1) * BLOCK_SIZE).read_block()?;
+        block.expect("the range is not empty").decode_metadata()
+    }
+
+    fn find_entries(&self, shared: &Shared, key_hash: KeyHash) -> Result<Vec<KeyEntry>, StoreError> {
+        let (hash, mut matches) = (compute_hash(shared.salt, key_hash), Vec::new());
+        for number in self.get_home_block(hash)..self.block_count() {
+            let entries = self.read_block(shared, number)?;
+            matches.extend(entries.iter().filter(|entry| entry.key.key_hash == key_hash));
+            if entries.get(MAX_BLOCK_ENTRY_COUNT - 1).is_none_or(|last| last.compute_sort_key(shared.salt).0 > hash) {
+                break;
+            }
+        }
+        Ok(matches)
+    }
+
+    fn get_home_block(&self, hash: u64) -> u64 {
+        ((u128::from(hash) * u128::from(self.entry_count.div_ceil(ENTRIES_PER_BLOCK))) >> 64) as u64
+    }
+}
+
+/// Writes a file that no checkpoint lists yet. A start removes such a file.
+pub struct KeyFileWriter {
+    output: KeyFile,
+    entries: Vec<KeyEntry>,
+    chunks: Vec<Bytes>,
+    written_size: u64,
+}
+
+impl KeyFileWriter {
+    pub fn new(output: KeyFile) -> Self {
+        Self { output: KeyFile { size: 0, ..output }, entries: Vec::new(), chunks: Vec::new(), written_size: 0 }
+    }
+
+    /// Entries must be pushed in the order of [`KeyEntry::compute_sort_key`].
+    pub fn push_entry(&mut self, shared: &Shared, entry: KeyEntry) {
+        self.advance_to_home_block(shared, compute_hash(shared.salt, entry.key.key_hash));
+        self.entries.push(entry);
+        if self.entries.len() == MAX_BLOCK_ENTRY_COUNT {
+            self.finish_block(shared);
+        }
+    }
+
+    /// Writes and syncs the finished blocks.
+    pub fn flush_blocks(&mut self, shared: &Shared) -> Result<(), StoreError> {
+        let offset = std::mem::replace(&mut self.written_size, self.output.size);
+        shared.file_system.write_chunks(self.output.file(), offset, &std::mem::take(&mut self.chunks))?;
+        Ok(shared.file_system.sync_file(self.output.file())?)
+    }
+
+    /// Makes the file and its name durable.
+    pub fn finish_file(mut self, shared: &Shared) -> Result<KeyFile, StoreError> {
+        self.advance_to_home_block(shared, u64::MAX);
+        self.finish_block(shared);
+        self.flush_blocks(shared)?;
+        shared.file_system.sync_directory()?;
+        Ok(self.output)
+    }
+
+    fn advance_to_home_block(&mut self, shared: &Shared, hash: u64) {
+        while self.output.block_count() < self.output.get_home_block(hash) {
+            self.finish_block(shared);
+        }
+    }
+
+    fn finish_block(&mut self, shared: &Shared) {
+        let mut metadata = vec![0; METADATA_SIZE];
+        postcard::to_slice(&self.entries, &mut metadata).expect("MAX_BLOCK_ENTRY_COUNT entries fit in a block");
+        let (target, sector_size) = (BlockFile::from(self.output.file()), shared.file_system.get_sector_size());
+        let (chunks, end_offset) = target.encode_block(sector_size, self.output.size, shared.salt, metadata.into(), []);
+        self.chunks.push(chunks.concat().into());
+        self.entries.clear();
+        self.output.size = end_offset;
+    }
+}
+
+/// Returns the first of `keys` that a client published, or else the first one.
+pub fn select_key(keys: impl IntoIterator<Item = SavedKey>) -> Option<SavedKey> {
+    keys.into_iter().min_by_key(|key| !key.is_from_client)
+}
+
+/// Searches the durable, unexpired keys. Without `may_be_retained`, it skips the files of retained segments.
+pub fn find_saved_key(
+    shared: &Shared,
+    key_hash: KeyHash,
+    may_be_retained: bool,
+) -> Result<Option<SavedKey>, StoreError> {
+    let state = shared.state.read();
+    let active = [false, true].map(|is_from_client| state.active_keys.get(&(key_hash, is_from_client)).copied());
+    let (files, min_micros, mut entries) = (state.log.updates.key_files.clone(), state.min_key_micros, Vec::new());
+    // The record of a key can start the segment after that of its delivery.
+    let pruned_end = Some(state.retained_segments()[0].offset).filter(|&offset| offset > 0);
+    drop(state);
+    for file in files.iter().filter(|file| may_be_retained || Some(file.offsets.start) <= pruned_end) {
+        match file.find_entries(shared, key_hash) {
+            Err(_) if !shared.state.read().log.updates.key_files.contains(file) => {
+                return find_saved_key(shared, key_hash, may_be_retained);
+            }
+            matches => entries.extend(matches?),
+        }
+    }
+    entries.extend(active.into_iter().flatten());
+    Ok(select_key(entries.iter().filter(|entry| entry.saved_at_micros >= min_micros).map(|entry| entry.key)))
+}

@@ -1,0 +1,141 @@
+//! What outlives the size limit: this node's idempotency keys, and the notes of pruned copies.
+
+use std::time::Duration;
+
+use nuhaven_proto::message::Message;
+use nuhaven_proto::storage::{DeliveryNotes, Record, SavedKey, Storage};
+use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
+use nuhaven_store::*;
+
+use crate::support::*;
+
+const MAX_BYTES: u64 = 4 << 20;
+
+fn open_store(disk: &MemoryFileSystem, nonce: u64) -> TestStore {
+    let config = Config {
+        max_bytes: MAX_BYTES,
+        max_age: Duration::from_hours(24),
+        segment_size: 64 << 10,
+        ..create_config(nonce)
+    };
+    TestStore::try_open(disk.clone(), config).unwrap()
+}
+
+fn create_key(number: u32) -> SavedKey {
+    let reference = MessageRef { slot: create_slot(0, number), ..MessageRef::default() };
+    SavedKey {
+        key_hash: create_key_hash(number.into()),
+        reference,
+        content_key: create_key_hash(0),
+        is_from_client: true,
+    }
+}
+
+/// Delivers `MAX_BYTES` of messages of `sender`.
+fn prune_earlier_entries(store: &mut TestStore, sender: u16) {
+    let end_position = store.reader.get_end_cursor().position();
+    store.deliver_messages(&create_chain(sender, 0..70, 65_536));
+    assert!(store.reader.get_oldest_cursor().position() >= end_position.max(1));
+}
+
+fn count_key_files(disk: &MemoryFileSystem) -> usize {
+    disk.list_files().unwrap().keys().filter(|file| matches!(file, FileId::Keys(..))).count()
+}
+
+#[test]
+fn keys_outlive_the_size_limit_and_expire_at_the_age_limit() {
+    let (disk, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..40_000).map(create_key)));
+    let mut store = open_store(&disk, 1);
+    store.commit_records(&Vec::from_iter(keys.iter().copied().map(Record::SavedKey)));
+    prune_earlier_entries(&mut store, 1);
+    store.advance_minutes(120).unwrap();
+    assert!((1..8).contains(&count_key_files(&disk)), "key_file_count {}", count_key_files(&disk));
+    assert_eq!(store.reader.get_statistics().repair_count, 0);
+    assert!(store.reader.get_statistics().entry_count > 10, "the keys must not displace every delivery");
+
+    let mut store = open_store(&disk, 2);
+    assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, false) == Some(key)));
+    assert_eq!(store.writer.find_saved_key(create_key_hash(40_000), false), None);
+    store.advance_minutes(23 * 60).unwrap();
+    assert_eq!((store.writer.find_saved_key(keys[0].key_hash, true), count_key_files(&disk)), (None, 0));
+}
+
+#[test]
+fn key_of_a_client_takes_precedence_over_forged_ones() {
+    let mut store = open_store(&MemoryFileSystem::default(), 1);
+    let keys = [(0, false), (1, true), (2, false)].map(|(number, is_from_client)| SavedKey {
+        key_hash: create_key_hash(0),
+        is_from_client,
+        ..create_key(number)
+    });
+    for (sender, (key, expected)) in (1..).zip(keys.into_iter().zip([keys[0], keys[1], keys[1]])) {
+        store.writer.append(Record::SavedKey(key));
+        assert_eq!(store.writer.find_saved_key(key.key_hash, false), Some(expected));
+        prune_earlier_entries(&mut store, sender);
+        store.advance_minutes(2).unwrap();
+        assert_eq!(store.writer.find_saved_key(key.key_hash, false), Some(expected));
+    }
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_merge_loses_no_key() {
+    let (original, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..1500).map(create_key)));
+    open_store(&original, 1).commit_records(&Vec::from_iter(keys.iter().copied().map(Record::SavedKey)));
+    for operation_count in 0.. {
+        let disk = original.take_snapshot();
+        let mut store = open_store(&disk, 2);
+        disk.set_operation_limit(Some(operation_count));
+        let result = store.advance_minutes(5);
+        disk.lose_power(operation_count);
+        disk.set_operation_limit(None);
+        let mut store = open_store(&disk, 3);
+        assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, true) == Some(key)));
+        if result.is_ok() {
+            return assert!(count_key_files(&disk) < count_key_files(&original));
+        }
+    }
+}
+
+#[test]
+fn lost_sector_of_a_key_file_is_repaired() {
+    let (disk, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..100).map(create_key)));
+    let mut store = open_store(&disk, 1);
+    store.commit_records(&Vec::from_iter(keys.iter().copied().map(Record::SavedKey)));
+    prune_earlier_entries(&mut store, 1);
+    let (file, size) =
+        disk.list_files().unwrap().into_iter().find(|(file, _)| matches!(file, FileId::Keys(..))).unwrap();
+    for offset in (0..size).step_by(4096) {
+        disk.write_chunks(file, offset, &[vec![0; 4096].into()]).unwrap();
+        assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, false) == Some(key)));
+        assert!(!verify(disk.clone()).unwrap().problems.is_empty());
+        store.advance_minutes(2).unwrap();
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
+}
+
+fn create_copies() -> [Message; 2] {
+    [1, 2].map(|incarnation| {
+        create_message(Slot { sender: MemberId(0), seq: Seq::new(1, incarnation, 0) }, 7, Vec::new())
+    })
+}
+
+#[test]
+fn pruned_delivery_is_remembered_while_its_copy_is_undelivered() {
+    let copies = create_copies();
+    for (delivered, open) in [(&copies[0], &copies[1]), (&copies[1], &copies[0])] {
+        let (disk, header) = (MemoryFileSystem::default(), delivered.header());
+        let mut store = open_store(&disk, 1);
+        store.commit_records(&[
+            Record::Message(open),
+            Record::Message(delivered),
+            Record::Delivery(header, &DeliveryNotes::default()),
+        ]);
+        prune_earlier_entries(&mut store, 1);
+        let mut store = open_store(&disk, 2);
+        let expected = (header.reference(), header.compute_update_digest([]));
+        assert_eq!(store.writer.find_pruned_update(MemberId(0), header.key_hash()), Some(expected));
+        store.commit_records(&[Record::Discard(open.header().reference())]);
+        prune_earlier_entries(&mut store, 2);
+        assert_eq!(store.writer.find_pruned_update(MemberId(0), header.key_hash()), None);
+    }
+}
