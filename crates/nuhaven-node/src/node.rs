@@ -56,6 +56,9 @@ pub fn check_config(config: &Config) -> Result<CheckReport> {
     let keys = read_key(&config.key_file)?.public_keys();
     Tokens::load(&config.api.tokens)?;
     config.api.tls.as_ref().map(server::load_tls).transpose()?;
+    if let Some(ca_file) = config.api.tls.as_ref().and_then(|tls| tls.ca_file.as_ref()) {
+        server::read_certificates("ca_file", ca_file)?;
+    }
     let rosters = RosterHistory::new(read_roster(&config.roster_file)?, &[])?;
     let roster = rosters.current().roster();
     let member = roster.members.iter().find(|member| member.keys == keys && !member.is_revoked);

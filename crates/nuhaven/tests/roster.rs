@@ -325,3 +325,19 @@ fn sign_refuses_a_key_that_an_earlier_version_retired() {
     workspace.run_json(&format!("roster rotate list --name agency-0 --public-key {}", create_public_key(0)));
     workspace.assert_refused("roster sign list --key a", "a key of version 1 that was since revoked or replaced");
 }
+
+#[test]
+fn import_refuses_an_unclosed_quote_and_accepts_a_note_of_several_lines() {
+    let workspace = Workspace::new();
+    let [first, second, third] = [0, 1, 2].map(create_public_key);
+    let write_members = |note, name| {
+        let rows = format!("a,{first},a:1,{note}\nb,{second},b:1,\n{name},{third},c:1,\n");
+        workspace.write_file("members.csv", format!("name,public_key,address,notes\n{rows}"));
+    };
+    for name in ["c", r#""c, north""#] {
+        write_members(r#""call first"#, name);
+        workspace.assert_refused("roster import list members.csv", "line 2: a quoted cell");
+    }
+    write_members("\"call\nfirst\"", "c");
+    assert_eq!(workspace.run_json("roster import list members.csv")["active_member_count"], 3);
+}

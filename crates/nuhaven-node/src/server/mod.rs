@@ -112,9 +112,7 @@ impl Server {
 }
 
 pub fn load_tls(TlsConfig { certificate_file, key_file, .. }: &TlsConfig) -> Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate_file)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read PEM certificates from api.tls.certificate_file {certificate_file:?}"))?;
+    let chain = read_certificates("certificate_file", certificate_file)?;
     let key = PrivateKeyDer::from_pem_slice(read_secret(key_file).context("api.tls.key_file is refused")?.as_bytes())
         .with_context(|| format!("cannot read a PEM private key from api.tls.key_file {key_file:?}"))?;
     let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
@@ -123,6 +121,15 @@ pub fn load_tls(TlsConfig { certificate_file, key_file, .. }: &TlsConfig) -> Res
         .with_single_cert(chain, key)
         .with_context(|| format!("{certificate_file:?} is not a certificate for the key in {key_file:?}"))?;
     Ok(Arc::new(config).into())
+}
+
+/// Reads the file that the key `name` of `api.tls` names.
+pub fn read_certificates(name: &str, path: &std::path::Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read PEM certificates from api.tls.{name} {path:?}"))?;
+    anyhow::ensure!(!certificates.is_empty(), "api.tls.{name} {path:?} holds no PEM certificate");
+    Ok(certificates)
 }
 
 /// The open connections by number.

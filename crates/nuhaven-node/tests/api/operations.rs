@@ -60,6 +60,15 @@ fn api_is_served_over_tls() {
         std::fs::set_permissions(&tls.key_file, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
         assert_eq!(nuhaven_node::check_config(&network.nodes[0].config).is_ok(), is_accepted, "mode {mode:o}");
     }
+    for (ca_file, is_accepted) in [
+        (tls.key_file.with_added_extension("missing"), false),
+        (tls.key_file.clone(), false),
+        (tls.certificate_file.clone(), true),
+    ] {
+        let mut config = network.nodes[0].config.clone();
+        config.api.tls = Some(TlsConfig { ca_file: Some(ca_file), ..tls.clone() });
+        assert_eq!(nuhaven_node::check_config(&config).is_ok(), is_accepted, "{:?}", config.api.tls);
+    }
     let certificate = Certificate::from_der(generated.cert.der()).unwrap();
     let client = Client::builder().no_proxy().tls_certs_only([certificate]).build().unwrap();
     network.nodes.iter_mut().for_each(|node| node.client = client.clone());

@@ -39,6 +39,7 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     let mut keys: HashMap<_, _> = members.iter().map(|member| member.keys.signing).zip(0..).collect();
     let (mut earlier_rows, mut warnings) = (HashMap::new(), Vec::new());
     let mut add_row = |row: &StringRecord| {
+        check_quotes(row)?;
         let (member, quota) = header.parse_member(row)?;
         let (name, lowercase_name) = (&member.name, member.name.to_lowercase());
         let earlier = earlier_rows.entry(lowercase_name.clone()).or_insert_with(|| member.clone());
@@ -97,11 +98,22 @@ fn find_header(text: &str) -> Result<(Header, impl Iterator<Item = csv::Result<S
         builder.delimiter(*delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
         let mut rows = builder.from_reader(text.as_bytes()).into_records();
         if let Some(header) = rows.by_ref().take(MAX_TITLE_ROW_COUNT + 1).flatten().find_map(Header::from_titles) {
+            check_quotes(&header.titles).context("in the header")?;
             header.check_columns()?;
             return Ok((header, rows));
         }
     }
     bail!("no header row has the columns name, public_key and address, separated by commas, semicolons or tabs")
+}
+
+/// The CSV reader continues a cell with an unclosed quote to the next quote or the end of the file.
+fn check_quotes(row: &StringRecord) -> Result<()> {
+    let mut continued_lines = row.iter().flat_map(|cell| cell.lines().skip(1));
+    ensure!(
+        !continued_lines.any(|line| line.to_lowercase().contains("nuhaven-node-")),
+        "a quoted cell contains the public key of a later line; close its quote"
+    );
+    Ok(())
 }
 
 struct Header {
