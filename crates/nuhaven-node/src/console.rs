@@ -3,10 +3,11 @@
 use axum::http::header;
 use axum::{Router, routing::get};
 
-/// Trusted Types make the browser refuse every conversion of a string to markup or script.
+/// Trusted Types make the browser refuse every conversion of a string to markup or script, except through the
+/// two policies of `markup.js`.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
      img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-     require-trusted-types-for 'script'; trusted-types 'none'";
+     require-trusted-types-for 'script'; trusted-types escaped-text attached-xml";
 
 /// Path, content type and content.
 type Asset = (&'static str, &'static str, &'static str);
@@ -27,8 +28,27 @@ const DOCUMENTS: &[Asset] = &[
     ("/console/icon.svg", "image/svg+xml", include_str!("../console/assets/icon.svg")),
 ];
 const SCRIPTS: &[Asset] = include_scripts![
-    "api", "composer", "content", "dom", "draft", "feed", "filter", "format", "health", "history", "main", "message",
-    "outbox", "payload", "quote", "thread", "title"
+    "api",
+    "checkpoint",
+    "composer",
+    "content",
+    "dom",
+    "draft",
+    "feed",
+    "filter",
+    "format",
+    "health",
+    "history",
+    "main",
+    "markup",
+    "message",
+    "outbox",
+    "payload",
+    "quote",
+    "search",
+    "storage",
+    "thread",
+    "title"
 ];
 
 pub fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -36,7 +36,7 @@ export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS
       text += chunk;
     }
     if (!response.ok) throw new ApiError(JSON.parse(text));
-    return { text, headers: response.headers };
+    return { text, status: response.status, headers: response.headers };
   } finally {
     clearTimeout(timer);
   }
@@ -58,21 +58,25 @@ export async function getMessage(id) {
 }
 
 /**
- * Returns the deliveries and gaps of a JSON Lines response, in log order.
- * @param {string} path
+ * Returns the lines of a JSON Lines response, and the deliveries and gaps among them, in log order.
+ * @param {Parameters<typeof sendRequest>} request
  */
-export async function getRecords(path) {
-  const { text, headers } = await sendRequest(path);
+export async function getRecords(...request) {
+  const { text, headers } = await sendRequest(...request);
+  /** @type {StreamLine[]} */
+  const lines = text
+    .split("\n")
+    .filter(Boolean)
+    .map((json) => JSON.parse(json));
   /** @type {(Delivery | Gap)[]} */
   const records = [];
-  for (const json of text.split("\n").filter(Boolean)) {
-    /** @type {StreamLine} */
-    const line = JSON.parse(json);
+  for (const line of lines) {
     if ("error" in line) throw new ApiError(line.error);
     if ("gap" in line) records.push(line.gap);
     if ("id" in line) records.push(line);
   }
-  return { records, headers, responseLength: text.length };
+  const endCursor = headers.get("Nuhaven-End-Cursor") ?? undefined;
+  return { lines, records, endCursor, responseLength: text.length };
 }
 
 /**
@@ -90,6 +94,14 @@ export function ignoreNotFound(error) {
  */
 export function isCursorError(error) {
   return error instanceof ApiError && ["unknown_history", "pruned"].includes(error.code);
+}
+
+/**
+ * @param {unknown} error
+ * @param {string} code
+ */
+export function hasErrorCode(error, code) {
+  return error instanceof ApiError && error.code === code;
 }
 
 /** @param {unknown} error */

@@ -3,7 +3,7 @@
 /** @import { Quote } from "./quote.js" */
 /** @import { Content, OutboxEntry, Receipt } from "./types.js" */
 
-import { ApiError, describeError, sendRequest } from "./api.js";
+import { ApiError, describeError, hasErrorCode, sendRequest } from "./api.js";
 import { decodeBytes, encodeBase64, encodeText, getFileType } from "./content.js";
 import { createButton, createElement, getElement, selectPanel, setText } from "./dom.js";
 import { draft, replaceIdempotencyKey, saveDraft } from "./draft.js";
@@ -89,7 +89,7 @@ async function attachFile() {
   try {
     // An oversized file stays in the draft and blocks publishing, so that the text is not sent without it.
     const payload = size > MAX_PAYLOAD_SIZE ? "" : encodeBase64(new Uint8Array(await file.arrayBuffer()));
-    editDraft({ file: { name, size, payload, content_type: getFileType(file) } });
+    editDraft({ file: { name, size, payload, content_type: getFileType(file, payload) } });
   } catch (error) {
     editDraft({ file: undefined });
     setText("publish-result", `Not attached. ${error}`, "error");
@@ -165,13 +165,13 @@ async function publishMessage(content, links) {
 
 /** @param {unknown} error */
 function isKeyReused(error) {
-  return error instanceof ApiError && error.code === "key_reused";
+  return hasErrorCode(error, "key_reused");
 }
 
 /** @param {unknown} error */
 function describeFailure(error) {
   if (isKeyReused(error)) {
-    return "The version before your edit was published. Press Publish again to send this one as a separate update.";
+    return "This node has accepted the version before your edit, which is in the outbox or already sent. Press Publish again to send this one as a separate update.";
   }
   return `${draft.isOutcomeUnknown ? "No confirmation" : "Not published"}: ${describeError(error)}`;
 }

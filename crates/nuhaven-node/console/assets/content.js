@@ -2,6 +2,8 @@
 
 /** @import { Content } from "./types.js" */
 
+import { parseRootName } from "./markup.js";
+
 /** Only these extensions are given to downloads, so that a sender cannot choose an executable one. */
 const MEDIA_TYPES_BY_EXTENSION = new Map(
   Object.entries({
@@ -43,11 +45,22 @@ const MEDIA_TYPES_BY_EXTENSION = new Map(
 );
 const IMAGE_TYPE = /^image\/(avif|gif|jpeg|png|svg\+xml|webp)$/;
 const STRUCTURED_TEXT_TYPE = /[/+](json|xml)$/;
+const CAP_NAMESPACE = /^(urn:oasis:names:tc:emergency:cap:|http:\/\/www\.incident\.com\/cap\/)\d/;
+/** A declaration that is readable as ASCII is not in UTF-16, whatever it says. */
+const XML_ENCODING = /^<\?xml\s[^>]*?encoding\s*=\s*["'](?!utf-16)([\w.:-]+)/i;
+const BYTE_ORDER_MARKS = Object.entries({ "utf-8": "\xef\xbb\xbf", "utf-16le": "\xff\xfe", "utf-16be": "\xfe\xff" });
 
-/** @param {File} file */
-export function getFileType(file) {
+/**
+ * Returns the media type of the file's extension. A CAP alert is recognized by its root element.
+ * @param {File} file
+ * @param {string} payload The file's content in Base64.
+ */
+export function getFileType(file, payload) {
   const extension = file.name.split(".").at(-1)?.toLowerCase() ?? "";
-  return MEDIA_TYPES_BY_EXTENSION.get(extension) ?? (file.type || "application/octet-stream");
+  const content_type = MEDIA_TYPES_BY_EXTENSION.get(extension) ?? (file.type || "application/octet-stream");
+  const text = decodeText({ content_type, size: file.size, payload })?.trimStart();
+  const root = text?.startsWith("<") ? parseRootName(text) : undefined;
+  return root?.localName === "alert" && CAP_NAMESPACE.test(root.namespace) ? "application/cap+xml" : content_type;
 }
 
 /** @param {Content} content */
@@ -101,11 +114,36 @@ export function encodeText(text) {
  */
 export function decodeText(content) {
   const mediaType = getMediaType(content);
-  const charset = /;\s*charset="?([^";]+)/i.exec(content.content_type)?.[1];
   const isTextType = mediaType.startsWith("text/") || STRUCTURED_TEXT_TYPE.test(mediaType);
   try {
-    const text = new TextDecoder(charset, { fatal: !isTextType }).decode(decodeBytes(content));
+    const text = new TextDecoder(findCharset(content), { fatal: !isTextType }).decode(decodeBytes(content));
     return text.includes("\0") ? undefined : text;
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * A byte order mark overrides the content type's parameter, which overrides an XML declaration.
+ * @param {Content} content
+ */
+function findCharset({ content_type, payload }) {
+  const binary = atob(payload);
+  return (
+    BYTE_ORDER_MARKS.find(([, mark]) => binary.startsWith(mark))?.[0] ??
+    /;\s*charset="?([^";]+)/i.exec(content_type)?.[1] ??
+    findXmlEncoding(binary)
+  );
+}
+
+/**
+ * Returns undefined unless an XML declaration names an encoding that this browser supports.
+ * @param {string} binary
+ */
+function findXmlEncoding(binary) {
+  const label = XML_ENCODING.exec(binary)?.[1];
+  try {
+    return label && new TextDecoder(label).encoding;
   } catch {
     return undefined;
   }

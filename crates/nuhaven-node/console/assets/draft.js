@@ -11,6 +11,8 @@
  * @property {boolean} isOutcomeUnknown Whether a request with this key may have published a message.
  */
 
+import { storeValue } from "./storage.js";
+
 const STORAGE_KEY = "nuhaven-draft";
 
 /** @type {Draft} */
@@ -19,7 +21,8 @@ export const draft = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null") ?
 if (!draft.isOutcomeUnknown) replaceIdempotencyKey();
 
 export function saveDraft() {
-  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(draft));
+  // An outdated draft may have been published, so it must not return after a reload.
+  if (!storeValue(STORAGE_KEY, draft)) sessionStorage.removeItem(STORAGE_KEY);
 }
 
 export function replaceIdempotencyKey() {

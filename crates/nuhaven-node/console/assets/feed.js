@@ -1,10 +1,12 @@
 // The list of deliveries, newest first. New rows are buffered while the user may be reading or pointing at it.
 
 /** @import { Omission, Row } from "./history.js" */
+/** @import { Status } from "./types.js" */
 
-import { describeError, isCursorError, sleep } from "./api.js";
+import { describeError, getJson, hasErrorCode, isCursorError, sleep } from "./api.js";
+import { Checkpoint } from "./checkpoint.js";
 import { createButton, createElement, getElement, setText, updateChildren } from "./dom.js";
-import { isOmission, mergeOmissions, omitRows, readPage } from "./history.js";
+import { countRecords, isOmission, mergeOmissions, omitRows, readPage, readUnseenPage } from "./history.js";
 import { renderGap, renderMessage } from "./message.js";
 import { updateTitle } from "./title.js";
 
@@ -18,6 +20,7 @@ const MAX_SEARCH_LENGTH = 16 * 1024 * 1024;
 const MAX_QUOTE_COUNT = 3;
 /** The feed polls, because a stream per tab would exhaust the browser's six connections per host. */
 const POLL_INTERVAL_MS = 250;
+const LOST_LOG_TEXT = "The list cannot continue here: this node lost its history, and gets it back in another order.";
 
 const scroller = getElement("feed-scroller", HTMLElement);
 const list = getElement("feed", HTMLOListElement);
@@ -36,6 +39,9 @@ export class Feed {
   #displayedCursor;
   /** @type {string | undefined} The end of the buffered rows. */
   #bufferedCursor;
+  #checkpoint = new Checkpoint();
+  /** @type {string | undefined} A cursor of the log that the node has lost. Set until the node has rebuilt it. */
+  #lostCursor;
   #newCount = 0;
   #errorText = "";
   /** Displayed until the user next asks for new rows. */
@@ -62,17 +68,19 @@ export class Feed {
 
   async #runPolling() {
     while (!this.#isStopped) {
-      const after = this.#bufferedCursor;
       try {
-        const page = await readPage(this.filter, { after }, after ? BATCH_RECORD_COUNT : PAGE_RECORD_COUNT);
+        const page = await (this.#lostCursor ? this.#readAfterCheckpoint(this.#lostCursor) : this.#readAfterCursor());
         if (this.#isStopped) return;
         this.#errorText = "";
         this.#addPage(page);
       } catch (error) {
         if (this.#isStopped) return;
         this.#errorText = `Not updating: ${describeError(error)}`;
-        if (isCursorError(error)) {
-          if (error.code === "pruned") this.#lossText = "Some messages expired unread";
+        if (hasErrorCode(error, "unknown_history") && this.#checkpoint.isInitialized) {
+          this.#lostCursor = this.#bufferedCursor;
+        } else if (isCursorError(error) && !this.#lostCursor) {
+          this.#lossText =
+            error.code === "pruned" ? "Some messages expired unread" : "Unread messages may be further down";
           this.#displayedCursor = this.#bufferedCursor = undefined;
           this.#bufferedRows = [];
           this.#newCount = 0;
@@ -83,13 +91,44 @@ export class Feed {
     }
   }
 
+  #readAfterCursor() {
+    const after = this.#bufferedCursor;
+    return this.#checkpoint.trackRead(() =>
+      readPage(this.filter, { after }, after ? BATCH_RECORD_COUNT : PAGE_RECORD_COUNT),
+    );
+  }
+
+  /**
+   * A node that rebuilds its log appends old and new messages in any order, and only a checkpoint tells them apart.
+   * @param {string} lostCursor
+   */
+  async #readAfterCheckpoint(lostCursor) {
+    /** @type {Status} */
+    const { state, lag_ms } = await getJson("v1/status");
+    const page = await readUnseenPage(this.filter, this.#checkpoint, lostCursor, BATCH_RECORD_COUNT);
+    this.#checkpoint.addLines(page.lines);
+    const isRebuilt = state === "ready" && lag_ms === 0 && page.lines.length < BATCH_RECORD_COUNT;
+    if (isRebuilt) this.#lostCursor = undefined;
+    return page;
+  }
+
+  /**
+   * Returns `rows` without the messages that are displayed or buffered, which a rebuilt log holds at other positions.
+   * @param {Row[]} rows
+   */
+  #removeDuplicates(rows) {
+    const ids = new Set([...this.#rows, ...this.#bufferedRows].map((row) => "id" in row && row.id));
+    return this.#displayedCursor ? rows.filter((row) => !("id" in row && ids.has(row.id))) : rows;
+  }
+
   /** @param {Awaited<ReturnType<typeof readPage>>} page */
   #addPage(page) {
     const [wasEmpty, wasHeld] = [this.#rows.length === 0, this.#newCount > 0];
-    const rows = mergeOmissions([...page.rows, ...this.#bufferedRows]);
+    const newRows = this.#removeDuplicates(page.rows);
+    const rows = mergeOmissions([...newRows, ...this.#bufferedRows]);
     this.#bufferedRows = omitRows(rows, MAX_ROW_COUNT, rows.length, this.#displayedCursor);
     this.#bufferedCursor = page.endCursor;
-    this.#newCount += page.matchCount;
+    this.#newCount += countRecords(newRows);
     if (isHeld() && !wasEmpty) return;
     if (wasHeld) markNewRows();
     this.#flushBuffer();
@@ -127,23 +166,44 @@ export class Feed {
       const page = await readPage(this.filter, omission, isSearch ? BATCH_RECORD_COUNT : PAGE_RECORD_COUNT);
       const index = this.#rows.indexOf(omission);
       if (this.#isStopped || index < 0) return;
-      const rows = this.#rows.toSpliced(index, 1, ...page.rows);
+      const loadedRows = this.#removeDuplicates(page.rows);
+      const rows = this.#rows.toSpliced(index, 1, ...loadedRows);
       // Retains the rows around `index`, and the scroll position of the row above it.
       const start = Math.max(1, Math.min(index - MAX_ROW_COUNT / 4, rows.length - MAX_ROW_COUNT));
       const anchor = item.previousElementSibling ?? list;
       const anchorTop = anchor.getBoundingClientRect().top;
       this.#renderRows(omitRows(omitRows(rows, start + MAX_ROW_COUNT, rows.length), 1, start));
       scroller.scrollTop += anchor.getBoundingClientRect().top - anchorTop;
-      matchCount += page.matchCount;
+      matchCount += countRecords(loadedRows);
       searchedLength += page.responseLength;
       const remainder = page.rows.find(isOmission);
       if (remainder && matchCount < PAGE_RECORD_COUNT && searchedLength < MAX_SEARCH_LENGTH) {
         this.#loadOmission(remainder, matchCount, searchedLength);
       }
     } catch (error) {
-      const text = `Not loaded: ${describeError(error)}`;
-      item.replaceChildren(this.#renderOmission(omission), createElement("p", { className: "error" }, text));
+      const isLost = hasErrorCode(error, "unknown_history");
+      const text = isLost ? LOST_LOG_TEXT : `Not loaded: ${describeError(error)}`;
+      const action = isLost
+        ? createButton("List the messages again", () => this.#reloadRows(item))
+        : this.#renderOmission(omission);
+      item.replaceChildren(action, createElement("p", { className: "error" }, text));
     }
+  }
+
+  /**
+   * Replaces the displayed rows by the node's rebuilt log. The buffered rows are unread, so they come first.
+   * @param {HTMLLIElement} item The omission that could not be loaded.
+   */
+  #reloadRows(item) {
+    if (this.#lostCursor) {
+      item.lastElementChild?.replaceChildren("This node is still fetching its history. Try again when it is ready.");
+      return;
+    }
+    /** @type {Omission} */
+    const wholeLog = {};
+    this.#renderRows([wholeLog]);
+    this.#showNewRows();
+    this.#loadOmission(wholeLog);
   }
 
   /** @param {Row[]} rows */
@@ -157,8 +217,13 @@ export class Feed {
         .map((row) => this.#getItem(row))
         .reverse(),
     );
-    const [oldestRow, noun] = [rows.at(-1), this.filter.size > 0 ? "matching messages" : "messages"];
-    if (!oldestRow) setText("feed-end", `No ${noun} yet.`);
+    this.#renderEnd();
+  }
+
+  #renderEnd() {
+    const [oldestRow, noun] = [this.#rows.at(-1), this.filter.size > 0 ? "matching messages" : "messages"];
+    if (!this.#displayedCursor) setText("feed-end", this.#errorText);
+    else if (!oldestRow) setText("feed-end", `No ${noun} yet.`);
     else setText("feed-end", isOmission(oldestRow) ? "" : `This node has no older ${noun}.`);
   }
 
@@ -192,13 +257,13 @@ export class Feed {
     const count = this.#newCount;
     const isLowerBound = this.#bufferedRows.some(isOmission);
     const mode = isPaused ? "Paused" : isHeld() ? "Held while you read" : "Newest first";
-    const warning = this.#errorText || this.#lossText;
+    const warning = this.#errorText || this.#lossText || (this.#lostCursor && "Catching up after a disk loss");
     setText("feed-summary", warning || mode, warning ? "error fill" : "muted fill");
     setText("pause", isPaused ? "Resume" : "Pause");
     setText("show-new", `Show ${count.toLocaleString()}${isLowerBound ? "+" : ""} new`);
     newButton.hidden = this.#bufferedRows.length === 0;
     setText("updates-count", count > 999 ? "999+" : String(count || ""));
-    if (this.#errorText && !this.#displayedCursor) setText("feed-end", this.#errorText);
+    this.#renderEnd();
     updateTitle({ newCount: count });
   }
 }

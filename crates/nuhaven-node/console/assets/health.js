@@ -13,21 +13,50 @@ const POLL_INTERVAL_MS = 1000;
 /** The federation's latency requirement. */
 const MAX_LAG_MS = 2000;
 
+let reportedEvidenceCount = -1;
 let renderedEvidenceCount = -1;
 
-export async function runHealthMonitor() {
-  for (;;) {
-    try {
-      /** @type {Status} */
-      const status = await getJson("v1/status");
-      renderStatus(status);
-      if (status.evidence_count !== renderedEvidenceCount) renderEvidence((await getJson("v1/evidence")).evidence);
-      if (getElement("peer-details", HTMLDetailsElement).open) renderPeers((await getJson("v1/peers")).peers);
-    } catch (error) {
-      const explanation = `This page is out of date: ${describeError(error)}.`;
-      renderCondition({ label: "Disconnected", severity: "error", explanation });
-    }
-    await sleep(POLL_INTERVAL_MS);
+/** A blocked engine thread delays the evidence and the peers but not the status, so they are polled separately. */
+export function runHealthMonitor() {
+  return Promise.all(
+    [refreshStatus, refreshEvidence, refreshPeers].map(async (refreshPanel) => {
+      for (;;) {
+        await refreshPanel();
+        await sleep(POLL_INTERVAL_MS);
+      }
+    }),
+  );
+}
+
+async function refreshStatus() {
+  try {
+    /** @type {Status} */
+    const status = await getJson("v1/status");
+    reportedEvidenceCount = status.evidence_count;
+    renderStatus(status);
+  } catch (error) {
+    const explanation = `This page is out of date: ${describeError(error)}.`;
+    renderCondition({ label: "Disconnected", severity: "error", explanation });
+    setText("sample-summary", `Not updating: ${describeError(error)}`, "error");
+    getElement("sample-meter", HTMLMeterElement).value = 0;
+    renderDefinitions("node-details", []);
+  }
+}
+
+async function refreshEvidence() {
+  try {
+    if (reportedEvidenceCount !== renderedEvidenceCount) renderEvidence((await getJson("v1/evidence")).evidence);
+  } catch (error) {
+    renderedEvidenceCount = -1;
+    setText("evidence-summary", `Not updating: ${describeError(error)}`, "error");
+  }
+}
+
+async function refreshPeers() {
+  try {
+    renderPeers(getElement("peer-details", HTMLDetailsElement).open ? (await getJson("v1/peers")).peers : []);
+  } catch (error) {
+    renderDefinitions("peers", [["Not updating", describeError(error), "error"]]);
   }
 }
 
@@ -35,14 +64,15 @@ export async function runHealthMonitor() {
  * @param {Status} status
  * @returns {Condition}
  */
-function getCondition({ state, problems, is_throttled, lag_ms, backlog_messages, storage }) {
+function getCondition({ state, problems, is_throttled, lag_ms, backlog_messages, sample, storage }) {
   if (storage.error) {
     const explanation = "Nothing is received or sent. Call this node's operator.";
     return { label: "Storage failure", severity: "error", explanation };
   }
   const details = problems.map(({ detail }) => detail).join("; ");
   const advice = details && ` Tell this node's operator: ${details}`;
-  if (state === "cut_off") {
+  // A node that starts without a quorum stays in state `recovering`.
+  if (state === "cut_off" || (state === "recovering" && sample.responsive < sample.required)) {
     const explanation = `You are not receiving updates, and yours are not sent.${advice || " They wait in the outbox."}`;
     return { label: "Cut off", severity: "error", explanation };
   }

@@ -1,11 +1,15 @@
 // Reads pages of the delivery log. A list of rows is newest first, and has an omission wherever it skips records.
 
+/** @import { Checkpoint } from "./checkpoint.js" */
 /** @import { Delivery, Gap } from "./types.js" */
 /** @typedef {{ cursor?: undefined, after?: string, before?: string }} Omission The records between two cursors. */
 /** @typedef {Delivery | Gap | Omission} Row */
 
 import { getRecords } from "./api.js";
-import { decodeText } from "./content.js";
+import { containsTerms, parseTerms } from "./search.js";
+
+/** A node sends nothing for up to 30 s while it waits for the messages of a checkpoint. */
+const RESUME_TIMEOUT_MS = 40_000;
 
 /**
  * Reads the newest `recordCount` records of `range` that the node's filters match, and applies the text search to them.
@@ -14,23 +18,33 @@ import { decodeText } from "./content.js";
  * @param {number} recordCount
  */
 export async function readPage(filter, { after, before }, recordCount) {
-  const query = new URLSearchParams(filter);
-  query.delete("search");
+  const query = createQuery(filter);
   query.set("last", String(recordCount));
   if (after) query.set("after", after);
   query.set("before", before ?? "end");
-  const { records, headers, responseLength } = await getRecords(`v1/deliveries?${query}`);
-  const terms = normalizeText(filter.get("search") ?? "").match(/\S+/g);
-  const matches = records.filter((record) => !terms || !("id" in record) || containsTerms(record, terms));
-  /** @type {Row[]} */
-  const rows = matches.toReversed();
+  const { records, ...page } = await getRecords(`v1/deliveries?${query}`);
+  const rows = selectRows(records, filter);
   if (records.length === recordCount) rows.push({ after, before: records[0]?.cursor });
-  return {
-    rows,
-    matchCount: matches.length,
-    responseLength,
-    endCursor: headers.get("Nuhaven-End-Cursor") ?? undefined,
-  };
+  return { ...page, rows };
+}
+
+/**
+ * Reads the oldest `recordCount` records that `checkpoint` lacks. Their cursors would not bound the rows next to them
+ * in the list, so they get `lostCursor`, with which an omission fails to load instead of skipping records.
+ * @param {URLSearchParams} filter
+ * @param {Checkpoint} checkpoint
+ * @param {string} lostCursor
+ * @param {number} recordCount
+ */
+export async function readUnseenPage(filter, checkpoint, lostCursor, recordCount) {
+  const query = createQuery(filter);
+  query.set("limit", String(recordCount));
+  query.set("aliases", "true");
+  query.set("accept_gap", "true");
+  const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(checkpoint) };
+  const { records, ...page } = await getRecords(`v1/deliveries?${query}`, options, RESUME_TIMEOUT_MS);
+  for (const record of records) record.cursor = lostCursor;
+  return { ...page, rows: selectRows(records, filter) };
 }
 
 /**
@@ -66,22 +80,26 @@ export function isOmission(row) {
   return row.cursor === undefined;
 }
 
-/**
- * @param {Delivery} delivery
- * @param {string[]} terms
- */
-function containsTerms(delivery, terms) {
-  const text = normalizeText(decodeText(delivery) ?? "");
-  return terms.every((term) => text.includes(term));
+/** @param {Row[]} rows */
+export function countRecords(rows) {
+  return rows.filter((row) => !isOmission(row)).length;
 }
 
 /**
- * Removes letter case, accents and invisible formatting characters.
- * @param {string} text
+ * Returns the parameters of `filter` that the node applies.
+ * @param {URLSearchParams} filter
  */
-function normalizeText(text) {
-  return text
-    .normalize("NFKD")
-    .toUpperCase()
-    .replace(/(?=\p{Diacritic})\p{Mn}|\p{Cf}/gu, "");
+function createQuery(filter) {
+  return new URLSearchParams([...filter].filter(([name]) => name !== "search"));
+}
+
+/**
+ * Returns the gaps, and the deliveries that match the text search, newest first.
+ * @param {(Delivery | Gap)[]} records
+ * @param {URLSearchParams} filter
+ * @returns {Row[]}
+ */
+function selectRows(records, filter) {
+  const terms = parseTerms(filter.get("search") ?? "");
+  return records.filter((record) => !("id" in record) || containsTerms(record, terms)).reverse();
 }

@@ -1,48 +1,67 @@
-// The node's unsent updates, and this tab's latest updates, which are followed until they are saved.
+// The node's unsent updates and this tab's updates. An unconfirmed update stays until it is saved or the user removes it.
 
 /** @import { OutboxEntry, Receipt } from "./types.js" */
-/** @typedef {Receipt["state"] | "unknown"} RowState */
+/**
+ * @typedef {object} Tracking
+ * @property {"checking" | "unknown"} [absence] Set while the node answers a lookup with 503 or 404, respectively.
+ * @property {boolean} [isDiscarded] The user discarded it while the node could not know whether it was sent.
+ */
+/** @typedef {OutboxEntry & Tracking} Update */
 
-import { ApiError, describeError, getJson, sendRequest, sleep } from "./api.js";
+import { ApiError, describeError, getJson, hasErrorCode, sendRequest, sleep } from "./api.js";
 import { createReplyButton } from "./composer.js";
 import { createBadge, createButton, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createExcerpt, downloadPayload, renderPayload } from "./payload.js";
 import { cacheQuote, renderCitation } from "./quote.js";
+import { storeValue } from "./storage.js";
 
 const STORAGE_KEY = "nuhaven-followed-updates";
-const MAX_FOLLOWED_COUNT = 3;
+const MAX_SAVED_COUNT = 3;
 const PAGE_ENTRY_COUNT = 20;
 const POLL_INTERVAL_MS = 1000;
-/** @type {Record<RowState, [label: string, severity: "success" | "warning" | "error", explanation: string]>} */
+/** @satisfies {Record<string, [label: string, severity: "success" | "warning" | "error", explanation: string]>} */
 const STATES = {
-  queued: ["Queued", "warning", "Not sent yet. This node sends it once it has caught up. Do not publish it again."],
+  queued: [
+    "Queued",
+    "warning",
+    "Not confirmed yet. This node sends it once it has caught up. Do not publish it again.",
+  ],
   pending: ["Pending", "warning", "Not confirmed yet. This node keeps sending it. Do not publish it again."],
+  checking: [
+    "Checking",
+    "warning",
+    "This node cannot tell yet whether it was sent. Wait for the recovery, and do not publish it again.",
+  ],
   failed: ["Failed", "error", "It will never be sent:"],
+  outcomeUnknown: [
+    "Unknown",
+    "error",
+    "It may have been sent, and this node will not send it again. Search for it before you publish it again.",
+  ],
   unknown: [
     "Unknown",
     "error",
-    "This node no longer holds it: someone discarded it, or the disk was lost. Search for it before you publish it again.",
+    "This node no longer holds it: someone discarded it, it expired, or the disk was lost. Search for it before you publish it again.",
   ],
   saved: ["Saved", "success", ""],
 };
 
-/** @type {Map<string, OutboxEntry>} The last known entries of this tab's updates, by outbox id, oldest first. */
-let followed = new Map(JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "[]"));
-/** @type {Map<string, { state: RowState, item: HTMLLIElement }>} By outbox id. */
-let rows = new Map();
-/** @type {Map<string, Receipt["state"]>} The previous poll's states, by outbox id. */
-let previousStates = new Map();
+/** @type {Map<string, Update>} This tab's updates, by outbox id, oldest first. */
+const followed = new Map(JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "[]"));
+/** @type {Map<string, Update>} The displayed updates of other clients, by outbox id, oldest first. */
+const otherUpdates = new Map();
+/** @type {WeakMap<Update, HTMLLIElement>} */
+const items = new WeakMap();
+/** @type {Map<string, Receipt>} The previous poll's list, by outbox id. */
+let previousReceipts = new Map();
 let entryLimit = PAGE_ENTRY_COUNT;
 let requestPoll = () => {};
 
 /** @param {OutboxEntry} entry */
 export function followUpdate(entry) {
-  followed = new Map([...followed.set(entry.outbox_id, entry)].slice(-MAX_FOLLOWED_COUNT));
-  saveFollowed();
-  // The node may stop responding before the next poll.
-  rows = new Map([[entry.outbox_id, createRow(entry, entry.state)], ...rows]);
-  renderRows();
+  followed.set(entry.outbox_id, entry);
+  commitUpdates();
   requestPoll();
 }
 
@@ -51,6 +70,7 @@ export async function runOutboxMonitor() {
     entryLimit += PAGE_ENTRY_COUNT;
     requestPoll();
   };
+  commitUpdates();
   for (;;) {
     const request = new Promise((resolve) => (requestPoll = () => resolve(undefined)));
     await refreshOutbox().catch((error) => setText("outbox-summary", `Not updating: ${describeError(error)}`, "error"));
@@ -58,28 +78,54 @@ export async function runOutboxMonitor() {
   }
 }
 
-function saveFollowed() {
-  sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...followed]));
+/** Oldest first. */
+function listUpdates() {
+  return [...otherUpdates.values(), ...followed.values()];
+}
+
+/** Drops the updates that need no row any more, and stores and renders the others. */
+function commitUpdates() {
+  for (const [id, { state }] of otherUpdates) if (state === "saved" || followed.has(id)) otherUpdates.delete(id);
+  const savedUpdates = [...followed.values()].filter(({ state }) => state === "saved");
+  savedUpdates.slice(0, -MAX_SAVED_COUNT).forEach(removeUpdate);
+  listUpdates()
+    .filter(({ isDiscarded, absence }) => isDiscarded && absence === "unknown")
+    .forEach(removeUpdate);
+  storeValue(STORAGE_KEY, [...followed]);
+  const rows = listUpdates().map((update) => {
+    const item = items.get(update) ?? createRow(update);
+    items.set(update, item);
+    return item;
+  });
+  updateChildren(getElement("outbox", HTMLOListElement), rows.reverse());
+}
+
+/** @param {Update} update */
+function removeUpdate({ outbox_id }) {
+  followed.delete(outbox_id);
+  otherUpdates.delete(outbox_id);
 }
 
 async function refreshOutbox() {
   /** @type {{ count: number, outbox: Receipt[] }} */
   const { count, outbox } = await getJson(`v1/outbox?limit=${entryLimit}`);
-  const states = new Map(outbox.map((entry) => [entry.outbox_id, entry.state]));
-  // Every update is briefly pending, so another client's update is displayed only if two polls list it.
-  const ids = [...states.keys()].filter((id) => previousStates.has(id) && !followed.has(id));
-  previousStates = states;
-  /** @type {typeof rows} */
-  const updatedRows = new Map();
-  for (const id of [...ids, ...followed.keys()].reverse()) {
-    const cached = rows.get(id);
-    const row = cached?.state === (states.get(id) ?? "saved") ? cached : await loadRow(id);
-    if (row) updatedRows.set(id, row.state === cached?.state ? cached : row);
+  const receipts = new Map(outbox.map((receipt) => [receipt.outbox_id, receipt]));
+  for (const update of listUpdates()) {
+    if (update.state !== "saved")
+      applyLookup(update, receipts.get(update.outbox_id) ?? (await lookUpEntry(update.outbox_id)));
   }
-  rows = updatedRows;
-  renderRows();
-  const unsentRowCount = [...rows.values()].filter((row) => row.state !== "saved").length;
-  const unsentCount = unsentRowCount > 0 ? Math.max(count, unsentRowCount) : 0;
+  for (const id of receipts.keys()) {
+    // Every update is briefly pending, so another client's update is displayed only if two polls list it.
+    if (!previousReceipts.has(id) || followed.has(id) || otherUpdates.has(id)) continue;
+    const entry = await lookUpEntry(id);
+    if (typeof entry === "string") continue;
+    otherUpdates.set(id, entry);
+    commitUpdates();
+  }
+  previousReceipts = receipts;
+  const unconfirmed = listUpdates().filter(({ state }) => state !== "saved");
+  const absentCount = unconfirmed.filter(({ absence }) => absence).length;
+  const unsentCount = unconfirmed.length > 0 ? Math.max(count + absentCount, unconfirmed.length) : 0;
   if (unsentCount > 0) setText("outbox-summary", `${formatCount(unsentCount, "update")} not confirmed.`, "warning");
   else
     setText(
@@ -88,44 +134,62 @@ async function refreshOutbox() {
       "muted",
     );
   setText("write-count", String(unsentCount || ""));
-  getElement("outbox-more", HTMLButtonElement).hidden = unsentCount <= entryLimit;
-}
-
-function renderRows() {
-  const items = Array.from(rows.values(), (row) => row.item);
-  updateChildren(getElement("outbox", HTMLOListElement), items);
-}
-
-/** @param {string} outboxId */
-async function loadRow(outboxId) {
-  /** @type {OutboxEntry | undefined} */
-  const current = await getJson(`v1/outbox/${outboxId}`).catch((error) => {
-    if (!(error instanceof ApiError && ["unknown_message", "recovering"].includes(error.code))) throw error;
-  });
-  const known = followed.get(outboxId);
-  if (current && known) {
-    Object.assign(known, { id: current.id, state: current.state, error: current.error });
-    saveFollowed();
-  }
-  const entry = known ?? current;
-  /** @type {RowState} */
-  const state = current?.state ?? (entry?.state === "saved" ? "saved" : "unknown");
-  return entry && createRow(entry, state);
+  getElement("outbox-more", HTMLButtonElement).hidden = Math.min(count, unsentCount) <= entryLimit;
 }
 
 /**
- * @param {OutboxEntry} entry
- * @param {RowState} state
+ * @param {string} outboxId
+ * @returns {Promise<OutboxEntry | "checking" | "unknown">}
  */
-function createRow(entry, state) {
-  const { id, timestamp, links, error } = entry;
-  const [label, severity, explanation] = STATES[state];
-  const note = createElement("p", { className: "muted" }, error ? `${explanation} ${error.detail}` : explanation);
+function lookUpEntry(outboxId) {
+  return getJson(`v1/outbox/${outboxId}`).catch((error) => {
+    if (hasErrorCode(error, "unknown_message")) return "unknown";
+    if (error instanceof ApiError && error.status === 503) return "checking";
+    throw error;
+  });
+}
+
+/**
+ * @param {Update} update
+ * @param {Receipt | "checking" | "unknown"} result
+ */
+function applyLookup(update, result) {
+  const [{ id, state, error, provisional }, absence] =
+    typeof result === "string" ? [update, result] : [result, undefined];
+  const isUnchanged =
+    id === update.id && state === update.state && error?.detail === update.error?.detail && absence === update.absence;
+  Object.assign(update, { id, state, error, provisional, absence });
+  if (isUnchanged) return;
+  items.delete(update);
+  commitUpdates();
+}
+
+/** @param {Update} update */
+function getRowState({ state, error, absence }) {
+  return absence ?? (error?.code === "outcome_unknown" ? "outcomeUnknown" : state);
+}
+
+/** @param {Update} update */
+function describeUpdate(update) {
+  const state = getRowState(update);
+  const [, , explanation] = STATES[state];
+  if (update.isDiscarded && state === "checking") return `Discarded. ${explanation}`;
+  if (update.isDiscarded && ["pending", "saved"].includes(state)) return "It was sent before you discarded it.";
+  return state === "failed" ? `${explanation} ${update.error?.detail}` : explanation;
+}
+
+/** @param {Update} entry */
+function createRow(entry) {
+  const { id, timestamp, links } = entry;
+  const state = getRowState(entry);
+  const [label, severity] = STATES[state];
+  const note = createElement("p", { className: "muted" }, describeUpdate(entry));
   const actions = createElement("div", { className: "row" });
-  if (severity !== "error") actions.append(createReplyButton(cacheQuote(entry)));
+  if (severity !== "error" && !entry.absence) actions.append(createReplyButton(cacheQuote(entry)));
   if (state === "saved") actions.append(createElement("a", { className: "action", href: `#message=${id}` }, "Thread"));
   else actions.append(createButton("Download", () => downloadPayload(entry)));
-  if (state === "queued" || state === "failed") {
+  if (state === "unknown") actions.append(createButton("Remove", () => dismissUpdate(entry)));
+  if (["queued", "failed", "outcomeUnknown"].includes(state)) {
     const button = createButton("Discard", () => discardEntry(entry));
     button.className = "needs-publish";
     actions.append(button);
@@ -141,18 +205,31 @@ function createRow(entry, state) {
     note,
     actions,
   );
-  return { state, item: createElement("li", {}, article) };
+  return createElement("li", {}, article);
 }
 
-/** @param {OutboxEntry} entry */
+/** @param {Update} update */
+function dismissUpdate(update) {
+  if (!confirm(`Remove this update from the list? This may be its only copy.\n\n${createExcerpt(update)}`)) return;
+  removeUpdate(update);
+  commitUpdates();
+  requestPoll();
+}
+
+/** @param {Update} entry */
 async function discardEntry(entry) {
-  if (!confirm(`Discard this update? It will not be sent.\n\n${createExcerpt(entry)}`)) return;
+  const mayBeSent = entry.provisional || getRowState(entry) === "outcomeUnknown";
+  const effect = mayBeSent ? "That has no effect if it was already sent." : "It will not be sent.";
+  if (!confirm(`Discard this update? ${effect}\n\n${createExcerpt(entry)}`)) return;
   try {
-    await sendRequest(`v1/outbox/${entry.outbox_id}`, { method: "DELETE" });
-    followed.delete(entry.outbox_id);
-    saveFollowed();
+    const { status } = await sendRequest(`v1/outbox/${entry.outbox_id}`, { method: "DELETE" });
+    removeUpdate(entry);
+    if (status === 202) followed.set(entry.outbox_id, { ...entry, isDiscarded: true, absence: "checking" });
+    commitUpdates();
   } catch (error) {
-    alert(`Not discarded: ${describeError(error)}`);
+    alert(
+      `${error instanceof ApiError && error.status < 500 ? "Not discarded" : "No confirmation"}: ${describeError(error)}`,
+    );
   }
   requestPoll();
 }

@@ -7,7 +7,12 @@ export interface Content {
   payload: string;
 }
 
-export interface Delivery extends Content {
+export interface LastSeen {
+  sender_id: number;
+  seq: string;
+}
+
+export interface Delivery extends Content, LastSeen {
   cursor: string;
   id: string;
   sender: string;
@@ -22,6 +27,7 @@ export interface Delivery extends Content {
 export interface Gap {
   cursor: string;
   sender: string;
+  sender_id: number;
   first_seq: string;
   last_seq: string;
 }
@@ -32,7 +38,8 @@ export interface Problem {
   detail: string;
 }
 
-export type StreamLine = Delivery | { gap: Gap } | { heartbeat: object } | { error: Problem };
+export type StreamLine =
+  Delivery | { gap: Gap } | { alias: LastSeen } | { heartbeat: { last_seen?: LastSeen[] } } | { error: Problem };
 
 export interface Receipt {
   id: string;
@@ -41,6 +48,8 @@ export interface Receipt {
   state: "saved" | "pending" | "queued" | "failed";
   seq?: string;
   error?: Problem;
+  /** The node is recovering, and cannot know whether it sent this update before. */
+  provisional?: boolean;
 }
 
 export interface OutboxEntry extends Receipt, Content {

@@ -6,8 +6,9 @@ import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { after, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { chromium } from "playwright-core";
-import { TIMEOUT_MS, startTestnet } from "./testnet.js";
+import { TIMEOUT_MS, startTestnet, waitUntil } from "./testnet.js";
 
 export const PHONE = { viewport: { width: 360, height: 740 }, hasTouch: true, isMobile: true };
 export const DESKTOP = { viewport: { width: 1280, height: 800 } };
@@ -79,6 +80,44 @@ export function listFeedIds(page) {
   return page.evaluate(() =>
     Array.from(document.querySelectorAll("#feed li[id]"), ({ id }) => id.replace("message-", "")),
   );
+}
+
+/**
+ * @param {Page} page
+ * @param {string[]} expectedIds
+ */
+export function waitForFeedIds(page, expectedIds) {
+  return waitUntil(async () => isDeepStrictEqual(await listFeedIds(page), expectedIds));
+}
+
+/**
+ * @param {Page} page
+ * @param {string} state
+ * @param {string} text
+ */
+export function getOutboxRow(page, state, text) {
+  return page
+    .locator("#outbox li", { has: page.locator(".badge", { hasText: state }) })
+    .filter({ has: page.locator(".payload", { hasText: text }) });
+}
+
+/**
+ * The node handles the request, but the page gets no response.
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function submitWithoutResponse(page, text) {
+  await page.route(/v1\/messages\?/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await submitText(page, text);
+  await page.locator("#publish-result.error").waitFor();
+}
+
+/** `localNode` then stays in state `recovering` until `repairTestnet`. */
+export async function restartCutOff({ deleteData = false } = {}) {
+  maxDatagramSizes.set(localNode, 0);
+  await localNode.killProcess();
+  if (deleteData) localNode.deleteData();
+  await localNode.startProcess("recovering");
 }
 
 /** @param {Locator} button */

@@ -1,32 +1,22 @@
 // Drafts, publishing and the outbox.
 
-/** @import { Page } from "playwright-core" */
-
 import assert from "node:assert/strict";
 import {
   checkLayout,
   getButton,
+  getOutboxRow,
   localNode,
   maxDatagramSizes,
   remoteNode,
   repairTestnet,
+  restartCutOff,
   submitText,
+  submitWithoutResponse,
   testPage,
 } from "./browser.js";
 
 /** Browsers take `.cap` for a packet capture. */
 const ALERT_FILE = { name: "alert.CAP", mimeType: "application/vnd.tcpdump.pcap", buffer: Buffer.from("<alert/>") };
-
-/**
- * @param {Page} page
- * @param {string} state
- * @param {string} text
- */
-function getOutboxRow(page, state, text) {
-  return page
-    .locator("#outbox li", { has: page.locator(".badge", { hasText: state }) })
-    .filter({ has: page.locator(".payload", { hasText: text }) });
-}
 
 testPage("publishes both the text and the file that was attached after it", async (page) => {
   const text = "Evacuate the area in this alert.";
@@ -92,9 +82,7 @@ testPage("reports an unknown outcome after a failed write, and publishes the ret
 
 testPage("does not publish twice after a lost response, a reload or an edit", async (page) => {
   const submitWithLostResponse = async (/** @type {string} */ text) => {
-    await page.route(/v1\/messages\?/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
-    await submitText(page, text);
-    await page.locator("#publish-result.error").waitFor();
+    await submitWithoutResponse(page, text);
     await page.reload();
     await page.getByText("may already be published").waitFor();
   };
@@ -105,7 +93,7 @@ testPage("does not publish twice after a lost response, a reload or an edit", as
 
   await submitWithLostResponse("Send 2 boats");
   await submitText(page, "Send 3 boats");
-  await page.getByText("The version before your edit was published").waitFor();
+  await page.getByText("has accepted the version before your edit").waitFor();
   assert.deepEqual(await localNode.findDeliveries("Send 3 boats"), []);
   await page.locator("#publish").click();
   await getOutboxRow(page, "Saved", "Send 3 boats").waitFor();
@@ -131,9 +119,7 @@ testPage("keeps a pending update visible across keystrokes and a reload, until i
 
 testPage("queues, cites and discards updates on a node that restarted while cut off", async (page) => {
   const [report, correction, mistake] = ["Crew 7 found 4 people.", "Correction: 5 people.", "Sent by mistake."];
-  maxDatagramSizes.set(localNode, 0);
-  await localNode.killProcess();
-  await localNode.startProcess("recovering");
+  await restartCutOff();
   await submitText(page, report);
   await getButton(getOutboxRow(page, "Queued", report), "Reply").click();
   await submitText(page, correction);
@@ -147,7 +133,7 @@ testPage("queues, cites and discards updates on a node that restarted while cut 
   });
   await getOutboxRow(page, "Queued", "From another application").waitFor();
   await page.getByText("5 updates not confirmed").waitFor();
-  await page.locator("#banner", { hasText: "Recovering" }).waitFor();
+  await page.locator("#banner", { hasText: "Cut off" }).waitFor();
   await checkLayout(page, "queued");
   await getButton(getOutboxRow(page, "Queued", mistake), "Discard").click();
   await getOutboxRow(page, "Queued", mistake).waitFor({ state: "detached" });
@@ -164,9 +150,7 @@ testPage("queues, cites and discards updates on a node that restarted while cut 
 
 testPage("keeps the text of a queued update that the node lost with its disk", async (page) => {
   const text = "Crew 7 needs fuel.";
-  maxDatagramSizes.set(localNode, 0);
-  await localNode.killProcess();
-  await localNode.startProcess("recovering");
+  await restartCutOff();
   await submitText(page, text);
   await getOutboxRow(page, "Queued", text).waitFor();
   await localNode.killProcess();

@@ -10,9 +10,11 @@ import {
   maxDatagramSizes,
   openConsole,
   remoteNode,
+  repairTestnet,
+  restartCutOff,
   testPage,
 } from "./browser.js";
-import { startNodeWithEvidence } from "./testnet.js";
+import { startNodeWithEvidence, waitUntil } from "./testnet.js";
 
 testPage("warns while the node lags, without moving the list", async (page) => {
   const message = page.locator(`#message-${await remoteNode.publishMessage("Route 9 is open.")}`);
@@ -62,4 +64,81 @@ testPage("shows the node's mode, throttling and problems", async (page) => {
     await page.locator("#banner", { hasText: "peers have another roster with version 2" }).waitFor();
   }
   await checkLayout(page, "problem");
+});
+
+testPage("says that a node is cut off if it restarts without its peers", async (page) => {
+  await restartCutOff();
+  await page.locator("#banner.error", { hasText: "Cut off. You are not receiving updates" }).waitFor();
+  assert.match(await page.title(), /CUT OFF/);
+  await repairTestnet();
+  await page.locator("#banner").waitFor({ state: "hidden" });
+});
+
+testPage("says that a node is recovering while its peers respond and it lacks their messages", async (page) => {
+  await localNode.killProcess();
+  await remoteNode.publishMessage("Route 7 is closed. ".repeat(100));
+  maxDatagramSizes.set(localNode, 400);
+  await localNode.startProcess("recovering");
+  await page.locator("#banner.warning", { hasText: "Recovering. Updates may be missing" }).waitFor();
+});
+
+testPage("warns while the node's own updates wait for its send window", async (page) => {
+  maxDatagramSizes.set(localNode, 400);
+  const banner = page.locator("#banner.warning", { hasText: "Throttled" });
+  // The window shrinks once the first of these payloads, which cannot leave the node, is overdue.
+  await waitUntil(() => localNode.publishMessage(Buffer.alloc(2000), { timeoutMs: 0 }).then(() => banner.isVisible()));
+  assert.match(await page.title(), /THROTTLED/);
+  maxDatagramSizes.clear();
+  await page.getByText("Nothing is waiting to be sent").waitFor();
+  await page.locator("#banner").waitFor({ state: "hidden" });
+});
+
+testPage("warns while the node's disk hangs, and continues afterwards", async (page) => {
+  const message = page.locator("#feed li", { hasText: "Route 5 is closed." });
+  await localNode.blockSystemCalls("fdatasync", async () => {
+    // Each message causes a sync, whenever the tracer attaches.
+    const banner = page.locator("#banner.error", { hasText: /Cut off.*disk thread has made no progress/ });
+    await waitUntil(() => remoteNode.publishMessage("Gauge report").then(() => banner.isVisible()));
+    await remoteNode.publishMessage("Route 5 is closed.");
+    assert.equal(await message.count(), 0);
+  });
+  await message.waitFor();
+  await page.locator("#banner").waitFor({ state: "hidden" });
+});
+
+testPage("names a blocked engine thread although the list of peers does not load", async (page) => {
+  await page.getByText("Members whose votes").click();
+  await localNode.blockSystemCalls("recvmsg,recvmmsg", async () => {
+    await page.locator("#peers dt", { hasText: "Not updating" }).waitFor();
+    await page.locator("#banner.error", { hasText: /Cut off.*engine thread has made no progress/ }).waitFor();
+  });
+  await page.locator("#peers dt", { hasText: remoteNode.name }).waitFor();
+  await page.locator("#banner").waitFor({ state: "hidden" });
+});
+
+testPage("shows no outdated health while the node's process is stopped", async (page) => {
+  await page.getByText("Members whose votes").click();
+  await page.locator("#peers dt", { hasText: remoteNode.name }).waitFor();
+  await localNode.suspendProcess(async () => {
+    await page.locator("#banner.error", { hasText: "Disconnected" }).waitFor();
+    assert.doesNotMatch(await page.locator("#node-panel").innerText(), /members respond|Lag|voting/);
+    await page.locator("#peers dt", { hasText: "Not updating" }).waitFor();
+  });
+  await page.locator("#node-details dd", { hasText: "voting" }).waitFor();
+  await page.locator("#banner").waitFor({ state: "hidden" });
+});
+
+testPage("reports a storage failure until the node restarts", async (page) => {
+  await localNode.failWrites();
+  const id = await remoteNode.publishMessage("Route 3 is closed.");
+  await page.locator("#banner.error", { hasText: "Storage failure. Nothing is received or sent" }).waitFor();
+  assert.match(await page.title(), /STORAGE FAILURE/);
+  assert.equal(
+    await page.locator("#storage-error").textContent(),
+    (await localNode.fetchJson("/v1/status")).storage.error,
+  );
+  await repairTestnet();
+  await page.locator(`#message-${id}`).waitFor();
+  await page.locator("#banner").waitFor({ state: "hidden" });
+  assert.ok(await page.locator("#storage-error").isHidden());
 });

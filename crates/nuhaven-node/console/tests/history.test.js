@@ -1,19 +1,18 @@
 // Threads, links, older history, filters and search.
 
-/** @import { Page } from "playwright-core" */
-
 import assert from "node:assert/strict";
 import { isDeepStrictEqual } from "node:util";
-import { checkLayout, getButton, listFeedIds, localNode, remoteNode, testPage, thirdNode } from "./browser.js";
+import {
+  checkLayout,
+  getButton,
+  listFeedIds,
+  localNode,
+  remoteNode,
+  testPage,
+  thirdNode,
+  waitForFeedIds,
+} from "./browser.js";
 import { waitUntil } from "./testnet.js";
-
-/**
- * @param {Page} page
- * @param {string[]} expectedIds
- */
-function waitForFeedIds(page, expectedIds) {
-  return waitUntil(async () => isDeepStrictEqual(await listFeedIds(page), expectedIds));
-}
 
 /** @param {string} id */
 function waitForDelivery(id) {
@@ -105,16 +104,6 @@ testPage("filters history and new messages by sender, type and time", async (pag
   await checkLayout(page, "unknown-sender");
 });
 
-/**
- * Rows get their real height some frames after a long scroll. That can move `button` between the two events of a click,
- * so this checks that the pointer reaches it, and then uses the keyboard.
- * @param {import("playwright-core").Locator} button
- */
-async function activateButton(button) {
-  await button.hover();
-  await button.press("Enter");
-}
-
 testPage("marks what it skips in a burst, and reaches all history with a bounded list", async (page) => {
   await page.context().setOffline(true);
   await localNode.publishMessages(1300);
@@ -126,7 +115,7 @@ testPage("marks what it skips in a burst, and reaches all history with a bounded
   const omission = page.locator("#feed > .omission:nth-child(n + 3)").first();
   while ((await omission.count()) > 0) {
     const item = await omission.elementHandle();
-    await activateButton(omission.locator("button"));
+    await omission.locator("button").click();
     await item?.waitForElementState("hidden");
     const ids = await listFeedIds(page);
     assert.ok(ids.length <= 1001, `the list has ${ids.length} messages`);
@@ -136,7 +125,7 @@ testPage("marks what it skips in a burst, and reaches all history with a bounded
   const expectedIds = lines.map((line) => JSON.parse(line).id).reverse();
   assert.deepEqual([...seenIds].sort(), expectedIds.toSorted());
   assert.deepEqual((await listFeedIds(page)).slice(-900), expectedIds.slice(-900));
-  await activateButton(page.locator(".omission button"));
+  await page.locator(".omission button").click();
   await waitUntil(async () => isDeepStrictEqual((await listFeedIds(page)).slice(0, 101), expectedIds.slice(0, 101)));
 });
 
@@ -153,4 +142,19 @@ testPage("searches old and new messages, and loads the quote of an old one", asy
   assert.deepEqual(await listFeedIds(page), [oldId]);
   await waitForFeedIds(page, [await remoteNode.publishMessage("Route 12 fermée"), oldId]);
   await checkLayout(page, "search");
+});
+
+testPage("keeps the paging button still after a long scroll, so that a click counts", async (page) => {
+  await Promise.all(Array.from({ length: 200 }, (_, index) => localNode.publishMessage(`Ward ${index}\n`.repeat(6))));
+  await page.reload();
+  const button = getButton(page, "Load older messages");
+  const [aimedBox, settledBox] = await button.evaluate(async (element) => {
+    element.scrollIntoView({ block: "end" });
+    const box = element.getBoundingClientRect().toJSON();
+    for (let frameCount = 0; frameCount < 10; frameCount++) await new Promise(requestAnimationFrame);
+    return [box, element.getBoundingClientRect().toJSON()];
+  });
+  assert.deepEqual(settledBox, aimedBox);
+  await page.mouse.click(aimedBox.x + aimedBox.width / 2, aimedBox.y + aimedBox.height / 2);
+  await waitUntil(async () => (await listFeedIds(page)).length === 200);
 });

@@ -77,6 +77,29 @@ export class NodeProcess {
     await runCommand("prlimit", [`--pid=${this.#child?.pid}`, "--fsize=0"]);
   }
 
+  /**
+   * Runs `runScenario` while the process blocks in each of these system calls.
+   * @param {string} names Separated by commas.
+   * @param {() => Promise<void>} runScenario
+   */
+  async blockSystemCalls(names, runScenario) {
+    const options = ["-f", "-e", `trace=${names}`, "-e", `inject=${names}:delay_enter=3600s`];
+    const tracer = spawn("strace", [...options, "-p", String(this.#child?.pid)], { stdio: "ignore" });
+    children.push(tracer);
+    const exit = once(tracer, "exit");
+    await runScenario().finally(() => tracer.kill("SIGKILL"));
+    await exit;
+  }
+
+  /**
+   * Runs `runScenario` while the process is stopped.
+   * @param {() => Promise<void>} runScenario
+   */
+  async suspendProcess(runScenario) {
+    this.#child?.kill("SIGSTOP");
+    await runScenario().finally(() => this.#child?.kill("SIGCONT"));
+  }
+
   deleteData() {
     rmSync(join(this.directory, "data"), { recursive: true });
   }

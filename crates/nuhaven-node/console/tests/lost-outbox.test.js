@@ -1,0 +1,96 @@
+// Unconfirmed updates of a node that restarts or loses its disk.
+
+import assert from "node:assert/strict";
+import {
+  getButton,
+  getOutboxRow,
+  localNode,
+  maxDatagramSizes,
+  repairTestnet,
+  restartCutOff,
+  submitText,
+  submitWithoutResponse,
+  testPage,
+} from "./browser.js";
+import { waitUntil } from "./testnet.js";
+
+/** @param {string} text */
+function waitUntilSaved(text) {
+  return waitUntil(async () => (await localNode.findDeliveries(text)).length > 0);
+}
+
+testPage("advises waiting, not publishing again, while the node cannot know an update's outcome", async (page) => {
+  const text = "Ward 3 has lost power.";
+  maxDatagramSizes.set(localNode, 0);
+  await submitText(page, text);
+  await getOutboxRow(page, "Pending", text).waitFor();
+  await restartCutOff({ deleteData: true });
+  await getOutboxRow(page, "Pending", text).waitFor({ state: "detached" });
+  assert.match(await page.locator("#outbox li").innerText(), /^Checking.*Wait for the recovery/s);
+  await repairTestnet();
+  await getOutboxRow(page, "Unknown", text).waitFor();
+});
+
+testPage("keeps every lost update in view until the user removes it", async (page) => {
+  const texts = [1, 2, 3, 4, 5].map((crew) => `Crew ${crew} needs fuel.`);
+  const listLostTexts = () => getOutboxRow(page, "Unknown", "").locator(".payload").allTextContents();
+  await restartCutOff();
+  for (const text of texts) {
+    await submitText(page, text);
+    await getOutboxRow(page, "Queued", text).waitFor();
+  }
+  await localNode.fetchText("/v1/messages?queue=true&timeout_ms=0", { method: "POST", body: "From an application" });
+  await getOutboxRow(page, "Queued", "From an application").waitFor();
+  await restartCutOff({ deleteData: true });
+  await repairTestnet();
+  for (const text of [...texts, "From an application"]) await getOutboxRow(page, "Unknown", text).waitFor();
+  await page.getByText("6 updates not confirmed").waitFor();
+  for (const text of ["A", "B", "C", "D"].map((name) => `Later update ${name}`)) {
+    await submitText(page, text);
+    await getOutboxRow(page, "Saved", text).waitFor();
+  }
+  await page.reload();
+  await page.getByText("5 updates not confirmed").waitFor();
+  assert.deepEqual(await listLostTexts(), texts.toReversed());
+  assert.equal(await getOutboxRow(page, "Saved", "Later update").count(), 3);
+  await getButton(getOutboxRow(page, "Unknown", "Crew 1"), "Remove").click();
+  await page.getByText("4 updates not confirmed").waitFor();
+  assert.deepEqual(await listLostTexts(), texts.slice(1).reverse());
+});
+
+testPage("does not call a queued update published when its edit is refused", async (page) => {
+  await restartCutOff();
+  await submitWithoutResponse(page, "Send 2 pumps");
+  await submitText(page, "Send 3 pumps");
+  const result = await page.locator("#publish-result", { hasText: "before your edit" }).innerText();
+  assert.doesNotMatch(result, /was published/);
+  await getOutboxRow(page, "Queued", "Send 2 pumps").waitFor();
+});
+
+testPage("follows an update and warns if the tab's storage is full", async (page) => {
+  await page.evaluate(() => {
+    for (let size = 1 << 23; size >= 1; size /= 2) {
+      try {
+        sessionStorage.setItem(`padding-${size}`, "x".repeat(size));
+      } catch {
+        continue;
+      }
+    }
+  });
+  const text = "Ward 8 needs oxygen. ".repeat(20);
+  await submitText(page, text);
+  await getOutboxRow(page, "Saved", "Ward 8 needs oxygen.").waitFor();
+  await page.getByText("This tab's storage is full").waitFor();
+});
+
+testPage("never shows Saved beside an edit that the rebuilt node did not send", async (page) => {
+  await submitWithoutResponse(page, "Send 2 boats");
+  await waitUntilSaved("Send 2 boats");
+  await restartCutOff({ deleteData: true });
+  await submitText(page, "Send 3 boats");
+  await getOutboxRow(page, "Queued", "Send 3 boats").waitFor();
+  await repairTestnet();
+  assert.equal(await page.locator("#outbox .badge", { hasText: /Saved|Failed/ }).innerText(), "Failed");
+  await getOutboxRow(page, "Failed", "Send 3 boats").waitFor();
+  assert.deepEqual(await localNode.findDeliveries("Send 3 boats"), []);
+});

@@ -1,0 +1,101 @@
+// The feed of a page that stays open while its node loses its disk.
+
+/** @import { Page } from "playwright-core" */
+
+import assert from "node:assert/strict";
+import {
+  getButton,
+  listFeedIds,
+  localNode,
+  openConsole,
+  remoteNode,
+  repairTestnet,
+  restartCutOff,
+  testPage,
+  thirdNode,
+  waitForFeedIds,
+} from "./browser.js";
+import { waitUntil } from "./testnet.js";
+
+/**
+ * Publishes more messages than the first page holds, and returns the displayed ids.
+ * @param {Page} page
+ */
+async function openLongHistory(page) {
+  await localNode.publishMessages(400);
+  await openConsole(page);
+  return listFeedIds(page);
+}
+
+/** Returns the ids in the log of `localNode`, newest first. */
+async function listLogIds(filter = "") {
+  const lines = (await localNode.fetchText(`/v1/deliveries?payload=false${filter}`)).trim().split("\n");
+  return lines.map((line) => JSON.parse(line).id).reverse();
+}
+
+testPage("shows a message that arrives amid the rebuilt history, and no old message as new", async (page) => {
+  const displayedIds = await openLongHistory(page);
+  await restartCutOff({ deleteData: true });
+  const closureId = await thirdNode.publishMessage("Route 9 is closed.");
+  await repairTestnet();
+  await waitForFeedIds(page, [closureId, ...displayedIds]);
+  await page.locator("#feed-summary", { hasText: "Newest first" }).waitFor();
+  await waitForFeedIds(page, [await remoteNode.publishMessage("Route 9 is open."), closureId, ...displayedIds]);
+});
+
+testPage("shows every unseen message if the page reconnects only after the rebuild", async (page) => {
+  const displayedIds = await openLongHistory(page);
+  await page.context().setOffline(true);
+  await restartCutOff({ deleteData: true });
+  const unseenIds = [await thirdNode.publishMessage("Route 4 is closed."), ...(await remoteNode.publishMessages(600))];
+  await repairTestnet();
+  await page.context().setOffline(false);
+  await waitUntil(async () => (await listFeedIds(page)).length >= unseenIds.length + displayedIds.length);
+  const expectedIds = (await listLogIds()).filter((id) => unseenIds.includes(id));
+  assert.deepEqual(await listFeedIds(page), [...expectedIds, ...displayedIds]);
+});
+
+testPage("keeps the unread messages of a paused, filtered list, and clears its error", async (page) => {
+  await page.goto(`${localNode.api}/#sender=${thirdNode.name}&search=shelter`);
+  const ids = [await thirdNode.publishMessage("Shelter 1 is open.")];
+  await waitForFeedIds(page, ids);
+  await page.locator("#pause").click();
+  ids.unshift(await thirdNode.publishMessage("Shelter 2 is open."));
+  await getButton(page, "Show 1 new").waitFor();
+  await Promise.all([
+    page.waitForResponse((response) => response.status() === 409),
+    restartCutOff({ deleteData: true }),
+  ]);
+  await thirdNode.publishMessage("Does not match the search.");
+  await remoteNode.publishMessage("Shelter of another sender.");
+  ids.unshift(await thirdNode.publishMessage("Shelter 3 is open."));
+  await repairTestnet();
+  await page.locator("#feed-summary", { hasText: "Paused" }).waitFor();
+  assert.doesNotMatch(await page.locator("#feed-view").innerText(), /Not updating/);
+  await getButton(page, "Show 2 new").click();
+  assert.deepEqual(await listFeedIds(page), ids);
+});
+
+testPage("reaches all older messages after the rebuild", async (page) => {
+  await openLongHistory(page);
+  await page.locator("#pause").click();
+  await restartCutOff({ deleteData: true });
+  const unreadId = await thirdNode.publishMessage("Route 2 is closed.");
+  await repairTestnet();
+  await getButton(page, "Show 1 new").waitFor();
+  await page.locator("#feed-summary", { hasText: "Paused" }).waitFor();
+  await getButton(page, "Load older messages").click();
+  await getButton(page, "List the messages again").click();
+  const [olderButton, end] = [
+    getButton(page, "Load older messages"),
+    page.getByText("This node has no older messages"),
+  ];
+  const seenIds = new Set();
+  for (;;) {
+    await olderButton.or(end).waitFor();
+    for (const id of await listFeedIds(page)) seenIds.add(id);
+    if (await end.isVisible()) break;
+    await olderButton.click();
+  }
+  assert.deepEqual([...seenIds], [...new Set([unreadId, ...(await listLogIds())])]);
+});

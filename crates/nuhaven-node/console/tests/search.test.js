@@ -1,0 +1,110 @@
+// Searches and filters for what a row visibly contains.
+
+/** @import { Page } from "playwright-core" */
+
+import assert from "node:assert/strict";
+import { getButton, getOutboxRow, listFeedIds, localNode, remoteNode, testPage } from "./browser.js";
+
+const CAP_TYPE = "application/cap+xml";
+
+/** @param {string} headline */
+function createAlert(headline, encoding = "UTF-8") {
+  const root = `<cap:alert xmlns:cap="urn:oasis:names:tc:emergency:cap:1.2"><cap:note>${headline}</cap:note></cap:alert>`;
+  return `<?xml version="1.0" encoding="${encoding}"?>\n${root}`;
+}
+
+/**
+ * Returns the ids of all results.
+ * @param {Page} page
+ * @param {string} text
+ */
+async function searchText(page, text) {
+  await page.locator("#search").fill(text);
+  await page.keyboard.press("Enter");
+  await page.locator(".chip").getByText(text, { exact: true }).waitFor();
+  await page.locator("#feed-end", { hasText: "matching messages" }).waitFor();
+  return listFeedIds(page);
+}
+
+/** @type {[name: string, contentType: string, payload: string | Buffer<ArrayBuffer>, queries: string[]][]} */
+const SEARCH_CASES = [
+  ["a typographic apostrophe", "text/plain", "St Mary’s is full", ["Mary's", "Maryʼs", "Mary’s"]],
+  ["a plain apostrophe", "text/plain", "St John's is full", ["John’s"]],
+  [
+    "a quoted phrase",
+    "text/plain",
+    "The north bridge is closed",
+    ['"north bridge"', "“north bridge”", "« north bridge »"],
+  ],
+  ["a dash", "text/plain", "I‑95 exits 4–7", ["I-95 4-7"]],
+  [
+    "XML references",
+    CAP_TYPE,
+    createAlert("L&apos;h&#244;pital d&#xE9;borde, A&amp;E"),
+    ["l'hôpital déborde A&E", "L&apos;h"],
+  ],
+  [
+    "JSON escapes",
+    "application/json",
+    String.raw`{"a":"\u00e9vacu\u00e9 24\/7 \ud83d\udd25"}`,
+    ["évacué 24/7 🔥", String.raw`\u00e9vacu`],
+  ],
+  [
+    "a declared XML encoding",
+    CAP_TYPE,
+    Buffer.from(createAlert("Rivière en crue", "ISO-8859-1"), "latin1"),
+    ["rivière", "riviere"],
+  ],
+  [
+    "a byte order mark",
+    CAP_TYPE,
+    Buffer.from(`\ufeff${createAlert("Überflutung", "UTF-16")}`, "utf16le"),
+    ["Überflutung"],
+  ],
+  ["UTF-8 that declares UTF-16", CAP_TYPE, createAlert("Tempête", "utf-16"), ["tempête"]],
+  ["an unsupported XML encoding", CAP_TYPE, createAlert("Landslide", "IBM850"), ["landslide"]],
+];
+
+for (const [name, contentType, payload, queries] of SEARCH_CASES) {
+  testPage(`finds a message despite ${name}`, async (page) => {
+    const id = await localNode.publishMessage(payload, { contentType });
+    for (const query of queries) assert.deepEqual(await searchText(page, query), [id], query);
+    assert.deepEqual(await searchText(page, `${queries[0]} absent`), []);
+  });
+}
+
+testPage("finds a message by the short id or the sender in its row", async (page) => {
+  const id = await remoteNode.publishMessage("Fuel has arrived.");
+  const metadata = await page.locator(`#message-${id} .metadata`).textContent();
+  await localNode.publishMessage("Fuel is low.");
+  for (const query of [id.slice(0, 12), `${remoteNode.name} fuel`])
+    assert.deepEqual(await searchText(page, query), [id]);
+  assert.equal(metadata, `text/plain · ${id.slice(0, 12)}`);
+});
+
+testPage("searches hostile markup without loading or running it", async (page) => {
+  const id = await localNode.publishMessage(`<style>*{}</style><img src=x onerror="throw 1"><!-- avalanch&#101;`);
+  assert.deepEqual(await searchText(page, "avalanche"), [id]);
+});
+
+testPage("publishes an attached alert.xml as a CAP alert, and other XML as XML", async (page) => {
+  const files = {
+    Wildfire: Buffer.from(createAlert("Wildfire, attached")),
+    Séisme: Buffer.from(createAlert("Séisme, attached", "ISO-8859-1"), "latin1"),
+    Inventory: Buffer.from(
+      '<alert xmlns="urn:example">Inventory, attached, of urn:oasis:names:tc:emergency:cap:1.2</alert>',
+    ),
+  };
+  for (const [text, buffer] of Object.entries(files)) {
+    await page.locator("#file").setInputFiles({ name: "alert.xml", mimeType: "text/xml", buffer });
+    await page.locator("#publish").click();
+    await getOutboxRow(page, "Saved", text).waitFor();
+  }
+  await page.locator("#search").fill("attached");
+  await page.locator("#toggle-filters").click();
+  await page.locator("#filter [name=content_type]").selectOption("CAP alerts");
+  await getButton(page, "Add filter").click();
+  await page.locator("#feed-end", { hasText: "matching messages" }).waitFor();
+  const expected = [createAlert("Séisme, attached", "ISO-8859-1"), createAlert("Wildfire, attached")];
+  assert.deepEqual(await page.locator("#feed .payload").allTextContents(), expected);
+});
