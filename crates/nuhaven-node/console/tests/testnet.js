@@ -105,12 +105,18 @@ export class NodeProcess {
   }
 
   /**
+   * Retries after a 429, with which a node on a loaded machine refuses a publish.
    * @param {string} path
    * @param {RequestInit} [options]
+   * @returns {Promise<string>}
    */
-  async fetchText(path, options) {
+  async fetchText(path, options, deadline = Date.now() + TIMEOUT_MS) {
     const headers = { Authorization: `Bearer ${this.token}`, ...options?.headers };
     const response = await fetch(this.api + path, { ...options, headers });
+    if (response.status === 429 && Date.now() < deadline) {
+      await sleep((await response.json()).retry_after_ms);
+      return this.fetchText(path, options, deadline);
+    }
     if (!response.ok) throw new Error(await response.text());
     return response.text();
   }
