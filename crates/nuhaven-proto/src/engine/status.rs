@@ -80,10 +80,14 @@ impl Engine {
         if self.state() != NodeState::Ready {
             return (now - self.timers.ready_at, backlog.delivered);
         }
+        let held_outputs = self.durability.iter_held_outputs();
+        let unsynced_counts = held_outputs.map(|outputs| outputs.deliveries.len() as u64 + outputs.skipped_count);
         // A delivery alone causes no frame, so only commit votes show the last messages before an idle period.
         let lags = [
             (self.following.get_lag(now), backlog.delivered.max(backlog.committed)),
             (self.broadcast.compute_missing_time(), backlog.committed),
+            // Clients can read a delivery or a gap only after its sync.
+            (self.durability.get_sync_delay(now), unsynced_counts.sum()),
         ];
         lags.into_iter().filter(|&(lag, count)| lag > self.limits.stall_timeout && count > 0).max().unwrap_or_default()
     }
