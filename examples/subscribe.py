@@ -2,6 +2,8 @@
 """Print every retained and future delivery once, and fail over among nodes with a checkpoint.
 
 Usage: subscribe.py API_URL TOKEN_FILE [API_URL TOKEN_FILE]...
+
+List the nodes with the longest retention first.
 """
 
 import base64
@@ -15,6 +17,7 @@ from collections.abc import Iterator
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 SEQ_INDEX_BITS = 18  # seq >> SEQ_INDEX_BITS identifies an incarnation of the sender.
@@ -26,9 +29,12 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     """Yield delivery, gap and alias records from `nodes`, a list of API URLs with their tokens."""
     last_seen: dict[tuple[int, int], dict[str, Any]] = {}
     max_lag_ms = MAX_LAG_MS
+    pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried.
     for api_url, token in itertools.cycle(nodes):
         checkpoint = json.dumps({"last_seen": list(last_seen.values())}).encode()
-        url = f"{api_url}/v1/deliveries?follow=true&accept_gap=true&aliases=true"
+        url = f"{api_url}/v1/deliveries?follow=true&aliases=true"
+        if api_url in pruned_urls:
+            url += "&accept_gap=true"
         request = Request(url, checkpoint, {"Authorization": f"Bearer {token}"})
         try:
             with urlopen(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
@@ -43,7 +49,7 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                             max_lag_ms *= 2
                             raise ConnectionError(f"the node is behind: {heartbeat}")
                         if heartbeat["lag_ms"] == 0:
-                            max_lag_ms = MAX_LAG_MS
+                            max_lag_ms, pruned_urls = MAX_LAG_MS, set()
                         continue
                     record = line.get("gap") or line.get("alias") or line
                     sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
@@ -51,6 +57,8 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                     yield record
         except (OSError, HTTPException, ValueError) as error:
             print(f"{api_url}: {error!r}", file=sys.stderr)
+            if isinstance(error, HTTPError) and error.code == 410:
+                pruned_urls.add(api_url)
         time.sleep(0.5)
 
 

@@ -7,6 +7,7 @@ use reqwest::header::{AUTHORIZATION, CONNECTION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
+use crate::stream::limit_duration;
 use crate::types::{Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, Status};
 use crate::{Error, Result};
 
@@ -57,7 +58,17 @@ impl Client {
 
     /// Returns the cursor and the checkpoint `record_count` records before the end of the log, or at its start.
     pub async fn get_checkpoint(&self, record_count: u64) -> Result<LogEnd> {
-        self.get_json(&format!("/v1/checkpoint?last={record_count}")).await
+        self.download_checkpoint(record_count, RESPONSE_TIMEOUT).await
+    }
+
+    /// A checkpoint can take minutes on a slow link, so only the time without progress is limited.
+    pub(crate) async fn download_checkpoint(&self, record_count: u64, silence_timeout: Duration) -> Result<LogEnd> {
+        let request = self.create_request(Method::GET, "/v1/checkpoint").query(&[("last", record_count)]);
+        let (mut response, mut body) = (limit_duration(silence_timeout, send_request(request)).await?, Vec::new());
+        while let Some(chunk) = limit_duration(silence_timeout, async { Ok(response.chunk().await?) }).await? {
+            body.extend_from_slice(&chunk);
+        }
+        Ok(serde_json::from_slice(&body)?)
     }
 
     pub async fn get_roster(&self) -> Result<Roster> {

@@ -7,9 +7,10 @@ use reqwest::{Method, header::HeaderValue};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{RESPONSE_TIMEOUT, read_json, send_request};
-use crate::types::Receipt;
+use crate::types::{MAX_PUBLISH_TIMEOUT_MS, MessageState, Receipt};
 use crate::{Client, Error, Result};
 
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(MAX_PUBLISH_TIMEOUT_MS);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -62,7 +63,7 @@ impl Client {
         let headers = [("Content-Type", &publication.content_type), ("Idempotency-Key", &publication.idempotency_key)];
         for (name, value) in headers {
             let Some(value) = value else { continue };
-            let value = HeaderValue::try_from(value)
+            let value = HeaderValue::from_bytes(value.as_bytes())
                 .map_err(|_| Error::InvalidArgument(format!("{name} {value:?} contains a control character")))?;
             request = request.header(name, value);
         }
@@ -79,7 +80,14 @@ impl Client {
         attempt.idempotency_key.get_or_insert_with(generate_idempotency_key);
         let mut failure_count = 0;
         loop {
+            let is_shortened = attempt.timeout > MAX_ATTEMPT_TIMEOUT;
+            attempt.timeout = attempt.timeout.min(MAX_ATTEMPT_TIMEOUT);
             let error = match self.publish(&attempt).await {
+                Ok(receipt) if is_shortened && receipt.state == MessageState::Pending => {
+                    sleep(MAX_RETRY_DELAY).await;
+                    attempt.timeout = publication.timeout.saturating_sub(start.elapsed());
+                    continue;
+                }
                 Err(error) if error.is_transient() => error,
                 result => return result,
             };

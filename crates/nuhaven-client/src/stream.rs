@@ -3,15 +3,16 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use reqwest::{Method, RequestBuilder, Response};
-use tokio::time::{Instant, timeout, timeout_at};
+use reqwest::{Body, Method, RequestBuilder, Response};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{check_id, send_request};
-use crate::types::{Checkpoint, Delivery, StreamLine};
+use crate::types::{Checkpoint, Delivery, MAX_UPLOAD_TIME_PER_BYTE, StreamLine};
 use crate::{Client, Error, Result};
 
 /// A delivery record with the largest payload and the most links has about 100 KB.
 const MAX_LINE_SIZE: usize = 1 << 20;
+const UPLOAD_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The first record of a stream.
 #[derive(Clone, Debug, Default)]
@@ -97,21 +98,41 @@ impl Client {
             .query(&senders.iter().map(|name| ("sender", name)).collect::<Vec<_>>())
             .query(&content_types.iter().map(|name| ("content_type", name)).collect::<Vec<_>>())
             .query(&[("since", since), ("until", until)]);
-        open_stream(request, &options).await
+        open_stream(self, request, &options).await
     }
 
     /// Opens a stream of the delivered messages that cite `id`. It ignores `follow`, `filter` and `accept_gap`.
     pub async fn stream_replies(&self, id: &str, options: StreamOptions) -> Result<DeliveryStream> {
         let request = self.create_request(Method::GET, &format!("/v1/messages/{}/replies", check_id(id)?));
-        open_stream(request.query(&[("aliases", options.aliases)]), &options).await
+        open_stream(self, request.query(&[("aliases", options.aliases)]), &options).await
     }
 }
 
-async fn open_stream(request: RequestBuilder, options: &StreamOptions) -> Result<DeliveryStream> {
+async fn open_stream(client: &Client, request: RequestBuilder, options: &StreamOptions) -> Result<DeliveryStream> {
     let &StreamOptions { payload, header, limit, silence_timeout, .. } = options;
     let request = request.query(&[("payload", payload), ("header", header)]).query(&[("limit", limit)]);
-    let response = limit_duration(silence_timeout, send_request(request)).await?;
+    let (http, request) = request.build_split();
+    let request = request?;
+    let body_size = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
+    let response = tokio::select! {
+        biased;
+        response = send_request(RequestBuilder::from_parts(http, request)) => response?,
+        error = wait_for_upload_timeout(client, body_size, silence_timeout) => return Err(error),
+    };
     Ok(DeliveryStream { response, lines: LineSplitter::default(), silence_timeout, deadline: None })
+}
+
+/// Buffers hide the progress of an upload. While it may still be running, a second request shows that the node responds.
+async fn wait_for_upload_timeout(client: &Client, body_size: usize, silence_timeout: Duration) -> Error {
+    let upload_deadline = Instant::now() + MAX_UPLOAD_TIME_PER_BYTE * body_size as u32;
+    while Instant::now() + UPLOAD_PROBE_INTERVAL < upload_deadline {
+        sleep(UPLOAD_PROBE_INTERVAL).await;
+        if let Err(error) = limit_duration(silence_timeout, client.get_status()).await {
+            return error;
+        }
+    }
+    sleep(silence_timeout).await;
+    Error::Silent(silence_timeout)
 }
 
 /// The lines of one response. Both read methods are cancel-safe.

@@ -4,7 +4,8 @@
 //! set of seen messages is therefore a causally closed prefix of each incarnation, and any other node's log without
 //! that set continues it in causal order.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -12,7 +13,9 @@ use tokio::time::sleep;
 
 use crate::publish::compute_retry_delay;
 use crate::stream::limit_duration;
-use crate::types::{Alias, Checkpoint, Delivery, Gap, Heartbeat, NodeState, Progress, StreamLine};
+use crate::types::{
+    Alias, Checkpoint, Delivery, Gap, Heartbeat, LastSeen, NodeState, Progress, SEQ_INDEX_BITS, StreamLine,
+};
 use crate::{Client, DeliveryStream, Error, Filter, Result, Start, StreamOptions};
 
 #[derive(Clone, Debug)]
@@ -27,7 +30,7 @@ pub struct SubscriptionOptions {
     pub silence_timeout: Duration,
     /// A node that lags more, or is not ready, is replaced as soon as another one is healthy. Default: 5 seconds.
     pub max_lag: Duration,
-    /// See [`StreamOptions::accept_gap`].
+    /// Whether messages that every reachable node has pruned yield gap records instead of an error. Default: false.
     pub accept_gap: bool,
 }
 
@@ -76,6 +79,9 @@ pub struct Subscription {
     /// The clients that were left since the last heartbeat without lag. A probe skips them, because a healthy node may
     /// be unable to serve this checkpoint.
     tried_indexes: BTreeSet<usize>,
+    /// The clients that have answered 410 since the last heartbeat without lag. A gap is accepted only when one of them
+    /// is selected again, because another node may retain the messages.
+    pruned_indexes: BTreeSet<usize>,
     /// Failures since the last received line.
     failure_count: usize,
     /// Consecutive failures that were not transient.
@@ -83,8 +89,8 @@ pub struct Subscription {
 }
 
 enum Connection {
-    /// Resolves to the checkpoint at which the stream starts, and the stream.
-    Opening(BoxFuture<'static, Result<(Checkpoint, DeliveryStream)>>),
+    /// Resolves to the index of the client, the checkpoint at which the stream starts, and the stream.
+    Opening(BoxFuture<'static, Result<(usize, Checkpoint, DeliveryStream)>>),
     Open(Box<DeliveryStream>),
 }
 
@@ -97,7 +103,7 @@ impl Subscription {
     ///
     /// If `clients` is empty.
     pub fn new(clients: Vec<Client>, checkpoint: Checkpoint, options: SubscriptionOptions) -> Self {
-        let connection = Connection::new(clients[0].clone(), checkpoint.clone(), options.clone(), Duration::ZERO);
+        let connection = Connection::new(0, clients[0].clone(), checkpoint.clone(), options.clone(), Duration::ZERO);
         Self {
             clients,
             checkpoint,
@@ -106,6 +112,7 @@ impl Subscription {
             connection,
             probe: None,
             tried_indexes: BTreeSet::new(),
+            pruned_indexes: BTreeSet::new(),
             failure_count: 0,
             refusal_count: 0,
         }
@@ -129,7 +136,10 @@ impl Subscription {
         let client_count = self.clients.len();
         // After an error line, such as `pruned`, the same node may accept a new request.
         let is_error_line = matches!(self.connection, Connection::Open(_)) && error.problem().is_some();
-        self.refusal_count = if error.is_transient() || is_error_line { 0 } else { self.refusal_count + 1 };
+        let is_acceptable_gap = self.options.accept_gap && error.problem().is_some_and(|problem| problem.status == 410);
+        self.pruned_indexes.extend(is_acceptable_gap.then_some(self.client_index));
+        self.refusal_count =
+            if error.is_transient() || is_error_line || is_acceptable_gap { 0 } else { self.refusal_count + 1 };
         let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
         self.failure_count += 1;
         self.select_client((self.client_index + 1) % client_count, delay);
@@ -141,8 +151,8 @@ impl Subscription {
             let stream = match &mut self.connection {
                 Connection::Open(stream) => stream,
                 Connection::Opening(opening) => {
-                    let (checkpoint, stream) = opening.await?;
-                    self.checkpoint = checkpoint;
+                    let (client_index, checkpoint, stream) = opening.await?;
+                    (self.client_index, self.checkpoint) = (client_index, checkpoint);
                     self.connection = Connection::Open(Box::new(stream));
                     return Ok(Event::Connected { url: self.get_url() });
                 }
@@ -187,6 +197,7 @@ impl Subscription {
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) -> Event {
         if heartbeat == (Heartbeat { state: NodeState::Ready, lag_ms: 0 }) {
             self.tried_indexes.clear();
+            self.pruned_indexes.clear();
         }
         if self.options.is_healthy(heartbeat.state, heartbeat.lag_ms) {
             self.probe = None;
@@ -202,8 +213,13 @@ impl Subscription {
     fn select_client(&mut self, index: usize, delay: Duration) {
         self.tried_indexes.insert(std::mem::replace(&mut self.client_index, index));
         self.probe = None;
-        self.connection =
-            Connection::new(self.clients[index].clone(), self.checkpoint.clone(), self.options.clone(), delay);
+        let (checkpoint, options) = (self.checkpoint.clone(), self.options.clone());
+        self.connection = if self.pruned_indexes.contains(&index) {
+            let clients = self.pruned_indexes.iter().map(|&index| (index, self.clients[index].clone())).collect();
+            Connection::Opening(sleep(delay).then(|()| open_with_smallest_gap(clients, checkpoint, options)).boxed())
+        } else {
+            Connection::new(index, self.clients[index].clone(), checkpoint, options, delay)
+        };
     }
 
     fn get_url(&self) -> String {
@@ -212,29 +228,63 @@ impl Subscription {
 }
 
 impl Connection {
-    fn new(client: Client, mut checkpoint: Checkpoint, options: SubscriptionOptions, delay: Duration) -> Self {
-        let SubscriptionOptions { payload, header, filter, silence_timeout, mut accept_gap, .. } = options;
+    fn new(
+        index: usize,
+        client: Client,
+        mut checkpoint: Checkpoint,
+        options: SubscriptionOptions,
+        delay: Duration,
+    ) -> Self {
         Self::Opening(Box::pin(async move {
             sleep(delay).await;
-            if checkpoint == Checkpoint::default() {
-                checkpoint = limit_duration(silence_timeout, client.get_checkpoint(u64::MAX)).await?.checkpoint;
-                // The node may prune its oldest segment between the two requests.
-                accept_gap = true;
+            let is_first_stream = checkpoint == Checkpoint::default();
+            if is_first_stream {
+                checkpoint = client.download_checkpoint(u64::MAX, options.silence_timeout).await?.checkpoint;
             }
-            let options = StreamOptions {
-                follow: true,
-                payload,
-                header,
-                aliases: Some(true),
-                filter,
-                limit: None,
-                silence_timeout,
-                accept_gap,
-            };
-            let stream = client.stream_deliveries(&Start::Checkpoint(checkpoint.clone()), options).await?;
-            Ok((checkpoint, stream))
+            // The node may prune its oldest segment between the two requests.
+            let stream = resume_stream(&client, &checkpoint, &options, is_first_stream).await?;
+            Ok((index, checkpoint, stream))
         }))
     }
+}
+
+async fn resume_stream(
+    client: &Client,
+    checkpoint: &Checkpoint,
+    options: &SubscriptionOptions,
+    accept_gap: bool,
+) -> Result<DeliveryStream> {
+    let SubscriptionOptions { payload, header, filter, silence_timeout, .. } = options.clone();
+    let options = StreamOptions { payload, header, filter, silence_timeout, accept_gap, ..StreamOptions::default() };
+    client.stream_deliveries(&Start::Checkpoint(checkpoint.clone()), options).await
+}
+
+/// Accepts a gap at the first of `clients` that answers, in ascending order of the unseen messages that they have pruned.
+async fn open_with_smallest_gap(
+    clients: Vec<(usize, Client)>,
+    checkpoint: Checkpoint,
+    options: SubscriptionOptions,
+) -> Result<(usize, Checkpoint, DeliveryStream)> {
+    let count_unseen = |LastSeen { sender_id, seq }| match checkpoint.get_last_seq(sender_id, seq) {
+        Some(seen_seq) => seq.saturating_sub(seen_seq),
+        None => seq % (1 << SEQ_INDEX_BITS) + 1,
+    };
+    let (mut candidates, mut last_error) = (BTreeMap::new(), Error::StreamClosed);
+    for (index, client) in clients {
+        match client.download_checkpoint(u64::MAX, options.silence_timeout).await {
+            Ok(pruned) => {
+                _ = candidates.insert((pruned.checkpoint.entries().map(count_unseen).sum::<u64>(), index), client)
+            }
+            Err(error) => last_error = error,
+        }
+    }
+    for ((_, index), client) in candidates {
+        match resume_stream(&client, &checkpoint, &options, true).await {
+            Ok(stream) => return Ok((index, checkpoint, stream)),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
 }
 
 /// Returns the index of the first client whose node answers that it is healthy, and `current_index` only if no other does.

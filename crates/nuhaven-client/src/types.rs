@@ -1,12 +1,18 @@
 //! The JSON documents of the HTTP API.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// `seq >> SEQ_INDEX_BITS` identifies a sender's incarnation.
 pub const SEQ_INDEX_BITS: u32 = 18;
+
+/// The highest `timeout_ms` of a publish request.
+pub const MAX_PUBLISH_TIMEOUT_MS: u64 = 3_600_000;
+
+/// The slowest upload of a request body for which nodes and clients wait: 32 kbit/s.
+pub const MAX_UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(250);
 
 /// Response header of the delivery stream: the cursor after which the stream starts.
 pub const CURSOR_HEADER: &str = "nuhaven-cursor";

@@ -84,6 +84,8 @@ pub struct ApiConfig {
     pub url: Option<String>,
     pub max_connections: usize,
     pub tls: Option<TlsConfig>,
+    /// Empty if the `[api]` table lacks it, so that removing the last section does not restore the default tokens.
+    #[serde(default)]
     pub tokens: Vec<TokenConfig>,
 }
 

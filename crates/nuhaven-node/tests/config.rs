@@ -29,6 +29,7 @@ fn invalid_value_is_named_with_its_limit() {
         ("[retention]\nmax_age_hours = nan", "max_age_hours NaN is outside"),
         ("[retention]\nmax_size_mib = 0", "max_size_mib 0 is outside the range 1"),
         ("[api]\nlisten = '0.0.0.0:7001'", "[api.tls]"),
+        ("[api]\nmax_connections = 8", "api.tokens is empty"),
         ("[[api.tokens]]\nfile = 'a'\nscopes = ['write']", "unknown variant `write`"),
     ] {
         let error = Config::parse(text).unwrap_err().to_string();

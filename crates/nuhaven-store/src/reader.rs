@@ -60,6 +60,17 @@ impl Reader {
         (state.get_cursor(state.positions().end), state.log.frontier.chains().map(|chain| chain.last).collect())
     }
 
+    /// The positions that retention prunes together with `position`. `None` if it has done so.
+    pub fn get_segment_positions(&self, position: u64) -> Option<std::ops::Range<u64>> {
+        Some(self.shared.state.read().find_retained_segment(position)?.positions())
+    }
+
+    /// The frontier before the segment of `position`. `None` if that is pruned or unreadable.
+    pub fn read_segment_frontier(&self, position: u64) -> Option<Frontier> {
+        let segment = self.shared.state.read().find_retained_segment(position)?;
+        self.read_start_frontier(&segment)
+    }
+
     /// Records that a client waits at `cursor`, so that a commit larger than the log is not pruned before it can read.
     pub fn register_follower(&self, cursor: Cursor) {
         self.shared.max_read_position.fetch_max(cursor.position.max(1), Ordering::Relaxed);
@@ -190,13 +201,16 @@ impl Reader {
         ReadError::Pruned { oldest_cursor: self.get_oldest_cursor() }
     }
 
+    fn read_start_frontier(&self, segment: &Segment) -> Option<Frontier> {
+        self.shared.open_blocks(segment.file(), 0..segment.size).read_block().ok()??.decode_metadata().ok()
+    }
+
     /// Finds the last segment whose checkpoint frontier is in `seen` by binary search, and scans from there.
     fn find_first_unseen_position(&self, seen: &Floors) -> Result<u64, StoreError> {
         let segments = self.shared.state.read().retained_segments().to_vec();
         // An unreadable checkpoint only makes the scan start earlier.
         let has_seen_all_before = |segment: &Segment| {
-            let block = self.shared.open_blocks(segment.file(), 0..segment.size).read_block().ok().flatten();
-            let frontier = block.and_then(|block| block.decode_metadata::<Frontier>().ok());
+            let frontier = self.read_start_frontier(segment);
             frontier.is_some_and(|frontier| frontier.chains().all(|chain| seen.contains(chain.last)))
         };
         let start = segments[segments[1..].partition_point(has_seen_all_before)].first_position;

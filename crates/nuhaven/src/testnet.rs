@@ -19,7 +19,7 @@ use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_pro
 use tokio::time::sleep;
 
 use crate::files::replace_file;
-use crate::output::{escape_line, format_table, print_json, print_text, quote_path};
+use crate::output::{escape_line, format_table, print_diagnostic, print_json, print_text, quote_path};
 use crate::signals::listen_for_shutdown;
 
 const DEFAULT_NODE_COUNT: u16 = 10;
@@ -60,7 +60,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     }
     let shutdown = listen_for_shutdown()?;
     let mut processes = federation.nodes.iter().map(NodeProcess::spawn).collect::<Result<Vec<_>>>()?;
-    eprintln!("Waiting until {} nodes are ready.", processes.len());
+    print_diagnostic!("Waiting until {} nodes are ready.", processes.len());
     let supervision = async {
         wait_until_ready(&mut processes).await?;
         print_summary(&federation, &manifest_file, &processes, json)?;
@@ -170,7 +170,10 @@ impl<'a> NodeProcess<'a> {
         {
             self.exit_status = Some(status);
             let (name, config) = (escape_line(&self.node.name), quote_path(&self.node.config));
-            eprintln!("{name} stopped ({status}); restart it with: {} run --config {config}", get_program_name());
+            print_diagnostic!(
+                "{name} stopped ({status}); restart it with: {} run --config {config}",
+                get_program_name()
+            );
         }
         Ok(self.exit_status)
     }

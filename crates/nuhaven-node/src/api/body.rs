@@ -7,6 +7,8 @@ use axum::http::{HeaderMap, HeaderName, header};
 use bytes::Bytes;
 use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http_body_util::BodyExt;
+use nuhaven_client::types::MAX_UPLOAD_TIME_PER_BYTE;
+use tokio::time::{Instant, timeout_at};
 
 use super::{ApiError, ApiResult, run_blocking};
 
@@ -33,11 +35,7 @@ impl BodyLimit {
     /// Returns the body without its `Content-Encoding`.
     pub async fn read_body(self, headers: &HeaderMap, body: Body) -> ApiResult<Bytes> {
         let encoding = parse_encoding(headers)?;
-        let frames = self.read_frames(body, encoding.map_or(0, |_| MAX_ENCODING_OVERHEAD));
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, frames).await.map_err(|_| {
-            let detail = format!("the {} did not arrive within {} s", self.name, BODY_TIMEOUT.as_secs());
-            ApiError::new(408, "body_timeout", detail)
-        })??;
+        let bytes = self.read_frames(body, encoding.map_or(0, |_| MAX_ENCODING_OVERHEAD)).await?;
         match encoding {
             None => Ok(bytes),
             Some(Encoding::Gzip) => run_blocking(move || self.decompress(MultiGzDecoder::new(&bytes[..]))).await,
@@ -55,7 +53,15 @@ impl BodyLimit {
         let declared_size = body.size_hint().lower();
         self.check_size(declared_size, overhead, "")?;
         let mut buffer = Vec::with_capacity(declared_size as usize);
-        while let Some(frame) = body.frame().await {
+        let start = Instant::now();
+        let get_deadline = |size: usize| start + BODY_TIMEOUT + MAX_UPLOAD_TIME_PER_BYTE * size as u32;
+        let create_timeout_error = |_| {
+            let detail = format!("the {} did not arrive within {} s", self.name, start.elapsed().as_secs());
+            ApiError::new(408, "body_timeout", detail)
+        };
+        while let Some(frame) =
+            timeout_at(get_deadline(buffer.len()), body.frame()).await.map_err(create_timeout_error)?
+        {
             let data =
                 frame.map_err(|error| ApiError::new(400, "invalid_body", error))?.into_data().unwrap_or_default();
             self.check_size((buffer.len() + data.len()) as u64, overhead, " or more")?;

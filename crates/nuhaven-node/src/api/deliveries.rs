@@ -18,8 +18,10 @@ use super::{Api, ApiError, ApiResult, Caller, run_blocking};
 use crate::stream::alias::find_original;
 use crate::stream::{DeliveryStream, SlotRange, StreamOptions};
 
-/// About 180,000 incarnations.
-const CHECKPOINT_LIMIT: BodyLimit = BodyLimit { name: "checkpoint", max_size: 8 << 20 };
+/// The size that a checkpoint may have on top of [`CHECKPOINT_ENTRY_SIZE`] for each incarnation that the node knows.
+const BASE_CHECKPOINT_SIZE: usize = 8 << 20;
+/// An entry has up to 48 bytes without whitespace.
+const CHECKPOINT_ENTRY_SIZE: usize = 96;
 
 /// Read the delivery log
 ///
@@ -140,7 +142,7 @@ pub async fn list_replies(
         (status = 200, description = "As for GET", content((Delivery = "application/x-ndjson"), ("text/event-stream"))),
         (status = 409, description = "The checkpoint is from another federation"),
         (status = 410, description = "A record that the checkpoint lacks is pruned"),
-        (status = 413, description = "The checkpoint exceeds 8 MiB"),
+        (status = 413, description = "The checkpoint exceeds 8 MiB plus 96 bytes per incarnation in the federation"),
         (status = 429, description = "Too many open streams"),
     ),
 )]
@@ -154,8 +156,13 @@ pub async fn resume_deliveries(
     let accept_gap = query.take_one("accept_gap")?.unwrap_or(false);
     let options = take_stream_options(&api, &mut query, &headers)?;
     query.reject_unknown()?;
-    let lease = api.memory.reserve_bytes(&caller, CHECKPOINT_LIMIT.estimate_size(&headers, &body))?;
-    let body = CHECKPOINT_LIMIT.read_body(&headers, body).await?;
+    let incarnation_count = api.reader.get_end_frontier().1.len();
+    let limit =
+        BodyLimit { name: "checkpoint", max_size: BASE_CHECKPOINT_SIZE + incarnation_count * CHECKPOINT_ENTRY_SIZE };
+    let lease = api.memory.reserve_bytes(&caller, limit.estimate_size(&headers, &body))?;
+    let is_recovering = api.is_recovering();
+    let body = limit.read_body(&headers, body).await;
+    let body = body.map_err(|error| if error.0.status == 413 { error.defer_if(is_recovering) } else { error })?;
     run_blocking(move || {
         let checkpoint = parse_checkpoint(&api, &body)?;
         drop((body, lease));
@@ -182,7 +189,7 @@ pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> Ap
 fn take_stream_options(api: &Api, query: &mut Query, headers: &HeaderMap) -> ApiResult<StreamOptions> {
     Ok(StreamOptions {
         follow: query.take_one("follow")?.unwrap_or(false),
-        filter: FilterParameters::take_from(query)?.into_filter(&api.handle.get_roster())?,
+        filter: FilterParameters::take_from(query)?.into_filter(api.is_recovering(), &api.handle.get_roster())?,
         ..FormatParameters::take_from(query)?.into_options(headers)
     })
 }

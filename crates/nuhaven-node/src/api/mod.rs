@@ -25,6 +25,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
+use nuhaven_client::types::NodeState;
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::Reader;
 pub use pool::{Lease, Pool};
@@ -53,6 +54,12 @@ pub struct Api {
     /// Separate from `memory`, so that no reader can delay a revocation.
     roster_memory: MemoryPool,
     tokens: Tokens,
+}
+
+impl Api {
+    fn is_recovering(&self) -> bool {
+        self.handle.get_heartbeat().state == NodeState::Recovering
+    }
 }
 
 pub fn create_router(

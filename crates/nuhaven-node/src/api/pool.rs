@@ -106,7 +106,8 @@ impl MemoryPool {
         if size <= MAX_UNLEASED_SIZE {
             return Ok(None);
         }
-        self.0.try_acquire(caller, size).map(Some).ok_or_else(|| {
+        // The checkpoint of an old federation can exceed the whole pool, and must not be refused for good.
+        self.0.try_acquire(caller, size.min(MAX_BUFFERED_BYTES / 2)).map(Some).ok_or_else(|| {
             let detail = format!(
                 "the request needs a buffer of {size} bytes, and other requests hold max_buffered_bytes {MAX_BUFFERED_BYTES}"
             );

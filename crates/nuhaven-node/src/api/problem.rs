@@ -20,6 +20,15 @@ const DEFAULT_RETRY_AFTER_MS: u64 = 1000;
 pub struct ApiError(pub Box<Problem>);
 
 impl ApiError {
+    /// Turns a refusal that depends on the log or the roster into 503, if the node has yet to recover those.
+    pub fn defer_if(self, is_recovering: bool) -> Self {
+        if is_recovering {
+            Self::new(503, "recovering", format!("the node is recovering: {}", self.0.detail))
+        } else {
+            self
+        }
+    }
+
     pub fn new(status: u16, code: &str, detail: impl ToString) -> Self {
         Self(Box::new(Problem {
             title: to_status_code(status).canonical_reason().unwrap_or_default().to_owned(),

@@ -35,12 +35,13 @@ pub async fn get_roster(State(api): State<Arc<Api>>, _: NoQuery) -> Json<types::
 pub async fn get_roster_file(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Bytes> {
     let version = query.take_one("version")?;
     query.reject_unknown()?;
+    let is_recovering = api.is_recovering();
     let rosters = api.handle.call(|event_loop| event_loop.engine().rosters().clone()).await?;
     let current_version = rosters.current_version();
     let version = version.unwrap_or(current_version);
     rosters.get_signed(version).map(SignedRoster::encode).ok_or_else(|| {
         let detail = format!("this node does not hold roster version {version}; its version is {current_version}");
-        ApiError::new(404, "unknown_roster", detail)
+        ApiError::new(404, "unknown_roster", detail).defer_if(is_recovering)
     })
 }
 

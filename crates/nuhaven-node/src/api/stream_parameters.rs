@@ -82,9 +82,14 @@ impl FilterParameters {
         })
     }
 
-    pub fn into_filter(self, roster: &Roster) -> ApiResult<Option<Arc<Filter>>> {
+    pub fn into_filter(self, is_recovering: bool, roster: &Roster) -> ApiResult<Option<Arc<Filter>>> {
         let mut filter = Filter {
-            senders: self.sender.iter().map(|name| find_sender(roster, name)).collect::<ApiResult<_>>()?,
+            senders: self
+                .sender
+                .iter()
+                .map(|name| find_sender(roster, name))
+                .collect::<ApiResult<_>>()
+                .map_err(|error| error.defer_if(is_recovering))?,
             content_types: self.content_type.iter().map(|text| parse_media_type(text)).collect::<ApiResult<_>>()?,
             since_micros: self.since.map(|text| parse_time("since", &text)).transpose()?,
             until_micros: self.until.map(|text| parse_time("until", &text)).transpose()?,

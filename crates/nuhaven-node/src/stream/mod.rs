@@ -23,7 +23,7 @@ use nuhaven_client::types::{
 };
 use nuhaven_store::{Cursor, Filter, ReadError, Reader};
 use parking_lot::Mutex;
-use progress::FrontierReport;
+use progress::{FrontierReport, MAX_ENTRIES_PER_LINE, list_segment_entries};
 use resume::{Action, SeenCopies, SeenSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep};
@@ -89,6 +89,10 @@ pub struct DeliveryStream {
     pruned_gaps: Option<(VecDeque<SlotRange>, Option<Lease>)>,
     /// Set if the stream has both a checkpoint and a filter.
     frontier_report: Option<FrontierReport>,
+    /// The client's checkpoint covers the segments before the one that holds this position.
+    reported_position: u64,
+    /// Covers the last output of [`Self::prepend_segment_report`].
+    segment_report_lease: Option<Lease>,
     log_end: watch::Receiver<Cursor>,
     has_reached_end: bool,
     heartbeat_timer: Pin<Box<Sleep>>,
@@ -129,6 +133,8 @@ impl DeliveryStream {
             seen_copies: SeenCopies::default(),
             pruned_gaps: None,
             frontier_report: None,
+            reported_position: range.start.position(),
+            segment_report_lease: None,
             log_end: api.handle.watch_log_end(),
             has_reached_end: false,
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
@@ -182,6 +188,7 @@ impl DeliveryStream {
     /// Returns the next part of the body, or `None` at its end.
     async fn read_next(&mut self) -> ApiResult<Option<Bytes>> {
         self.caller.connection.wait_until_writable().await;
+        self.segment_report_lease = None;
         let mut output = Bytes::new();
         while output.is_empty() {
             let position = self.cursor.position();
@@ -309,13 +316,45 @@ impl DeliveryStream {
 
     async fn try_read_records(&mut self, end: Cursor) -> Result<Bytes, ReadError> {
         let chunk = self.load_chunk(end).await?;
-        let (start, end) = (self.cursor, std::cmp::min_by_key(end, chunk.end, |cursor| cursor.position()));
+        let (start, mut end) = (self.cursor, std::cmp::min_by_key(end, chunk.end, |cursor| cursor.position()));
+        // A client may stop at any record, so a filtered stream reports the skipped segments before each.
+        let is_before_report =
+            self.frontier_report.as_ref().is_some_and(|report| start.position() < report.cursor.position());
+        let first_record = chunk.get_records(start..end).first().filter(|_| is_before_report);
+        let segment =
+            first_record.and_then(|record| self.api.reader.get_segment_positions(record.cursor.position() - 1));
+        if let Some(segment) = &segment
+            && let Some(last) =
+                chunk.get_records(start..end).iter().rfind(|record| record.cursor.position() <= segment.end)
+            && segment.end < end.position()
+        {
+            end = last.cursor;
+        }
         let (shared_chunk, filter) = (chunk.clone(), self.filter.clone());
         let actions = self.update_seen_set(move |seen, reader| {
             seen.choose_actions(reader, shared_chunk.get_records(start..end), filter.as_deref())
         });
         let actions = actions.await.transpose()?.unwrap_or_default();
-        Ok(self.consume_chunk(&chunk, end, actions))
+        let output = self.consume_chunk(&chunk, end, actions);
+        Ok(match segment.filter(|segment| segment.start > self.reported_position && !output.is_empty()) {
+            Some(segment) => self.prepend_segment_report(start, segment.start, output).await,
+            None => output,
+        })
+    }
+
+    /// Adds the entries before `segment_start` in front of `output`, which holds the first records after `cursor`.
+    async fn prepend_segment_report(&mut self, cursor: Cursor, segment_start: u64, output: Bytes) -> Bytes {
+        let (reader, old_position) = (self.api.reader.clone(), self.reported_position);
+        let entries = run_blocking(move || list_segment_entries(&reader, old_position, segment_start)).await;
+        let lines = entries.chunks(MAX_ENTRIES_PER_LINE).map(|entries| {
+            let heartbeat = self.api.handle.get_heartbeat();
+            let progress = Progress { heartbeat, cursor: cursor.to_string(), last_seen: entries.to_vec() };
+            self.format.encode_line(cursor, &StreamLine::Progress(progress))
+        });
+        let bytes = lines.chain([output.clone()]).collect::<Vec<_>>().concat();
+        let Ok(lease) = self.api.memory.reserve_bytes(&self.caller, bytes.len() - output.len()) else { return output };
+        (self.reported_position, self.segment_report_lease) = (segment_start, lease);
+        bytes.into()
     }
 
     async fn load_chunk(&self, end: Cursor) -> Result<Arc<Chunk>, ReadError> {

@@ -13,7 +13,7 @@ use crate::api::{Api, ApiResult, Caller, Lease};
 
 /// A report has about 45 bytes per incarnation in the federation, so it is rare.
 const REPORT_INTERVAL: Duration = Duration::from_secs(300);
-const MAX_ENTRIES_PER_LINE: usize = 1024;
+pub const MAX_ENTRIES_PER_LINE: usize = 1024;
 
 /// The frontier at `cursor`, which the client may add to its checkpoint once the stream is there.
 pub struct FrontierReport {
@@ -36,7 +36,7 @@ impl FrontierReport {
     pub fn take_entries(&mut self, position: u64) -> Option<Vec<LastSeen>> {
         let (slots, _) = self.unsent.as_mut().filter(|_| position >= self.cursor.position())?;
         let line_slots = slots.drain(slots.len().saturating_sub(MAX_ENTRIES_PER_LINE)..);
-        let entries = line_slots.map(|slot| LastSeen { sender_id: slot.sender.0, seq: slot.seq.0 }).collect();
+        let entries = line_slots.map(create_entry).collect();
         self.unsent.take_if(|(slots, _)| slots.is_empty());
         Some(entries)
     }
@@ -47,4 +47,15 @@ impl FrontierReport {
         self.cursor.position() < cursor.position()
             && (self.cursor.position() <= middle_position || self.creation_time.elapsed() >= REPORT_INTERVAL)
     }
+}
+
+/// Lists the entries that have changed between the starts of the segments of two positions. It reads from the disk.
+pub fn list_segment_entries(reader: &Reader, old_position: u64, new_position: u64) -> Vec<LastSeen> {
+    let [old, new] =
+        [old_position, new_position].map(|position| reader.read_segment_frontier(position).unwrap_or_default());
+    new.chains().map(|chain| chain.last).filter(|&slot| !old.contains(slot)).map(create_entry).collect()
+}
+
+fn create_entry(slot: Slot) -> LastSeen {
+    LastSeen { sender_id: slot.sender.0, seq: slot.seq.0 }
 }

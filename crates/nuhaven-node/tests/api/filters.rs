@@ -78,8 +78,7 @@ fn filtered_stream_reports_the_cursor_that_it_has_reached() {
 
 #[test]
 fn invalid_filter_is_refused() {
-    let mut network = Network::create(2, |_| {});
-    network.nodes[0].start();
+    let network = Network::start(2, |_| {});
     let cases = [
         ("sender=nobody", "\"nobody\" is not a member"),
         ("content_type=text", "not one media type"),

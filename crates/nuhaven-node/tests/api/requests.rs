@@ -1,12 +1,14 @@
 //! Pages that end with aliases, and unusual values of headers and parameters.
 
 use std::io::{BufRead, BufReader, Read};
+use std::time::Duration;
 
 use flate2::{Compression, read::ZlibEncoder};
+use nuhaven_client::{Publication, types::MessageState};
 use nuhaven_proto::storage::DeliveryNotes;
 
 use crate::history::{Incarnation, get_id, write_deliveries};
-use crate::network::{Network, RequestExt};
+use crate::network::{Network, RequestExt, run_async};
 
 #[test]
 fn last_counts_only_the_lines_that_are_sent() {
@@ -42,4 +44,23 @@ fn bytes_after_a_deflate_stream_are_refused() {
     }
     let request = network.nodes[0].post("/v1/messages").header("content-encoding", "deflate");
     request.body(body).expect_problem(400, "invalid_body");
+}
+
+#[test]
+fn recovering_node_calls_no_member_and_no_roster_version_unknown() {
+    let mut network = Network::create(2, |_| {});
+    let cases = [("/v1/deliveries?sender=roads", 400), ("/v1/roster/file?version=2", 404)];
+    network.nodes[0].start();
+    cases.iter().for_each(|(path, _)| drop(network.nodes[0].get(path).expect_problem(503, "recovering")));
+    network.start_stopped_nodes();
+    cases.iter().for_each(|(path, status)| drop(network.nodes[0].get(path).expect_status(*status)));
+}
+
+#[test]
+fn client_publishes_with_a_non_ascii_key_and_a_timeout_above_one_hour() {
+    let network = Network::start(2, |_| {});
+    let mut publication = Publication::new("Route 9 is closed");
+    (publication.idempotency_key, publication.timeout) = (Some("straße-9".into()), Duration::from_hours(2));
+    let receipt = run_async(network.nodes[0].create_client().publish_with_retry(&publication)).unwrap();
+    assert_eq!(receipt.state, MessageState::Saved);
 }

@@ -12,6 +12,7 @@ use unicode_normalization::UnicodeNormalization;
 use super::addresses::check_new_addresses;
 use super::{file, import, show};
 use crate::files::IfExists;
+use crate::output::print_diagnostic;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -137,7 +138,7 @@ impl AuthorityArguments {
         let majority = u8::try_from(self.keys.len() / 2 + 1).unwrap_or(u8::MAX);
         let threshold = self.threshold.unwrap_or(majority);
         if (1..majority).contains(&threshold) {
-            eprintln!(
+            print_diagnostic!(
                 "warning: threshold {threshold} is below the majority {majority}; two groups can sign conflicting rosters"
             );
         }
@@ -236,7 +237,7 @@ fn edit_roster(path: &Path, json: bool, edit: impl FnOnce(&mut RosterDraft) -> R
     let mut draft = unchanged.clone();
     edit(&mut draft)?;
     if draft == unchanged {
-        eprintln!("warning: the command changes nothing, so the file is not modified");
+        print_diagnostic!("warning: the command changes nothing, so the file is not modified");
         return show::print_summary(&original, json);
     }
     let edited = draft.clone().build()?;
@@ -253,7 +254,7 @@ fn edit_roster(path: &Path, json: bool, edit: impl FnOnce(&mut RosterDraft) -> R
     }
     file::write_roster(path, &edited, IfExists::Replace)?;
     if !is_signed && original.signers().next().is_some() {
-        eprintln!("warning: the change invalidates the draft's signatures; its signers must sign again");
+        print_diagnostic!("warning: the change invalidates the draft's signatures; its signers must sign again");
     }
     show::print_summary(&edited, json)
 }

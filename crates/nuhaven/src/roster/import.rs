@@ -8,6 +8,7 @@ use csv::StringRecord;
 use nuhaven_proto::roster::{Member, Quota};
 
 use super::edit::{QuotaArguments, QuotaPreset, normalize_name};
+use crate::output::print_diagnostic;
 
 const DELIMITERS: &[u8] = b",;\t|";
 const MAX_TITLE_ROW_COUNT: usize = 50;
@@ -81,9 +82,9 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     ensure!(row_count > 0, "the file has no rows after its header");
     let reported = errors[..errors.len().min(MAX_REPORTED_ERROR_COUNT)].join("\n");
     ensure!(errors.is_empty(), "{} of {row_count} rows are invalid, so none is imported\n{reported}", errors.len());
-    warnings.iter().take(MAX_REPORTED_ERROR_COUNT).for_each(|warning| eprintln!("warning: {warning}"));
+    warnings.iter().take(MAX_REPORTED_ERROR_COUNT).for_each(|warning| print_diagnostic!("warning: {warning}"));
     if warnings.len() > MAX_REPORTED_ERROR_COUNT {
-        eprintln!(
+        print_diagnostic!(
             "warning: {} more rows have a revoked member or another key",
             warnings.len() - MAX_REPORTED_ERROR_COUNT
         );
@@ -134,7 +135,7 @@ impl Header {
             if column.is_some() {
                 ensure!(!self.columns[..index].contains(column), "the header repeats the column {title:?}");
             } else if !title.is_empty() {
-                eprintln!("warning: column {title:?} is not a member field and is ignored");
+                print_diagnostic!("warning: column {title:?} is not a member field and is ignored");
             }
         }
         Ok(())

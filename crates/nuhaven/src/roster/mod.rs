@@ -16,7 +16,7 @@ use nuhaven_proto::keys::AuthorityKey;
 
 use crate::connection::{NodeArguments, block_on};
 use crate::files::{IfExists, PRIVATE_MODE, PUBLIC_MODE, write_file};
-use crate::output::{print_json, print_text, quote_path};
+use crate::output::{print_diagnostic, print_json, print_text, quote_path};
 pub use file::{get_archive_path, read_roster};
 
 #[derive(clap::Subcommand)]
@@ -70,7 +70,7 @@ fn generate_key(key_file: &Path, json: bool) -> Result<()> {
             "public_key_file": public_key_file,
         }));
     }
-    eprintln!(
+    print_diagnostic!(
         "Created {} and {}. Keep the first offline and back it up.",
         quote_path(key_file),
         quote_path(&public_key_file)

@@ -11,6 +11,7 @@ use nuhaven_proto::roster::SignedRoster;
 
 use super::file;
 use crate::files::{IfExists, PUBLIC_MODE, write_file};
+use crate::output::print_diagnostic;
 
 pub struct SigningLog<'a> {
     paths: [PathBuf; 2],
@@ -38,7 +39,7 @@ impl<'a> SigningLog<'a> {
                  second one would fork the federation; make the change in the next version of that roster, or pass \
                  --allow-conflict if no node ever gets it"
             );
-            eprintln!(
+            print_diagnostic!(
                 "warning: version {version} was already signed with other content (hash {other_hash}); destroy every \
                  copy of that roster, because applying both forks the federation"
             );
@@ -52,7 +53,7 @@ impl<'a> SigningLog<'a> {
             let entries = read_entries(path)?.into_iter().chain([create_entry(roster)?]);
             let text: String = entries.map(|entry| entry.join(" ") + "\n").collect();
             if let Err(error) = write_file(path, text.as_bytes(), PUBLIC_MODE, IfExists::Replace) {
-                eprintln!("warning: the signature is not recorded: {error:#}");
+                print_diagnostic!("warning: the signature is not recorded: {error:#}");
             }
         }
         Ok(())

@@ -52,7 +52,8 @@ impl Position {
 
     /// Saves nothing more after a failure. Linux reports a failed writeback only once, so a second sync would succeed.
     pub fn save_checkpoint(&mut self) -> Result<()> {
-        if let Some(file) = self.file.take_if(|_| !self.is_saved) {
+        let has_started = self.checkpoint != Checkpoint::default();
+        if let Some(file) = self.file.take_if(|_| !self.is_saved && has_started) {
             file.save_checkpoint(&self.checkpoint)?;
             self.file = Some(file);
             (self.is_saved, self.next_save) = (true, Instant::now() + SAVE_INTERVAL);

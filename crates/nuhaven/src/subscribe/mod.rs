@@ -9,9 +9,9 @@ mod start;
 
 use std::{path::PathBuf, pin::pin, time::Duration};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::{FutureExt, future::OptionFuture};
-use nuhaven_client::types::{Checkpoint, Heartbeat, StreamLine};
+use nuhaven_client::types::{Checkpoint, Heartbeat, NodeState, StreamLine};
 use nuhaven_client::{Event, Subscription, SubscriptionOptions};
 use tokio::time::sleep;
 
@@ -22,8 +22,8 @@ use crate::selection::{FieldArguments, FilterArguments};
 use crate::signals::listen_for_shutdown;
 use checkpoint::{CheckpointFile, Position};
 use consumer::Consumer;
-use start::get_checkpoint;
 pub use start::warn_if_incomplete;
+use start::{get_checkpoint, wait_for_recovery};
 
 /// Time that the consumer has to take its current record after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -62,13 +62,27 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let Arguments { checkpoint, command, last, no_follow, limit, accept_gap, filter, fields, node } = arguments;
     let (clients, filter) = (node.connect_all()?, filter.into_filter());
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
-    let checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
+    let get_checkpoint = |record_count| get_checkpoint(&clients, record_count, &filter, fields.aliases);
+    let mut checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
+        // Without `federation`, a subscription would skip the pruned messages silently.
+        (Some(mut checkpoint), _) if checkpoint == Checkpoint::default() => {
+            checkpoint.federation = get_checkpoint(0).await?.0.federation;
+            checkpoint
+        }
         (Some(checkpoint), _) => checkpoint,
-        (None, Some(record_count)) => get_checkpoint(&clients, record_count, &filter, fields.aliases).await?,
+        (None, Some(record_count)) => {
+            if !no_follow {
+                wait_for_recovery(&clients).await;
+            }
+            get_checkpoint(record_count).await?.0
+        }
         (None, None) => Checkpoint::default(),
     };
-    let end_checkpoint =
-        if no_follow { Some(get_checkpoint(&clients, 0, &filter, fields.aliases).await?) } else { None };
+    let (end_checkpoint, end_state) = if no_follow { Some(get_checkpoint(0).await?) } else { None }.unzip();
+    if let Some(end) = end_checkpoint.as_ref().filter(|end| end.entries().next().is_none()) {
+        // No stream is opened for an empty log, but the next run must continue from here.
+        checkpoint.federation = checkpoint.federation.take().or_else(|| end.federation.clone());
+    }
     let mut unseen_entries = end_checkpoint.as_ref().map(|end| end.entries().peekable());
     let options = SubscriptionOptions {
         payload: !fields.no_payload,
@@ -122,7 +136,9 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         Ok(())
     };
     let result = forward_records.await;
-    position.save_checkpoint().and(result)
+    position.save_checkpoint().and(result)?;
+    ensure!(end_state != Some(NodeState::Recovering), "the node is recovering, so the output may lack messages");
+    Ok(())
 }
 
 /// Flushes standard output if the next event has not arrived yet.

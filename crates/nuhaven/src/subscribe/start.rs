@@ -1,38 +1,74 @@
 //! The checkpoints of `--last` and `--no-follow`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail};
-use nuhaven_client::types::{Checkpoint, LastSeen, NodeState, SEQ_INDEX_BITS};
-use nuhaven_client::{Client, Filter, Start, StreamOptions};
+use nuhaven_client::types::{Checkpoint, LastSeen, NodeState, SEQ_INDEX_BITS, Status};
+use nuhaven_client::{Client, Filter, Start, StreamOptions, SubscriptionOptions};
 
 use crate::output::print_diagnostic;
 use crate::record::{get_cursor, get_seq_range};
 
-/// Returns the checkpoint `record_count` matching records before the end of the log of the first node that answers.
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Returns the checkpoint `record_count` matching records before the end of a node's log, and that node's state.
+///
+/// It prefers the first healthy node, and uses a recovering one only if no other answers.
 pub async fn get_checkpoint(
     clients: &[Client],
     record_count: u64,
     filter: &Filter,
     with_aliases: bool,
-) -> Result<Checkpoint> {
-    let mut errors = Vec::new();
+) -> Result<(Checkpoint, NodeState)> {
+    let (mut errors, mut unhealthy_clients) = (Vec::new(), Vec::new());
     for client in clients {
-        match tokio::try_join!(warn_if_incomplete(client), read_checkpoint(client, record_count, filter, with_aliases))
-        {
-            Ok(((), checkpoint)) => return Ok(checkpoint),
+        match client.get_status().await {
+            Ok(Status { state, lag_ms, .. }) if !SubscriptionOptions::default().is_healthy(state, lag_ms) => {
+                unhealthy_clients.push((state, lag_ms, client));
+            }
+            Ok(Status { state, .. }) => match read_checkpoint(client, record_count, filter, with_aliases).await {
+                Ok(checkpoint) => return Ok((checkpoint, state)),
+                Err(error) => errors.push(error.to_string()),
+            },
             Err(error) => errors.push(error.to_string()),
         }
     }
-    bail!(errors.join("\n"))
+    unhealthy_clients.sort_by_key(|&(state, lag_ms, _)| (state == NodeState::Recovering, lag_ms));
+    let Some(&(state, _, client)) = unhealthy_clients.first() else { bail!(errors.join("\n")) };
+    print_incomplete_warning(state);
+    Ok((read_checkpoint(client, record_count, filter, with_aliases).await?, state))
+}
+
+/// Returns when a node is not recovering, or when none answers.
+pub async fn wait_for_recovery(clients: &[Client]) {
+    for attempt_index in 0.. {
+        let mut is_any_recovering = false;
+        for client in clients {
+            match client.get_status().await {
+                Ok(status) if status.state != NodeState::Recovering => return,
+                response => is_any_recovering |= response.is_ok(),
+            }
+        }
+        if !is_any_recovering {
+            return;
+        }
+        if attempt_index == 0 {
+            print_diagnostic!("waiting for the node's recovery, because --last counts from the end of its log");
+        }
+        tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+    }
 }
 
 pub async fn warn_if_incomplete(client: &Client) -> Result<()> {
     let state = client.get_status().await?.state;
     if state != NodeState::Ready {
-        print_diagnostic!("warning: the node's log may be incomplete (state {})", state.as_str());
+        print_incomplete_warning(state);
     }
     Ok(())
+}
+
+fn print_incomplete_warning(state: NodeState) {
+    print_diagnostic!("warning: the node's log may be incomplete (state {})", state.as_str());
 }
 
 async fn read_checkpoint(

@@ -14,6 +14,7 @@ mod outputs;
 mod roster_fork;
 mod search;
 mod stale_roster;
+mod starting_points;
 mod support;
 mod testnet;
 mod verify;

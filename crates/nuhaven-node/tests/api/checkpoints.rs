@@ -1,0 +1,121 @@
+//! Checkpoints of old federations, on slow links, and with filters.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::{thread, time::Duration};
+
+use nuhaven_client::types::{Checkpoint, LogEnd, Receipt, StreamLine};
+use nuhaven_client::{Client, Event, Start, StreamOptions, Subscription, SubscriptionOptions};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, Record};
+use nuhaven_proto::types::{MemberId, Seq, Slot};
+
+use crate::history::{Incarnation, append_records, write_deliveries};
+use crate::network::{Network, RequestExt, run_async};
+
+#[test]
+fn node_accepts_its_own_checkpoint_above_8_mib() {
+    let mut network = Network::create(4, |_| {});
+    let create_slot = |number| Slot { sender: MemberId(2), seq: Seq::new(1, number, 0) };
+    let gaps = (1..=220_000).map(|number| Gap { first_index: 0, last: create_slot(number), last_id: None });
+    append_records(&network.nodes[0], gaps.map(Record::Gap));
+    network.nodes[0].start();
+    let LogEnd { checkpoint, .. } = network.nodes[0].get("/v1/checkpoint").expect_json(200);
+    assert!(serde_json::to_vec(&checkpoint).unwrap().len() > 8 << 20);
+    assert_eq!(network.nodes[0].resume(&checkpoint, "").read_lines().count(), 0);
+
+    network.nodes[0].stop();
+    network.nodes[1].start();
+    network.nodes[1].resume(&checkpoint, "").expect_problem(503, "recovering");
+}
+
+#[test]
+#[should_panic(expected = "known issue Q4")]
+fn known_issue_q4_checkpoint_size_does_not_depend_on_past_incarnations() {
+    let [young_size, old_size] = [100, 1000].map(|incarnation_count| {
+        let mut network = Network::create(4, |_| {});
+        let mut sender = Incarnation::new(&network, 2, 1);
+        let sign_after_restart = |number: u32| {
+            sender.draft.slot.seq = Seq::new(1, number, 0);
+            sender.sign_text(&number.to_string())
+        };
+        let messages: Vec<_> = (1..=incarnation_count).map(sign_after_restart).collect();
+        let node = &mut network.nodes[0];
+        write_deliveries(node, &messages.iter().map(|message| (message, DeliveryNotes::default())).collect::<Vec<_>>());
+        node.start();
+        node.get("/v1/checkpoint").expect_status(200).bytes().unwrap().len()
+    });
+    assert!(old_size < 2 * young_size, "known issue Q4: the checkpoint grew from {young_size} to {old_size} bytes");
+}
+
+#[test]
+fn upload_of_a_checkpoint_may_take_longer_than_the_silence_timeout() {
+    let network = Network::start(2, |_| {});
+    let (node, listener) = (&network.nodes[0], TcpListener::bind("127.0.0.1:0").unwrap());
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), &node.read_token(0)).unwrap();
+    let node_address = node.config.api.listen;
+    thread::spawn(move || {
+        for mut client_socket in listener.incoming().flatten() {
+            let mut node_socket = TcpStream::connect(node_address).unwrap();
+            let [mut source, mut target] = [&node_socket, &client_socket].map(|socket| socket.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut source, &mut target));
+            thread::spawn(move || {
+                let mut buffer = [0; 1600];
+                while let Ok(size @ 1..) = client_socket.read(&mut buffer)
+                    && node_socket.write_all(&buffer[..size]).is_ok()
+                {
+                    thread::sleep(Duration::from_millis(100));
+                }
+            });
+        }
+    });
+    let mut checkpoint = Checkpoint::default();
+    (0..3000).for_each(|sender_id| checkpoint.advance(sender_id, 1 << 50));
+    run_async(client.stream_deliveries(&Start::Checkpoint(checkpoint), StreamOptions::default())).map(drop).unwrap();
+}
+
+#[test]
+fn filtered_checkpoint_outlives_retention_if_its_client_stops_at_each_record() {
+    let network = Network::start(2, |node| node.config.retention.max_size_mib = 4);
+    let [node, map_sender] = &network.nodes[..] else { unreachable!() };
+    let (mut checkpoint, first_id) = (Checkpoint::default(), map_sender.publish("first"));
+    for _ in 0..12 {
+        (0..8).for_each(|index| node.wait_for_delivery(&map_sender.publish([index; 65_536])));
+        let alert: Receipt = node.post("/v1/messages").header("content-type", "text/plain").expect_json(201);
+        let mut lines = node.resume(&checkpoint, "content_type=text/plain").read_lines();
+        let record = loop {
+            match lines.next() {
+                Some(StreamLine::Delivery(record)) => break record,
+                Some(StreamLine::Progress(line)) => {
+                    line.last_seen.iter().for_each(|seen| checkpoint.advance(seen.sender_id, seen.seq))
+                }
+                line => panic!("expected a delivery or a heartbeat, found {line:?}"),
+            }
+        };
+        assert_eq!(record.id, alert.id);
+        checkpoint.advance(record.sender_id, record.seq);
+    }
+    node.wait_for_status(&format!("/v1/messages/{first_id}"), 404);
+}
+
+#[test]
+fn subscription_accepts_only_the_smallest_gap() {
+    let mut sizes_mib = [1, 3, 100].into_iter();
+    let network = Network::start(3, |node| node.config.retention.max_size_mib = sizes_mib.next().unwrap());
+    let LogEnd { checkpoint, .. } = network.nodes[0].get("/v1/checkpoint").expect_json(200);
+    let ids: Vec<_> = (0..64).map(|index| network.nodes[2].publish([index; 65_536])).collect();
+    network.nodes.iter().for_each(|node| node.wait_for_delivery(&ids[63]));
+    network.nodes[1].wait_for_status(&format!("/v1/messages/{}", ids[0]), 404);
+    let first_indexes = [1, 2, 3].map(|node_count| {
+        let clients = network.nodes[..node_count].iter().map(|node| node.create_client()).collect();
+        let options = SubscriptionOptions { accept_gap: true, ..SubscriptionOptions::default() };
+        let mut subscription = Subscription::new(clients, checkpoint.clone(), options);
+        run_async(async {
+            loop {
+                if let Event::Delivery(record) = subscription.next_event().await.unwrap() {
+                    break ids.iter().position(|id| *id == record.id).unwrap();
+                }
+            }
+        })
+    });
+    assert!(first_indexes[0] > first_indexes[1] && first_indexes[2] == 0, "{first_indexes:?}");
+}

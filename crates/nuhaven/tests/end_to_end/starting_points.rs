@@ -1,0 +1,49 @@
+//! Where a subscriber starts if a log is empty or a node is recovering.
+
+use std::fs;
+
+use nuhaven_node::Config;
+use rustix::process::Signal;
+
+use crate::support::{Testnet, select_node, wait_until};
+
+#[test]
+fn checkpoint_of_an_empty_log_notices_pruning() {
+    let testnet = Testnet::start_with(1, |node| {
+        let text = fs::read_to_string(&node.config).unwrap();
+        let mut config = Config::parse(&text).unwrap();
+        config.retention.max_size_mib = 1;
+        fs::write(&node.config, config.to_toml().unwrap()).unwrap();
+    });
+    let subscribe = |file| testnet.spawn_client(0, &format!("subscribe --no-follow --checkpoint {file}"));
+    subscribe("new").expect_success();
+    fs::write(testnet.resolve_path("released"), r#"{"last_seen":[]}"#).unwrap();
+    (0..30).for_each(|_| drop(testnet.publish_message(0, &[0; 65_536])));
+    subscribe("new").expect_failure("HTTP 410");
+    subscribe("released").expect_failure("HTTP 410");
+}
+
+#[test]
+fn end_of_a_recovering_log_is_not_the_present() {
+    let testnet = Testnet::start(4);
+    let old_id = testnet.publish_message(1, b"old order");
+    (1..4).for_each(|index| drop(testnet.wait_for_deliveries(index, 1)));
+    testnet.kill_node(0);
+    (2..4).for_each(|index| testnet.signal_node(index, Signal::STOP));
+    fs::remove_dir_all(&testnet.nodes[0].data_directory).unwrap();
+    let _node = testnet.spawn_client(0, "run");
+    wait_until("node 0 answers", || testnet.spawn_client(0, "status").wait_for_exit().success());
+
+    testnet.spawn_client(0, "subscribe --no-follow").expect_failure("the node is recovering");
+    let arguments = format!("subscribe --json --no-follow {}", select_node(0));
+    let listing = testnet.spawn_client(1, &arguments);
+    wait_until("the listing connects", || listing.read_stderr().contains("connected to"));
+
+    let subscriber = testnet.spawn_client(0, "subscribe --json --last 0 --limit 1");
+    wait_until("the subscriber waits", || subscriber.read_stderr().contains("waiting for the node's recovery"));
+    (2..4).for_each(|index| testnet.signal_node(index, Signal::CONT));
+    wait_until("the subscriber connects", || subscriber.read_stderr().contains("connected to"));
+    assert_eq!(listing.expect_success().read_fields("id"), [old_id]);
+    let new_id = testnet.publish_message(1, b"new order");
+    assert_eq!(subscriber.expect_success().read_fields("id"), [new_id]);
+}
