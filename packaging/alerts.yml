@@ -22,10 +22,10 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has been recovering for 10 minutes" }
       - alert: NuhavenOutboxStalled
-        expr: nuhaven_outbox_messages > 0 and rate(nuhaven_engine_delivered_messages_total[2m]) == 0
+        expr: nuhaven_outbox_messages > 0 and rate(nuhaven_engine_delivered_messages_total[2m]) == 0 or nuhaven_problem{kind="outbox_stalled"} == 1
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "{{ $labels.instance }} has pending messages and delivers nothing" }
+        annotations: { summary: "{{ $labels.instance }} has pending messages that do not advance" }
       - alert: NuhavenBehind
         expr: nuhaven_lag_seconds > 5 and nuhaven_backlog_messages > 0
         for: 1m

@@ -209,8 +209,10 @@ pub enum FailureCause {
     Damaged,
     #[error("it cites message {0}, which the other members cannot deliver")]
     LostLink(MessageId),
-    #[error("all members have pruned its slot, so this node cannot know whether it was delivered")]
+    #[error("the history that would show whether it was delivered is pruned")]
     UnknownOutcome,
+    #[error("newer messages of this member were delivered while this data directory was not in use")]
+    Overtaken,
 }
 
 /// The idempotency key of a delivered message of this node.

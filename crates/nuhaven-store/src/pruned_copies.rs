@@ -59,6 +59,13 @@ impl PrunedCopies {
 
     /// Returns the value after `entries`, the oldest retained ones, are pruned.
     pub fn compute_after_pruning(shared: &Shared, entries: &[StoredEntry]) -> Result<Self, StoreError> {
+        let segment = shared.state.read().retained_segments()[0];
+        let has_aliases =
+            entries.iter().filter_map(StoredEntry::as_delivery).any(|delivery| delivery.notes.duplicate_of.is_some());
+        // Format 1 sets `duplicate_of` for an equal idempotency key alone.
+        if has_aliases && !shared.read_format_version(&segment).is_ok_and(|version| version > 1) {
+            return Ok(shared.state.read().log.updates.pruned_copies.clone());
+        }
         let state = shared.state.read();
         let mut copies = state.log.updates.pruned_copies.clone();
         copies.add_aliases(&state, entries);

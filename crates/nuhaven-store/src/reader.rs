@@ -93,6 +93,14 @@ impl Reader {
         Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.reference))
     }
 
+    /// Returns the log format in which the delivery `id` was recorded, or `None` if it is pruned.
+    pub fn find_format_version(&self, id: MessageId) -> Result<Option<u8>, ReadError> {
+        let Some((position, _)) = self.shared.find_delivery(Key::Id(id))? else { return Ok(None) };
+        let find_segment = || self.shared.state.read().find_retained_segment(position);
+        let version = find_segment().map(|segment| self.shared.read_format_version(&segment));
+        Ok(version.filter(|_| find_segment().is_some()).transpose()?)
+    }
+
     /// Returns the `duplicate_of` note of a pruned alias that a retained delivery cites.
     pub fn find_pruned_duplicate_of(&self, alias: MessageRef) -> Option<MessageId> {
         self.shared.state.read().log.updates.pruned_copies.find_duplicate_of(alias)

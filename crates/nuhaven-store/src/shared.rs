@@ -208,6 +208,11 @@ impl Shared {
         }
     }
 
+    pub fn read_format_version(&self, segment: &Segment) -> Result<u8, StoreError> {
+        let block = self.open_blocks(segment.file(), 0..segment.size).read_block()?;
+        Ok(block.expect("a segment starts with its checkpoint").version())
+    }
+
     pub fn find_reference(&self, key: Key) -> Option<MessageRef> {
         self.find_delivery_or_fail(key).map(|(_, delivery)| delivery.reference)
     }

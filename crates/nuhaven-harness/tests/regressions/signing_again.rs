@@ -1,7 +1,8 @@
 //! After a roster change, a sender signs its clients' pending updates again, and nothing else.
 
-use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
+use nuhaven_proto::engine::{FailureCause, Problem};
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{KeyHash, MessageRef, Seq, Slot};
 
@@ -163,4 +164,172 @@ fn originals_that_follow_copies_of_their_ancestors_are_not_late() {
         interleaved_count += usize::from(!records.is_sorted_by_key(|delivery| delivery.header.slot()));
     }
     assert!(interleaved_count > 0, "precondition: an original follows a copy");
+}
+
+fn list_problem_kinds(run: &mut Run) -> Vec<&'static str> {
+    run.simulation.get_engine(0).get_status().problems.iter().map(Problem::kind).collect()
+}
+
+fn list_failure_causes(run: &mut Run) -> Vec<FailureCause> {
+    run.simulation.get_engine(0).list_failed().iter().map(|update| update.cause).collect()
+}
+
+/// Nodes 1 to 4 of 15 miss the first 3 s, and then all others except node 0 are revoked.
+fn strand_first_updates(script: &Script) -> Run {
+    let mut run = script.start_run();
+    run.apply_operations(&[Partition], &[1, 2, 3, 4]);
+    run.run_until(3000);
+    run.apply_operations(&[Kill], &Vec::from_iter(5..15));
+    (5..15).for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
+    run.apply_operations(&[Heal], &[]);
+    assert!(run.get_time_ms() < 15_000 && run.list_publications(1).is_empty(), "precondition: node 1 has no update");
+    run
+}
+
+#[test]
+fn saved_updates_that_only_their_sender_holds_are_signed_again() {
+    for has_later_update in [false, true] {
+        let mut script = Script::new(15);
+        let mut expected = vec![script.add_publication(0, 0, &[]), script.add_publication(1000, 0, &[0])];
+        expected.extend(has_later_update.then(|| script.add_publication(15_000, 0, &[1])));
+        // This reply cites the stranded id after its copy is delivered.
+        let reply = script.add_publication(40_000, 0, &[0]);
+        let mut run = strand_first_updates(&script);
+        run.run_until(39_000);
+        assert_eq!(run.list_publications(1), expected);
+        run.run_until(60_000);
+        expected.push(reply);
+        for node in 0..5 {
+            assert_eq!(run.list_publications(node), expected, "node {node}");
+        }
+    }
+}
+
+#[test]
+fn reply_to_a_stranded_message_fails_durably_and_blocks_no_later_update() {
+    let mut script = Script::new(15);
+    let closure = script.add_publication(0, 14, &[]);
+    script.add_publication(20_000, 0, &[closure]);
+    let later = script.add_publication(20_001, 0, &[]);
+    let mut run = strand_first_updates(&script);
+    run.run_until(31_000);
+    assert_eq!(list_problem_kinds(&mut run), ["outbox_stalled"]);
+    let expected_causes = [FailureCause::LostLink(run.get_publication(0, closure).header.id())];
+    run.run_until(40_000);
+    assert_eq!(run.list_publications(1), [later]);
+    assert_eq!(list_problem_kinds(&mut run), ["failed_updates"]);
+    run.apply_operations(&[Kill, Restart], &[0]);
+    assert_eq!(list_failure_causes(&mut run), expected_causes);
+}
+
+#[test]
+fn reply_does_not_fail_while_the_holders_of_its_link_are_offline() {
+    let mut script = Script::new(10);
+    let expected = [script.add_publication(0, 1, &[]), script.add_publication(4000, 0, &[0])];
+    let mut run = script.start_run();
+    run.run_until(3000);
+    run.apply_operations(&[Kill], &[6, 7, 8, 9]);
+    run.apply_operations(&[Wipe, Restart], &[1, 2, 3, 4, 5]);
+    run.run_until(60_000);
+    assert_eq!(list_failure_causes(&mut run), []);
+    run.apply_operations(&[Restart], &[6, 7, 8, 9]);
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.list_publications(1), expected);
+}
+
+/// A full disk ends the log at each of its syncs in turn.
+#[test]
+fn signing_again_continues_after_an_interruption_at_any_sync() {
+    let mut script = Script::new(5);
+    script.options.segment_size = Some(8192);
+    let mut pending_counts = std::collections::BTreeSet::new();
+    for free_bytes in (0..400_000).step_by(5000) {
+        let mut run = script.start_run();
+        run.apply_operations(&[Partition], &[0]);
+        run.run_until(1000);
+        let (engine, mut ids, mut links) = (run.simulation.get_engine(0), Vec::new(), Vec::new());
+        for number in 0..60 {
+            let content = create_content(&number.to_string(), "reply", &links);
+            links = vec![engine.publish(Default::default(), content).unwrap().reference];
+            ids.push(links[0].id);
+        }
+        run.run_for(1000);
+        run.simulation.apply_action(&Action::FillDisk { node: 0, free_bytes });
+        run.simulation.apply_action(&Action::RotateKey { node: 4 });
+        (0..4).for_each(|node| run.simulation.apply_action(&Action::ApplyRoster { node }));
+        run.run_for(500);
+        run.simulation.apply_action(&Action::FreeDisk { node: 0 });
+        pending_counts.insert(run.simulation.get_engine(0).get_status().outbox_messages);
+        run.apply_operations(&[Heal], &[]);
+        run.run_for(12 * TOTALITY_MS);
+
+        let records = Vec::from_iter(run.iter_deliveries(1).filter(|delivery| delivery.notes.duplicate_of.is_none()));
+        let expected_keys = (0..60).map(|number| KeyHash::from_key(number.to_string().as_bytes()));
+        assert!(records.iter().map(|record| record.header.key_hash()).eq(expected_keys), "free_bytes {free_bytes}");
+        assert!(records.windows(2).all(|pair| pair[1].header.links().eq([pair[0].header.reference()])));
+        let expected = Vec::from_iter(records.iter().map(|record| Some(record.header.reference())));
+        let replacements = ids.iter().map(|&id| run.simulation.get_engine(0).find_replacement(id));
+        assert_eq!(Vec::from_iter(replacements), expected, "free_bytes {free_bytes}");
+    }
+    assert!(
+        pending_counts.range(61..120).count() > 1,
+        "precondition: the log ends between copies; pending_counts {pending_counts:?}"
+    );
+}
+
+/// Returns whether node 0 marks a copy that becomes deliverable after it has pruned the original.
+fn is_alias_after_pruning(is_copy_stored_first: bool) -> bool {
+    let mut run = Script::new(10).with_byzantine(BYZANTINE..10, "silent").with_retention(5000, &[]).start_run();
+    let content = create_content("key", "Route 9 is closed", &[]);
+    let first = run.inject_message(BYZANTINE, 1, content.clone());
+    run.run_for(2000);
+    run.apply_operations(&[Partition], &[5, 6, 7, 8]);
+    let copy = Draft { slot: Slot { seq: Seq::new(1, 100_000, 0), ..first.slot }, content, ..Draft::default() };
+    if is_copy_stored_first {
+        run.inject_draft(copy.clone());
+    }
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_reader(0).find_by_id(first.id).unwrap(), None, "precondition: it is pruned");
+    assert_eq!(run.iter_deliveries(0).count(), 1, "precondition: the copy is undelivered");
+    run.apply_operations(&[Heal], &[]);
+    let copy = run.inject_draft(copy);
+    run.run_for(2 * TOTALITY_MS);
+    run.find_delivery(0, copy.id).unwrap().notes.duplicate_of == Some(first.id)
+}
+
+#[test]
+fn stored_copy_is_an_alias_after_its_original_is_pruned() {
+    assert!(is_alias_after_pruning(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue U7")]
+fn known_issue_u7_copy_that_arrives_after_its_original_is_pruned_is_a_record() {
+    assert!(is_alias_after_pruning(false), "known issue U7");
+}
+
+/// Returns whether an update descends from the preceding one, if a lost message with a higher `seq` arrives in between.
+fn follows_saved_update(operations: &[nuhaven_harness::scenario::Operation]) -> bool {
+    let mut script = Script::new(10);
+    let [closed, open] = [0, 15_000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+    let mut run = script.start_run();
+    run.run_for(TOTALITY_MS);
+    let saved = run.get_publication(1, closed).header.reference();
+    let lost = run.inject_message(0, saved.slot.seq.incarnation() + 72_000, Content::default());
+    run.run_for(TOTALITY_MS);
+    assert!(run.find_delivery(0, lost.id).is_some(), "precondition: the lost message is delivered");
+    run.apply_operations(operations, &[0]);
+    run.run_for(2 * TOTALITY_MS);
+    run.get_publication(1, open).header.prev() == Some(saved)
+}
+
+#[test]
+fn lost_message_with_a_higher_incarnation_does_not_separate_saved_updates() {
+    assert!(follows_saved_update(&[]));
+}
+
+#[test]
+#[should_panic(expected = "known issue U13")]
+fn known_issue_u13_lost_message_separates_saved_updates_across_a_restart() {
+    assert!(follows_saved_update(&[Kill, Restart]), "known issue U13");
 }

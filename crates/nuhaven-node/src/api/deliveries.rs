@@ -113,7 +113,8 @@ pub async fn list_replies(
     match find_message(&api, id, false).await {
         Ok(Found::Delivered(_, delivery)) => {
             let reader = api.reader.clone();
-            let copy_ids = run_blocking(move || reader.list_copy_ids(delivery.header.id())).await?;
+            let copy_ids =
+                run_blocking(move || crate::stream::alias::list_copy_ids(&reader, delivery.header.id())).await?;
             if !copy_ids.is_empty() {
                 options.filter = select_replies(copy_ids);
             }

@@ -69,8 +69,26 @@ impl AliasResolver {
 pub fn find_original(reader: &Reader, body: &EntryBody) -> Result<Option<MessageId>, ReadError> {
     let EntryBody::Delivery(delivery) = body else { return Ok(None) };
     let Some(id) = delivery.notes.duplicate_of else { return Ok(None) };
-    let Some((_, original)) = reader.read_by_id(id, false)? else { return Ok(Some(id)) };
+    let Some((_, original)) = reader.read_by_id(id, false)? else {
+        // Log format 1 compared only the key, and format 2 ignored links to the sender's own messages.
+        let header = &delivery.header;
+        let min_version = if header.links().any(|link| link.slot.sender == header.slot().sender) { 3 } else { 2 };
+        return Ok(reader.find_format_version(header.id())?.is_none_or(|version| version >= min_version).then_some(id));
+    };
     Ok(is_same_update(reader, &original.header, &delivery.header)?.then_some(id))
+}
+
+/// Returns the ids of all copies of the update that the retained delivery `id` carries.
+pub fn list_copy_ids(reader: &Reader, id: MessageId) -> Result<Vec<MessageId>, ReadError> {
+    let find_first_id = |id| match reader.read_by_id(id, false)? {
+        Some((_, delivery)) => Ok::<_, ReadError>(find_original(reader, &EntryBody::Delivery(delivery))?.unwrap_or(id)),
+        None => Ok(id),
+    };
+    let (first_id, mut copy_ids) = (find_first_id(id)?, vec![id]);
+    for other_id in reader.list_copy_ids(id)?.into_iter().filter(|&other_id| other_id != id) {
+        copy_ids.extend((find_first_id(other_id)? == first_id).then_some(other_id));
+    }
+    Ok(copy_ids)
 }
 
 /// Checks two messages that the log marks as copies. For a link that is pruned, only that mark remains to decide.

@@ -8,11 +8,11 @@ use reqwest::blocking::RequestBuilder;
 use crate::history::{Incarnation, get_id, write_deliveries};
 use crate::network::{Network, RequestExt};
 
-fn create_plain(message: &Message) -> (&Message, DeliveryNotes) {
+pub fn create_plain(message: &Message) -> (&Message, DeliveryNotes) {
     (message, DeliveryNotes::default())
 }
 
-fn create_copy<'a>(message: &'a Message, original: &Message) -> (&'a Message, DeliveryNotes) {
+pub fn create_copy<'a>(message: &'a Message, original: &Message) -> (&'a Message, DeliveryNotes) {
     (message, DeliveryNotes { duplicate_of: Some(original.header().id()), ..DeliveryNotes::default() })
 }
 

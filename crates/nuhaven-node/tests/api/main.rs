@@ -10,6 +10,7 @@ mod limits;
 mod network;
 mod operations;
 mod outbox;
+mod own_updates;
 mod publish;
 mod requests;
 mod stalls;

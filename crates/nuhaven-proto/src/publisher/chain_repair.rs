@@ -223,6 +223,12 @@ impl Publisher {
         if later_chains.any(|chain| context.log.storage.get_retention_floor(chain.last) > 0) {
             return Err(FailureCause::UnknownOutcome);
         }
+        // Clients must not read an update from a backup after the newer ones that the member has sent since.
+        let is_log_outdated =
+            self.last_recovered_incarnation.is_some_and(|last| broadcast.is_superseded(last.max(header.slot())));
+        if orphan.is_from_earlier_process() && !orphan.is_displaced && is_log_outdated {
+            return Err(FailureCause::Overtaken);
+        }
         let content = content?;
         let restored = self.find_same_update(context.log, &content).ok().flatten();
         Ok(Some(match restored.and_then(|copy| self.outbox.get_mut(copy.reference.slot.seq)) {

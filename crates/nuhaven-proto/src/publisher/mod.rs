@@ -348,6 +348,20 @@ impl Publisher {
     fn open_incarnation(&mut self, context: &mut Context<'_>) -> Result<(Slot, Option<MessageRef>), PublishError> {
         let (sender, broadcast) = (self.member_id, context.broadcast);
         self.record_known_slots(context);
+        // A message that was lost with a disk can have a higher `seq` than the updates that this process has saved.
+        let is_bypassed = |saved: &MessageRef| {
+            broadcast.is_superseded(saved.slot)
+                && broadcast
+                    .frontier()
+                    .get_chain(saved.slot)
+                    .is_some_and(|chain| chain.is_tip && chain.last == saved.slot)
+        };
+        if self.outbox.len() == 0
+            && self.signer.fork_prev.is_none()
+            && let Some(saved) = self.signer.last_saved.take_if(|saved| is_bypassed(saved))
+        {
+            self.signer.prepare_fork(Some(saved));
+        }
         let incarnation =
             self.signer.open_incarnation(context.now.unix_micros, context.rng).ok_or(PublishError::Equivocated)?;
         let seq = Seq::new(context.rosters.current_version(), incarnation, 0);
@@ -463,6 +477,8 @@ impl Publisher {
         let pending = self.outbox.remove(seq).expect("the outbox has seq");
         if delivered_id == pending.header.id() {
             self.advanced_at = now;
+            let is_signed_here = pending.is_from_client && !pending.is_from_earlier_process();
+            self.signer.last_saved = self.signer.last_saved.max(is_signed_here.then(|| pending.header.reference()));
             self.closed_client_ids.extend(pending.is_from_client.then(|| (log.request_sync(), delivered_id)));
             if let Some(sending) = pending.sending() {
                 self.window.record_delivery(

@@ -40,6 +40,11 @@ impl Pending {
         self.sending
     }
 
+    /// Batch numbers start at 1 in each process.
+    pub fn is_from_earlier_process(&self) -> bool {
+        self.batch == 0
+    }
+
     /// Returns the reference under which the log holds it.
     pub fn get_stored_reference(&self) -> MessageRef {
         if self.is_displaced { to_displaced_reference(self.header.reference()) } else { self.header.reference() }

@@ -18,6 +18,8 @@ pub struct Signer {
     highest_incarnation: u32,
     /// The last message of the incarnation that this process has open.
     pub tail: Option<MessageRef>,
+    /// The highest delivered message that this process has signed.
+    pub last_saved: Option<MessageRef>,
     /// Overrides the `prev` of the next incarnation.
     pub fork_prev: Option<Option<MessageRef>>,
 }
@@ -28,7 +30,7 @@ fn get_clock_incarnation(unix_micros: u64) -> u32 {
 
 impl Signer {
     pub fn new(unix_micros: u64) -> Self {
-        Self { highest_incarnation: get_clock_incarnation(unix_micros), tail: None, fork_prev: None }
+        Self { highest_incarnation: get_clock_incarnation(unix_micros), tail: None, last_saved: None, fork_prev: None }
     }
 
     /// Records an incarnation in which this node's present key has signed.

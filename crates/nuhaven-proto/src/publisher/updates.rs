@@ -15,10 +15,12 @@ impl Publisher {
     /// The holder of a stolen signing key can copy `key_hash` from a header, so a client's update takes precedence.
     pub fn find_published(&self, log: &mut Log, key_hash: KeyHash) -> Option<Published> {
         let pending = self.outbox.find_by_key(key_hash);
-        let saved = match pending.filter(|pending| pending.is_from_client) {
-            Some(pending) => self.find_saved_copy(log, &pending.header),
-            None => self.find_saved(log, key_hash).map(|(saved, _)| saved),
-        };
+        let failed = || self.failed_updates.get(&key_hash)?.header.as_ref();
+        let saved =
+            match pending.filter(|pending| pending.is_from_client).map(|pending| &pending.header).or_else(failed) {
+                Some(header) => self.find_saved_copy(log, header),
+                None => self.find_saved(log, key_hash).map(|(saved, _)| saved),
+            };
         saved.or(pending.map(Pending::to_published))
     }
 
@@ -32,6 +34,8 @@ impl Publisher {
         let content_key = derive_content_key(content.compute_update_digest(link_ids));
         match select_copy(content_key, [saved, self.find_later_use(log, content_key), pending]) {
             Some(copy) => Ok(Some(copy)),
+            // A retry replaces a failed update, whoever else has used its key.
+            None if pending.is_none() && self.failed_updates.contains_key(&content.key_hash) => Ok(None),
             None if first_content_key.is_none() => Err(PublishError::Damaged(first.reference.id)),
             None => Err(PublishError::KeyReused(first.reference.id)),
         }

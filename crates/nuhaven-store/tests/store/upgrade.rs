@@ -130,3 +130,14 @@ fn directory_of_format_2_opens_with_the_state_of_format_3() {
         assert_eq!(verify(disk.clone()).unwrap().problems, []);
     }
 }
+
+#[test]
+fn delivery_keeps_the_format_version_of_its_segment() {
+    for version in [1, 2] {
+        let mut store = TestStore::open(&load_fixture(&format!("format-{version}")), 2);
+        store.deliver_messages(&create_chain(3, 0..1, 10));
+        let ids = list_ids(&store.read_all_entries().unwrap());
+        let versions = ids.last_chunk::<2>().unwrap().map(|id| store.reader.find_format_version(id).unwrap());
+        assert_eq!(versions, [Some(version), Some(3)]);
+    }
+}

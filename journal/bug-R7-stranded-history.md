@@ -1,0 +1,23 @@
+# R7: history that too few members held blocked its holders
+
+**Found by** testers of the core, consistency, the operator's tools and client histories (model-labelled), on real processes.
+
+**Symptom.** After a large enrolment, new members were `ready` without the history, and the founders could never publish again. After a shrink or many losses, a saved update never spread, and blocked its sender.
+
+**Cause.** A delivered message spreads only from `feedback_threshold` holders. With fewer, it is *stranded*, and no other member echoes a message that has it as `prev` or as a link.
+
+**Fix.**
+- `roster/step.rs` refuses a version whose continuing members, less the tolerated faults, cannot spread the history. `roster apply` refuses further growth without a quorum of ready members.
+- `publisher/stranded.rs` queries the sample for the dependencies of a message that lacks echoes, and for the sender's last message after a roster change. A slot is stranded once
+  `max(feedback, echo - feedback + 1)` members have each lacked it for 10 s while voting. The sender then signs its own stranded messages again, from the last one that they hold.
+  An update that cites another sender's stranded message fails, and the node reports `failed_updates`.
+
+The design counted the members that report a slot. That would let liars block a sender by reporting it to that sender alone, so the check counts those that lack it.
+
+**Limit.** Another sender's stranded message does not spread: one witness looks like a liar. A stranded message that its sender has pruned is bypassed, not copied.
+
+**Tests.** `saved_updates_that_only_their_sender_holds_are_signed_again`, `reply_to_a_stranded_message_fails_durably_and_blocks_no_later_update`, `reply_does_not_fail_while_the_holders_of_its_link_are_offline`,
+`sign_refuses_more_new_members_than_can_learn_the_history` and `apply_refuses_further_growth_until_the_added_members_are_ready`.
+
+**Cost.** Growth from 1 to 3,000 members takes 16 versions. After a roster change or a start, each sender whose last message has an older version queries its sample for it.
+A stranded dependency delays its sender by 10 to 15 s, and the other members get the update under a new id.

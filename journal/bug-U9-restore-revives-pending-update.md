@@ -1,0 +1,14 @@
+# U9: a restored backup sent its pending update after newer ones
+
+**Found by** a tester of the operator's tools (model-labelled), on real processes.
+
+**Symptom.** "Route 9 is closed" was pending in a backup. The member later saved "Route 9 is open". After the restore, clients read "closed" last, without `late`, or twice.
+
+**Cause.** Every superseded message of a client was signed again, whatever had been delivered since.
+
+**Fix.** An update from an earlier process fails as overtaken if an incarnation that this log never opened is delivered and has no copy of it. If part of a later incarnation is pruned,
+it fails with an unknown outcome. Marking a copy `late` instead would need a new header field, and would still revive it.
+
+**Test.** `pending_update_of_a_backup_is_not_sent_after_newer_ones`.
+
+**Cost.** A thief's incarnation looks the same, so updates that were pending at a stopped node while a thief published must be published again. Their keys still work for that.
