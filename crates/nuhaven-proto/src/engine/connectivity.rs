@@ -231,6 +231,7 @@ impl Engine {
                 pending.iter().filter(|_| recovery.may_vote).map(|target| target.sender).collect(),
             );
         }
+        recovery.final_batch = recovery.final_batch.filter(|_| is_complete);
         if is_complete && recovery.final_batch.is_none() {
             let hints = self.list_hints(None, recovery.list_own_tips().collect());
             let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;

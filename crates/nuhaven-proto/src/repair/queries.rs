@@ -50,6 +50,8 @@ struct ChainQueries {
     /// A bit for each voter number that has answered for the head, ever and since the last query.
     answered: [Vec<u64>; 2],
     answer_count: u16,
+    /// The voters whose first answer has reported the head as pruned.
+    pruned_count: u16,
     floors: Vec<(Floor, u16)>,
     search: Option<Search>,
 }
@@ -191,6 +193,7 @@ impl Queries {
         });
         chain_queries.answer_count += u16::from(is_first);
         if let Some(floor) = answer.floor.filter(|floor| is_new && floor.last_index >= answer.slot.index()) {
+            chain_queries.pruned_count += u16::from(is_first);
             match chain_queries.floors.iter_mut().find(|(other, _)| *other == floor) {
                 Some((_, count)) => *count += 1,
                 None => chain_queries.floors.push((floor, 1)),
@@ -204,6 +207,7 @@ impl Queries {
             chain_queries.head == head
                 && chain_queries.sample_query_count > 1
                 && chain_queries.has_quorum(samples, own_id)
+                && chain_queries.pruned_count < samples.current().thresholds.feedback_threshold
                 && chain_queries.search.is_none()
         })
     }
@@ -284,6 +288,15 @@ mod tests {
 
     #[test]
     fn quorum_that_fails_to_confirm_a_head_includes_this_node() {
+        assert!(is_unconfirmed_after_answers(None));
+    }
+
+    #[test]
+    fn pruned_head_is_not_unconfirmed_before_its_search_starts() {
+        assert!(!is_unconfirmed_after_answers(Some(Floor { last_index: 0, last_id: None, preceding: None })));
+    }
+
+    fn is_unconfirmed_after_answers(floor: Option<Floor>) -> bool {
         let (mut node, mut queries, head) = (TestNode::new(8), Queries::default(), create_slot(1, 1, 0));
         node.broadcast.raise_ends(head, Ends::from_delivered(1));
         node.apply_rules();
@@ -296,8 +309,8 @@ mod tests {
         let (own, others) = samples.voters().split_first().unwrap();
         for &voter in &others[..usize::from(samples.current().thresholds.commit_threshold) - 1] {
             assert!(!queries.is_unconfirmed(head, samples, own.member));
-            queries.record_answer(voter, &Answer { slot: head, votes: Vec::new(), floor: None });
+            queries.record_answer(voter, &Answer { slot: head, votes: Vec::new(), floor });
         }
-        assert!(queries.is_unconfirmed(head, samples, own.member));
+        queries.is_unconfirmed(head, samples, own.member)
     }
 }
