@@ -1,4 +1,4 @@
-//! A node's private samples of the roster versions.
+//! A node's private sample, in which it counts the votes of every roster version's slots.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::config::{choose_tag_size, compute_tag_margin};
 use crate::keys::NodeKey;
 use crate::member_table::MemberTable;
-use crate::params::{FollowerParameters, Thresholds};
+use crate::params::{FollowerParameters, Thresholds, compute_old_slot_thresholds};
 use crate::roster::Roster;
 use crate::types::MemberId;
 use crate::wire::TagSize;
@@ -44,13 +44,12 @@ impl Sample {
     }
 }
 
-/// An active member of a sample that is in use.
+/// A member of the current sample.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Voter {
     pub member: MemberId,
     /// Dense, and constant while the process runs.
     pub number: u16,
-    pub is_in_current_sample: bool,
     /// The committee is the prefix of the current sample from whose delivery reports a following node decides.
     pub is_in_committee: bool,
 }
@@ -90,18 +89,19 @@ impl Numbering {
         bitmap
     }
 
-    fn create_sample(&mut self, key: &NodeKey, roster: &Roster) -> Arc<Sample> {
+    fn create_sample(&mut self, key: &NodeKey, roster: &Roster) -> Sample {
         let sample = Sample::new(key, roster);
-        Arc::new(Sample { bitmap: self.create_bitmap(&sample.members), ..sample })
+        Sample { bitmap: self.create_bitmap(&sample.members), ..sample }
     }
 }
 
-/// The sample of the current roster, and those of the older versions in which this node has open slots.
+/// The sample of the current roster, and its committee.
 pub(crate) struct Samples {
     key: NodeKey,
     roster: Arc<Roster>,
-    current: Arc<Sample>,
-    old: BTreeMap<u16, Arc<Sample>>,
+    current: Sample,
+    /// Caches [`Self::load_thresholds`] by roster version.
+    old_slot_thresholds: BTreeMap<u16, Thresholds>,
     committee: FollowerParameters,
     tag_size: TagSize,
     tag_margin: u16,
@@ -118,9 +118,9 @@ impl Samples {
             key: key.clone(),
             roster: roster.clone(),
             current: numbering.create_sample(key, roster),
-            old: BTreeMap::new(),
+            old_slot_thresholds: BTreeMap::new(),
             committee: roster.get_follower_parameters(),
-            tag_size: choose_tag_size(roster.thresholds.sample_size),
+            tag_size: TagSize::default(),
             tag_margin: 0,
             numbering,
             committee_bitmap: Vec::new(),
@@ -131,30 +131,33 @@ impl Samples {
         samples
     }
 
-    /// The caller must load the older samples that it uses again.
-    pub fn set_roster(&mut self, roster: &Arc<Roster>) {
-        (self.current, self.old) = (self.numbering.create_sample(&self.key, roster), BTreeMap::new());
-        (self.roster, self.committee) = (roster.clone(), roster.get_follower_parameters());
+    /// Returns the voters whose votes so far must be forgotten: those that have left the sample, those whose former key
+    /// may have been stolen, and all of them if their votes were bound with tags of another size.
+    pub fn set_roster(&mut self, roster: &Arc<Roster>) -> Vec<Voter> {
+        let (previous, mut voters, tag_size) =
+            (std::mem::replace(&mut self.roster, roster.clone()), std::mem::take(&mut self.voters), self.tag_size);
+        self.current = self.numbering.create_sample(&self.key, roster);
+        self.committee = roster.get_follower_parameters();
+        self.old_slot_thresholds.clear();
         self.update_voters();
+        let get_keys = |roster: &Roster, member| roster.get_active(member).map(|member| member.keys);
+        voters.retain(|&Voter { member, .. }| {
+            !self.current.contains(member)
+                || get_keys(&previous, member) != get_keys(roster, member)
+                || tag_size != self.tag_size
+        });
+        voters
     }
 
-    /// Returns the sample of `roster`, which is in use until every copy of the result is dropped.
-    pub fn load_sample(&mut self, roster: &Roster) -> Arc<Sample> {
+    /// Returns the thresholds, within the current sample, for the slots of `roster`.
+    pub fn load_thresholds(&mut self, roster: &Roster) -> Thresholds {
         if roster.version == self.current.roster_version {
-            return self.current.clone();
+            return self.current.thresholds;
         }
-        self.old.get(&roster.version).cloned().unwrap_or_else(|| {
-            let sample = self.numbering.create_sample(&self.key, roster);
-            self.old.insert(roster.version, sample.clone());
-            self.update_voters();
-            sample
+        *self.old_slot_thresholds.entry(roster.version).or_insert_with(|| {
+            let [old, current] = [roster, &self.roster].map(|roster| (roster.active_ids().count(), roster.thresholds));
+            compute_old_slot_thresholds(old, current).expect("the thresholds of a verified roster are in range")
         })
-    }
-
-    pub fn remove_unused_samples(&mut self) {
-        if self.old.extract_if(.., |_, sample| Arc::strong_count(sample) == 1).count() > 0 {
-            self.update_voters();
-        }
     }
 
     pub fn current(&self) -> &Sample {
@@ -173,22 +176,10 @@ impl Samples {
         self.tag_margin
     }
 
-    /// The lowest `feedback_threshold` of the samples in use.
-    pub fn get_min_feedback_threshold(&self) -> u16 {
-        let thresholds = self.old.values().map(|sample| sample.thresholds.feedback_threshold);
-        thresholds.fold(self.current.thresholds.feedback_threshold, u16::min)
-    }
-
-    /// Returns whether `voters`, which have voted in a slot of `roster_version`, include an honest member. Each threshold
-    /// holds only within its own sample.
-    pub fn has_honest_voter(&self, roster_version: u16, voters: impl Iterator<Item = Voter> + Clone) -> bool {
-        let is_reached = |sample: &Arc<Sample>| {
-            voters.clone().filter(|voter| sample.contains(voter.member)).count()
-                >= sample.thresholds.feedback_threshold.into()
-        };
-        is_reached(&self.current)
-            || self.old.get(&roster_version).is_some_and(is_reached)
-            || voters.clone().filter(|voter| voter.is_in_committee).count() >= self.committee.report_threshold.into()
+    /// Returns whether `voters` include an honest member.
+    pub fn has_honest_voter(&self, voters: impl ExactSizeIterator<Item = Voter>) -> bool {
+        voters.len() >= self.current.thresholds.feedback_threshold.into()
+            || voters.filter(|voter| voter.is_in_committee).count() >= self.committee.report_threshold.into()
     }
 
     /// The committee comes first. This node is included if it is in its own sample.
@@ -213,20 +204,15 @@ impl Samples {
         self.committee_bitmap =
             self.numbering.create_bitmap(&self.current.members[..self.committee.sample_size.into()]);
         (self.voters, self.by_member) = Default::default();
-        for sample in [&self.current].into_iter().chain(self.old.values()) {
-            let margin = compute_tag_margin(self.tag_size, self.roster.members.len(), sample.thresholds.sample_size);
-            self.tag_margin = self.tag_margin.max(margin);
-            for &member in sample.members() {
-                if self.by_member[member].is_some() || self.roster.get_active(member).is_none() {
-                    continue;
-                }
-                let number = self.numbering.get_number(member);
-                let is_in_committee = self.voters.len() < self.committee.sample_size.into();
-                let voter =
-                    Voter { member, number, is_in_current_sample: self.current.contains(member), is_in_committee };
-                self.voters.push(voter);
-                self.by_member[member] = Some(voter);
-            }
+        let sample_size = self.current.thresholds.sample_size;
+        self.tag_size = choose_tag_size(sample_size);
+        self.tag_margin = compute_tag_margin(self.tag_size, self.roster.members.len(), sample_size);
+        for &member in self.current.members() {
+            let number = self.numbering.get_number(member);
+            let is_in_committee = self.voters.len() < self.committee.sample_size.into();
+            let voter = Voter { member, number, is_in_committee };
+            self.voters.push(voter);
+            self.by_member[member] = Some(voter);
         }
     }
 }

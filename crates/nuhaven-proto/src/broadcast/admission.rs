@@ -3,7 +3,7 @@
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::chain::{Chain, KeyState};
+use super::chain::Chain;
 use super::links::poll_delivered_id;
 use super::{Broadcast, EvidenceSet};
 use crate::config::Window;
@@ -41,16 +41,13 @@ pub enum Admission {
 
 impl Chain {
     pub(super) fn update_key_state(&mut self, roster: &Roster, evidence: &EvidenceSet) {
-        self.key_state = get_key_state(self.first.sender, self.signing_key, roster, evidence);
+        self.is_echoable = self.signing_key.is_some_and(|key| is_key_eligible(self.first, key, roster, evidence));
     }
 }
 
-fn get_key_state(sender: MemberId, key: Option<[u8; 32]>, roster: &Roster, evidence: &EvidenceSet) -> KeyState {
-    match (key.filter(|key| !evidence.contains_key(key)), roster.get_active(sender)) {
-        (Some(key), Some(member)) if member.keys.signing == key => KeyState::Current,
-        (Some(_), Some(_)) => KeyState::Replaced,
-        _ => KeyState::Ineligible,
-    }
+/// Returns whether `signing_key`, which signs `slot`, can get echoes there under the `current` roster.
+fn is_key_eligible(slot: Slot, signing_key: [u8; 32], current: &Roster, evidence: &EvidenceSet) -> bool {
+    slot.seq.roster_version() == current.version && !evidence.contains_key(&signing_key)
 }
 
 impl Broadcast {
@@ -66,10 +63,8 @@ impl Broadcast {
             _ => {}
         }
         let is_needed = version.is_some() || chain.is_some_and(|chain| slot.index() < chain.ends.voted);
-        let is_echo_possible = || {
-            get_key_state(slot.sender, Some(signing_key), &self.roster, &self.evidence) != KeyState::Ineligible
-                && !self.is_superseded(slot)
-        };
+        let is_echo_possible =
+            || is_key_eligible(slot, signing_key, &self.roster, &self.evidence) && !self.is_superseded(slot);
         if (is_needed || is_echo_possible()) && self.has_window_room(slot, signing_key) {
             Admission::Store
         } else if is_needed && version.is_none_or(|version| !version.is_signed) {
@@ -167,7 +162,7 @@ impl Broadcast {
         self.version_count = self.chains.values().flatten().map(|chain| chain.versions.len()).sum();
         for sender in senders {
             let mut chains = std::mem::take(&mut self.chains[sender]);
-            let mut may_release = true;
+            let mut released_version = None;
             for chain in &mut chains {
                 let idle_time = self.now - chain.advanced_at;
                 if self.version_count > MAX_ACTIVE_VERSIONS
@@ -179,9 +174,14 @@ impl Broadcast {
                 let discarded_count = self.changes.discarded.len();
                 let is_superseded = self.is_superseded(chain.first);
                 // The outbox needs this node's own messages until they are signed again.
-                let is_ineligible = chain.key_state == KeyState::Ineligible && sender != self.member_id;
+                let is_ineligible = !chain.is_echoable && sender != self.member_id;
                 if (is_superseded || is_ineligible) && self.now >= chain.changed_at + DISCARD_TIMEOUT {
-                    self.discard_messages(chain, is_superseded && std::mem::take(&mut may_release));
+                    // Each window releases from one chain at a time.
+                    let version = Some(chain.first.seq.roster_version());
+                    let may_release = is_superseded
+                        && chain.window_usage.message_count > 0
+                        && std::mem::replace(&mut released_version, version) != version;
+                    self.discard_messages(chain, may_release);
                 }
                 chain.are_all_changed |= std::mem::take(&mut chain.is_rate_limited);
                 if (chain.are_all_changed || self.changes.discarded.len() > discarded_count)
@@ -194,7 +194,6 @@ impl Broadcast {
         }
         let chains = &self.chains;
         self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == waiter.chain()));
-        self.samples.remove_unused_samples();
         self.limit_forked_chains();
     }
 

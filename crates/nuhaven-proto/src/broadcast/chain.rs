@@ -2,17 +2,17 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use super::links::LinkCheck;
-use super::tally::{Planes, Tally, VoterMasks};
+use super::tally::{Planes, Tally, WordMasks};
 use super::voter_ends::VoterEnds;
 use crate::config::Window;
 use crate::message::Header;
-use crate::sample::{Sample, Samples};
+use crate::params::Thresholds;
+use crate::sample::Samples;
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::votes::BallotWord;
 
@@ -37,8 +37,6 @@ pub struct Version {
     pub is_history: bool,
     /// Its index is in [`Chain::changed_indexes`].
     pub is_changed: bool,
-    /// A descendant is signed with the sender's current key.
-    pub is_vouched: bool,
     /// Empty once it is decided.
     pub tally: Tally,
     /// Absent without a header, and in most versions of a compacted chain.
@@ -63,17 +61,6 @@ impl Version {
     pub fn is_stored(&self) -> bool {
         self.stored_size > 0
     }
-}
-
-/// Whether a chain's signing key can get echoes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum KeyState {
-    Current,
-    /// Only for ancestors of a message that is signed with the current key.
-    Replaced,
-    /// It is unknown, revoked or has equivocated.
-    #[default]
-    Ineligible,
 }
 
 /// Each is one more than an index that an honest node has reached.
@@ -111,8 +98,9 @@ pub struct Chain {
     pub versions: VecDeque<Version>,
     /// Known from the first verified header.
     pub signing_key: Option<[u8; 32]>,
-    pub sample: Option<Arc<Sample>>,
-    pub key_state: KeyState,
+    pub thresholds: Option<Thresholds>,
+    /// Its roster version is the current one, and its key has not equivocated.
+    pub is_echoable: bool,
     /// The stored, undecided versions.
     pub window_usage: Window,
     pub ends: Ends,
@@ -291,9 +279,6 @@ impl Chain {
 
     fn copy_to_prev(&mut self, position: usize, samples: &Samples) {
         let Some(prev) = self.find_prev(position) else { return };
-        if self.versions[position].is_vouched {
-            self.vouch_for_ancestors(prev);
-        }
         if self.versions[position].is_decided {
             self.decide_with_ancestors(prev);
         } else if !self.versions[position].tally.is_empty() {
@@ -326,7 +311,7 @@ impl Chain {
         word: usize,
         mut bits: u64,
     ) -> bool {
-        let masks = VoterMasks { sample: self.sample.as_deref(), samples }.get_masks(word);
+        let masks = WordMasks::new(samples, word);
         if let Some(end) = self.get_end_beyond_hole(position) {
             self.voter_ends.record_votes(word, bits & masks.votes, end);
         }
@@ -353,16 +338,13 @@ impl Chain {
     ) -> bool {
         if let Some(end) = self.get_end_beyond_hole(position) {
             for (word, planes) in words.iter().enumerate() {
-                let mask = VoterMasks { sample: self.sample.as_deref(), samples }.get_masks(word).votes;
+                let mask = WordMasks::new(samples, word).votes;
                 self.voter_ends.record_votes(word, planes.iter().fold(0, |all_bits, bits| all_bits | bits) & mask, end);
             }
         }
         let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
-            if !self.versions[position]
-                .tally
-                .add_slot_votes(VoterMasks { sample: self.sample.as_deref(), samples }, words)
-            {
+            if !self.versions[position].tally.add_slot_votes(samples, words) {
                 return is_new;
             }
             self.mark_changed(position);
@@ -383,12 +365,12 @@ impl Chain {
         })
     }
 
-    /// Counts every vote again, after a change of the samples.
-    pub fn recount_votes(&mut self, samples: &Samples) {
-        let voter_masks = VoterMasks { sample: self.sample.as_deref(), samples };
+    /// Counts every vote again after a change of the sample, without those of the voters in `removed_bitmap`.
+    pub fn recount_votes(&mut self, samples: &Samples, removed_bitmap: &[u64]) {
+        self.voter_ends = VoterEnds::default();
         for version in &mut self.versions {
             for (word, planes, bits) in std::mem::take(&mut version.tally).list_words() {
-                version.tally.add(voter_masks.get_masks(word), planes, bits);
+                version.tally.add(WordMasks::new(samples, word), planes, bits & !removed_bitmap[word]);
             }
         }
     }
@@ -403,15 +385,6 @@ impl Chain {
             }
             (version.is_decided, version.tally) = (true, Tally::default());
             self.ends = self.ends.max(Ends::from_delivered(version.index + 1));
-            self.mark_changed(position);
-            next = self.find_prev(position);
-        }
-    }
-
-    pub fn vouch_for_ancestors(&mut self, position: usize) {
-        let mut next = Some(position);
-        while let Some(position) = next.filter(|&position| !self.versions[position].is_vouched) {
-            self.versions[position].is_vouched = true;
             self.mark_changed(position);
             next = self.find_prev(position);
         }

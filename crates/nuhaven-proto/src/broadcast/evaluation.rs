@@ -3,12 +3,13 @@
 use std::task::Poll;
 
 use super::Broadcast;
-use super::chain::{Chain, Details, Ends, KeyState};
+use super::chain::{Chain, Details, Ends};
 use super::links::poll_delivered_id;
 use super::progress::Certainty;
 use super::rules::{Facts, PrevState, Quorums, apply_rules};
 use crate::history::{History, KeyUse};
 use crate::message::Header;
+use crate::params::Thresholds;
 use crate::types::{MessageRef, Slot, Votes};
 
 /// Lookups of idempotency keys that one chain starts at once.
@@ -36,7 +37,6 @@ pub struct Delivery {
 /// What a version implies for a slot that may be in another chain.
 enum Effect {
     Decide(MessageRef),
-    Vouch(MessageRef),
     Fetch(MessageRef),
     /// An honest member has delivered the slot.
     Require(Slot),
@@ -74,7 +74,7 @@ impl Broadcast {
             if chain.has_hole() {
                 self.chains_with_holes.insert(first);
             }
-            chain.ends.voted = chain.voter_ends.find_honest_end(quorums.votes.feedback_threshold, chain.ends.voted);
+            chain.ends.voted = chain.voter_ends.find_honest_end(quorums.report_threshold, chain.ends.voted);
             self.update_progress(&mut chain);
             if !chain.versions.is_empty() || chain.ends.voted > chain.next_index {
                 self.chains[first.sender].insert(index, chain);
@@ -85,10 +85,9 @@ impl Broadcast {
     }
 
     pub(super) fn get_quorums(&self, chain: &Chain) -> Quorums {
-        let current = self.samples.current();
         Quorums {
-            votes: chain.sample.as_deref().unwrap_or(current).thresholds,
-            report_threshold: current.thresholds.feedback_threshold,
+            votes: chain.thresholds.unwrap_or(Thresholds::UNREACHABLE),
+            report_threshold: self.samples.current().thresholds.feedback_threshold,
             committee_threshold: self.samples.committee().report_threshold,
         }
     }
@@ -161,7 +160,7 @@ impl Broadcast {
             counts: version.tally.get_counts(self.samples.tag_margin()),
             is_stored: version.is_stored(),
             has_other_version: (chain.is_forked && chain.find_slot(version.index).len() > 1)
-                || (chain.key_state == KeyState::Ineligible && has_evidence()),
+                || (!chain.is_echoable && has_evidence()),
             prev,
             is_prev_of_decided: version.is_decided,
             ..Facts::default()
@@ -178,12 +177,11 @@ impl Broadcast {
         history: &mut impl History,
         effects: &mut Vec<Effect>,
     ) {
-        let (reference, key_state) = (chain.get_reference(position), chain.key_state);
+        let (reference, is_echoable) = (chain.get_reference(position), chain.is_echoable);
         let version = &mut chain.versions[position];
         let is_first = version.index == 0;
-        facts.is_sender_eligible = (facts.prev.is_echoed || is_first)
-            && (key_state == KeyState::Current || (key_state == KeyState::Replaced && version.is_vouched))
-            && !self.is_superseded(reference.slot);
+        facts.is_sender_eligible =
+            (facts.prev.is_echoed || is_first) && is_echoable && !self.is_superseded(reference.slot);
         if version.details.is_none() && (version.is_decided || facts.is_sender_eligible) {
             match history.poll_header(reference) {
                 Poll::Ready(Some(header)) => version.details = Some(Details::new(self.now, header)),
@@ -221,13 +219,17 @@ impl Broadcast {
             return None;
         };
         if !self.frontier.contains(prev.slot) {
-            facts.prev.is_echoed = self.get_version(prev).is_some_and(|version| version.votes.contains(Votes::ECHO));
+            // An echo quorum of this roster version need not intersect the one that another id in the slot of `prev` has.
+            facts.prev.is_echoed = prev.slot.seq.roster_version() == header.slot().seq.roster_version()
+                && self.get_version(prev).is_some_and(|version| version.votes.contains(Votes::ECHO));
             return Some(prev.slot);
         }
         // Unlike a link, `prev` must match an id that this node holds.
         let delivered_id = poll_delivered_id(&self.frontier, history, prev.slot.sender, prev.slot);
         facts.has_false_reference |= delivered_id != Poll::Ready(Some(prev.id));
-        facts.prev = DELIVERED_PREV;
+        // A decided message may follow a pruned `prev`, but never another id.
+        let is_delivered = matches!(delivered_id, Poll::Ready(id) if id.is_none_or(|id| id == prev.id));
+        facts.prev = PrevState { is_delivered, ..DELIVERED_PREV };
         None
     }
 
@@ -236,10 +238,9 @@ impl Broadcast {
     fn collect_effects(&mut self, chain: &mut Chain, position: usize, quorums: &Quorums, effects: &mut Vec<Effect>) {
         let has_prev = chain.find_prev(position).is_some();
         let version = &chain.versions[position];
-        let (slot, feedback_threshold) = (chain.first.with_index(version.index), quorums.votes.feedback_threshold);
+        let (slot, feedback_threshold) = (chain.first.with_index(version.index), quorums.report_threshold);
         let counts = version.tally.get_counts(0);
-        let has_honest_vote = counts.echoes.max(counts.readies).max(counts.commits) >= feedback_threshold
-            || counts.reports >= quorums.report_threshold;
+        let has_honest_vote = counts.echoes.max(counts.readies).max(counts.commits) >= feedback_threshold;
         if has_honest_vote {
             chain.ends.voted = chain.ends.voted.max(slot.end());
             if counts.commits >= feedback_threshold {
@@ -263,9 +264,6 @@ impl Broadcast {
         } else if has_honest_vote && (version.index == 0 || !chain.find_slot(prev.slot.index()).is_empty()) {
             effects.push(Effect::Fetch(prev));
         }
-        if version.index == 0 && (version.is_vouched || chain.key_state == KeyState::Current) {
-            effects.push(Effect::Vouch(prev));
-        }
     }
 
     fn apply_effect(&mut self, effect: Effect) {
@@ -274,15 +272,11 @@ impl Broadcast {
                 let (index, position) = self.find_or_insert_version(prev);
                 self.chains[prev.slot.sender][index].decide_with_ancestors(position);
             }
-            Effect::Vouch(prev) if self.get_version(prev).is_some_and(|version| !version.is_vouched) => {
-                let (index, position) = self.find_or_insert_version(prev);
-                self.chains[prev.slot.sender][index].vouch_for_ancestors(position);
-            }
             Effect::Fetch(prev) if self.get_version(prev).is_none() => self.insert_reference(prev),
             Effect::Fetch(prev) => self.raise_ends(prev.slot, Ends { voted: prev.slot.end(), ..Ends::default() }),
             Effect::Require(slot) => self.raise_ends(slot, Ends::from_delivered(slot.end())),
             Effect::Echoed(slot) => self.wake_waiters(slot),
-            Effect::Decide(_) | Effect::Vouch(_) => {}
+            Effect::Decide(_) => {}
         }
     }
 

@@ -147,19 +147,15 @@ impl Broadcast {
         let (reference, size) = (header.reference(), header.message_size());
         let (index, position) = self.find_or_insert_version(reference);
         let chain = &mut self.chains[reference.slot.sender][index];
-        if chain.sample.is_none() {
-            chain.sample = Some(self.samples.load_sample(roster));
+        if chain.thresholds.is_none() {
+            chain.thresholds = Some(self.samples.load_thresholds(roster));
             chain.signing_key = roster.get_active(reference.slot.sender).map(|member| member.keys.signing);
             chain.update_key_state(&self.roster, &self.evidence);
-            chain.recount_votes(&self.samples);
+            chain.are_all_changed = true;
         }
         chain.set_header(self.now, position, header, &self.samples);
         if is_stored {
             chain.set_stored_size(position, size);
-        }
-        if chain.key_state == chain::KeyState::Replaced {
-            // A later chain may vouch for it.
-            self.mark_chains_changed(reference.slot.sender, |chain| chain.mark_slot_changed(0));
         }
     }
 
@@ -201,25 +197,30 @@ impl Broadcast {
         self.chains[sender].iter_mut().for_each(|chain| chain.update_key_state(&self.roster, &self.evidence));
     }
 
-    /// Applies a new current roster, or new content of any version after a fork of the roster.
-    pub fn handle_rosters(&mut self, rosters: &RosterHistory) {
+    /// Applies a new current roster, or new content of any version after a fork of the roster. Returns the voters
+    /// whose votes it has forgotten.
+    pub fn handle_rosters(&mut self, rosters: &RosterHistory) -> Vec<Voter> {
         self.roster = rosters.current().roster().clone();
-        self.samples.set_roster(&self.roster);
-        for chain in self.chains.values_mut().flatten().filter(|chain| chain.sample.is_some()) {
+        let mut removed_voters = self.samples.set_roster(&self.roster);
+        removed_voters.retain(|voter| voter.member != self.member_id);
+        let mut removed_bitmap = vec![0; self.samples.word_count()];
+        removed_voters.iter().for_each(|voter| removed_bitmap[voter.word()] |= voter.bit());
+        for chain in self.chains.values_mut().flatten().filter(|chain| chain.thresholds.is_some()) {
             let roster = rosters.get(chain.first.seq.roster_version());
             if chain.signing_key == rosters.get_signing_key(chain.first) {
-                chain.sample = roster.map(|roster| self.samples.load_sample(roster));
+                chain.thresholds = roster.map(|roster| self.samples.load_thresholds(roster));
             } else {
                 while let Some(position) = chain.versions.len().checked_sub(1) {
                     self.changes.discarded.push(chain.get_reference(position));
                     chain.remove_version(position);
                 }
-                (chain.sample, chain.signing_key, chain.is_forked, chain.scanned_end) = (None, None, true, 0);
+                (chain.thresholds, chain.signing_key, chain.is_forked, chain.scanned_end) = (None, None, true, 0);
             }
             chain.update_key_state(&self.roster, &self.evidence);
         }
-        self.chains.values_mut().flatten().for_each(|chain| chain.recount_votes(&self.samples));
+        self.chains.values_mut().flatten().for_each(|chain| chain.recount_votes(&self.samples, &removed_bitmap));
         self.mark_all_changed();
+        removed_voters
     }
 
     /// Skips history that no member serves.
@@ -241,12 +242,8 @@ impl Broadcast {
     }
 
     pub fn mark_sender_changed(&mut self, sender: MemberId) {
-        self.mark_chains_changed(sender, |chain| chain.are_all_changed = true);
-    }
-
-    fn mark_chains_changed(&mut self, sender: MemberId, mark_slots: impl Fn(&mut Chain)) {
         for chain in &mut self.chains[sender] {
-            mark_slots(chain);
+            chain.are_all_changed = true;
             if !std::mem::replace(&mut chain.is_changed, true) {
                 self.changed_chains.push(chain.first);
             }

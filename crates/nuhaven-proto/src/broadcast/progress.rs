@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Broadcast;
-use super::chain::{Chain, Ends, KeyState};
+use super::chain::{Chain, Ends};
 use super::rules::{Facts, apply_rules};
 use crate::types::{MessageId, Slot, Votes};
 use crate::wire::Target;
@@ -210,7 +210,7 @@ impl Broadcast {
             let (facts, version) = (self.collect_vote_facts(chain, position), &chain.versions[position]);
             let facts_without_margin = Facts { counts: version.tally.get_counts(0), ..facts };
             apply_rules(&facts, &quorums) != apply_rules(&facts_without_margin, &quorums)
-                || (chain.key_state == KeyState::Ineligible && version.votes.contains(Votes::READY))
+                || (!chain.is_echoable && version.votes.contains(Votes::READY))
         };
         let tip_index =
             if is_head_signed { Some(signed_end - 1) } else { chain.versions.back().map(|version| version.index) };

@@ -8,7 +8,7 @@ pub struct Facts {
     pub counts: Counts,
     /// The signature is valid and the whole message is in the log. Unless it is decided, that needed room in the window.
     pub is_stored: bool,
-    /// The key has not equivocated and may sign in this incarnation.
+    /// The roster version is the current one, and the key has not equivocated and may sign in this incarnation.
     pub is_sender_eligible: bool,
     pub has_other_version: bool,
     pub are_links_delivered: bool,
@@ -43,9 +43,9 @@ pub struct PrevState {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Quorums {
-    /// Of the slot's roster version.
+    /// For the slot's roster version, within the current sample. No count reaches an old version's `echo_threshold`.
     pub votes: Thresholds,
-    /// `feedback_threshold` of the current roster version, whose sample gives the delivery reports.
+    /// `feedback_threshold` of the current roster version. So many voters include an honest one.
     pub report_threshold: u16,
     pub committee_threshold: u16,
 }

@@ -2,7 +2,7 @@
 
 use super::rules::Counts;
 use crate::cpu_features::run_with_cpu_features;
-use crate::sample::{Sample, Samples, Voter};
+use crate::sample::{Samples, Voter};
 use crate::types::Votes;
 use crate::votes::BallotWord;
 
@@ -28,34 +28,24 @@ fn expand_report(votes: Votes) -> u8 {
     if votes.contains(Votes::DELIVERED) { Votes::ALL.0 } else { votes.0 & Votes::ALL.0 }
 }
 
-/// The voters that count in one chain.
-#[derive(Clone, Copy)]
-pub struct VoterMasks<'a> {
-    /// Of the chain's roster version. It counts the votes; the current sample and its committee count the reports.
-    pub sample: Option<&'a Sample>,
-    pub samples: &'a Samples,
-}
-
-/// One word of the bitmaps of a [`VoterMasks`].
+/// One word of the bitmaps of the sample and of its committee.
 #[derive(Clone, Copy)]
 pub struct WordMasks {
     word: usize,
     word_count: usize,
     pub votes: u64,
-    reports: u64,
     committee: u64,
 }
 
-impl VoterMasks<'_> {
+impl WordMasks {
     #[inline]
-    pub fn get_masks(self, word: usize) -> WordMasks {
+    pub fn new(samples: &Samples, word: usize) -> Self {
         let get_word = |bitmap: &[u64]| bitmap.get(word).copied().unwrap_or(0);
-        WordMasks {
+        Self {
             word,
-            word_count: self.samples.word_count(),
-            votes: self.sample.map_or(0, |sample| get_word(&sample.bitmap)),
-            reports: get_word(&self.samples.current().bitmap),
-            committee: get_word(self.samples.committee_bitmap()),
+            word_count: samples.word_count(),
+            votes: get_word(&samples.current().bitmap),
+            committee: get_word(samples.committee_bitmap()),
         }
     }
 }
@@ -86,7 +76,7 @@ impl Tally {
             (word[plane], all_new_bits, remaining) =
                 (word[plane] | bits, all_new_bits | new_bits, remaining & (remaining - 1));
             if plane == REPORT_PLANE {
-                self.counters[plane] += (new_bits & masks.reports).count_ones() as u16;
+                self.counters[plane] += (new_bits & masks.votes).count_ones() as u16;
                 self.counters[7] += (new_bits & masks.committee).count_ones() as u16;
             } else if plane != BRANCH_PLANE {
                 self.counters[plane] += (new_bits & masks.votes).count_ones() as u16;
@@ -96,21 +86,22 @@ impl Tally {
     }
 
     /// Sets the bits of `slot_votes_words`, and clears those in `slot_votes_words` that were set already. Returns whether any remain.
-    pub fn add_slot_votes(&mut self, voter_masks: VoterMasks, slot_votes_words: &mut [BallotWord]) -> bool {
+    pub fn add_slot_votes(&mut self, samples: &Samples, slot_votes_words: &mut [BallotWord]) -> bool {
         run_with_cpu_features(
             #[inline(always)]
-            || self.add_words(voter_masks, slot_votes_words),
+            || self.add_words(samples, slot_votes_words),
         )
     }
 
     #[inline(always)]
-    fn add_words(&mut self, voter_masks: VoterMasks, slot_votes_words: &mut [BallotWord]) -> bool {
+    fn add_words(&mut self, samples: &Samples, slot_votes_words: &mut [BallotWord]) -> bool {
         if slot_votes_words.len() > self.words.len() && slot_votes_words.as_flattened().iter().any(|&bits| bits != 0) {
-            self.grow(voter_masks.samples.word_count().max(slot_votes_words.len()));
+            self.grow(samples.word_count().max(slot_votes_words.len()));
         }
         let (mut counters, mut all_new_bits) = (self.counters, 0);
         for (index, (Word(word), slot_votes_word)) in self.words.iter_mut().zip(slot_votes_words).enumerate() {
-            let (masks, [branch, echoes, readies, commits, reports]) = (voter_masks.get_masks(index), *slot_votes_word);
+            let (masks, [branch, echoes, readies, commits, reports]) =
+                (WordMasks::new(samples, index), *slot_votes_word);
             let mut set_bits = |plane: usize, bits: u64| {
                 let new_bits = bits & !word[plane];
                 (word[plane], all_new_bits) = (word[plane] | bits, all_new_bits | new_bits);
@@ -127,7 +118,7 @@ impl Tally {
                 counters[plane] += (slot_votes_word[1 + plane] & masks.votes).count_ones() as u16;
             }
             if reports != 0 {
-                counters[REPORT_PLANE] += (slot_votes_word[1 + REPORT_PLANE] & masks.reports).count_ones() as u16;
+                counters[REPORT_PLANE] += (slot_votes_word[1 + REPORT_PLANE] & masks.votes).count_ones() as u16;
                 counters[7] += (slot_votes_word[1 + REPORT_PLANE] & masks.committee).count_ones() as u16;
             }
         }

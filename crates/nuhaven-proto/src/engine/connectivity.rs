@@ -136,7 +136,7 @@ impl Engine {
     /// their votes. The last value says whether a responsive member of the sample has not.
     fn count_answers(&self) -> (u16, u16, bool) {
         let (mut committee_count, mut sample_count, mut has_stragglers) = (0, 0, false);
-        for &voter in self.broadcast.samples().voters().iter().filter(|voter| voter.is_in_current_sample) {
+        for &voter in self.broadcast.samples().voters() {
             let (has_state, has_votes) =
                 if voter.member == self.member_id { (true, true) } else { self.subscriptions.get_progress(voter) };
             committee_count += u16::from(has_state && voter.is_in_committee);

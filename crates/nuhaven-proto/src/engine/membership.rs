@@ -129,7 +129,10 @@ impl Engine {
         self.durability.log().append(Record::Roster(&signed.encode()));
         self.durability.log().request_sync();
         let (previous, roster) = (self.broadcast.roster().clone(), self.rosters.current().roster().clone());
-        self.broadcast.handle_rosters(&self.rosters);
+        let removed_voters = self.broadcast.handle_rosters(&self.rosters);
+        self.binder.remove_voters(&removed_voters);
+        self.subscriptions.remove_voters(&removed_voters, self.broadcast.samples().tag_size());
+        self.voter_inputs.retain(|(peer, _)| !removed_voters.iter().any(|voter| voter.member == *peer));
         if std::sync::Arc::ptr_eq(&previous, &roster) {
             return;
         }

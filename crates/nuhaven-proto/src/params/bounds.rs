@@ -16,8 +16,8 @@ pub struct Bounds {
     pub online_count: usize,
     /// Honest nodes that vote in the totality bound.
     pub reliable_count: usize,
-    honest_count: usize,
-    byzantine_count: usize,
+    pub honest_count: usize,
+    pub byzantine_count: usize,
     double_echo_count: usize,
 }
 
@@ -25,6 +25,16 @@ pub struct SafetyBound {
     pub total: f64,
     /// The term of bound 2, which grows with `feedback_threshold`.
     pub early_decision: f64,
+}
+
+/// Bound 1, and its terms at the `size` that gives the lowest `total`.
+pub struct MinoritySpread {
+    /// A minority version gets `size` honest readies.
+    pub total: f64,
+    pub size: usize,
+    /// One node becomes ready by echoes, and by echoes or feedback.
+    pub by_echo: f64,
+    pub per_node: f64,
 }
 
 impl Bounds {
@@ -54,7 +64,7 @@ impl Bounds {
         let ready_count = ignition_size + self.honest_count - self.reliable_count;
         let early_decision = self.bound_early_decision(ready, commit, ready_count);
         let total = sum_logs([
-            self.bound_minority_spread(echo, feedback, ready_count),
+            self.bound_minority_spread(echo, feedback, ready_count).total,
             early_decision,
             stalled[ignition_size],
             self.bound_stalled_phase(ready, commit, self.reliable_count),
@@ -78,15 +88,17 @@ impl Bounds {
     }
 
     /// Bound 1: a version echoed by a minority of honest nodes gets `ready_count` honest readies.
-    fn bound_minority_spread(&self, echo: usize, feedback: usize, ready_count: usize) -> f64 {
+    pub fn bound_minority_spread(&self, echo: usize, feedback: usize, ready_count: usize) -> MinoritySpread {
         let echo_count = (self.honest_count + self.double_echo_count) / 2;
+        let echo_sets = self.sample.log_choose(self.honest_count, echo_count);
         let by_echo = self.sample.log_at_least(echo_count + self.byzantine_count, echo);
         let by_feedback = self.sample.tabulate_at_least(feedback);
         let bounds = (1..=ready_count).map(|size| {
             let per_node = add_logs(by_echo, by_feedback[size - 1 + self.byzantine_count]);
-            self.sample.log_choose(self.honest_count, size) + size as f64 * per_node
+            let total = echo_sets + (self.sample.log_choose(self.honest_count, size) + size as f64 * per_node);
+            MinoritySpread { total, size, by_echo, per_node }
         });
-        self.sample.log_choose(self.honest_count, echo_count) + bounds.fold(f64::INFINITY, f64::min)
+        bounds.min_by(|first, second| first.total.total_cmp(&second.total)).expect("ready_count is positive")
     }
 
     /// Bound 2: a node decides while fewer than `ready_count` honest nodes are ready.
@@ -139,7 +151,7 @@ fn find_ignition_size(stalled: &[f64], epsilon: f64) -> usize {
     stalled.partition_point(|bound| *bound >= epsilon.ln() - 100f64.ln()).max(1)
 }
 
-fn unpack_thresholds(thresholds: Thresholds) -> [usize; 4] {
+pub fn unpack_thresholds(thresholds: Thresholds) -> [usize; 4] {
     let Thresholds { echo_threshold, feedback_threshold, ready_threshold, commit_threshold, .. } = thresholds;
     [echo_threshold, feedback_threshold, ready_threshold, commit_threshold].map(usize::from)
 }

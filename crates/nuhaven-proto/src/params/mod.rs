@@ -1,6 +1,7 @@
 //! Sample size and vote thresholds, computed from the failure bounds that `docs/bounds.md` derives.
 
 mod bounds;
+mod old_slots;
 mod probability;
 mod search;
 #[cfg(test)]
@@ -9,6 +10,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use bounds::Bounds;
+pub use old_slots::compute_old_slot_thresholds;
 use probability::Hypergeometric;
 
 /// The safety failure probability that new thresholds are computed for.
@@ -32,6 +34,17 @@ pub struct Thresholds {
     pub feedback_threshold: u16,
     pub ready_threshold: u16,
     pub commit_threshold: u16,
+}
+
+impl Thresholds {
+    /// No count reaches these, so only delivery reports and descendants decide.
+    pub const UNREACHABLE: Self = Self {
+        sample_size: 0,
+        echo_threshold: u16::MAX,
+        feedback_threshold: u16::MAX,
+        ready_threshold: u16::MAX,
+        commit_threshold: u16::MAX,
+    };
 }
 
 /// How a node that casts no votes decides: `report_threshold` delivery reports from the first `sample_size` members

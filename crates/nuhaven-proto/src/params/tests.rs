@@ -171,3 +171,25 @@ fn ignition_size_exceeds_the_feedback_threshold_only_in_sampled_rosters() {
     assert_eq!([1, 5, 10].map(compute_size), [1, 2, 3]);
     assert!((3000 * 177 / 512..1500).contains(&compute_size(3000)));
 }
+
+#[test]
+fn old_slot_thresholds_match_the_documented_table() {
+    const NONE: u16 = Thresholds::UNREACHABLE.feedback_threshold;
+    let describe_roster = |node_count| (node_count, compute_thresholds(node_count).unwrap());
+    for (old_count, current_count, expected) in [
+        (5, 10, 3),
+        (80, 5, 2),
+        (100, 100, 29),
+        (100, 50, 19),
+        (100, 10, NONE),
+        (3000, 3000, 200),
+        (3000, 1000, 186),
+        (3000, 300, NONE),
+    ] {
+        let thresholds =
+            compute_old_slot_thresholds(describe_roster(old_count), describe_roster(current_count)).unwrap();
+        assert_eq!(thresholds.feedback_threshold, expected, "from {old_count} to {current_count} members");
+        assert_eq!(thresholds.echo_threshold, NONE);
+        assert_eq!(thresholds.commit_threshold == NONE, expected == NONE);
+    }
+}

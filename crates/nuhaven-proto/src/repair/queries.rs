@@ -59,7 +59,7 @@ struct ChainQueries {
 impl ChainQueries {
     fn has_quorum(&self, samples: &Samples, own_id: MemberId) -> bool {
         // With the minimum number of voters, the quorum includes this node.
-        let own_count = u16::from(samples.get_voter(own_id).is_some_and(|voter| voter.is_in_current_sample));
+        let own_count = u16::from(samples.get_voter(own_id).is_some());
         self.answer_count + own_count >= samples.current().thresholds.commit_threshold
     }
 }
@@ -92,7 +92,8 @@ impl Queries {
         let needs_confirmation = stall.needs_confirmation && tip.is_some();
         let claimant_count = claims.iter().filter(|claim| claim.get_ends().voted > head.index()).count();
         let may_have_honest_vote = stall.ends.voted > head.index()
-            || claimant_count + usize::from(stall.voter_count) >= samples.get_min_feedback_threshold().into();
+            || claimant_count + usize::from(stall.voter_count)
+                >= samples.current().thresholds.feedback_threshold.into();
         if !(may_have_honest_vote || stall.needs_all_votes)
             || (is_fetching && !needs_confirmation)
             || (stall.is_head_complete && tip.is_none())
@@ -182,7 +183,7 @@ impl Queries {
 
     pub fn record_answer(&mut self, voter: Voter, answer: &Answer) {
         let Some(chain_queries) = self.queries_by_chain.get_mut(&answer.slot.chain()) else { return };
-        if chain_queries.head != answer.slot || !voter.is_in_current_sample {
+        if chain_queries.head != answer.slot {
             return;
         }
         let [is_first, is_new] = chain_queries.answered.each_mut().map(|words| {

@@ -471,12 +471,26 @@ impl Binder {
         }
     }
 
+    /// Forgets every unbound vote of `removed_voters`.
+    pub fn remove_voters(&mut self, removed_voters: &[Voter]) {
+        let mut is_removed = MemberTable::<bool>::default();
+        for &voter in removed_voters {
+            let state = self.get_state(voter);
+            (state.claim_usage, state.unknown_id_count, is_removed[voter.member]) = (ClaimUsage::default(), 0, true);
+        }
+        self.chains
+            .values_mut()
+            .flatten()
+            .for_each(|chain| chain.retain_claims(|claim| !is_removed[claim.voter.member]));
+        self.unknown_ids.retain(|_, voters| {
+            voters.retain(|(voter, _)| !is_removed[voter.member]);
+            !voters.is_empty()
+        });
+    }
+
     /// Removes the claims for delivered slots, and updates each claim's voter. Call it every few seconds.
     pub fn remove_obsolete(&mut self, table: &impl VersionTable, samples: &Samples) {
-        let update_voter = |voter: &mut Voter| {
-            let former = Voter { is_in_current_sample: false, is_in_committee: false, ..*voter };
-            *voter = samples.get_voter(voter.member).unwrap_or(former);
-        };
+        let update_voter = |voter: &mut Voter| *voter = samples.get_voter(voter.member).unwrap_or(*voter);
         for chains in self.chains.values_mut() {
             chains.retain_mut(|chain| {
                 let next_index = table.get_next_index(chain.chain);
@@ -520,7 +534,7 @@ impl Binder {
         ids.dedup();
         ids.retain(|reference| {
             let voters = self.unknown_ids.get(reference).map_or(&[][..], SmallVec::as_slice);
-            samples.has_honest_voter(reference.slot.seq.roster_version(), voters.iter().map(|&(voter, _)| voter))
+            samples.has_honest_voter(voters.iter().map(|&(voter, _)| voter))
         });
         ids
     }

@@ -185,13 +185,12 @@ impl ChainClaims {
             );
             buffer.len().checked_sub(threshold.into()).map_or(0, |rank| *buffer.select_nth_unstable(rank).1)
         };
-        let is_in_sample = |voter: Voter| voter.is_in_current_sample;
         let by_committee =
             select(samples.committee().report_threshold, |voter| voter.is_in_committee, |ends| ends.delivered);
         let by_sample = Ends {
-            voted: select(feedback_threshold, is_in_sample, |ends| ends.voted),
-            committed: select(feedback_threshold, is_in_sample, |ends| ends.committed),
-            delivered: select(feedback_threshold, is_in_sample, |ends| ends.delivered),
+            voted: select(feedback_threshold, |_| true, |ends| ends.voted),
+            committed: select(feedback_threshold, |_| true, |ends| ends.committed),
+            delivered: select(feedback_threshold, |_| true, |ends| ends.delivered),
         };
         by_sample.max(Ends::from_delivered(by_committee))
     }

@@ -53,6 +53,8 @@ struct Subscription {
     waiting_frames: Vec<(u64, Bytes)>,
     /// Frames after `position` are known to be lost.
     is_behind: bool,
+    /// A frame did not decode. A delayed packet from before a change of the tag size causes that in an honest stream.
+    has_malformed_frame: bool,
     has_merged_votes: bool,
     is_requested: bool,
     delivered_count: u64,
@@ -143,9 +145,9 @@ impl Subscriptions {
         };
         let thresholds = samples.current().thresholds;
         if self.kind == StreamKind::Votes {
-            return select(thresholds.commit_threshold, |voter| voter.is_in_current_sample);
+            return select(thresholds.commit_threshold, |_| true);
         }
-        let by_sample = select(thresholds.feedback_threshold, |voter| voter.is_in_current_sample);
+        let by_sample = select(thresholds.feedback_threshold, |_| true);
         by_sample.max(select(samples.committee().report_threshold, |voter| voter.is_in_committee))
     }
 
@@ -153,6 +155,13 @@ impl Subscriptions {
     pub fn restart_stream(&mut self, voter: Voter) {
         let subscription = self.get_subscription(voter);
         (subscription.position.number, subscription.partial) = (0, None);
+    }
+
+    /// Drops the streams of `removed_voters`, which must be all voters if `tag_size` is new. Those that remain in the
+    /// sample are asked for their whole state again.
+    pub fn remove_voters(&mut self, removed_voters: &[Voter], tag_size: TagSize) {
+        self.tag_size = tag_size;
+        removed_voters.iter().for_each(|&voter| *self.get_subscription(voter) = Subscription::default());
     }
 
     /// Compares the position from a probe reply with the applied one. Returns whether this reveals lost frames.
@@ -186,6 +195,9 @@ impl Subscriptions {
             |subscription: &Subscription| subscription.position.kind == kind && subscription.position.number > 0;
         let expected = voters.iter().rev().filter(|voter| kind == StreamKind::Votes || voter.is_in_committee);
         let due = expected.filter_map(|&voter| {
+            if std::mem::take(&mut self.get_subscription(voter).has_malformed_frame) {
+                self.restart_stream(voter);
+            }
             let subscription = self.get_subscription(voter);
             let is_due = (!has_base(subscription) || subscription.is_behind) && now >= subscription.request_at;
             is_due.then_some((subscription.request_at, voter))
@@ -352,8 +364,9 @@ impl Subscriptions {
         binder: &mut Binder,
         table: &mut impl VersionTable,
     ) -> FrameResult {
-        let pending = &mut self.subscriptions[usize::from(voter.number)].pending;
-        if self.frame.decode_from(bytes, self.tag_size, pending).is_none() {
+        let subscription = &mut self.subscriptions[usize::from(voter.number)];
+        if self.frame.decode_from(bytes, self.tag_size, &mut subscription.pending).is_none() {
+            subscription.has_malformed_frame = true;
             return FrameResult::Malformed;
         }
         let (frame, names, keys) = (&self.frame, &mut self.names, &mut self.keys);

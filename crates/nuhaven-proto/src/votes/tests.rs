@@ -10,7 +10,7 @@ use crate::message::Header;
 use crate::sample::Voter;
 use crate::test_support::{TestNode, create_chain, create_limits, create_slot};
 use crate::types::{MemberId, MessageRef, Votes};
-use crate::wire::{Frame, MergedFrame, Packet, StreamKind, StreamPosition};
+use crate::wire::{Frame, FrameRequest, MergedFrame, Packet, StreamKind, StreamPosition, TagSize};
 
 /// Member 0 and the voters that it subscribes to, which all cast the same votes.
 struct Link {
@@ -222,4 +222,18 @@ fn steps_of_two_incarnations_in_one_pass_count_in_their_own_chains() {
         let version = broadcast.locate_version(chain[1].reference()).unwrap();
         assert_eq!(broadcast.get_branch_bits(version, voter.word()), voter.bit());
     }
+}
+
+#[test]
+fn stream_with_tags_of_another_size_is_requested_again() {
+    let (mut link, chain) = (Link::new(10, |_| 7), create_chain(create_slot(1, 1, 0), None, 1, 0));
+    link.node.store_headers(&chain);
+    let delayed_request =
+        FrameRequest { since: StreamPosition::default(), tag_seed: [0; 16], tag_size: TagSize::Short };
+    for (_, announcer) in &mut link.voters {
+        announcer.handle_request(link.now, MemberId(0), &delayed_request);
+    }
+    link.send_frames(&[create_announcement(&chain[0], [1, 1, 1, 0])], false);
+    assert_eq!(link.apply_rules(), []);
+    assert_eq!((link.repair_streams(), link.apply_rules().len(), link.repair_streams()), (7, 1, 0));
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::roster::{Budget, Member, RosterDraft, RosterHistory, SignedRoster};
+use crate::wire::TagSize;
 
 fn list_members(member_count: u16) -> Vec<Member> {
     create_roster(member_count).members.iter().map(|member| Member::clone(member)).collect()
@@ -45,4 +46,118 @@ fn copy_is_echoed_although_it_skips_its_delivered_original() {
     node.store_headers(std::slice::from_ref(&copy));
     node.apply_rules();
     assert_eq!(get_own_votes(&node, &copy), Votes::ECHO);
+}
+
+/// Returns member 0 of `member_count` members, which holds the returned message of version 1 and has not voted.
+fn create_node_with_header(member_count: u16) -> (TestNode, Header) {
+    let (mut node, mut chain) = (TestNode::new(member_count), create_chain(create_slot(1, 1, 0), None, 1, 0));
+    node.store_headers(&chain);
+    (node, chain.remove(0))
+}
+
+fn grow_roster(node: &mut TestNode, member_count: u16) {
+    change_roster(node, |draft| draft.members = list_members(member_count));
+}
+
+fn shrink_roster(node: &mut TestNode, member_count: usize) {
+    change_roster(node, |draft| draft.members[member_count..].iter_mut().for_each(|member| member.is_revoked = true));
+}
+
+fn select_voters(node: &TestNode, members: std::ops::Range<u16>) -> Vec<Voter> {
+    node.list_voters().into_iter().filter(|voter| members.contains(&voter.member.0)).collect()
+}
+
+#[test]
+fn old_slot_gets_no_echo_and_no_ready_by_echoes() {
+    let (mut node, header) = create_node_with_header(10);
+    change_roster(&mut node, |_| ());
+    let voters = node.list_voters();
+    count_votes(&mut node, &voters, &header, Votes::ECHO);
+    assert_eq!(get_own_votes(&node, &header), Votes::NONE);
+}
+
+#[test]
+fn new_members_decide_an_old_slot_by_feedback() {
+    let (mut node, header) = create_node_with_header(4);
+    grow_roster(&mut node, 10);
+    let voters = select_voters(&node, 4..10);
+    count_votes(&mut node, &voters[..3], &header, Votes::READY);
+    assert_eq!(get_own_votes(&node, &header), Votes::READY);
+    assert_eq!(count_votes(&mut node, &voters, &header, Votes::READY | Votes::COMMIT), [header.reference()]);
+}
+
+#[test]
+fn founders_below_the_current_thresholds_cause_no_vote_in_an_old_slot() {
+    let (mut node, header) = create_node_with_header(4);
+    grow_roster(&mut node, 20);
+    let founders = select_voters(&node, 1..4);
+    assert_eq!(count_votes(&mut node, &founders, &header, Votes::DELIVERED), []);
+    assert_eq!((get_own_votes(&node, &header), node.broadcast.backlog().voted), (Votes::NONE, 0));
+}
+
+#[test]
+fn echo_waits_for_the_delivery_of_a_prev_in_another_version() {
+    let (mut node, prev) = create_node_with_header(10);
+    node.apply_rules();
+    change_roster(&mut node, |_| ());
+    let (successor, voters) = (create_second_version_header(2, Some(prev.reference())), node.list_voters());
+    node.store_headers(std::slice::from_ref(&successor));
+    node.apply_rules();
+    assert_eq!([&prev, &successor].map(|header| get_own_votes(&node, header)), [Votes::ECHO, Votes::NONE]);
+    assert_eq!(count_votes(&mut node, &voters, &prev, Votes::COMMIT), [prev.reference()]);
+    assert_eq!(get_own_votes(&node, &successor), Votes::ECHO);
+}
+
+#[test]
+fn decided_message_is_not_delivered_after_another_id_in_the_slot_of_its_prev() {
+    let (mut node, delivered) = create_node_with_header(10);
+    let (other, voters) = (create_chain(delivered.slot(), None, 1, 1).remove(0), node.list_voters());
+    assert_eq!(count_votes(&mut node, &voters, &delivered, Votes::COMMIT).len(), 1);
+    change_roster(&mut node, |_| ());
+    let successor = create_second_version_header(2, Some(other.reference()));
+    node.store_headers(std::slice::from_ref(&successor));
+    assert_eq!(count_votes(&mut node, &voters, &successor, Votes::DELIVERED), []);
+}
+
+#[test]
+fn votes_of_a_replaced_key_are_forgotten() {
+    let (mut node, header) = create_node_with_header(10);
+    let [thief, liars] = [2..3, 3..5].map(|members| select_voters(&node, members));
+    count_votes(&mut node, &thief, &header, Votes::DELIVERED);
+    change_roster(&mut node, |draft| draft.members[2].keys = create_key(99).public_keys());
+    assert_eq!(count_votes(&mut node, &liars, &header, Votes::DELIVERED), []);
+}
+
+#[test]
+fn unbound_votes_of_a_removed_voter_are_forgotten() {
+    let (mut node, mut binder) = (TestNode::new(10), Binder::default());
+    let (unknown, voters) = (create_chain(create_slot(1, 1, 0), None, 1, 0)[0].reference(), node.list_voters());
+    for (voters, expected_count) in [(&voters[..2], 0), (&voters[2..3], 0), (&voters[3..5], 1)] {
+        voters.iter().for_each(|&voter| binder.bind_explicit(&mut node.broadcast, voter, unknown, Votes::READY));
+        let samples = node.broadcast.samples();
+        assert_eq!(
+            [binder.take_honest_ids(samples).len(), binder.take_honest_ends(samples).len()],
+            [expected_count; 2]
+        );
+        binder.remove_voters(&voters[..1]);
+    }
+}
+
+#[test]
+fn only_reports_decide_an_old_slot_after_a_steep_shrink_of_a_sampled_roster() {
+    let (mut node, header) = create_node_with_header(100);
+    shrink_roster(&mut node, 10);
+    let voters = node.list_voters();
+    assert_eq!(count_votes(&mut node, &voters, &header, Votes::READY | Votes::COMMIT), []);
+    assert_eq!(get_own_votes(&node, &header), Votes::NONE);
+    assert_eq!(count_votes(&mut node, &voters[..3], &header, Votes::DELIVERED), [header.reference()]);
+}
+
+#[test]
+fn tag_size_and_margin_follow_the_current_roster() {
+    let mut node = TestNode::new(400);
+    let get_tags = |node: &TestNode| (node.broadcast.samples().tag_size(), node.broadcast.samples().tag_margin());
+    assert_eq!(get_tags(&node).0, TagSize::Short);
+    shrink_roster(&mut node, 5);
+    assert_eq!(get_tags(&node), (TagSize::Long, 0));
 }
