@@ -5,6 +5,7 @@ mod byzantine;
 mod catch_up;
 mod faults;
 mod following;
+mod forgotten_echoes;
 mod model;
 mod repair;
 mod replayed_history;

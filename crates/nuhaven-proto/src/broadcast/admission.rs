@@ -63,15 +63,18 @@ impl Broadcast {
             _ => {}
         }
         let is_needed = version.is_some() || chain.is_some_and(|chain| slot.index() < chain.ends.voted);
-        let is_echo_possible =
-            || is_key_eligible(slot, signing_key, &self.roster, &self.evidence) && !self.is_superseded(slot);
-        if (is_needed || is_echo_possible()) && self.has_window_room(slot, signing_key) {
+        if (is_needed || self.is_echo_possible(slot, signing_key)) && self.has_window_room(slot, signing_key) {
             Admission::Store
         } else if is_needed && version.is_none_or(|version| !version.is_signed) {
             Admission::HeaderOnly
         } else {
             Admission::Refused
         }
+    }
+
+    /// Returns whether the roster version, key and incarnation of `slot` permit an echo.
+    pub fn is_echo_possible(&self, slot: Slot, signing_key: [u8; 32]) -> bool {
+        is_key_eligible(slot, signing_key, &self.roster, &self.evidence) && !self.is_superseded(slot)
     }
 
     /// Each roster version has its own window, because the undecided messages of an older one may stay undecided.

@@ -198,6 +198,12 @@ impl Chain {
         self.find_slot(index).for_each(|position| self.mark_changed(position));
     }
 
+    /// Returns whether a header in the next slot names another version of this slot as its `prev`.
+    pub fn has_other_successor(&self, position: usize) -> bool {
+        let Version { index, id, .. } = self.versions[position];
+        self.versions.range(self.find_slot(index + 1)).any(|next| next.prev_id.is_some_and(|prev_id| prev_id != id))
+    }
+
     /// Returns whether the version continues the delivered prefix.
     pub fn is_next(&self, version: &Version) -> bool {
         version.index == self.next_index

@@ -177,7 +177,8 @@ impl Broadcast {
         history: &mut impl History,
         effects: &mut Vec<Effect>,
     ) {
-        let (reference, is_echoable) = (chain.get_reference(position), chain.is_echoable);
+        let reference = chain.get_reference(position);
+        let is_echoable = chain.is_echoable && !chain.has_other_successor(position);
         let version = &mut chain.versions[position];
         let is_first = version.index == 0;
         facts.is_sender_eligible =

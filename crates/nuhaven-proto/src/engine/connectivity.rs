@@ -16,7 +16,7 @@ use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Probe, ProbeReply, StreamKind, Target};
 
 /// The slots of other senders that are requested from one member on its word alone.
-const MAX_HINTS_PER_MEMBER: usize = 64;
+pub(super) const MAX_HINTS_PER_MEMBER: usize = 64;
 /// The members that are asked at once for one of this node's own lost chains.
 pub(super) const OWN_CHAIN_SOURCE_COUNT: usize = 4;
 
@@ -233,7 +233,9 @@ impl Engine {
         }
         recovery.final_batch = recovery.final_batch.filter(|_| is_complete);
         if is_complete && recovery.final_batch.is_none() {
-            let hints = self.list_hints(None, recovery.list_own_tips().collect());
+            let mut hints = self.list_hints(None, recovery.list_own_tips().collect());
+            let claimed_tips = recovery.claimed_tips.get_or_insert_with(|| self.list_claimed_tips());
+            self.add_vote_hints(claimed_tips, &mut hints);
             let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
             match recovery.poll_hints(now, response_time, hints) {
                 Some(hints) => self.pull_hints(hints),

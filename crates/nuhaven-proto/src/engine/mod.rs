@@ -17,12 +17,13 @@
 //! | `receiving` | An arrival to the log, the relay and the rules |
 //! | `voting` | Frames to the rules, and their votes and deliveries to the log and out |
 //! | `repairing` | What is missing to requests, and requests to replies |
-//! | `connectivity` | Probes, recovery and mode changes |
+//! | `connectivity`, `forgotten_echoes` | Probes, recovery and mode changes |
 //! | `membership`, `evidence` | Rosters and evidence |
 
 mod api;
 mod connectivity;
 mod evidence;
+mod forgotten_echoes;
 mod membership;
 mod publishing;
 mod receiving;

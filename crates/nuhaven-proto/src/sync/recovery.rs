@@ -2,8 +2,8 @@
 //!
 //! 1. A quorum of its sample sends its whole state.
 //! 2. It delivers what an honest member reported as delivered.
-//! 3. It asks once more for what single members reported, and for its own messages that they hold. One of those may
-//!    have been confirmed as saved, and a fork would reorder it.
+//! 3. It asks once more for what single members reported or voted for, and for its own messages that they hold. One of
+//!    those may have been confirmed as saved, and a fork would reorder it.
 //! 4. The result is on disk, and so readable by clients.
 //!
 //! If phase 2 waits only for pruned history, the process already votes for the senders whose history it has delivered.
@@ -30,6 +30,8 @@ pub struct Recovery {
     hint_attempts: BTreeMap<(MemberId, Slot), u8>,
     /// For each incarnation of this node, the highest slot that a member has shown, and that member.
     own_tips: BTreeMap<Slot, (Slot, MemberId)>,
+    /// The unbound votes at the start of phase 3. An earlier process of this node has voted for no later message.
+    pub claimed_tips: Option<Vec<(MemberId, Slot)>>,
     pub final_batch: Option<u64>,
     /// Set once every pending target of phase 2 waits for pruned history.
     pub may_vote: bool,

@@ -554,8 +554,12 @@ impl Binder {
 
     /// Lists each claim's voter, chain and ends.
     pub fn list_claims(&self) -> impl Iterator<Item = (MemberId, Slot, Ends)> + '_ {
-        let chains = self.chains.values().flatten();
-        chains.flat_map(|chain| chain.claims().iter().map(|claim| (claim.voter.member, chain.chain, claim.get_ends())))
+        self.iter_claims().map(|(chain, claim)| (claim.voter.member, chain, claim.get_ends()))
+    }
+
+    /// Iterates over the claims, each with its chain.
+    pub fn iter_claims(&self) -> impl Iterator<Item = (Slot, &Claim)> {
+        self.chains.values().flatten().flat_map(|chain| chain.claims().iter().map(|claim| (chain.chain, claim)))
     }
 }
 
