@@ -238,6 +238,14 @@ impl SendQueues for Endpoint {
             .map_or(0, |peer| peer.count_unsent_bytes(LaneSet::MESSAGES))
     }
 
+    fn has_partial_response(&self, peer: MemberId) -> bool {
+        self.table
+            .peers
+            .get(peer.index())
+            .and_then(Option::as_ref)
+            .is_some_and(|peer| peer.has_partial_packet(nuhaven_proto::types::Class::Pull))
+    }
+
     fn get_uplink_backlog(&self) -> usize {
         self.table.context.uplink_backlog
     }

@@ -124,6 +124,10 @@ impl Peer {
         self.sessions.iter_mut().flatten().for_each(|session| session.release_buffers(context));
     }
 
+    pub fn has_partial_packet(&self, class: Class) -> bool {
+        self.sessions.iter().flatten().any(|session| session.reassembly.has_partial_packet(class))
+    }
+
     pub fn iter_reassemblies(&mut self) -> impl Iterator<Item = &mut Reassembly> {
         self.sessions.iter_mut().flatten().map(|session| &mut session.reassembly)
     }

@@ -132,6 +132,10 @@ impl Reassembly {
         Some(packet)
     }
 
+    pub fn has_partial_packet(&self, class: Class) -> bool {
+        self.partials.iter().any(|partial| partial.key.2 == class)
+    }
+
     pub fn next_deadline(&self) -> Option<Duration> {
         self.deadline
     }

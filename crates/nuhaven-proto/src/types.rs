@@ -236,6 +236,9 @@ pub trait SendQueues {
     /// Bytes of all classes that wait only for this node's uplink, not for a peer's window or handshake.
     fn get_uplink_backlog(&self) -> usize;
 
+    /// Returns whether part of a [`Class::Pull`] packet from `peer` has arrived.
+    fn has_partial_response(&self, peer: MemberId) -> bool;
+
     /// Returns the uplink's backlog once the transport has got `transmits` too.
     fn add_to_backlog(&self, transmits: &[Transmit]) -> usize {
         self.get_uplink_backlog() + transmits.iter().map(|transmit| transmit.bytes.len()).sum::<usize>()
@@ -248,6 +251,10 @@ pub struct EmptyQueues;
 impl SendQueues for EmptyQueues {
     fn get_queued_bytes(&self, _: MemberId) -> usize {
         0
+    }
+
+    fn has_partial_response(&self, _: MemberId) -> bool {
+        false
     }
 
     fn get_uplink_backlog(&self) -> usize {

@@ -90,3 +90,46 @@ fn searching_node_votes_for_the_senders_whose_history_it_has() {
     assert_eq!(run.list_publications(3)[100..], unrelated);
     assert_eq!(run.simulation.get_engine(RETURNING).get_counters().following_starts, 0);
 }
+
+#[test]
+fn outages_of_the_searching_node_suspend_its_timeout_without_restarting_it() {
+    let mut run = run_until_pruned(&create_script(100, &[]));
+    run.apply_operations(&[Kill], &[HOLDER]);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    for expected_gap_count in [0, 0, 1] {
+        run.run_for(25_000);
+        assert_eq!(run.list_gaps(RETURNING).len(), expected_gap_count);
+        run.apply_operations(&[Pause], &[RETURNING]);
+        run.run_for(20_000);
+        run.apply_operations(&[Resume], &[RETURNING]);
+    }
+}
+
+/// Returns what [`RETURNING`] delivers if `holders` retain the first 50 of 100 messages, and no member retains the rest.
+fn fetch_prefix_from(holders: &[usize]) -> Vec<u32> {
+    let mut script = create_script(50, holders);
+    (0..50).for_each(|index| _ = script.add_publication(6000 + index, 1, &[]));
+    script.arguments.node_count = 20;
+    let mut run = script.start_run();
+    run.run_until(5000);
+    run.apply_operations(&[Kill], holders);
+    run.run_until(RESTART_MS);
+    assert_eq!(run.list_publications(1).len(), 100, "precondition: the holders have missed 50 messages");
+    run.apply_operations(&[Restart], holders);
+    run.run_for(TOTALITY_MS);
+    run.apply_operations(&[Wipe, Restart], &[RETURNING]);
+    run.run_for(GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
+    assert!(run.is_ready(RETURNING));
+    run.list_publications(RETURNING)
+}
+
+#[test]
+fn history_before_a_gap_is_delivered_if_enough_holders_report_it() {
+    assert_eq!(fetch_prefix_from(&[14, 15, 16, 17, 18, 19]), Vec::from_iter(0..50));
+}
+
+#[test]
+#[should_panic(expected = "known issue M15")]
+fn known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it() {
+    assert_eq!(fetch_prefix_from(&[HOLDER]), Vec::from_iter(0..50), "known issue M15");
+}

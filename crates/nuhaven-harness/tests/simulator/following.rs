@@ -100,3 +100,18 @@ fn follower_votes_when_a_crash_leaves_too_few_voters() {
     wait_for_mode(&mut simulation, honest[0], Mode::Voting, 2000);
     simulation.assert_all_delivered();
 }
+
+#[test]
+fn node_votes_again_after_a_pause_that_wraps_the_time_in_a_frame() {
+    let mut scenario = parse_scenario("--nodes 7 --senders 1 --rate 20 --duration 60");
+    scenario.publications.retain(|publication| !(3..45).contains(&publication.at.as_secs()));
+    scenario.publications.iter_mut().for_each(|publication| publication.links.clear());
+    let node = (scenario.publications[0].node + 1) % 7;
+    let mut simulation = Simulation::new(scenario, Options::default()).unwrap();
+    simulation.apply_operation_at(2000, nuhaven_harness::scenario::Operation::Pause, [node]);
+    simulation.apply_operation_at(42_000, nuhaven_harness::scenario::Operation::Resume, [node]);
+    for at_ms in (47_000..60_000).step_by(100) {
+        simulation.run_until_ms(at_ms);
+        assert_eq!(simulation.get_engine(node).mode(), Mode::Voting, "at_ms {at_ms}");
+    }
+}

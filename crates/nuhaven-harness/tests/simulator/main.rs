@@ -1,6 +1,7 @@
 //! Tests of the engine and the log on the simulated network.
 
 mod bounds;
+mod budget;
 mod byzantine;
 mod catch_up;
 mod faults;

@@ -162,8 +162,7 @@ impl Broadcast {
     }
 
     /// Orders the missing slots by their relative position in their sender's backlog, which approximates their age. The
-    /// oldest are the first to be deliverable here, and the first to be pruned elsewhere. The newer half stays grouped
-    /// by chain. That share is tuned; see `journal/rebuilt-engine-faults.md`.
+    /// oldest are the first to be deliverable here, and the first to be pruned elsewhere.
     pub(super) fn sort_missing_slots(&mut self) {
         let mut missing = std::mem::take(&mut self.changes.missing);
         missing.sort_by_cached_key(|&(slot, _)| {
@@ -173,9 +172,22 @@ impl Broadcast {
                 total += u64::from(chain.backlog.voted);
                 position += if chain.first < slot.chain() { u64::from(chain.backlog.voted) } else { 0 };
             }
-            (position * POSITION_SCALE / total).min(POSITION_SCALE / 2)
+            position * POSITION_SCALE / total
         });
         self.changes.missing = missing;
+    }
+
+    /// Lists the last slot of each undecided run of fetched history. No frame names its id, so only a query can decide it.
+    pub fn list_unconfirmed_tips(&self) -> Vec<Slot> {
+        let behind =
+            self.chains.values().flatten().filter(|chain| chain.ends.delivered > chain.next_index.max(chain.floor));
+        let find_tip = |chain: &Chain| {
+            let index = chain.get_signed_end().checked_sub(1)?;
+            let is_decided = chain.versions.range(chain.find_slot(index)).any(|version| version.is_decided);
+            let is_inside = (chain.next_index.max(chain.floor)..chain.ends.delivered - 1).contains(&index);
+            (is_inside && !is_decided).then(|| chain.first.with_index(index))
+        };
+        behind.filter_map(find_tip).collect()
     }
 
     /// Lists the chains in which a slot has waited for `timeout`, that most members have pruned, or that lack votes since they were compacted.

@@ -45,7 +45,11 @@ impl Engine {
         let (now, roster) = (self.now.monotonic, self.get_roster_summary());
         self.handle_roster_summary(peer, reply.roster);
         let elapsed = Duration::from_micros((received_at.as_micros() as u32).wrapping_sub(reply.nonce).into());
-        self.confirmation.record_answer(peer, received_at.saturating_sub(elapsed), reply.roster);
+        let probed_at = received_at.saturating_sub(elapsed);
+        self.confirmation.record_answer(peer, probed_at, reply.roster);
+        if let Some(voter) = self.broadcast.samples().get_voter(peer) {
+            self.transit_delays.record_probe_reply(voter, probed_at);
+        }
         // A member on another branch of the roster is not part of this node's network.
         if reply.roster.version <= roster.version && !is_in_history(&self.rosters, reply.roster) {
             return;
@@ -129,7 +133,7 @@ impl Engine {
         self.subscriptions.reset_timeouts();
         self.requester.reset();
         self.queries.reset();
-        self.searches.reset();
+        self.searches.handle_outage_end(self.now.monotonic);
     }
 
     /// Returns how many voters have sent their whole state: of the committee in any stream, and of the sample with

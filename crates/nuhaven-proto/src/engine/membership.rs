@@ -152,6 +152,10 @@ impl Engine {
         self.binder.remove_obsolete(&self.broadcast, self.broadcast.samples());
         self.binder.mark_all_changed();
         self.relay.set_roster(&roster, self.limits);
+        if previous.budget != roster.budget {
+            self.relay.handle_budget_change();
+            self.responder.handle_budget_change();
+        }
         self.announcer.retain_subscribers(|member| roster.get_active(member).is_some());
         self.revocations.retain(|&member, _| roster.get_active(member).is_none());
         for member in previous.active_ids().filter(|&member| roster.get_active(member).is_none()) {

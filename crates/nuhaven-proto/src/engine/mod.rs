@@ -452,7 +452,7 @@ impl Protocol for Engine {
             if is_maintenance_due {
                 self.run_maintenance(queues);
             }
-            self.send_requests();
+            self.send_requests(queues);
         }
         self.forward_messages(queues);
         self.send_responses(queues);

@@ -171,14 +171,22 @@ impl Engine {
             self.broadcast.insert_header(log.storage.detach_header(message), roster, admission == Admission::Store);
             // History was charged by the members that echoed it, at the time of its publication.
             if slot.index() >= self.broadcast.get_ends(slot).delivered {
+                self.relay.charge_budget(now, self.get_share(message.header()));
                 self.usage.charge_quota(
                     now,
                     slot.sender,
                     &self.get_quota(slot.sender),
                     message.header().payload_size(),
                 );
+            } else {
+                self.queries.record_history(message.header().message_size());
             }
-            self.requester.record_arrival(slot, class == Class::Pull);
+            self.requester.record_arrival(
+                now,
+                slot,
+                message.header().message_size(),
+                (class == Class::Pull).then_some(peer),
+            );
             self.timers.active_at = now;
         }
         if class == Class::Pull && is_new {

@@ -8,9 +8,9 @@ use rand::RngExt;
 
 use super::Engine;
 use crate::broadcast::{Broadcast, Certainty, Ends};
-use crate::flow::Allowances;
+use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
-use crate::repair::{DamagedMessages, QueryInput};
+use crate::repair::{DamagedMessages, PullLimits, PullPlan, QueryInput};
 use crate::sample::Voter;
 use crate::storage::{FinishedLookup, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
@@ -36,7 +36,7 @@ pub struct DeferredQuery {
 
 impl Engine {
     /// Sends the due pulls and frame requests.
-    pub(super) fn send_requests(&mut self) {
+    pub(super) fn send_requests(&mut self, queues: &dyn SendQueues) {
         let (now, liveness, samples) = (self.now.monotonic, &self.liveness, self.broadcast.samples());
         let estimate_round_trip_time =
             |member| liveness.estimate_round_trip_time(now, member).filter(|_| member != self.member_id);
@@ -53,16 +53,28 @@ impl Engine {
             usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect()
         };
         if !self.durability.is_congested() {
-            let find_target = |slot| find_target(&self.broadcast, &self.damaged, slot);
-            let list_holders =
-                |slot| self.broadcast.is_below_floor(slot).then(|| self.searches.list_holders(now, slot));
-            let pulls = self.requester.poll_requests(
-                now,
-                liveness.median_round_trip_time(),
-                list_peers,
-                list_holders,
-                find_target,
-            );
+            let plan_pull = |slot: Slot, certainty| {
+                let Some(target) = find_target(&self.broadcast, &self.damaged, slot) else { return PullPlan::Cancel };
+                if self.broadcast.is_below_floor(slot) {
+                    let holders = self.searches.list_holders(now, slot);
+                    return if holders.is_empty() {
+                        PullPlan::Cancel
+                    } else {
+                        PullPlan::Request(target, Some(holders))
+                    };
+                }
+                let is_committed =
+                    certainty == Certainty::Committed || slot.index() < self.broadcast.get_ends(slot).committed;
+                let is_within_budget = || {
+                    let sender = self.broadcast.roster().members.get(slot.sender.index());
+                    sender
+                        .is_none_or(|sender| self.relay.may_pull(now, Share::new(&self.limits, slot, &sender.quota, 0)))
+                };
+                if is_committed || is_within_budget() { PullPlan::Request(target, None) } else { PullPlan::Postpone }
+            };
+            let limits =
+                PullLimits { round_trip_time: liveness.median_round_trip_time(), max_window_bytes: usize::MAX };
+            let pulls = self.requester.poll_requests(now, limits, queues, list_peers, plan_pull);
             self.send_pulls(pulls);
         }
         self.counters.frame_requests += frame_requests.len() as u64;
@@ -258,8 +270,9 @@ impl Engine {
         let offset = self.rng.random_range(0..stalls.len().max(1));
         stalls.rotate_left(offset);
         for stall in stalls {
-            let is_fetching =
-                stall.first_missing.is_some_and(|slot| !stall.is_pruned && !self.requester.is_refused(slot));
+            let is_fetching = stall
+                .first_missing
+                .is_some_and(|slot| !stall.is_pruned && !self.requester.is_refused(slot, !self.searches.is_idle()));
             let has_dropped_claims = self.binder.has_dropped_claims(stall.head.sender);
             let input =
                 QueryInput { stall, has_dropped_claims, claims: self.binder.get_claims(stall.head), is_fetching };
@@ -267,6 +280,7 @@ impl Engine {
                 self.broadcast.extend_lookahead(stall.head);
             }
         }
+        self.queries.plan_confirmations(now, self.broadcast.samples(), || self.broadcast.list_unconfirmed_tips());
         for (peer, slots) in self.queries.take_requests() {
             self.counters.vote_queries += slots.len() as u64;
             if self.liveness.is_responsive(now, peer) {

@@ -38,6 +38,10 @@ struct SenderQueue<T> {
 /// bits order like the non-negative number itself.
 type Rank = (bool, u64);
 
+fn get_quota_left((is_borrowing, usage_bits): Rank) -> f64 {
+    if is_borrowing { 0.0 } else { (1.0 - f64::from_bits(usage_bits) / USAGE_TIME_CONSTANT.as_secs_f64()).max(0.0) }
+}
+
 pub struct FairQueue<T> {
     sender_queues: BTreeMap<MemberId, SenderQueue<T>>,
     usages: MemberTable<f64>,
@@ -98,6 +102,12 @@ impl<T> FairQueue<T> {
         self.sender_queues
             .iter()
             .map(|(&sender, sender_queue)| (self.get_rank(sender_queue.items[0].0, sender_queue.cost), sender))
+    }
+
+    /// Returns whether a message outside the queue may use a bucket that is filled to the fraction `load` of its burst.
+    pub fn is_admitted_at(&self, share: Share, load: f64) -> bool {
+        self.usages[share.slot.sender] <= share.credit
+            || load < get_quota_left(self.get_rank(share, share.cost)).max(MIN_BURST_SHARE)
     }
 
     /// Returns whether [`Self::push`] would keep the item.
@@ -166,12 +176,11 @@ impl<T> FairQueue<T> {
     pub fn pop(&mut self, now: Duration, rate: Rate, uplink_load: f64, is_obsolete: impl Fn(&T) -> bool) -> Option<T> {
         let rates = [rate, Rate::new(rate.per_second * IDLE_SHARE, rate.burst)];
         loop {
-            let ((is_borrowing, usage_bits), sender) = self.iter_ranks().min()?;
+            let (rank, sender) = self.iter_ranks().min()?;
             let (share, item) = &self.sender_queues[&sender].items[0];
             let is_obsolete = is_obsolete(item);
             if !is_obsolete {
-                let quota_left = (1.0 - f64::from_bits(usage_bits) / USAGE_TIME_CONSTANT.as_secs_f64()).max(0.0);
-                let quota_left = if is_borrowing { 0.0 } else { quota_left };
+                let quota_left = get_quota_left(rank);
                 let [load, idle_load] =
                     [0, 1].map(|index| self.buckets[index].drain(now, rates[index].per_second) / rate.burst);
                 if load >= quota_left.max(MIN_BURST_SHARE)

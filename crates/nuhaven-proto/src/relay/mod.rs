@@ -83,6 +83,8 @@ pub struct Relay {
     injected_bytes: f64,
     maintained_at: Duration,
     intake_buckets: MemberTable<Bucket>,
+    /// Every new message that is not history, in all stripes and however it has arrived.
+    budget_bucket: Bucket,
     accepts_children: bool,
     /// Control packets to send.
     pub packets: Vec<(MemberId, Packet)>,
@@ -105,6 +107,7 @@ impl Relay {
             maintained_at: Duration::ZERO,
             memory_timer: Timer::default(),
             intake_buckets: MemberTable::default(),
+            budget_bucket: Bucket::default(),
             accepts_children: limits.is_relay,
             packets: Vec::new(),
             skipped_push_count: 0,
@@ -116,6 +119,11 @@ impl Relay {
         self.parents.remove_parents(|member| roster.get_active(member).is_none());
         self.parents.set_topology(&self.topology);
         self.children.set_topology(&self.topology, self.member_id);
+    }
+
+    /// Forgets all costs, whose unit depends on the budget. The senders of the queued messages send them again.
+    pub fn handle_budget_change(&mut self) {
+        (self.queue, self.intake_buckets, self.budget_bucket) = Default::default();
     }
 
     pub fn is_parent(&self, member: MemberId) -> bool {
@@ -219,6 +227,22 @@ impl Relay {
 
     pub fn add_usage(&mut self, share: Share) {
         self.queue.add_usage(share);
+    }
+
+    pub fn charge_budget(&mut self, now: Duration, share: Share) {
+        self.budget_bucket.drain(now, self.limits.budget_rate);
+        self.budget_bucket.add(share.cost, 2.0 * self.get_total_queue_bytes());
+    }
+
+    /// Returns whether the budget has room to pull an uncommitted message. As in the queues, the room is open to a sender
+    /// in proportion to what it has left of its quota, and one within its credit passes any flood.
+    pub fn may_pull(&self, now: Duration, share: Share) -> bool {
+        let level = { self.budget_bucket }.drain(now, self.limits.budget_rate);
+        self.queue.is_admitted_at(share, level / self.get_total_queue_bytes())
+    }
+
+    fn get_total_queue_bytes(&self) -> f64 {
+        self.get_stripe_bytes(QUEUE_SECONDS * self.topology.stripe_count() as f64)
     }
 
     /// Returns whether this node has queued or forwarded the attempt.

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `requester` | Pulls messages, for live repair and for catch-up |
+//! | `window` | Bounds the bytes that pulls have in flight |
 //! | `responder` | Serves pulls in fair order |
 //! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
 //! | `search` | Finds the holders of pruned history, and decides what may become a gap |
@@ -13,9 +14,10 @@ mod queries;
 mod requester;
 mod responder;
 mod search;
+mod window;
 
 pub use damage::DamagedMessages;
 pub use queries::{Queries, QueryInput};
-pub use requester::Requester;
+pub use requester::{PullLimits, PullPlan, Requester};
 pub use responder::Responder;
 pub use search::Searches;

@@ -28,6 +28,10 @@ const MAX_UNDELIVERED_SLOTS_PER_VOTER: usize = 32;
 const QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// The whole sample is asked at most this many doublings of [`QUERY_INTERVAL`] apart, without and with a commit vote.
 const MAX_BACKOFF_EXPONENTS: [u32; 2] = [6, 2];
+/// The bytes of a queried slot and its answer.
+const BYTES_PER_CONFIRMATION: usize = 67;
+/// Confirming a backlog during its fetch adds at most the inverse of this to the fetched bytes.
+const FETCHED_BYTES_PER_CONFIRMATION_BYTE: usize = 32;
 
 pub struct QueryInput<'a> {
     pub stall: Stall,
@@ -78,6 +82,9 @@ pub struct Queries {
     expected_counts: MemberTable<usize>,
     bucket: Bucket,
     voter_buckets: [Bucket; 2],
+    /// The history that has arrived since the last [`Self::plan_confirmations`] that asked.
+    unconfirmed_bytes: usize,
+    confirmation_due_at: Duration,
 }
 
 impl Queries {
@@ -162,6 +169,25 @@ impl Queries {
 
     pub fn add_requests(&mut self, requests: Vec<(MemberId, Slot)>) {
         requests.into_iter().for_each(|(member, slot)| _ = self.requests.entry(member).or_default().insert(slot));
+    }
+
+    pub fn record_history(&mut self, message_size: usize) {
+        self.unconfirmed_bytes += message_size;
+    }
+
+    /// Asks the committee about the fetched history of all chains at once, since they cite each other. The oldest part of
+    /// a backlog is then delivered while the rest arrives.
+    pub fn plan_confirmations(&mut self, now: Duration, samples: &Samples, list_tips: impl FnOnce() -> Vec<Slot>) {
+        if self.unconfirmed_bytes == 0 || now < self.confirmation_due_at {
+            return;
+        }
+        let tips = list_tips();
+        let size = tips.len() * usize::from(samples.committee().sample_size) * BYTES_PER_CONFIRMATION;
+        if size * FETCHED_BYTES_PER_CONFIRMATION_BYTE <= self.unconfirmed_bytes {
+            (self.unconfirmed_bytes, self.confirmation_due_at) = (0, now + QUERY_INTERVAL);
+            let committee = samples.voters().iter().filter(|voter| voter.is_in_committee);
+            committee.for_each(|voter| self.requests.entry(voter.member).or_default().extend(&tips));
+        }
     }
 
     pub fn take_requests(&mut self) -> Vec<(MemberId, Vec<Slot>)> {

@@ -1,13 +1,14 @@
-//! Pulls missing messages from the peers that have served fastest, within one window and with one timeout.
+//! Pulls missing messages from the peers that have served fastest, within one window of bytes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::window::PullWindow;
 use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Median, Rate};
 use crate::member_table::MemberTable;
 use crate::topology::mix;
-use crate::types::{MemberId, Slot};
+use crate::types::{MemberId, SendQueues, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 
 /// How long a push may still take, by [`Certainty`].
@@ -17,32 +18,18 @@ const PUSH_DELAYS: [Duration; 3] = [Duration::from_millis(300), Duration::from_m
 const QUEUED_PUSH_DELAY: Duration = Duration::from_millis(700);
 const LATE_SHARE_GAIN: f64 = 1.0 / 4.0;
 const PUSHER_LIFETIME: Duration = Duration::from_secs(4);
-/// The window is what has arrived within a round trip plus this time, so it follows the link's speed.
-const WINDOW_TIME: Duration = Duration::from_millis(400);
-/// On a path whose round trip exceeds half of [`WINDOW_TIME`], a small window takes seconds to grow, and responses queue for long.
-/// Each second of that excess adds this much to the window's time, to its minimum and to the timeout.
-const LONG_PATH_WINDOW_TIME: f64 = 3.0;
-const LONG_PATH_MIN_WINDOW: f64 = 500.0;
-const LONG_PATH_TIMEOUT: f64 = 2.0;
-/// A longer excess than a satellite's is time in queues.
-const MAX_PATH_EXCESS: Duration = Duration::from_millis(500);
-/// A refusal counts as this part of an arrival. With less, refusing peers shrink the window. With more, a node requests
-/// all of a pruned history before it learns the floor.
-const REFUSAL_WEIGHT: f64 = 0.25;
-const MIN_WINDOW: f64 = 48.0;
-const MAX_WINDOW: f64 = 4096.0;
-/// A peer gets at most this part of the window, but may have at least [`MIN_PEER_WINDOW`] requests.
-const PEERS_PER_WINDOW: usize = 96;
+const MAX_REQUESTS: usize = 4096;
 const MIN_NEAR_PEER_COUNT: usize = 24;
-const MIN_PEER_WINDOW: usize = 16;
-const MAX_PEER_WINDOW: usize = 768;
-/// The timeout is this multiple of the median time to a peer's first response, plus [`TIMEOUT_MARGIN`].
+/// In requests. A responder may drop more.
+const MAX_PEER_WINDOW: usize = 256;
+/// A peer is silent after this multiple of the median time to a peer's first response, plus [`TIMEOUT_MARGIN`].
 const TIMEOUT_FACTOR: f64 = 1.75;
-/// A peer that keeps responding has this many timeouts for a request.
+/// A peer that keeps sending has this multiple of that timeout for a request, or of the median response time.
 const BUSY_TIMEOUT_FACTOR: u32 = 2;
+/// For the batches, disk reads and scheduling delays of both nodes.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
-/// A response is accepted for this long.
+/// A response is accepted for this long even if no honest member is known to have voted in its slot.
 const RESPONSE_LIFETIME: Duration = Duration::from_secs(6);
 const MAX_PARALLEL_REQUESTS: u32 = 4;
 const REFUSAL_DELAY: Duration = Duration::from_millis(40);
@@ -59,6 +46,29 @@ const SEARCH_STEP_COUNT: usize = 250;
 const FAST_SEARCH_STEP_COUNT: usize = 10;
 const MAX_FAST_SEARCH_WIDTH: usize = 12;
 
+/// What to do about a queued slot.
+pub enum PullPlan {
+    Cancel,
+    /// The budget has no room for it.
+    Postpone,
+    /// With the only members to ask, if most have pruned the slot.
+    Request(Target, Option<Vec<MemberId>>),
+}
+
+pub struct PullLimits {
+    /// The median among the peers.
+    pub round_trip_time: Duration,
+    pub max_window_bytes: usize,
+}
+
+struct Request {
+    slot: Slot,
+    sent_at: Duration,
+    expected_size: usize,
+    /// Holes are outside the window.
+    is_hole: bool,
+}
+
 struct Pull {
     certainty: Certainty,
     attempt_count: u8,
@@ -73,7 +83,10 @@ struct Source {
     /// The smoothed response time, in which failures count as slow responses.
     response_time: Option<Duration>,
     responded_at: Duration,
-    requests: VecDeque<(Slot, Duration)>,
+    requests: VecDeque<Request>,
+    requested_bytes: usize,
+    /// Of the expired requests that it is still answering.
+    overdue_bytes: usize,
     /// Requests that nothing waits for.
     expired_requests: VecDeque<(Slot, Duration)>,
 }
@@ -91,6 +104,14 @@ impl Source {
     }
 }
 
+struct SortedPeers {
+    /// By response time. The first `full_count` have their share of the window.
+    ranked: Vec<MemberId>,
+    full_count: usize,
+    /// The nearer half, by round trip time.
+    near: Vec<MemberId>,
+}
+
 #[derive(Default)]
 pub struct Requester {
     /// Slots and their due times, by [`Certainty`].
@@ -106,15 +127,18 @@ pub struct Requester {
     open_holes: Vec<Slot>,
     failed_holes: MemberTable<Bucket>,
     in_flight_count: usize,
-    /// Arrivals, decaying over a round trip plus [`WINDOW_TIME`].
-    window: f64,
+    in_flight_bytes: usize,
+    window: PullWindow,
     polled_at: Duration,
     /// The time of the last push from each parent, and the share of its pushes that are late. It can replay any number.
     pushers: BTreeMap<MemberId, (Duration, f64)>,
     are_most_pushers_late: bool,
     pushed_at: Duration,
     response_times: Median,
+    /// Of all responses, including their time in queues.
+    queued_response_times: Median,
     timeout: Duration,
+    busy_timeout: Duration,
     pub timeout_count: u64,
 }
 
@@ -153,8 +177,8 @@ impl Requester {
     }
 
     /// Returns whether several peers have refused the message or, if it is still queued, one that was requested earlier.
-    pub fn is_refused(&self, slot: Slot) -> bool {
-        self.pulls.get(&slot).map_or(!self.searched.is_empty(), |pull| pull.refusal_count > 1)
+    pub fn is_refused(&self, slot: Slot, is_any_pruned: bool) -> bool {
+        self.pulls.get(&slot).map_or(is_any_pruned || !self.searched.is_empty(), |pull| pull.refusal_count > 1)
     }
 
     pub fn record_push(&mut self, now: Duration, peer: MemberId, is_late: bool) {
@@ -163,10 +187,10 @@ impl Requester {
         self.pushed_at = now;
     }
 
-    /// Records a new verified message, however it arrived.
-    pub fn record_arrival(&mut self, slot: Slot, is_pulled: bool) {
-        self.window += 1.0;
-        if self.pulls.remove(&slot).is_some() && is_pulled {
+    /// Records a new verified message, however it arrived. `source` has served it, if it was pulled.
+    pub fn record_arrival(&mut self, now: Duration, slot: Slot, size: usize, source: Option<MemberId>) {
+        self.window.record_arrival(now, slot.sender, size, source);
+        if self.pulls.remove(&slot).is_some() && source.is_some() {
             self.failed_holes[slot.sender].add(-1.0, f64::INFINITY);
         }
         if self.searched.remove(&slot) {
@@ -181,18 +205,25 @@ impl Requester {
         let searched = std::mem::take(&mut self.searched);
         self.queues[Certainty::Committed as usize].extend(searched.into_iter().map(|slot| (Duration::ZERO, slot)));
         self.sources.values_mut().for_each(|source| source.response_time = None);
-        self.response_times = Median::default();
+        (self.response_times, self.queued_response_times) = Default::default();
     }
 
     /// Returns whether `peer` was asked for the message.
     pub fn handle_response(&mut self, now: Duration, peer: MemberId, slot: Slot) -> bool {
+        let Some(source) = self.sources.get_mut(&peer) else { return false };
+        let previous_response_at = std::mem::replace(&mut source.responded_at, now);
+        source.overdue_bytes = source.overdue_bytes.saturating_sub(self.window.estimate_size(slot.sender));
         let Some(sent_at) = self.finish_request(now, peer, slot, false) else { return false };
+        // One sample per peer and batch, so that one peer's burst cannot determine the median.
+        if previous_response_at <= self.polled_at {
+            self.queued_response_times.record(now - sent_at);
+        }
         if self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 0) {
             self.holder = Some(peer);
         }
         // A later response has waited for the earlier ones, and says nothing about how long a peer may be silent.
         let source = self.sources.entry(peer).or_default();
-        if std::mem::replace(&mut source.responded_at, now) <= sent_at && self.pulls.contains_key(&slot) {
+        if previous_response_at <= sent_at && self.pulls.contains_key(&slot) {
             self.response_times.record(now - sent_at);
         }
         source.record_time(now - sent_at);
@@ -203,24 +234,27 @@ impl Requester {
         // A hostile sender could otherwise make honest peers look bad.
         let is_faulty = self.pulls.get(&slot).is_some_and(|pull| pull.certainty > Certainty::Hole);
         if self.finish_request(now, peer, slot, true).is_some() && is_faulty {
-            self.window += REFUSAL_WEIGHT;
             self.sources.entry(peer).or_default().record_time(self.timeout);
         }
     }
 
     fn finish_request(&mut self, now: Duration, peer: MemberId, slot: Slot, is_refused: bool) -> Option<Duration> {
         let source = self.sources.get_mut(&peer)?;
-        let take = |requests: &mut VecDeque<(Slot, Duration)>| {
-            Some(requests.remove(requests.iter().position(|&(requested, _)| requested == slot)?)?.1)
+        let Some(index) = source.requests.iter().position(|request| request.slot == slot) else {
+            let index = source.expired_requests.iter().position(|&(requested, _)| requested == slot)?;
+            return Some(source.expired_requests.remove(index)?.1);
         };
-        let Some(sent_at) = take(&mut source.requests) else { return take(&mut source.expired_requests) };
+        let request = source.requests.remove(index)?;
+        source.requested_bytes -= request.expected_size;
         // A response is verified before the retry is due, and cancels it if it is the right message.
-        self.end_request(slot, now + REFUSAL_DELAY, is_refused);
-        Some(sent_at)
+        self.end_request(&request, now + REFUSAL_DELAY, is_refused);
+        Some(request.sent_at)
     }
 
-    fn end_request(&mut self, slot: Slot, retry_at: Duration, is_refused: bool) {
+    fn end_request(&mut self, request: &Request, retry_at: Duration, is_refused: bool) {
+        let slot = request.slot;
         self.in_flight_count -= 1;
+        self.in_flight_bytes -= if request.is_hole { 0 } else { request.expected_size };
         let Some(pull) = self.pulls.get_mut(&slot).filter(|pull| pull.request_count > 0) else { return };
         (pull.request_count, pull.is_refused) = (pull.request_count - 1, pull.is_refused || is_refused);
         if pull.request_count == 0 {
@@ -229,20 +263,36 @@ impl Requester {
         }
     }
 
-    fn expire_requests(&mut self, now: Duration) {
-        let mut expired = Vec::new();
-        for source in self.sources.values_mut() {
-            let is_silent = now >= source.responded_at + self.timeout;
-            let timeout = self.timeout * if is_silent { 1 } else { BUSY_TIMEOUT_FACTOR };
-            while let Some(request) = source.requests.pop_front_if(|(_, sent_at)| now >= *sent_at + timeout) {
-                source.record_time(2 * self.timeout);
-                source.record_expired_request(request);
-                expired.push(request.0);
+    /// Returns the overdue bytes of all peers.
+    fn expire_requests(&mut self, now: Duration, queues: &dyn SendQueues) -> usize {
+        let (mut expired, mut overdue_bytes) = (Vec::new(), 0);
+        // At the end of a backlog the link has room again, so the slowest peers are not waited for.
+        let is_draining = self.queued_committed.is_empty() && self.window.is_draining(self.in_flight_bytes);
+        for (&peer, source) in
+            self.sources.iter_mut().filter(|(_, source)| source.requested_bytes + source.overdue_bytes > 0)
+        {
+            let is_silent = now >= source.responded_at + self.timeout && !queues.has_partial_response(peer);
+            let is_straggler = is_draining && source.requested_bytes > self.window.get_served_bytes(peer);
+            let (timeout, expired_count) =
+                (if is_silent || is_straggler { self.timeout } else { self.busy_timeout }, expired.len());
+            while let Some(request) = source.requests.pop_front_if(|request| now >= request.sent_at + timeout) {
+                source.record_time(self.busy_timeout);
+                source.record_expired_request((request.slot, request.sent_at));
+                source.requested_bytes -= request.expected_size;
+                source.overdue_bytes += request.expected_size;
+                expired.push(request);
             }
-            while source.expired_requests.pop_front_if(|(_, sent_at)| now >= *sent_at + RESPONSE_LIFETIME).is_some() {}
+            if is_silent {
+                source.overdue_bytes = 0;
+            } else if expired.len() > expired_count {
+                // The response takes at least this long. If most do, the timeout doubles before any has arrived.
+                self.queued_response_times.record(timeout);
+            }
+            overdue_bytes += source.overdue_bytes;
         }
         self.timeout_count += expired.len() as u64;
-        expired.into_iter().for_each(|slot| self.end_request(slot, now, false));
+        expired.iter().for_each(|request| self.end_request(request, now, false));
+        overdue_bytes
     }
 
     /// Returns the next due slot: retries first, and then by descending [`Certainty`].
@@ -291,83 +341,119 @@ impl Requester {
             return 0;
         }
         pull.attempt_count += 1;
+        // While a backlog fills the link, a second copy would only displace another message.
+        let is_first_timeout = pull.attempt_count == 2 && pull.refusal_count == 0;
+        if is_first_timeout && !self.queued_committed.is_empty() {
+            return 1;
+        }
         u32::from(pull.attempt_count).min(MAX_PARALLEL_REQUESTS)
     }
 
-    /// `list_peers` returns the peers that can be asked, with their round trip times. `list_holders` returns the only
-    /// members to ask for a slot that most have pruned. `find_target` returns what is still missing in a slot.
+    /// `list_peers` returns the peers that can be asked, with their round trip times.
     pub fn poll_requests(
         &mut self,
         now: Duration,
-        round_trip_time: Duration,
+        limits: PullLimits,
+        queues: &dyn SendQueues,
         list_peers: impl Fn() -> Vec<(Duration, MemberId)>,
-        list_holders: impl Fn(Slot) -> Option<Vec<MemberId>>,
-        find_target: impl Fn(Slot) -> Option<Target>,
+        mut plan_pull: impl FnMut(Slot, Certainty) -> PullPlan,
     ) -> BTreeMap<MemberId, Vec<Target>> {
-        let elapsed = now - std::mem::replace(&mut self.polled_at, now);
-        let excess = round_trip_time.saturating_sub(WINDOW_TIME / 2).min(MAX_PATH_EXCESS);
-        self.window /=
-            1.0 + elapsed.div_duration_f64(round_trip_time + WINDOW_TIME + excess.mul_f64(LONG_PATH_WINDOW_TIME));
-        let min_window = MIN_WINDOW + excess.as_secs_f64() * LONG_PATH_MIN_WINDOW;
-        let (window, mut requests, mut peers) =
-            (self.window.clamp(min_window, MAX_WINDOW) as usize, BTreeMap::new(), Vec::new());
-        if self.in_flight_count > 0 || self.timeout.is_zero() {
-            let response_time = self.response_times.compute().unwrap_or(round_trip_time);
-            self.timeout = (response_time.mul_f64(TIMEOUT_FACTOR) + TIMEOUT_MARGIN).min(MAX_TIMEOUT)
-                + excess.mul_f64(LONG_PATH_TIMEOUT);
-            self.expire_requests(now);
+        self.polled_at = now;
+        let mut overdue_bytes = 0;
+        if !self.pulls.is_empty() || self.in_flight_count > 0 || self.timeout.is_zero() {
+            let response_time = self.response_times.compute().unwrap_or(limits.round_trip_time);
+            self.timeout = (response_time.mul_f64(TIMEOUT_FACTOR) + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
+            self.busy_timeout =
+                BUSY_TIMEOUT_FACTOR * self.timeout.max(self.queued_response_times.compute().unwrap_or_default());
+            overdue_bytes = self.expire_requests(now, queues);
         }
+        let window = self
+            .window
+            .update_size(now, limits.round_trip_time + TIMEOUT_MARGIN, overdue_bytes)
+            .min(limits.max_window_bytes);
         self.pushers.retain(|_, (pushed_at, _)| now < *pushed_at + PUSHER_LIFETIME);
         let late_share_sum: f64 = self.pushers.values().map(|(_, late_share)| late_share).sum();
         self.are_most_pushers_late = 2.0 * late_share_sum > self.pushers.len() as f64;
-        let (mut first_peer, mut near_peers) = (0, Vec::new());
         self.open_holes.retain(|slot| self.pulls.get(slot).is_some_and(|pull| pull.certainty == Certainty::Hole));
-        while self.in_flight_count < window + usize::from(MAX_HOLE_ATTEMPTS) * self.open_holes.len()
-            && let Some((slot, certainty)) = self.pop_due(now)
+        let (mut requests, mut peers) = (BTreeMap::new(), None);
+        while self.in_flight_bytes < window
+            && self.in_flight_count < MAX_REQUESTS
+            && let Some((slot, new_certainty)) = self.pop_due(now)
         {
-            let holders = list_holders(slot);
-            let Some(target) = find_target(slot).filter(|_| holders.as_ref().is_none_or(|holders| !holders.is_empty()))
-            else {
-                self.pulls.remove(&slot);
-                continue;
+            let Some(certainty) = new_certainty.max(self.pulls.get(&slot).map(|pull| pull.certainty)) else { continue };
+            let (target, holders) = match plan_pull(slot, certainty) {
+                PullPlan::Request(target, holders) => (target, holders),
+                plan => {
+                    self.pulls.remove(&slot);
+                    // Holes are listed again anyway.
+                    if matches!(plan, PullPlan::Postpone) && certainty == Certainty::Voted {
+                        self.add_missing(now, slot, certainty);
+                    }
+                    continue;
+                }
             };
-            if peers.is_empty() {
-                near_peers = list_peers();
-                peers = self.rank_peers(near_peers.clone());
-                near_peers.sort_unstable();
-                near_peers.truncate((near_peers.len() / 2).max(MIN_NEAR_PEER_COUNT));
+            let peers = peers.get_or_insert_with(|| self.sort_peers(list_peers()));
+            let peer_count = self.start_attempt(slot, new_certainty);
+            if peer_count == 0 {
+                continue;
             }
-            let peer_count = self.start_attempt(slot, certainty);
-            let peer_window =
-                window.div_ceil(peers.len().clamp(1, PEERS_PER_WINDOW)).clamp(MIN_PEER_WINDOW, MAX_PEER_WINDOW);
-            let is_full =
-                |peer: &MemberId| self.sources.get(peer).is_some_and(|source| source.requests.len() >= peer_window);
-            first_peer += peers[first_peer.min(peers.len())..].iter().take_while(|peer| is_full(peer)).count();
-            let Some(pull) = self.pulls.get_mut(&slot).filter(|_| peer_count > 0) else { continue };
-            // Attackers can take all the top ranks by serving their own messages, so an attempt asks one peer by rank.
-            let attempt_count = usize::from(pull.attempt_count);
-            let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
-                + attempt_count * (attempt_count - 1) / 2;
-            let holder = peers.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
-            let holder = holders.as_ref().map(|holders| &holders[offset % holders.len()]).or(holder);
-            let peer_count = if holders.is_some() { 1 } else { peer_count };
-            let mut ranked = peers.iter().cycle().skip(first_peer + attempt_count - 1);
-            let preferred = holder.or(ranked.clone().take(peers.len()).find(|peer| !is_full(peer))).or(ranked.next());
-            let others = (0..near_peers.len()).map(|index| &near_peers[(offset + index) % near_peers.len()].1);
-            for &peer in
-                preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).take(peer_count as usize)
-            {
-                self.sources.entry(peer).or_default().requests.push_back((slot, now));
-                requests.entry(peer).or_insert_with(Vec::new).push(target);
-                (pull.request_count, self.in_flight_count) = (pull.request_count + 1, self.in_flight_count + 1);
-            }
-            if peers.is_empty() {
+            let chosen = match holders {
+                Some(holders) => Vec::from_iter(self.choose_holder(holders)),
+                None => self.choose_peers(peers, slot, peer_count as usize),
+            };
+            let pull = self.pulls.get_mut(&slot).expect("an attempt has started");
+            if chosen.is_empty() {
                 pull.attempt_count = 1;
                 self.retries.push_back((now + self.timeout, slot));
                 break;
             }
+            let (expected_size, is_hole) = (self.window.estimate_size(slot.sender), certainty == Certainty::Hole);
+            for peer in chosen {
+                let source = self.sources.entry(peer).or_default();
+                source.requests.push_back(Request { slot, sent_at: now, expected_size, is_hole });
+                source.requested_bytes += expected_size;
+                requests.entry(peer).or_insert_with(Vec::new).push(target);
+                (pull.request_count, self.in_flight_count) = (pull.request_count + 1, self.in_flight_count + 1);
+                self.in_flight_bytes += if is_hole { 0 } else { expected_size };
+            }
         }
         requests
+    }
+
+    fn sort_peers(&self, mut peers: Vec<(Duration, MemberId)>) -> SortedPeers {
+        let ranked = self.rank_peers(peers.clone());
+        peers.sort_unstable();
+        peers.truncate((peers.len() / 2).max(MIN_NEAR_PEER_COUNT));
+        SortedPeers { ranked, full_count: 0, near: peers.into_iter().map(|(_, peer)| peer).collect() }
+    }
+
+    /// Returns the holder that is expected to respond first.
+    fn choose_holder(&self, holders: Vec<MemberId>) -> Option<MemberId> {
+        holders.into_iter().min_by_key(|holder| {
+            let source = self.sources.get(holder);
+            source.map(|source| source.response_time.unwrap_or(self.timeout) * (source.requests.len() as u32 + 1))
+        })
+    }
+
+    /// Attackers can take all the top ranks by serving their own messages, so an attempt asks one peer by rank.
+    fn choose_peers(&self, peers: &mut SortedPeers, slot: Slot, peer_count: usize) -> Vec<MemberId> {
+        let (SortedPeers { ranked, full_count, near }, pull) = (peers, &self.pulls[&slot]);
+        let is_full = |peer: &MemberId| {
+            self.sources.get(peer).is_some_and(|source| {
+                source.requested_bytes + source.overdue_bytes >= self.window.get_peer_size(*peer, ranked.len())
+                    || source.requests.len() >= MAX_PEER_WINDOW
+            })
+        };
+        *full_count += ranked[*full_count..].iter().take_while(|peer| is_full(peer)).count();
+        let attempt_count = usize::from(pull.attempt_count);
+        let offset = usize::from(mix(slot.seq.0 ^ u64::from(slot.sender.0) << 48) as u16)
+            + attempt_count * (attempt_count - 1) / 2;
+        let holder = ranked.iter().take_while(|_| pull.refusal_count > 0).find(|&&peer| Some(peer) == self.holder);
+        let mut candidates = ranked.iter().cycle().skip(*full_count + attempt_count - 1).take(ranked.len());
+        let any_faster = ranked.get(offset % ranked.len().div_ceil(2).max(1));
+        let preferred = holder.or(candidates.find(|peer| !is_full(peer))).or(any_faster);
+        let others = (0..near.len()).map(|index| &near[(offset + index) % near.len()]);
+        preferred.into_iter().chain(others.filter(|&peer| Some(peer) != preferred)).take(peer_count).copied().collect()
     }
 
     /// A peer that has never served is assumed to take longer than its round trip suggests.
@@ -418,8 +504,8 @@ impl Requester {
     }
 
     pub fn remove_unused_sources(&mut self, now: Duration) {
-        self.expire_requests(now);
         self.sources.retain(|_, source| {
+            source.expired_requests.retain(|&(_, sent_at)| now < sent_at + RESPONSE_LIFETIME);
             source.requests.shrink_to_fit();
             source.expired_requests.shrink_to_fit();
             source.response_time.is_some() || !source.requests.is_empty() || !source.expired_requests.is_empty()

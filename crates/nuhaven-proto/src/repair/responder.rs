@@ -73,6 +73,15 @@ impl Responder {
         }
     }
 
+    /// Forgets all costs, whose unit depends on the budget.
+    pub fn handle_budget_change(&mut self) {
+        (self.bucket, self.reserved_bucket, self.last_served_cost) = Default::default();
+        for peer in self.peers.values_mut() {
+            (peer.served_cost, peer.deferred_cost, peer.reserved_bucket) = Default::default();
+        }
+        self.order = self.order.iter().map(|&(_, member)| (0, member)).collect();
+    }
+
     pub fn refuse_pull(&mut self, member: MemberId, slot: Slot) {
         self.unavailable.entry(member).or_default().push(slot);
     }

@@ -90,6 +90,7 @@ pub struct Searches {
     peers: MemberTable<Peer>,
     bucket: Bucket,
     update_count: usize,
+    updated_at: Duration,
 }
 
 impl Searches {
@@ -98,8 +99,16 @@ impl Searches {
         Self { last_nonce: nonce, ..Self::default() }
     }
 
-    /// Starts every search and timeout anew, after an outage of this node.
-    pub fn reset(&mut self) {
+    /// Excludes the time since the last update from every timeout.
+    pub fn handle_outage_end(&mut self, now: Duration) {
+        let outage_time = now - std::mem::replace(&mut self.updated_at, now);
+        let peer_times = self.peers.values_mut().flat_map(|peer| [&mut peer.silent_since, &mut peer.pulled_since]);
+        let request_times = self.requests.values_mut().map(|request| &mut request.asked_at);
+        let search_times = self.searches.values_mut().map(|search| &mut search.progressed_at);
+        peer_times.chain(request_times).flatten().chain(search_times).for_each(|time| *time += outage_time);
+    }
+
+    fn reset(&mut self) {
         *self = Self::new(self.last_nonce);
     }
 
@@ -123,7 +132,7 @@ impl Searches {
         if members.iter().any(|member| self.members.binary_search(member).is_err()) {
             self.reset();
         }
-        (self.members, self.update_count) = (members, self.update_count + 1);
+        (self.members, self.update_count, self.updated_at) = (members, self.update_count + 1, now);
         self.searches.retain(|first, search| !is_delivered(first.with_index(search.end - 1)));
         self.requests.retain(|&nonce, request| {
             request.first_slots.retain(|first| self.searches.contains_key(first));

@@ -17,6 +17,8 @@ struct Path {
     drifted_at: Duration,
     delay_ms: u16,
     received_at: Duration,
+    /// When this node sent the last probe that the voter has answered.
+    probed_at: Duration,
 }
 
 #[derive(Default)]
@@ -29,14 +31,24 @@ impl TransitDelays {
     pub fn record_frame(&mut self, now: Duration, voter: Voter, stream: u32, sent_at_ms: u16) {
         let (number, offset) = (usize::from(voter.number), (now.as_millis() as u16).wrapping_sub(sent_at_ms));
         self.paths.resize(self.paths.len().max(number + 1), None);
-        let fastest = Path { stream, min_offset: offset, drifted_at: now, delay_ms: 0, received_at: now };
+        let probed_at = self.paths[number].map_or(Duration::ZERO, |path| path.probed_at);
+        let fastest = Path { stream, min_offset: offset, drifted_at: now, delay_ms: 0, received_at: now, probed_at };
         let slower = self.paths[number].filter(|path| path.stream == stream).and_then(|path| {
             let drift_ms = u16::try_from((now - path.drifted_at).as_millis() / DRIFT_INTERVAL.as_millis()).ok()?;
             let delay_ms = u16::try_from(offset.wrapping_sub(path.min_offset) as i16).ok()?.checked_sub(drift_ms)?;
             let drifted_at = path.drifted_at + DRIFT_INTERVAL * drift_ms.into();
             Some(Path { min_offset: path.min_offset.wrapping_add(drift_ms), drifted_at, delay_ms, ..fastest })
         });
-        self.paths[number] = Some(slower.unwrap_or(fastest));
+        // A frame that follows a probe's reply was sent after that probe. A longer delay shows that `min_offset` is
+        // wrong: it has wrapped during a pause, or one of the two clocks has stopped.
+        let is_possible = |path: &Path| probed_at + Duration::from_millis(path.delay_ms.into()) <= now;
+        self.paths[number] = Some(slower.filter(is_possible).unwrap_or(fastest));
+    }
+
+    pub fn record_probe_reply(&mut self, voter: Voter, probed_at: Duration) {
+        if let Some(Some(path)) = self.paths.get_mut(usize::from(voter.number)) {
+            path.probed_at = probed_at;
+        }
     }
 
     /// Returns the delay that three quarters of the latest frames have had, and at least `min_count` of them.
@@ -63,6 +75,18 @@ mod tests {
                 delays.record_frame(Duration::from_millis(1450), voter, 1, sent_at_ms);
             }
             assert_eq!(delays.compute_delay(Duration::from_millis(1450), 3).as_millis(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn probe_reply_removes_a_clock_step_and_keeps_a_real_delay() {
+        let voter = Voter::default();
+        for (step_ms, round_trip_ms, expected_ms) in [(1000, 50, 0), (25_000, 50, 0), (1000, 1050, 990)] {
+            let (mut delays, now) = (TransitDelays::default(), Duration::from_millis(1000 + step_ms));
+            delays.record_frame(Duration::ZERO, voter, 1, 0);
+            delays.record_probe_reply(voter, now - Duration::from_millis(round_trip_ms));
+            delays.record_frame(now, voter, 1, 1000);
+            assert_eq!(delays.compute_delay(now, 1).as_millis(), expected_ms);
         }
     }
 }
