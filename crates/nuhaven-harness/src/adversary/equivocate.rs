@@ -178,7 +178,8 @@ impl Equivocation {
             };
         }
         let key = NodeKey::from_seed(derive_seed(coalition.seed, "node key", sender.0.into()));
-        let slot = Slot { sender, seq: Seq::new(roster.version, (coalition.start_unix_micros / 1_000_000) as u32, 0) };
+        let roster_version = coalition.equivocation_version.unwrap_or(roster.version);
+        let slot = Slot { sender, seq: Seq::new(roster_version, (coalition.start_unix_micros / 1_000_000) as u32, 0) };
         let sign_version = |version: u8| {
             let payload = Bytes::from(vec![version; 256]);
             let content = Content { key_hash: KeyHash([version; 16]), payload, ..Content::default() };

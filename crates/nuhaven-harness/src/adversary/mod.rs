@@ -53,6 +53,10 @@ pub struct Coalition {
     pub duration: Duration,
     /// The time since the start and the isolated members of each scheduled partition.
     pub partitions: Vec<(Duration, Vec<usize>)>,
+    /// Equivocators sign under this roster version and with their first keys, even after a rotation or a revocation.
+    /// `None` selects the current version.
+    #[serde(skip)]
+    pub equivocation_version: Option<u16>,
 }
 
 impl Coalition {
@@ -78,6 +82,7 @@ pub fn list_coalitions(scenario: &Scenario, start_unix_micros: u64) -> anyhow::R
         start_delay_micros: Arc::default(),
         duration: scenario.duration,
         partitions: partitions.clone().map(|fault| (fault.at, fault.nodes.clone())).collect(),
+        equivocation_version: None,
     });
     Ok(coalitions.collect())
 }

@@ -46,6 +46,11 @@ pub enum Action {
     SetThrottle(Vec<usize>, Option<Throttle>),
     /// Signs a roster that adds the next node, and starts it.
     Join,
+    /// Signs a roster that adds the next `added_count` nodes and revokes `revoked_nodes`, and starts the former.
+    ChangeMembers {
+        added_count: usize,
+        revoked_nodes: Vec<usize>,
+    },
     /// Waits for the first delivery of one of the node's messages, then applies its revocation at every active member.
     Revoke {
         node: usize,
@@ -121,12 +126,8 @@ impl Simulation {
             Action::SetThrottle(ref nodes, throttle) => {
                 nodes.iter().for_each(|node| self.set_throttle(*node, throttle))
             }
-            Action::Join => {
-                let node = self.roster().roster().members.len();
-                let member = create_member(self.scenario(), node);
-                self.sign_roster(|draft| draft.members.push(member));
-                self.start_with_latest_roster(node);
-            }
+            Action::Join => self.change_members(1, &[]),
+            Action::ChangeMembers { added_count, ref revoked_nodes } => self.change_members(added_count, revoked_nodes),
             Action::Revoke { node } => {
                 self.wait_for_delivery(node);
                 self.sign_roster(|draft| draft.members[node].is_revoked = true);
@@ -220,6 +221,17 @@ impl Simulation {
             Err(_) if node.is_disk_full => {}
             Err(error) => node.violations.add(Promise::Liveness, format_args!("node {index} failed to start: {error}")),
         }
+    }
+
+    fn change_members(&mut self, added_count: usize, revoked_nodes: &[usize]) {
+        let member_count = self.roster().roster().members.len();
+        let added_nodes = member_count..member_count + added_count;
+        let members: Vec<_> = added_nodes.clone().map(|node| create_member(self.scenario(), node)).collect();
+        self.sign_roster(|draft| {
+            draft.members.extend(members);
+            revoked_nodes.iter().for_each(|&node| draft.members[node].is_revoked = true);
+        });
+        added_nodes.for_each(|node| self.start_with_latest_roster(node));
     }
 
     fn start_with_latest_roster(&mut self, node: usize) {

@@ -44,7 +44,8 @@ impl Environment {
             draft.budget = scenario.budget;
             draft.sample_size = options.full_quorums.then_some(member_count as u16);
         })?;
-        let coalitions = list_coalitions(&scenario, to_unix_micros(origin))?;
+        let mut coalitions = list_coalitions(&scenario, to_unix_micros(origin))?;
+        coalitions.iter_mut().for_each(|coalition| coalition.equivocation_version = options.equivocation_version);
         let string_pool = match &options.spill_dir {
             Some(directory) => tempfile::tempfile_in(directory)
                 .map(StringPool::with_spill_file)

@@ -51,6 +51,9 @@ pub struct Options {
     /// The number of nodes, counted from the highest index, that the first roster does not list.
     #[arg(skip)]
     pub joining_node_count: usize,
+    /// See [`crate::adversary::Coalition::equivocation_version`].
+    #[arg(skip)]
+    pub equivocation_version: Option<u16>,
     /// Overrides the store's default.
     #[arg(skip)]
     pub segment_size: Option<u64>,

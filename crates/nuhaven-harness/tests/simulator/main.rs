@@ -10,6 +10,7 @@ mod forgotten_echoes;
 mod model;
 mod repair;
 mod replayed_history;
+mod roster_schedules;
 mod rosters;
 mod rules;
 mod send_window;
