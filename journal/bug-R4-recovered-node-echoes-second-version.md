@@ -11,7 +11,8 @@ received B first ignored the report for A and echoed B. Forgotten echoes thereby
 and each slot in which a member's vote does not match the version that it holds. It then echoes the first version again, or has evidence against the key.
 A node also no longer echoes a version if a header in the next slot names another id as its `prev`.
 
-**Rejected.** Withholding the echo while any member claims another version would let one liar stop all echoes.
+**Rejected.** Withholding the echo while any member claims another version would let one liar stop all echoes. The first version asked every voter for every
+missing slot. With 64 KiB messages the duplicates delayed a catch-up, and `backlog_is_fetched_under_load_with_a_small_log` failed. Slots with `feedback_threshold` votes are now left to the requester.
 
 **Tests.** `forgotten_echoes` in the simulator.
 

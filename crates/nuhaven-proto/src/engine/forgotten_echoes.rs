@@ -47,7 +47,11 @@ impl Engine {
             let slots = (frontier.get_next_index(tip)..tip.end()).map(move |index| (member, tip.with_index(index)));
             slots.filter(|&(_, slot)| broadcast.find_target(slot).is_some()).take(MAX_HINTS_PER_MEMBER)
         });
-        for (member, slot) in conflicts.chain(missing) {
+        // The requester fetches one copy of each slot with `feedback_threshold` votes. A hint for one of them makes the
+        // recovery wait for that, whereas a hint for every voter would fill the link with duplicates.
+        let (voted, unvoted): (Vec<_>, Vec<_>) =
+            missing.partition(|&(_, slot)| slot.index() < broadcast.get_ends(slot).voted);
+        for (member, slot) in conflicts.chain(unvoted).chain(voted.into_iter().take(1)) {
             let slots = hints.entry(member).or_default();
             slots.extend((slots.len() < MAX_HINTS_PER_MEMBER).then_some(slot));
         }
