@@ -14,15 +14,28 @@ pub struct FilterArguments {
     content_types: Vec<String>,
     /// Only messages written at or after this time: RFC 3339, or an age such as 90m, 2h or 3d.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<String>,
+    since: Option<TimeBound>,
     /// Only messages written before this time.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<String>,
+    until: Option<TimeBound>,
+}
+
+#[derive(Clone)]
+struct TimeBound {
+    /// RFC 3339.
+    time: String,
+    is_age: bool,
 }
 
 impl FilterArguments {
+    /// Whether the same arguments select other messages at a later time.
+    pub fn has_age(&self) -> bool {
+        self.since.iter().chain(&self.until).any(|bound| bound.is_age)
+    }
+
     pub fn into_filter(self) -> Filter {
         let Self { senders, content_types, since, until } = self;
+        let [since, until] = [since, until].map(|bound| Some(bound?.time));
         Filter { senders, content_types, since, until }
     }
 }
@@ -41,11 +54,13 @@ pub struct FieldArguments {
     pub aliases: bool,
 }
 
-fn parse_time(text: &str) -> Result<String, &'static str> {
+fn parse_time(text: &str) -> Result<TimeBound, &'static str> {
     let now = Timestamp::now().to_zoned_datetime(TimeZone::UTC);
     let time = match text.parse::<Span>() {
-        Ok(age) => now.checked_sub(age.abs()).ok().map(|time| time.timestamp().to_string()),
-        Err(_) => parse_unix_micros(text).map(|_| text.to_owned()),
+        Ok(age) => {
+            now.checked_sub(age.abs()).ok().map(|time| TimeBound { time: time.timestamp().to_string(), is_age: true })
+        }
+        Err(_) => parse_unix_micros(text).map(|_| TimeBound { time: text.to_owned(), is_age: false }),
     };
     time.ok_or("expected a time with a UTC offset, such as 2027-01-31T14:00:00Z, or an age such as 2h")
 }

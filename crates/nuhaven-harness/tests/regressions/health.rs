@@ -54,3 +54,29 @@ fn api_of_a_revoked_member_reports_the_revocation() {
     let readiness = revoked.get("/readyz").expect_status(503).text().unwrap();
     assert!(readiness.contains("revoked"), "{readiness}");
 }
+
+#[test]
+fn queueing_delay_of_the_downlink_is_reported_as_lag() {
+    const STEP_MS: usize = 20;
+    let mut script = Script::new(7);
+    (0..45).for_each(|index| _ = script.add_publication(1000 * index, 2, &[]));
+    let mut run = script.start_run();
+    let (packet_sender, packet_receiver) = std::sync::mpsc::channel();
+    let mut queue = std::collections::VecDeque::new();
+    for at_ms in (0..40_000).step_by(STEP_MS) {
+        let packet_sender = packet_sender.clone();
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            packet.receiver.index() != 0 || packet_sender.send(packet.clone()).is_err()
+        })));
+        run.run_until(at_ms);
+        // The filter would capture the injected packets too.
+        run.simulation.set_packet_filter(None);
+        queue.extend(packet_receiver.try_iter().map(|packet| (at_ms + (at_ms / 2).min(10_000), packet)));
+        while let Some((_, packet)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= at_ms) {
+            run.simulation.inject_packet(packet);
+        }
+        let lag = run.simulation.get_engine(0).get_status().lag;
+        assert!(at_ms < 25_000 || lag.as_secs() >= 5, "lag {lag:?} at {at_ms} ms");
+    }
+    assert!(run.is_ready(0), "precondition: node 0 is not cut off");
+}

@@ -52,7 +52,7 @@ pub async fn list_deliveries(
     let after = query.take_one::<String>("after")?;
     let before = query.take_one::<String>("before")?;
     let last = query.take_one::<u64>("last")?;
-    let options = take_stream_options(&api, &mut query, &headers)?;
+    let mut options = take_stream_options(&api, &mut query, &headers)?;
     query.reject_unknown()?;
     if after.is_some() && last.is_some() && before.is_none() {
         return Err(create_parameter_error("parameters after and last are mutually exclusive, unless before is set"));
@@ -63,7 +63,7 @@ pub async fn list_deliveries(
     let page_size = (before.is_some() && after.is_none() && options.limit < u64::MAX).then_some(options.limit);
     let last = last.or(page_size).filter(|_| get_last_event_id(&headers).is_none());
     let reader = &api.reader;
-    let mut start = parse_start(reader, &headers, after)?;
+    let mut start = parse_start(reader, &headers, after, &mut options)?;
     let end = match before.as_deref() {
         None | Some("end") => reader.get_end_cursor(),
         Some(text) => reader.get_cursor(reader.parse_cursor(text)?.position().saturating_sub(1)),
@@ -107,7 +107,7 @@ pub async fn list_replies(
     let after = query.take_one("after")?;
     let mut options = FormatParameters::take_from(&mut query)?.into_options(&headers);
     query.reject_unknown()?;
-    let (mut start, end) = (parse_start(&api.reader, &headers, after)?, api.reader.get_end_cursor());
+    let (mut start, end) = (parse_start(&api.reader, &headers, after, &mut options)?, api.reader.get_end_cursor());
     let select_replies = |cited_ids| Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
     options.filter = select_replies(vec![id]);
     match find_message(&api, id, false).await {
@@ -201,10 +201,15 @@ fn get_last_event_id(headers: &HeaderMap) -> Option<String> {
     Some(String::from_utf8_lossy(value.as_bytes()).into())
 }
 
-fn parse_start(reader: &Reader, headers: &HeaderMap, after: Option<String>) -> Result<Cursor, ReadError> {
-    get_last_event_id(headers)
-        .or(after)
-        .map_or_else(|| Ok(reader.get_oldest_cursor()), |text| reader.parse_cursor(&text))
+fn parse_start(
+    reader: &Reader,
+    headers: &HeaderMap,
+    after: Option<String>,
+    options: &mut StreamOptions,
+) -> Result<Cursor, ReadError> {
+    let text = get_last_event_id(headers).or(after);
+    options.is_start_movable = text.is_none();
+    text.map_or_else(|| Ok(reader.get_oldest_cursor()), |text| reader.parse_cursor(&text))
 }
 
 /// Returns the position before the last `record_count` records that a stream of `range` would send, or before all of

@@ -46,7 +46,13 @@ impl FormatParameters {
             with_header: self.header.unwrap_or(false),
             with_aliases: self.aliases.unwrap_or(false),
         };
-        StreamOptions { format, filter: None, limit: self.limit.unwrap_or(u64::MAX), follow: false }
+        StreamOptions {
+            format,
+            filter: None,
+            limit: self.limit.unwrap_or(u64::MAX),
+            follow: false,
+            is_start_movable: false,
+        }
     }
 }
 

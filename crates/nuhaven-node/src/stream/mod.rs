@@ -71,6 +71,8 @@ pub struct StreamOptions {
     pub filter: Option<Arc<Filter>>,
     pub limit: u64,
     pub follow: bool,
+    /// Set if the request has no cursor. The start then moves on if it is pruned before the first record is sent.
+    pub is_start_movable: bool,
 }
 
 pub struct DeliveryStream {
@@ -79,6 +81,7 @@ pub struct DeliveryStream {
     format: Format,
     filter: Option<Arc<Filter>>,
     cursor: Cursor,
+    is_start_movable: bool,
     remaining_count: u64,
     /// `None` if the stream follows the log.
     end: Option<Cursor>,
@@ -114,7 +117,7 @@ impl DeliveryStream {
     /// Without `options.follow`, the stream ends at `range.end`.
     pub fn new(api: Arc<Api>, caller: Caller, options: StreamOptions, range: Range<Cursor>) -> ApiResult<Self> {
         let oldest_cursor = api.reader.get_oldest_cursor();
-        if range.start.position() < oldest_cursor.position() {
+        if range.start.position() < oldest_cursor.position() && !options.is_start_movable {
             return Err(ReadError::Pruned { oldest_cursor }.into());
         }
         let pool = &api.streams.pool;
@@ -127,6 +130,7 @@ impl DeliveryStream {
             format: options.format,
             filter: options.filter,
             cursor: range.start,
+            is_start_movable: options.is_start_movable,
             remaining_count: options.limit,
             end: (!options.follow).then_some(range.end),
             seen: None,
@@ -221,6 +225,7 @@ impl DeliveryStream {
                 self.wait_for_records().await;
             }
         }
+        self.is_start_movable = false;
         Ok(Some(output))
     }
 
@@ -296,6 +301,10 @@ impl DeliveryStream {
                 return Ok(output);
             }
             Ok(_) => ApiError::new(503, "recovering", "the node has not yet delivered every message in the checkpoint"),
+            Err(ReadError::Pruned { oldest_cursor }) if self.is_start_movable => {
+                self.cursor = oldest_cursor;
+                return Ok(Bytes::new());
+            }
             Err(error @ ReadError::Damaged(_)) => error.into(),
             Err(error) => return Err(error.into()),
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use flate2::{Compression, read::ZlibEncoder};
 use nuhaven_client::{Publication, types::MessageState};
 use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_store::{FileId, FileSystem};
 
 use crate::history::{Incarnation, get_id, write_deliveries};
 use crate::network::{Network, RequestExt, run_async};
@@ -63,4 +64,24 @@ fn client_publishes_with_a_non_ascii_key_and_a_timeout_above_one_hour() {
     (publication.idempotency_key, publication.timeout) = (Some("straße-9".into()), Duration::from_hours(2));
     let receipt = run_async(network.nodes[0].create_client().publish_with_retry(&publication)).unwrap();
     assert_eq!(receipt.state, MessageState::Saved);
+}
+
+#[test]
+fn request_without_a_cursor_is_not_refused_during_pruning() {
+    let mut network = Network::start(1, |node| node.config.retention.max_size_mib = 2);
+    let ids = [1, 2, 3].map(|value| network.nodes[0].publish([value; 65_536]));
+    network.nodes[0].stop();
+    // The stream waits at the damaged first record until that is pruned.
+    let file_system = &network.nodes[0].file_system;
+    let log = file_system.read_range(FileId::Segment(0), 0..65_536).unwrap();
+    let payload_offset = log.windows(64).position(|bytes| bytes == [1; 64]).unwrap();
+    file_system.flip_bit(FileId::Segment(0), payload_offset as u64 + 1000, 0).unwrap();
+    network.start_stopped_nodes();
+    let (node, path) = (&network.nodes[0], format!("/v1/messages/{}", ids[0]));
+    node.get(&path).expect_problem(503, "damaged");
+    let mut deliveries = node.get("/v1/deliveries?limit=1").read_deliveries();
+    while node.get(&path).send().unwrap().status() != 404 {
+        node.publish([4; 65_536]);
+    }
+    assert_ne!(deliveries.next().unwrap().id, ids[0]);
 }

@@ -59,7 +59,7 @@ fn blocked_sync_is_reported_until_it_ends() {
     let node = &network.nodes[0];
     let sync_guard = node.file_system.block_syncs();
     let id = network.nodes[1].publish("Route 9 is closed");
-    wait_for_stall_report(node, "disk_stalled");
+    wait_until("a backlog", || wait_for_stall_report(node, "disk_stalled").backlog_messages == 1);
     node.get("/livez").expect_status(200);
 
     drop(sync_guard);

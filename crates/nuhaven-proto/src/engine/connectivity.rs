@@ -152,18 +152,23 @@ impl Engine {
         (committee_count, sample_count, has_stragglers)
     }
 
+    /// Returns how many of the voters whose frames this node receives include an honest one.
+    pub(super) fn get_min_honest_count(&self) -> u16 {
+        let samples = self.broadcast.samples();
+        if self.following.is_following() {
+            samples.committee().report_threshold
+        } else {
+            samples.current().thresholds.feedback_threshold
+        }
+    }
+
     pub(super) fn update_mode(&mut self) {
         let (now, was_following) = (self.now.monotonic, self.following.is_following());
         // Following would not shorten the wait for pruned history.
         let awaited_count = if self.searches.is_idle() { 0 } else { self.broadcast.count_messages_awaiting_pruned() };
         let delivered_count = self.announcer.delivered_count + awaited_count;
         let reported_count = self.subscriptions.get_reported_count(self.broadcast.samples()).max(delivered_count);
-        let samples = self.broadcast.samples();
-        let honest_count = if was_following {
-            samples.committee().report_threshold
-        } else {
-            samples.current().thresholds.feedback_threshold
-        };
+        let honest_count = self.get_min_honest_count();
         self.following.set_transit_delay(
             now,
             self.transit_delays.compute_delay(now, honest_count.into()),

@@ -89,7 +89,15 @@ impl Engine {
             // Clients can read a delivery or a gap only after its sync.
             (self.durability.get_sync_delay(now), unsynced_counts.sum()),
         ];
-        lags.into_iter().filter(|&(lag, count)| lag > self.limits.stall_timeout && count > 0).max().unwrap_or_default()
+        let (lag, count) = lags
+            .into_iter()
+            .filter(|&(lag, count)| lag > self.limits.stall_timeout && count > 0)
+            .max()
+            .unwrap_or_default();
+        // No backlog shows the messages whose votes still wait in a link's queue.
+        let honest_count = self.get_min_honest_count();
+        let transit_delay = self.transit_delays.compute_reported_delay(now, honest_count.into());
+        (if transit_delay > self.limits.stall_timeout { lag.max(transit_delay) } else { lag }, count)
     }
 
     pub fn get_counters(&self) -> Counters {

@@ -8,6 +8,8 @@ use crate::sample::Voter;
 /// The shortest transit time of a voter grows by one millisecond per this time, since paths change and clocks drift.
 const DRIFT_INTERVAL: Duration = Duration::from_millis(200);
 const SAMPLE_LIFETIME: Duration = Duration::from_millis(500);
+/// Spans two heartbeats of a client's stream, so that the client learns of a delay even if frames are rare.
+const REPORTED_SAMPLE_LIFETIME: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 struct Path {
@@ -53,7 +55,16 @@ impl TransitDelays {
 
     /// Returns the delay that three quarters of the latest frames have had, and at least `min_count` of them.
     pub fn compute_delay(&self, now: Duration, min_count: usize) -> Duration {
-        let recent = self.paths.iter().flatten().filter(|path| now < path.received_at + SAMPLE_LIFETIME);
+        self.select_delay(now, min_count, SAMPLE_LIFETIME)
+    }
+
+    /// Like [`Self::compute_delay`], for the lag that clients see.
+    pub fn compute_reported_delay(&self, now: Duration, min_count: usize) -> Duration {
+        self.select_delay(now, min_count, REPORTED_SAMPLE_LIFETIME)
+    }
+
+    fn select_delay(&self, now: Duration, min_count: usize, sample_lifetime: Duration) -> Duration {
+        let recent = self.paths.iter().flatten().filter(|path| now < path.received_at + sample_lifetime);
         let mut delays: Vec<_> = recent.map(|path| path.delay_ms).collect();
         let rank = delays.len().checked_sub(min_count.max(1)).map(|rank| rank.min(delays.len() / 4));
         Duration::from_millis(rank.map_or(0, |rank| (*delays.select_nth_unstable(rank).1).into()))

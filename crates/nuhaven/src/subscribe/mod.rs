@@ -60,6 +60,10 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let Arguments { checkpoint, command, last, no_follow, limit, accept_gap, filter, fields, node } = arguments;
+    ensure!(
+        checkpoint.is_none() || !filter.has_age(),
+        "with --checkpoint, --since and --until need an RFC 3339 time; an age would skip messages between two runs"
+    );
     let (clients, filter) = (node.connect_all()?, filter.into_filter());
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
     let get_checkpoint = |record_count| get_checkpoint(&clients, record_count, &filter, fields.aliases);

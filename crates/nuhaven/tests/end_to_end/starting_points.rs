@@ -47,3 +47,14 @@ fn end_of_a_recovering_log_is_not_the_present() {
     let new_id = testnet.publish_message(1, b"new order");
     assert_eq!(subscriber.expect_success().read_fields("id"), [new_id]);
 }
+
+#[test]
+fn age_is_refused_with_a_checkpoint() {
+    let testnet = Testnet::start(1);
+    for option in ["--since", "--until"] {
+        let subscribe =
+            |time| testnet.spawn_client(0, &format!("subscribe --no-follow --checkpoint file {option} {time}"));
+        subscribe("2h").expect_failure("need an RFC 3339 time");
+        subscribe("9999-12-31T23:59:59Z").expect_success();
+    }
+}
