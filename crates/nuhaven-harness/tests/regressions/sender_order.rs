@@ -2,7 +2,8 @@
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::types::Class;
+use nuhaven_proto::message::Content;
+use nuhaven_proto::types::{Class, KeyHash};
 
 use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
 
@@ -161,4 +162,25 @@ fn node_that_returns_after_pruning_delivers_held_messages_in_order() {
             cases.map(|(missed, receives_votes)| assert_order_after_pruning(seed, missed, receives_votes));
         assert_ne!(held_counts, [0; 5], "precondition: node 0 crashes with undelivered messages");
     }
+}
+
+#[test]
+fn new_update_follows_all_saved_ones_after_a_copy_of_only_the_first_is_delivered() {
+    let mut script = Script::new(10);
+    let publication = script.add_publication(9000, SENDER, &[]);
+    let mut run = script.start_run();
+    let create_content = |key| Content { key_hash: KeyHash([key; 16]), ..Content::default() };
+    // The sender has signed its pending updates three times, and only the second chain is delivered whole.
+    let first = run.inject_message(SENDER, 100_000, create_content(1));
+    run.run_until(2500);
+    let first_copy = run.inject_message(SENDER, 200_000, create_content(1));
+    let second = run.inject_successor(first_copy, create_content(2));
+    run.run_until(5000);
+    let last_copy = run.inject_message(SENDER, 300_000, create_content(1));
+    run.run_until(8900);
+    let originals = [second, last_copy]
+        .map(|message| run.find_delivery(SENDER, message.id).map(|delivery| delivery.notes.duplicate_of));
+    assert_eq!(originals, [Some(None), Some(Some(first.id))], "precondition: the sender's deliveries");
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.get_publication(1, publication).header.prev(), Some(second));
 }

@@ -7,12 +7,14 @@
 //! | `send_window` | How many of them are in the network |
 //! | `chain_repair` | Keeps them one chain that can be echoed, across disk losses and roster changes |
 //! | `updates` | Finds the message that carries an update |
+//! | `saved_tip` | Finds the `prev` that keeps the order of updates that were signed several times |
 //! | `failures` | The updates that it has stopped sending |
 //! | `stranded` | Detects a `prev` or link that is delivered here and that the others cannot deliver |
 
 mod chain_repair;
 mod failures;
 mod outbox;
+mod saved_tip;
 mod send_window;
 mod signer;
 mod stranded;
@@ -358,7 +360,8 @@ impl Publisher {
         };
         if self.outbox.len() == 0
             && self.signer.fork_prev.is_none()
-            && let Some(saved) = self.signer.last_saved.take_if(|saved| is_bypassed(saved))
+            && let Some(saved) = saved_tip::find_further_tip(context, sender)
+                .or(self.signer.last_saved.take_if(|saved| is_bypassed(saved)))
         {
             self.signer.prepare_fork(Some(saved));
         }
