@@ -1,4 +1,4 @@
-# R11: a partly delivered chain of copies reordered a sender's updates
+# R13: a partly delivered chain of copies reordered a sender's updates
 
 **Found by** the simulator's random series of roster changes, in 2 of 300 schedules. It was never released: it came with signing pending updates again at each change.
 
