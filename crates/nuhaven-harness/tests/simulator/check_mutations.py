@@ -125,7 +125,7 @@ MUTATIONS = [
     Mutation(
         "follower's threshold for the whole sample",
         "broadcast/tally.rs",
-        "get_word(self.samples.committee_bitmap())",
+        "get_word(samples.committee_bitmap())",
         "u64::MAX",
         "binding::reports_from_outside_the_committee_require_the_feedback_threshold",
     ),
