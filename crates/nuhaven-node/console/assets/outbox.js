@@ -34,6 +34,7 @@ const STATES = {
     "This node cannot tell yet whether it was sent. Wait for the recovery, and do not publish it again.",
   ],
   failed: ["Failed", "error", "It will never be sent:"],
+  stopped: ["Failed", "error", "This node has stopped sending it. Search for it before you publish it again. Cause:"],
   outcomeUnknown: [
     "Unknown",
     "error",
@@ -154,19 +155,22 @@ function lookUpEntry(outboxId) {
  * @param {Receipt | "checking" | "unknown"} result
  */
 function applyLookup(update, result) {
-  const [{ id, state, error, provisional }, absence] =
+  const [{ id, seq, state, error, provisional }, absence] =
     typeof result === "string" ? [update, result] : [result, undefined];
   const isUnchanged =
     id === update.id && state === update.state && error?.detail === update.error?.detail && absence === update.absence;
-  Object.assign(update, { id, state, error, provisional, absence });
+  Object.assign(update, { id, seq, state, error, provisional, absence });
   if (isUnchanged) return;
   items.delete(update);
   commitUpdates();
 }
 
 /** @param {Update} update */
-function getRowState({ state, error, absence }) {
-  return absence ?? (error?.code === "outcome_unknown" ? "outcomeUnknown" : state);
+function getRowState({ state, seq, error, absence }) {
+  if (absence || !error) return absence ?? state;
+  if (error.code === "outcome_unknown") return "outcomeUnknown";
+  // Peers may hold a signed or damaged update, and a new key lets the node send those that its old key blocks.
+  return seq || ["damaged", "revoked", "equivocated"].includes(error.code) ? "stopped" : state;
 }
 
 /** @param {Update} update */
@@ -175,7 +179,7 @@ function describeUpdate(update) {
   const [, , explanation] = STATES[state];
   if (update.isDiscarded && state === "checking") return `Discarded. ${explanation}`;
   if (update.isDiscarded && ["pending", "saved"].includes(state)) return "It was sent before you discarded it.";
-  return state === "failed" ? `${explanation} ${update.error?.detail}` : explanation;
+  return state === "failed" || state === "stopped" ? `${explanation} ${update.error?.detail}` : explanation;
 }
 
 /** @param {Update} entry */
@@ -189,7 +193,7 @@ function createRow(entry) {
   if (state === "saved") actions.append(createElement("a", { className: "action", href: `#message=${id}` }, "Thread"));
   else actions.append(createButton("Download", () => downloadPayload(entry)));
   if (state === "unknown") actions.append(createButton("Remove", () => dismissUpdate(entry)));
-  if (["queued", "failed", "outcomeUnknown"].includes(state)) {
+  if (!entry.absence && ["queued", "failed"].includes(entry.state)) {
     const button = createButton("Discard", () => discardEntry(entry));
     button.className = "needs-publish";
     actions.append(button);
@@ -218,7 +222,7 @@ function dismissUpdate(update) {
 
 /** @param {Update} entry */
 async function discardEntry(entry) {
-  const mayBeSent = entry.provisional || getRowState(entry) === "outcomeUnknown";
+  const mayBeSent = entry.provisional || ["stopped", "outcomeUnknown"].includes(getRowState(entry));
   const effect = mayBeSent ? "That has no effect if it was already sent." : "It will not be sent.";
   if (!confirm(`Discard this update? ${effect}\n\n${createExcerpt(entry)}`)) return;
   try {

@@ -94,3 +94,13 @@ testPage("never shows Saved beside an edit that the rebuilt node did not send", 
   await getOutboxRow(page, "Failed", "Send 3 boats").waitFor();
   assert.deepEqual(await localNode.findDeliveries("Send 3 boats"), []);
 });
+
+testPage("does not say that a signed update which failed will never be sent", async (page) => {
+  const entry = await localNode.fetchJson(`/v1/outbox/${await localNode.publishMessage("Gauge report")}`);
+  const error = { status: 503, code: "damaged", detail: "both copies are damaged" };
+  const json = { ...entry, state: "failed", error, payload: "" };
+  await page.route(/v1\/outbox\?/, (route) => route.fulfill({ json: { count: 1, outbox: [json] } }));
+  await page.route(`**/v1/outbox/${entry.outbox_id}`, (route) => route.fulfill({ json }));
+  const text = await page.locator("#outbox li").innerText();
+  assert.match(text, /^Failed.*stopped sending it.*both copies are damaged/s);
+});
