@@ -175,8 +175,6 @@ pub struct NodeHistory {
     pub stream_delays: HashMap<u32, Duration>,
     /// Whether the fault schedule has corrupted this node's disk.
     pub has_damaged_disk: bool,
-    /// When a process started after the warm-up. Only the simulator records it.
-    pub start_times: Vec<Duration>,
     /// The oldest message in the stored log at, or just after, each of these ascending times.
     pub oldest_retained: Vec<(Duration, MessageId)>,
     snapshot: Log,

@@ -1,6 +1,6 @@
 //! Causal order, duplicates and reordering: properties of one delivery log.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 
 use nuhaven_proto::types::{MessageId, Seq};
@@ -35,8 +35,10 @@ struct LogChecker<'a> {
     is_delivered: Vec<bool>,
     /// For each publication, the id of the copy that this log has first.
     first_copies: Vec<Option<MessageId>>,
-    /// By sender: the highest `seq` of a message, and of a message or an alias.
-    highest_seqs: Vec<(Option<Seq>, Option<Seq>)>,
+    /// By sender: the lowest `seq` among the copies of each update so far, with the id of its message.
+    update_seqs: Vec<BTreeSet<(Seq, MessageId)>>,
+    /// By sender: the highest `seq` of a message or an alias.
+    highest_seqs: Vec<Option<Seq>>,
     violations: &'a mut Violations,
 }
 
@@ -52,7 +54,8 @@ pub(super) fn check_order(scenario: &Scenario, history: &History, violations: &m
                 gaps: GapIndex::new(log),
                 is_delivered: vec![false; context.versions.len()],
                 first_copies: vec![None; scenario.publications.len()],
-                highest_seqs: vec![(None, None); scenario.node_count()],
+                update_seqs: vec![BTreeSet::new(); scenario.node_count()],
+                highest_seqs: vec![None; scenario.node_count()],
                 violations,
             };
             checker.check_log();
@@ -157,17 +160,22 @@ impl LogChecker<'_> {
 
     fn check_sender_order(&mut self, index: usize, marks: &Marks) {
         let (context, Version { id, slot, .. }) = (self.context, &self.context.versions[index]);
-        let Some((highest_message, highest_record)) = self.highest_seqs.get_mut(slot.sender.index()) else { return };
+        let Some(highest_record) = self.highest_seqs.get_mut(slot.sender.index()) else { return };
         *highest_record = Some(slot.seq).max(*highest_record);
-        if marks.duplicate_of.is_some() {
+        let update_seqs = &mut self.update_seqs[slot.sender.index()];
+        if let Some(original_id) = marks.duplicate_of {
+            // The chains of the originals and of their copies can be delivered alternately.
+            if update_seqs.extract_if((slot.seq, *id).., |(_, other)| *other == original_id).next().is_some() {
+                update_seqs.insert((slot.seq, original_id));
+            }
             return;
         }
         // Signing a chain again keeps the order of its updates, whichever copy of each a node delivers first.
         let is_intact = context.is_intact[slot.sender.index()];
         let publication = context.publications[index].filter(|_| is_intact);
-        let seq = Some(publication.map_or(slot.seq, |publication| context.first_seqs[publication as usize]));
-        let is_after_newer_message = seq < *highest_message;
-        *highest_message = seq.max(*highest_message);
+        let seq = publication.map_or(slot.seq, |publication| context.first_seqs[publication as usize]);
+        let is_after_newer_message = update_seqs.last().is_some_and(|(highest, _)| seq < *highest);
+        update_seqs.insert((seq, *id));
         let is_after_newer_gap = || {
             let mut earlier_gaps = self.log.gaps.iter().take_while(|(position, _)| *position <= self.position);
             earlier_gaps.any(|(_, gap)| gap.last.sender == slot.sender && gap.last.seq > slot.seq)

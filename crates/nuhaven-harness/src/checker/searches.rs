@@ -3,45 +3,35 @@
 use std::time::Duration;
 
 use super::TOTALITY_LIMIT;
-use super::gaps::{GAP_TIMEOUT, GapIndex, mark_descendants};
+use super::gaps::{GapIndex, mark_descendants};
 use crate::history::{History, Log, NodeHistory};
-use crate::scenario::{Outage, Scenario, get_min_voter_count};
+use crate::scenario::Outage;
 
 /// What one node has at one time, for each version.
 struct Holdings {
     is_missing: Vec<bool>,
     is_retained: Vec<bool>,
-    has_restarted: bool,
 }
 
-/// Returns, for each version, the time that searches add if it is due at `observed` at `deadline`.
-pub(super) fn compute_search_times(
-    scenario: &Scenario,
+/// Returns, for each version, whether it waits for a search if it is due at `observed` at `deadline`.
+pub(super) fn find_search_descendants(
     history: &History,
     outages: &[Vec<Outage>],
     first_times: &[Duration],
     observed: &NodeHistory,
     deadline: Duration,
-) -> Vec<Duration> {
+) -> Vec<bool> {
     let is_reachable =
         |node: &&NodeHistory| !outages[node.node].iter().any(|outage| outage.overlaps(deadline, deadline));
     let reachable: Vec<_> =
         history.nodes.iter().filter(is_reachable).map(|node| list_holdings(history, node, deadline)).collect();
-    let list_searched = |holdings: &Holdings| -> Vec<bool> {
-        let is_pruned = |index: usize| {
-            first_times[index].saturating_add(TOTALITY_LIMIT) <= deadline
-                && !reachable.iter().any(|other| other.is_retained[index])
-        };
-        holdings.is_missing.iter().enumerate().map(|(index, is_missing)| *is_missing && is_pruned(index)).collect()
+    let is_pruned = |index: usize| {
+        first_times[index].saturating_add(TOTALITY_LIMIT) <= deadline
+            && !reachable.iter().any(|other| other.is_retained[index])
     };
-    // A restarted node votes only after its search.
-    let searching_count =
-        reachable.iter().filter(|holdings| holdings.has_restarted && list_searched(holdings).contains(&true)).count();
-    if searching_count > 0 && reachable.len() - searching_count < get_min_voter_count(scenario.node_count()) {
-        return vec![GAP_TIMEOUT + TOTALITY_LIMIT; first_times.len()];
-    }
-    let is_searched = list_searched(&list_holdings(history, observed, deadline));
-    mark_descendants(&history.catalog, is_searched).into_iter().map(|waits| GAP_TIMEOUT * u32::from(waits)).collect()
+    let is_missing = list_holdings(history, observed, deadline).is_missing;
+    let is_searched = is_missing.iter().enumerate().map(|(index, is_missing)| *is_missing && is_pruned(index));
+    mark_descendants(&history.catalog, is_searched.collect())
 }
 
 fn list_holdings(history: &History, node: &NodeHistory, time: Duration) -> Holdings {
@@ -51,12 +41,12 @@ fn list_holdings(history: &History, node: &NodeHistory, time: Duration) -> Holdi
     let is_skipped = |slot| gaps.find_position(slot).is_some_and(|position| position < deliveries.len());
     let mut holdings = Holdings {
         is_missing: versions.iter().map(|version| !is_skipped(version.slot)).collect(),
-        has_restarted: node.start_times.first().is_some_and(|started_at| *started_at <= time),
         is_retained: vec![false; versions.len()],
     };
     // A restored backup retains older messages than the log that it has replaced.
     let closed_at = node.logs().map(|log| log.opened_at).find(|opened_at| *opened_at > time).unwrap_or(Duration::MAX);
-    let observation = node.oldest_retained.iter().find(|(at, _)| (time..closed_at).contains(at));
+    let mut observations = node.oldest_retained.iter().filter(|(at, _)| (log.opened_at..closed_at).contains(at));
+    let observation = observations.clone().find(|(at, _)| *at >= time).or_else(|| observations.next_back());
     let (oldest, mut is_retained) = (observation.and_then(|(_, id)| history.catalog.find_index(id)), false);
     for delivery in deliveries {
         is_retained |= Some(delivery.version) == oldest;

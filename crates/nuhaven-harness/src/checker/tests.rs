@@ -418,3 +418,60 @@ fn rejects_lost_link_under_retention_unless_the_client_omitted_it() {
         fixture.assert_violations(&[]);
     }
 }
+
+/// Makes the Byzantine member an honest node that no host observes.
+fn create_honest_fixture_with_gap(faults: &[&str]) -> Fixture {
+    let trace = WORKLOAD.split_once('\n').unwrap().1.to_owned() + &faults.join("\n");
+    let arguments = ScenarioArguments { retention_bytes: Some(1 << 20), ..ScenarioArguments::default() };
+    Fixture { scenario: Scenario::from_trace(&arguments, &trace).unwrap(), ..create_fixture_with_gap() }
+}
+
+#[test]
+fn extends_totality_after_a_gap_only_while_a_member_cannot_answer() {
+    let other_kill = r#"{"at_ms": 1000, "op": "kill", "nodes": [6]}"#;
+    let other_restart = r#"{"at_ms": 30000, "op": "restart", "nodes": [6]}"#;
+    let cases: [(&[_], _); 3] = [
+        (&[KILL, RESTART], 25_000),
+        (&[KILL, other_kill, RESTART, other_restart], 35_000),
+        (&[KILL, other_kill, RESTART], 85_000),
+    ];
+    for (faults, deadline_ms) in cases {
+        let mut fixture = create_honest_fixture_with_gap(faults);
+        fixture.logs[5].iter_mut().for_each(|delivery| delivery.0 = deadline_ms);
+        fixture.assert_violations(&[]);
+        fixture.logs[5][1].0 += 1;
+        fixture.assert_violations(&[Totality]);
+    }
+}
+
+#[test]
+fn message_counts_as_retained_until_its_holder_loses_its_log() {
+    let mut fixture = Fixture::new(&[KILL, RESTART]);
+    fixture.scenario.arguments.retention_bytes = Some(1 << 20);
+    fixture.logs[5].iter_mut().for_each(|delivery| delivery.0 = 26_000);
+    for (index, (at_ms, ..)) in (0..).zip(&mut fixture.logs[2]) {
+        let delivered_at = Duration::from_millis(std::mem::replace(at_ms, 26_000));
+        fixture.nodes[2].record_delivery(delivered_at, index, Marks::default());
+    }
+    fixture.nodes[2].record_wipe(Duration::from_millis(25_200));
+    let cases: [(_, &[_]); 2] = [(0, &[Totality]), (2, &[])];
+    for (oldest_index, expected) in cases {
+        fixture.nodes[2].oldest_retained = vec![(Duration::from_millis(24_500), fixture.workload[oldest_index].id)];
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn accepts_original_after_a_newer_copy_only_if_that_copy_repeats_an_older_update() {
+    let cases: [(_, &[_]); 2] = [(0, &[]), (2, &[NoReordering])];
+    for (alias_index, expected) in cases {
+        let mut fixture = Fixture::new(&[]);
+        let [copy, alias, original] =
+            [(7, Seq::new(1, 2, 0)), (8, Seq::new(1, 1, alias_index)), (9, Seq::new(1, 1, 1))]
+                .map(|(id, seq)| sign_version(&fixture.scenario, id, BYZANTINE_NODE, seq, None));
+        fixture.deliver_at(0..9, &copy, Marks::default());
+        fixture.deliver_at(0..9, &alias, Marks { duplicate_of: Some(copy.id), ..Marks::default() });
+        fixture.deliver_at(0..9, &original, Marks::default());
+        fixture.assert_violations(expected);
+    }
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::gaps::{GAP_TIMEOUT, GapIndex, find_gap_descendants};
 use super::receipts::{Delays, record_node_latencies, sample_stages};
-use super::searches::compute_search_times;
+use super::searches::find_search_descendants;
 use super::{Promise, TOTALITY_LIMIT, Violations, map_publications};
 use crate::history::{History, Log, NodeHistory};
 use crate::report::{Group, Recovery, Summary, to_milliseconds};
@@ -162,21 +162,20 @@ impl<'a> TimingChecker<'a> {
         }
 
         let is_retention_known = self.history.nodes.iter().any(|node| !node.oldest_retained.is_empty());
-        let mut search_times = std::collections::BTreeMap::new();
+        let mut search_descendants = std::collections::BTreeMap::new();
         let is_gap_descendant = find_gap_descendants(&self.history.catalog, &gaps);
         for (index, version) in versions.iter().enumerate() {
             let (first_time, time) = (self.first_times[index], times[index]);
             let due_at = compute_deadline(self.get_totality_start(index).max(log.opened_at), &limits);
-            let mut search_time = GAP_TIMEOUT * u32::from(is_gap_descendant[index]);
-            if is_retention_known && time.min(closed_at) > due_at.saturating_add(search_time) {
-                let Self { scenario, history, outages, first_times, .. } = self;
+            let mut is_searched = is_gap_descendant[index];
+            if is_retention_known && !is_searched && time.min(closed_at) > due_at {
+                let Self { history, outages, first_times, .. } = self;
                 // Retention is observed once per second.
-                let times = search_times
+                is_searched = search_descendants
                     .entry(due_at.as_secs())
-                    .or_insert_with(|| compute_search_times(scenario, history, outages, first_times, observed, due_at));
-                search_time = search_time.max(times[index]);
+                    .or_insert_with(|| find_search_descendants(history, outages, first_times, observed, due_at))[index];
             }
-            let deadline = self.compute_search_deadline(node, due_at, search_time);
+            let deadline = if is_searched { self.compute_search_deadline(node, due_at) } else { due_at };
             let used_ms = to_milliseconds((time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline));
             if used_ms > summary.max_totality_ms {
                 summary.max_totality_ms = used_ms;
@@ -201,11 +200,14 @@ impl<'a> TimingChecker<'a> {
         }
     }
 
-    /// A search starts again when `node` returns, and may progress when any other does. It has no deadline if `node` never returns.
-    fn compute_search_deadline(&self, node: usize, due_at: Duration, search_time: Duration) -> Duration {
-        if search_time.is_zero() {
-            return due_at;
-        }
+    /// A search needs the answer of every member. It waits for [`GAP_TIMEOUT`] only if one is Byzantine or never returns.
+    /// It starts again when `node` returns, and may progress when any other does. It has no deadline if `node` never returns.
+    fn compute_search_deadline(&self, node: usize, due_at: Duration) -> Duration {
+        let may_stay_silent = |other: usize| {
+            !self.scenario.is_honest(other) || self.outages[other].last().is_some_and(|outage| outage.end == NEVER)
+        };
+        let has_silent_member = (0..self.scenario.node_count()).any(|other| other != node && may_stay_silent(other));
+        let search_time = GAP_TIMEOUT * u32::from(has_silent_member);
         let mut outages: Vec<_> = self
             .outages
             .iter()
@@ -215,7 +217,7 @@ impl<'a> TimingChecker<'a> {
             .map(|outage| (*outage, TOTALITY_LIMIT + search_time))
             .collect();
         outages.sort_unstable_by_key(|(outage, _)| outage.start);
-        compute_deadline(due_at.saturating_add(search_time - TOTALITY_LIMIT), &outages)
+        compute_deadline(due_at.saturating_add(search_time) - TOTALITY_LIMIT, &outages)
     }
 
     /// Returns the time from which the totality limit of the version at `index` runs.

@@ -212,12 +212,12 @@ impl Simulation {
     }
 
     fn start_node(&mut self, index: usize) {
-        let (at, node) = (self.now(), &mut self.nodes[index]);
+        let node = &mut self.nodes[index];
         if node.process.is_some() {
             return;
         }
         match node.start_process(self.time, &self.environment) {
-            Ok(()) => node.client.iter_mut().for_each(|client| client.history.start_times.push(at)),
+            Ok(()) => {}
             Err(_) if node.is_disk_full => {}
             Err(error) => node.violations.add(Promise::Liveness, format_args!("node {index} failed to start: {error}")),
         }

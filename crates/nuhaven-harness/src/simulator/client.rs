@@ -92,16 +92,6 @@ impl Client {
         self.history.record_wipe(at);
     }
 
-    /// Ends the retries of updates that this client has read and that its node has pruned since. Their idempotency keys
-    /// have expired, so a further request would publish a new update.
-    pub fn drop_expired_retries(&mut self, environment: &Environment, reader: &Reader) {
-        self.waiting.retain(|request| {
-            let Some(&Some(index)) = self.versions.get(request.publication as usize) else { return true };
-            let slot = environment.catalog.read().versions()[index as usize].slot;
-            !reader.get_pruned_frontier().1.iter().any(|last| (last.chain()..=*last).contains(&slot))
-        });
-    }
-
     pub fn publish_due(
         &mut self,
         now: Nanos,

@@ -145,7 +145,6 @@ impl Node {
             protocol.engine().handle_lookup(now, result);
         }
         if let Some(client) = &mut self.client {
-            client.drop_expired_retries(environment, &process.disk.reader);
             client.publish_due(time, environment, &mut self.violations, |content| {
                 protocol.engine().publish(now, content)
             });

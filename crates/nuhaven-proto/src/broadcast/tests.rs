@@ -189,3 +189,25 @@ fn forks_beyond_the_limit_are_forgotten_with_a_restart_of_the_stream() {
         }
     }
 }
+
+#[test]
+fn sender_that_restarts_every_minute_gets_a_bounded_number_of_incarnations_per_year() {
+    let mut node = TestNode::new(10);
+    let (voters, mut prev, mut delivery_minutes) = (node.list_voters(), None, Vec::new());
+    let mut header = create_chain(create_slot(1, 1, 0), prev, 1, 0).remove(0);
+    for minute in 0..365 * 24 * 60 {
+        node.broadcast.set_time(Duration::from_secs(60 * minute));
+        while !node.broadcast.exceeds_incarnation_rate(&header) {
+            node.store_headers(std::slice::from_ref(&header));
+            prev = count_votes(&mut node, &voters, &header, Votes::COMMIT).pop();
+            delivery_minutes.push(minute);
+            assert!(prev.is_some() && delivery_minutes.len() < 2000, "minute {minute}");
+            header = create_chain(create_slot(1, delivery_minutes.len() as u32 + 1, 0), prev, 1, 0).remove(0);
+        }
+    }
+    assert_eq!(delivery_minutes.partition_point(|&minute| minute == 0), 64);
+    node.broadcast.changes.votes.clear();
+    node.store_headers(&[header]);
+    node.apply_rules();
+    assert_eq!(node.broadcast.changes.votes, []);
+}
