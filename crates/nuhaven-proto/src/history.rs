@@ -56,9 +56,21 @@ pub struct Lookups {
     results: [BTreeMap<Lookup, Outcome>; 2],
     /// The log has no delivery with the idempotency key before this position.
     key_positions: [BTreeMap<(MemberId, KeyHash), u64>; 2],
+    /// The senders whose next delivery may repeat a damaged message, and waits for its repair.
+    awaiting_repair: BTreeSet<MemberId>,
+    /// The damaged messages that no member serves.
+    pub unrepairable: BTreeSet<MessageRef>,
 }
 
 impl Lookups {
+    /// Returns the senders that wait for a repair, and makes them read their damaged messages again.
+    pub fn take_awaiting_repair(&mut self) -> BTreeSet<MemberId> {
+        for results in self.results.iter_mut().filter(|_| !self.awaiting_repair.is_empty()) {
+            results.retain(|_, outcome| !matches!(outcome, Outcome::Header(None)));
+        }
+        std::mem::take(&mut self.awaiting_repair)
+    }
+
     pub fn handle_result(&mut self, sender: MemberId, lookup: Lookup, found: Found) {
         self.unfinished[sender].remove(&lookup);
         match (lookup, found) {
@@ -133,6 +145,16 @@ impl<'a> LogHistory<'a> {
             .map(|alias| alias.is_some_and(|alias| alias.slot < end))
     }
 
+    /// Like [`History::poll_header`], but waits for the repair of a delivered message that is damaged.
+    fn poll_repaired_header(&mut self, reference: MessageRef) -> Poll<Option<Header>> {
+        let header = ready!(self.poll_header(reference));
+        if header.is_some() || self.is_pruned(reference.slot) || self.lookups.unrepairable.contains(&reference) {
+            return Poll::Ready(header);
+        }
+        self.lookups.awaiting_repair.insert(reference.slot.sender);
+        Poll::Pending
+    }
+
     fn poll_reference(&mut self, member: MemberId, lookup: Lookup) -> Poll<Option<MessageRef>> {
         self.poll_lookup(member, lookup)
             .map(|outcome| if let Outcome::Reference(reference) = outcome { reference } else { None })
@@ -179,8 +201,8 @@ impl History for LogHistory<'_> {
             return Poll::Ready(KeyUse { original: self.find_pruned_original(header), content_key: None });
         };
         // A key is used again after it has expired at its sender, or by the holder of a stolen signing key. A first
-        // delivery that is unreadable must not hide this one.
-        let (first_header, digest) = (self.poll_header(first), ready!(self.poll_update_digest(header)));
+        // delivery that stays unreadable must not hide this one.
+        let (first_header, digest) = (self.poll_repaired_header(first), ready!(self.poll_update_digest(header)));
         if let Some(first_header) = ready!(first_header)
             && ready!(self.poll_update_digest(&first_header)) == digest
         {

@@ -5,7 +5,7 @@ use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe}
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::DeliveryNotes;
-use nuhaven_proto::types::{KeyHash, MessageId, Seq, Slot};
+use nuhaven_proto::types::{Class, KeyHash, MessageId, Seq, Slot};
 use reqwest::blocking::RequestBuilder;
 
 use crate::network::{Network, RequestExt};
@@ -157,4 +157,30 @@ fn api_failover_between_opposite_copy_orders_yields_one_payload() {
         count_payloads(network.nodes[1].resume(&position.checkpoint, ""))
     });
     assert_eq!(payload_counts, [1, 0, 0]);
+}
+
+#[test]
+fn copy_of_a_damaged_message_is_an_alias() {
+    let mut script = Script::new(10).with_byzantine(BYZANTINE..10, "silent");
+    script.options.segment_size = Some(8192);
+    let mut run = script.start_run();
+    let content = Content { payload: vec![7; 65_536].into(), ..create_content(UPDATE) };
+    let first = run.inject_message(BYZANTINE, 1, content.clone());
+    run.run_for(TOTALITY_MS);
+    let other = run.inject_successor(first, Content::default());
+    run.run_for(TOTALITY_MS);
+    while run.simulation.get_reader(0).read_by_id(first.id, true).is_ok() {
+        run.apply_operations(&[Partition, Kill], &[0]);
+        run.simulation.apply_action(&Action::FlipBit { node: 0 });
+        run.apply_operations(&[Restart], &[0]);
+    }
+    // The copy arrives before the repair.
+    run.simulation.set_packet_filter(Some(Box::new(|packet| packet.class != Class::Pull)));
+    run.apply_operations(&[Heal], &[]);
+    run.run_for(TOTALITY_MS);
+    let copy = run.inject_successor(other, content);
+    run.run_for(2000);
+    run.simulation.set_packet_filter(None);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.find_delivery(0, copy.id).unwrap().notes.duplicate_of, Some(first.id));
 }

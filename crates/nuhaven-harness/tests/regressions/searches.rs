@@ -133,3 +133,35 @@ fn history_before_a_gap_is_delivered_if_enough_holders_report_it() {
 fn known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it() {
     assert_eq!(fetch_prefix_from(&[HOLDER]), Vec::from_iter(0..50), "known issue M15");
 }
+
+#[test]
+fn holder_whose_report_cannot_decide_its_messages_does_not_delay_later_ones() {
+    let mut script = create_script(50, &[HOLDER]);
+    (0..50).for_each(|index| _ = script.add_publication(6000 + index, 1, &[]));
+    let later = script.add_publication(RESTART_MS + TOTALITY_MS, 1, &[]);
+    let mut run = script.start_run();
+    run.run_until(5000);
+    run.apply_operations(&[Kill], &[HOLDER]);
+    run.run_until(RESTART_MS);
+    run.apply_operations(&[Restart], &[HOLDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_gaps(HOLDER).len(), 1, "precondition: the holder has missed 50 messages");
+    run.apply_operations(&[Wipe, Restart], &[RETURNING]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(RETURNING).last(), Some(&later));
+}
+
+#[test]
+#[should_panic(expected = "known issue M10")]
+fn known_issue_m10_searching_node_does_not_vote_for_the_sender_whose_history_it_lacks() {
+    let mut script = create_script(100, &[]);
+    let update = script.add_publication(RESTART_MS + TOTALITY_MS, 1, &[]);
+    let mut run = run_until_pruned(&script);
+    run.apply_operations(&[Kill], &[5, 6]);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(3 * TOTALITY_MS);
+    let is_on_time = run.list_publications(3).contains(&update);
+    run.run_for(GAP_TIMEOUT_MS);
+    assert!(run.list_publications(3).contains(&update));
+    assert!(is_on_time, "known issue M10");
+}

@@ -1,6 +1,6 @@
 //! After a roster change, a sender signs its clients' pending updates again, and nothing else.
 
-use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::engine::{FailureCause, Problem};
 use nuhaven_proto::message::{Content, Draft};
@@ -332,4 +332,30 @@ fn lost_message_with_a_higher_incarnation_does_not_separate_saved_updates() {
 #[should_panic(expected = "known issue U13")]
 fn known_issue_u13_lost_message_separates_saved_updates_across_a_restart() {
     assert!(follows_saved_update(&[Kill, Restart]), "known issue U13");
+}
+
+#[test]
+fn sender_that_returns_to_a_new_roster_does_not_repeat_updates_that_the_others_have_pruned() {
+    for (stop, resume) in [(Pause, Resume), (Partition, Heal)] {
+        let mut script = Script::new(10).with_retention(6000, &[]);
+        script.options.segment_size = Some(4096);
+        let [closed, open] = [0, 0].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+        (1..100).for_each(|number| _ = script.add_publication(200 * number, 1, &[]));
+        let later = script.add_publication(20_000, 0, &[]);
+        let mut run = script.start_run();
+        run.run_for(100);
+        run.apply_operations(&[stop], &[0]);
+        run.run_until(18_000);
+        run.simulation.apply_action(&Action::RotateKey { node: 2 });
+        run.simulation.apply_action(&Action::ApplyRoster { node: 1 });
+        run.run_until(20_000);
+        let id = run.get_publication(1, open).header.id();
+        assert!(run.find_delivery(0, id).is_none(), "precondition: the update is pending at its sender");
+        assert_eq!(run.simulation.get_reader(1).find_by_id(id).unwrap(), None, "precondition: it is pruned");
+        run.apply_operations(&[resume], &[0]);
+        run.run_for(TOTALITY_MS);
+        let mut publications = run.list_publications(1);
+        publications.retain(|index| [closed, open, later].contains(index));
+        assert_eq!(publications, [closed, open, later], "{stop:?}");
+    }
 }

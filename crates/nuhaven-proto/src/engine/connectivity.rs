@@ -7,10 +7,12 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::membership::is_in_history;
 use super::{Engine, NodeState};
-use crate::broadcast::Permission;
+use crate::broadcast::{Broadcast, Permission};
 use crate::flow::Allowances;
 use crate::message::Header;
 use crate::publisher::Publisher;
+use crate::repair::Queries;
+use crate::sample::Voter;
 use crate::sync::Progress;
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Probe, ProbeReply, StreamKind, Target};
@@ -210,14 +212,7 @@ impl Engine {
         self.load_voted_own_messages();
         let (now, (_, answer_count, has_stragglers)) = (self.now.monotonic, self.count_answers());
         let (Some(mut recovery), broadcast) = (self.recovery.take(), &self.broadcast) else { return };
-        // Liars can claim an index and withhold its id. In a cold start, that must not keep all nodes from casting the
-        // votes that the message needs.
-        let is_unconfirmed = |target| {
-            broadcast
-                .find_undecided_dependency(target)
-                .is_some_and(|head| self.queries.is_unconfirmed(head, broadcast.samples(), self.member_id))
-        };
-        let is_pending = |target| !broadcast.frontier().contains(target) && !is_unconfirmed(target);
+        let is_pending = |target| is_delivery_awaited(broadcast, &self.queries, self.member_id, target);
         let has_quorum = answer_count >= broadcast.samples().current().thresholds.commit_threshold;
         let mut is_complete = recovery.poll_targets(
             now,
@@ -260,10 +255,28 @@ impl Engine {
             return;
         }
         tracing::info!(delivered_messages = self.counters.delivered_messages, "recovery is complete");
+        self.confirmation.may_lack_own_deliveries = false;
         self.run_publisher(Publisher::repair_outbox);
         self.broadcast.mark_all_changed();
         // A first publish then needs no handshake.
         self.liveness.request_probes(self.relay.list_usual_roots());
+    }
+
+    /// Returns whether a quorum has sent its reports since the last outage, and this node has delivered the own messages
+    /// that they name. Their holders may have pruned those, and would then take a copy for a new update.
+    pub(super) fn has_own_deliveries(&self) -> bool {
+        let samples = self.broadcast.samples();
+        let is_current = |voter: &&Voter| {
+            voter.member == self.member_id
+                || (self.confirmation.has_answer(voter.member) && self.subscriptions.is_current(**voter))
+        };
+        let current_count = samples.voters().iter().filter(is_current).count() as u16;
+        let has_quorum = current_count >= samples.current().thresholds.commit_threshold
+            || (self.following.is_following() && 3 * current_count > 2 * samples.committee().sample_size);
+        let mut own_targets = self.broadcast.list_delivered_elsewhere().filter(|slot| slot.sender == self.member_id);
+        self.confirmation.is_confirmed()
+            && has_quorum
+            && !own_targets.any(|target| is_delivery_awaited(&self.broadcast, &self.queries, self.member_id, target))
     }
 
     /// Lists the messages that single members have delivered, and this node's own that single members hold.
@@ -338,4 +351,11 @@ impl Engine {
             self.send_pulls([(member, targets)].into());
         }
     }
+}
+
+/// Liars can claim an index and withhold its id. In a cold start, that must not keep all nodes from casting the votes
+/// that the message needs.
+fn is_delivery_awaited(broadcast: &Broadcast, queries: &Queries, own_id: MemberId, target: Slot) -> bool {
+    let is_unconfirmed = |head| queries.is_unconfirmed(head, broadcast.samples(), own_id);
+    !broadcast.frontier().contains(target) && !broadcast.find_undecided_dependency(target).is_some_and(is_unconfirmed)
 }

@@ -123,6 +123,7 @@ impl Engine {
         let mut context = Context {
             is_overloaded: self.is_overloaded(),
             is_disconnected: self.liveness.is_disconnected(),
+            may_lack_own_deliveries: self.confirmation.may_lack_own_deliveries,
             idle_latency: estimate_idle_latency(
                 self.liveness.median_round_trip_time(),
                 self.durability.min_sync_time(),
@@ -149,6 +150,9 @@ impl Engine {
 
     fn check_outbox(&mut self) {
         if self.recovery.is_none() {
+            if self.confirmation.may_lack_own_deliveries && self.has_own_deliveries() {
+                self.confirmation.may_lack_own_deliveries = false;
+            }
             self.run_publisher(Publisher::check_outbox);
         }
     }

@@ -260,6 +260,7 @@ impl Engine {
                 self.broadcast.raise_floor(slot);
             }
         }
+        self.lookups.take_awaiting_repair().into_iter().for_each(|sender| self.broadcast.mark_sender_changed(sender));
         self.queries.remove_finished(|head| self.broadcast.frontier().contains(head));
         let mut stalls: Vec<_> = self.broadcast.list_stalls(self.get_stall_timeout()).collect();
         let last_change = stalls.iter().map(|stall| stall.changed_at).max();
@@ -306,6 +307,7 @@ impl Engine {
             for reference in self.damaged.take_unrepairable(&list_members()) {
                 tracing::warn!(id = %reference.id, "every member lacks a damaged message; clients read it as a gap");
                 storage.mark_unrepairable(reference);
+                self.lookups.unrepairable.insert(reference);
             }
         }
         let mut pulls = self.requester.search_members(now, list_members, |slot| {
@@ -331,12 +333,15 @@ impl Engine {
 
     /// Returns whether it has recorded a gap.
     fn record_gaps(&mut self) -> bool {
-        let mut has_recorded = false;
+        let (samples, mut has_recorded) = (self.broadcast.samples(), false);
+        let report_threshold =
+            samples.committee().report_threshold.min(samples.current().thresholds.feedback_threshold);
         for (chain, last) in self.queries.list_pruned_chains(self.broadcast.samples(), self.member_id) {
             let head = chain.with_index(self.broadcast.frontier().get_next_index(chain));
             // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.
             if !self.broadcast.has_earlier_backlog(head)
-                && let Some((end, has_timed_out)) = self.searches.find_unserved_end(self.now.monotonic, head)
+                && let Some((end, has_timed_out)) =
+                    self.searches.find_unserved_end(self.now.monotonic, head, report_threshold)
                 && let Some(gap) = self.broadcast.find_gap(head, end, has_timed_out)
             {
                 let last_id = gap.last_id.or(last.filter(|&(index, _)| index == gap.last.index()).map(|(_, id)| id));

@@ -110,7 +110,7 @@ impl Publisher {
     }
 
     pub(super) fn can_sign_again(&mut self, context: &Context<'_>) -> bool {
-        if self.check_signing_key(context.rosters, context.broadcast).is_err() {
+        if context.may_lack_own_deliveries || self.check_signing_key(context.rosters, context.broadcast).is_err() {
             return false;
         }
         self.record_known_slots(context);

@@ -75,6 +75,8 @@ pub struct Context<'a> {
     /// Whether this node's CPU, disk or link has no spare capacity.
     pub is_overloaded: bool,
     pub is_disconnected: bool,
+    /// Set from an outage until this node knows which of its pending messages the others have delivered.
+    pub may_lack_own_deliveries: bool,
 }
 
 pub struct Publisher {

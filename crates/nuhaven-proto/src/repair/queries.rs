@@ -101,8 +101,11 @@ impl Queries {
         let may_have_honest_vote = stall.ends.voted > head.index()
             || claimant_count + usize::from(stall.voter_count)
                 >= samples.current().thresholds.feedback_threshold.into();
+        // The pull of an uncommitted message may wait for the budget, which must not delay the committed ones before it.
+        let is_pull_optional = head.index() < stall.ends.committed
+            && stall.first_missing.is_some_and(|slot| slot.index() >= stall.ends.committed);
         if !(may_have_honest_vote || stall.needs_all_votes)
-            || (is_fetching && !needs_confirmation)
+            || (is_fetching && !needs_confirmation && !is_pull_optional)
             || (stall.is_head_complete && tip.is_none())
         {
             return false;
@@ -311,7 +314,7 @@ fn find_honest_maximum<T: Ord + Copy>(
 mod tests {
     use super::*;
     use crate::broadcast::Ends;
-    use crate::test_support::{TestNode, create_slot};
+    use crate::test_support::{TestNode, create_chain, create_limits, create_slot};
 
     #[test]
     fn quorum_that_fails_to_confirm_a_head_includes_this_node() {
@@ -321,6 +324,22 @@ mod tests {
     #[test]
     fn pruned_head_is_not_unconfirmed_before_its_search_starts() {
         assert!(!is_unconfirmed_after_answers(Some(Floor { last_index: 0, last_id: None, preceding: None })));
+    }
+
+    #[test]
+    fn committed_head_is_queried_while_an_uncommitted_successor_is_fetched() {
+        for (committed, is_query_expected) in [(1, true), (2, false)] {
+            let (mut node, mut queries, head) = (TestNode::new(8), Queries::default(), create_slot(1, 1, 0));
+            node.store_headers(&create_chain(head, None, 1, 0));
+            node.broadcast.raise_ends(head, Ends { voted: 2, committed, delivered: 0 });
+            node.apply_rules();
+            let stall = Stall { needs_all_votes: true, ..node.broadcast.list_stalls(Duration::ZERO).next().unwrap() };
+            for now in [0, 1].map(Duration::from_secs) {
+                let input = QueryInput { stall, claims: &mut [], has_dropped_claims: false, is_fetching: true };
+                queries.plan_queries(now, &create_limits(8), node.broadcast.samples(), input);
+            }
+            assert_eq!(!queries.take_requests().is_empty(), is_query_expected, "committed {committed}");
+        }
     }
 
     fn is_unconfirmed_after_answers(floor: Option<Floor>) -> bool {

@@ -182,7 +182,7 @@ impl Searches {
             let ranges: Vec<_> = searches.iter().map(|&(first, search)| SlotRange { first, end: search.end }).collect();
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
-                let is_serving = peer.has_served && peer.pulled_since.is_none();
+                let is_serving = peer.has_served && peer.pulled_since.is_none() && now < peer.trial_due_at;
                 if !request.answered.contains(member.index())
                     || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
                 {
@@ -295,20 +295,23 @@ impl Searches {
     }
 
     /// Returns the end of the slots from `head` for which no member is awaited, and whether none of their messages has
-    /// arrived for [`GAP_TIMEOUT`]. `None` if a member is awaited for `head`.
-    pub fn find_unserved_end(&self, now: Duration, head: Slot) -> Option<(u32, bool)> {
+    /// arrived for [`GAP_TIMEOUT`]. `None` if a member is awaited for `head`. Fewer than `report_threshold` holders
+    /// cannot decide a message.
+    pub fn find_unserved_end(&self, now: Duration, head: Slot, report_threshold: u16) -> Option<(u32, bool)> {
         let (mut end, mut has_timed_out) = (head.index(), true);
         let searches = self.searches.range(head.chain()..=head.with_index(u32::MAX)).map(|(_, search)| search);
         for search in searches.filter(|search| search.end > head.index()) {
             if !self.is_complete(now, &self.requests[&search.nonce]) {
                 break;
             }
-            // The holders of a message that this node has fetched are awaited too, because their reports may decide it.
+            // The holders of a message that this node has fetched are awaited too, if their reports can decide it.
             let is_stalled = now >= search.progressed_at + GAP_TIMEOUT;
+            let holders = search.holdings.values().filter(|runs| runs.iter().any(|run| run.end > head.index()));
+            let may_decide = !is_stalled && holders.count() >= report_threshold.into();
             let is_awaited = |member: MemberId, run: &Range<u32>| {
                 let may_serve =
                     !self.peers[member].has_failed_to_serve(now) && search.iter_missing(run).next().is_some();
-                run.end > head.index() && (!is_stalled || may_serve)
+                run.end > head.index() && (may_decide || may_serve)
             };
             let awaited_start = search
                 .holdings
@@ -376,7 +379,7 @@ mod tests {
         for now in (0..300).map(|step| STEP * step) {
             run_step(&mut searches, now, &histories, 3000, |member| (member == holder).then_some(0));
             let mut heads = histories.iter().step_by(MAX_SEARCH_RANGES).map(|history| history.range.first);
-            assert!(heads.all(|head| searches.find_unserved_end(now, head).is_none()), "now {now:?}");
+            assert!(heads.all(|head| searches.find_unserved_end(now, head, 1).is_none()), "now {now:?}");
         }
         assert_eq!(searches.searches.values().filter(|search| search.holdings.contains_key(&holder)).count(), 3000);
     }
@@ -396,7 +399,7 @@ mod tests {
             searches.peers[honest].pulled_since = None;
             assert_eq!(searches.list_served_slots(now, &histories[0])[0].index(), 50);
             assert_eq!(
-                searches.find_unserved_end(now, head),
+                searches.find_unserved_end(now, head, 1),
                 (now >= MIN_RETRY_INTERVAL + GAP_TIMEOUT).then_some((50, true)),
                 "now {now:?}"
             );

@@ -19,6 +19,8 @@ pub struct RosterConfirmation {
     /// Each member's last answer since the confirmation started.
     answers: BTreeMap<MemberId, RosterSummary>,
     retry_timer: Timer,
+    /// Other members may have delivered this node's pending messages during the outage, without its knowledge.
+    pub may_lack_own_deliveries: bool,
 }
 
 impl RosterConfirmation {
@@ -26,7 +28,12 @@ impl RosterConfirmation {
     pub const TIMEOUT: Duration = Duration::from_secs(2);
 
     pub fn new(now: Duration) -> Self {
-        Self { started_at: Some(now), answers: BTreeMap::new(), retry_timer: Timer::default() }
+        Self {
+            started_at: Some(now),
+            answers: BTreeMap::new(),
+            retry_timer: Timer::default(),
+            may_lack_own_deliveries: true,
+        }
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -48,6 +55,10 @@ impl RosterConfirmation {
         if self.started_at.is_none_or(|started_at| probed_at.as_micros() >= started_at.as_micros()) {
             self.answers.insert(member, roster);
         }
+    }
+
+    pub fn has_answer(&self, member: MemberId) -> bool {
+        self.answers.contains_key(&member)
     }
 
     pub fn retain_answers(&mut self, is_retained: impl Fn(MemberId) -> bool) {

@@ -25,8 +25,8 @@ const MAX_OWN_TIPS: usize = 64;
 pub struct Recovery {
     quorum_at: Option<Duration>,
     targets: Option<Vec<Slot>>,
-    hint_deadline: Option<Duration>,
-    hints_due_at: Duration,
+    hints_started_at: Option<Duration>,
+    hints_sent_at: Option<Duration>,
     hint_attempts: BTreeMap<(MemberId, Slot), u8>,
     /// For each incarnation of this node, the highest slot that a member has shown, and that member.
     own_tips: BTreeMap<Slot, (Slot, MemberId)>,
@@ -73,6 +73,7 @@ impl Recovery {
     }
 
     /// Returns which of the slots to request from their members now, or `None` when phase 3 is complete.
+    /// The deadlines follow `response_time`, which falls by seconds when a congested link recovers.
     pub fn poll_hints(
         &mut self,
         now: Duration,
@@ -81,11 +82,11 @@ impl Recovery {
     ) -> Option<BTreeMap<MemberId, Vec<Slot>>> {
         if hints.is_empty()
             || self.final_batch.is_some()
-            || now >= *self.hint_deadline.get_or_insert(now + HINT_TIMEOUT + response_time)
+            || now >= *self.hints_started_at.get_or_insert(now) + HINT_TIMEOUT + response_time
         {
             return None;
         }
-        if now < self.hints_due_at {
+        if self.hints_sent_at.is_some_and(|sent_at| now < sent_at + response_time) {
             return Some(BTreeMap::new());
         }
         hints.retain(|&member, slots| {
@@ -93,7 +94,7 @@ impl Recovery {
             *attempt_count += 1;
             *attempt_count <= MAX_HINT_ATTEMPTS
         });
-        self.hints_due_at = now + response_time;
+        self.hints_sent_at = Some(now);
         (!hints.is_empty()).then_some(hints)
     }
 }
@@ -117,5 +118,14 @@ mod tests {
         let hints = BTreeMap::from([(MemberId(1), vec![create_slot(2, 1, 0)])]);
         let results = [0, 1, 2].map(|step| recovery.poll_hints(response_time * step, response_time, hints.clone()));
         assert_eq!(results, [Some(hints.clone()), Some(hints), None]);
+    }
+
+    #[test]
+    fn hint_deadlines_follow_a_falling_response_time() {
+        let (mut recovery, response_time) = (Recovery::default(), Duration::from_millis(300));
+        let create_hints = |index| BTreeMap::from([(MemberId(1), vec![create_slot(1, 1, index)])]);
+        assert_eq!(recovery.poll_hints(Duration::ZERO, 10 * response_time, create_hints(0)), Some(create_hints(0)));
+        assert_eq!(recovery.poll_hints(response_time, response_time, create_hints(1)), Some(create_hints(1)));
+        assert_eq!(recovery.poll_hints(HINT_TIMEOUT + response_time, response_time, create_hints(2)), None);
     }
 }
