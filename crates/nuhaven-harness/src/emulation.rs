@@ -338,8 +338,11 @@ impl Bottleneck {
         if datagrams.bytes.len() > free_bytes {
             datagrams.bytes = &datagrams.bytes[..free_bytes - free_bytes % datagrams.segment_size];
         }
+        if datagrams.bytes.is_empty() {
+            return None;
+        }
         self.queued_bytes += datagrams.wire_size() as f64;
-        (!datagrams.bytes.is_empty()).then(|| (now + Duration::from_secs_f64(self.queued_bytes / rate), datagrams))
+        Some((now + Duration::from_secs_f64(self.queued_bytes / rate), datagrams))
     }
 }
 
