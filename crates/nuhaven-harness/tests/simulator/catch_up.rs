@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::scenario::Scenario;
-use nuhaven_harness::simulator::{Options, Simulation};
+use nuhaven_harness::simulator::{Action, Options, Simulation, Throttle};
 use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::message::Content;
 use nuhaven_proto::types::KeyHash;
@@ -120,4 +120,40 @@ fn recovery_after_a_disk_loss_ends_only_when_saved_messages_are_readable() {
         }
     }
     assert_eq!((simulation.get_engine(0).state(), saved.len()), (NodeState::Ready, 10));
+}
+
+/// Restarts node 0, which has missed `message_count` messages of 64 KiB, at 10 s.
+fn restart_behind_backlog(message_count: u64, downlink: u64) -> Simulation {
+    let mut script = Script::new().with_load(0..50 * message_count, 1..4);
+    script.publications.iter_mut().for_each(|item| (item.at, item.size) = (item.at / 5, 65_536));
+    let mut simulation = script.start();
+    simulation.apply_operation_at(0, Kill, [0]);
+    simulation.apply_action(&Action::SetThrottle(vec![0], Some(Throttle::Link { downlink, uplink: downlink })));
+    simulation.apply_operation_at(10_000, Restart, [0]);
+    simulation
+}
+
+/// Returns how many messages are delivered after 0.75 and after 1.5 times their transfer time.
+fn count_catch_up_deliveries(message_count: u64, downlink: u64) -> [u64; 2] {
+    let mut simulation = restart_behind_backlog(message_count, downlink);
+    let link_time = Duration::from_millis(message_count * 65_536_000 / downlink);
+    std::array::from_fn(|_| {
+        simulation.run_for(link_time * 3 / 4);
+        simulation.get_engine(0).get_counters().delivered_messages
+    })
+}
+
+#[test]
+fn backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first() {
+    for (message_count, downlink) in [(400, 1_250_000), (100, 250_000)] {
+        let counts = count_catch_up_deliveries(message_count, downlink);
+        assert!(counts[0] >= message_count / 4 && counts[1] == message_count, "downlink {downlink}: counts {counts:?}");
+    }
+}
+
+/// The node is configured for 200 Mbit/s, and its link carries 0.5.
+#[test]
+#[should_panic(expected = "known issue M5")]
+fn known_issue_m5_first_pulls_overload_a_link_far_below_its_configured_speed() {
+    assert_eq!(count_catch_up_deliveries(25, 62_500)[1], 25, "known issue M5");
 }

@@ -1,6 +1,7 @@
 //! The HTTP API of whole nodes that talk over loopback sockets.
 
 mod aliases;
+mod catch_up;
 mod checkpoints;
 mod deliveries;
 mod faults;

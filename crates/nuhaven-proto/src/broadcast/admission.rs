@@ -31,7 +31,7 @@ const WINDOW_RELEASE_TIME: Duration = Duration::from_secs(30 * 86_400);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
     Store,
-    /// Others have voted for it, but its key's window is full. The payload is pulled after the decision.
+    /// Others have voted for it, but its key's window or the backlog is full. The payload is pulled after the decision.
     HeaderOnly,
     Known,
     /// Its slot is delivered or has another version.
@@ -63,7 +63,11 @@ impl Broadcast {
             _ => {}
         }
         let is_needed = version.is_some() || chain.is_some_and(|chain| slot.index() < chain.ends.voted);
-        if (is_needed || self.is_echo_possible(slot, signing_key)) && self.has_window_room(slot, signing_key) {
+        let is_backlog_full = chain.is_some_and(|chain| slot.index() < chain.floor && self.backlog_size.is_full(chain));
+        if !is_backlog_full
+            && (is_needed || self.is_echo_possible(slot, signing_key))
+            && self.has_window_room(slot, signing_key)
+        {
             Admission::Store
         } else if is_needed && version.is_none_or(|version| !version.is_signed) {
             Admission::HeaderOnly

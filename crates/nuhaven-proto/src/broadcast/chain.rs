@@ -112,6 +112,11 @@ pub struct Chain {
     /// Those below this have been reported as committed.
     pub scanned_committed_end: u32,
     pub extra_lookahead: u32,
+    /// The end of the backlog that has been requested, and the bytes that are stored below it.
+    pub pulled_end: u32,
+    pub fetched_bytes: u64,
+    /// No further slot is reported as missing until the log has room.
+    pub is_fetch_suspended: bool,
     /// Most members have pruned the slots below this.
     pub floor: u32,
     /// The time of the last delivery, or of the chain's creation.

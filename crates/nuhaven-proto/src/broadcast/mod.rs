@@ -11,10 +11,12 @@
 //! | `chain`, `tally`, `links`, `evidence` | State |
 //! | `announcement` | This node's votes, as subscribers get them |
 //! | `progress` | What is missing or stalled |
+//! | `backlog_size` | The bytes that a catch-up may store |
 //! | `pruned` | The history that most members have pruned |
 
 mod admission;
 mod announcement;
+mod backlog_size;
 mod chain;
 mod evaluation;
 mod evidence;
@@ -34,6 +36,7 @@ use std::time::Duration;
 
 pub use admission::Admission;
 pub use announcement::{Announcement, Branch};
+use backlog_size::BacklogSize;
 pub use chain::Ends;
 use chain::{Chain, Version};
 pub use evaluation::{Delivery, Permission};
@@ -88,6 +91,7 @@ pub struct Broadcast {
     unrecovered_senders: BTreeSet<MemberId>,
     must_restart_stream: bool,
     backlog: Backlog,
+    backlog_size: BacklogSize,
     version_count: usize,
     pub changes: Changes,
 }
@@ -112,6 +116,7 @@ impl Broadcast {
             unrecovered_senders: BTreeSet::new(),
             must_restart_stream: false,
             backlog: Backlog::default(),
+            backlog_size: BacklogSize::default(),
             version_count: 0,
             changes: Changes::default(),
         }
@@ -156,6 +161,7 @@ impl Broadcast {
         chain.set_header(self.now, position, header, &self.samples);
         if is_stored {
             chain.set_stored_size(position, size);
+            self.backlog_size.record_message(chain, reference.slot.index(), size);
         }
     }
 

@@ -146,7 +146,9 @@ impl Broadcast {
         for index in start.max(committed_start)..chain.ends.committed.min(chain.scanned_end) {
             self.changes.missing.extend(chain.find_target(index).map(|target| (target.slot, Certainty::Committed)));
         }
-        if chain.ends.voted <= start.max(chain.scanned_end) {
+        if chain.ends.voted <= start.max(chain.scanned_end)
+            || (chain.is_fetch_suspended && chain.scanned_end > start + chain.extra_lookahead)
+        {
             return;
         }
         // The sender's later chains wait for this one, so their backlog counts for it too.
@@ -209,7 +211,11 @@ impl Broadcast {
         } else {
             chain.get_signed_end()
         };
-        let has_missing = signed_end < chain.scanned_end.max(chain.floor);
+        // The slots that a suspended chain has yet to fetch may be pruned while it waits.
+        let is_tip_decided =
+            || chain.versions.range(chain.find_slot(signed_end.wrapping_sub(1))).any(|version| version.is_decided);
+        let has_missing =
+            signed_end < chain.scanned_end.max(chain.floor) || (chain.is_fetch_suspended && is_tip_decided());
         let complete = chain
             .versions
             .iter()
@@ -255,7 +261,8 @@ impl Broadcast {
 
     /// Returns whether a long catch-up has accumulated so many pushed messages that it must fetch the rest later.
     pub fn is_full_of_later_messages(&self) -> bool {
-        self.version_count > MAX_CATCH_UP_VERSIONS && self.backlog.delivered > MAX_CATCH_UP_VERSIONS as u64
+        (self.version_count > MAX_CATCH_UP_VERSIONS && self.backlog.delivered > MAX_CATCH_UP_VERSIONS as u64)
+            || self.backlog_size.is_full_of_later_messages()
     }
 
     /// Lists the last slot of each chain that an honest member has delivered and this node has not.

@@ -223,6 +223,7 @@ impl Engine {
 
     fn apply_limits(&mut self) {
         self.binder.set_member_count(self.limits.member_count);
+        self.broadcast.set_retention_bytes(self.settings.retention_bytes);
         self.broadcast.set_lookahead(self.limits.lookahead_count);
     }
 
@@ -396,6 +397,7 @@ impl Engine {
         if self.timers.stall_check.try_fire(now, STALL_CHECK_INTERVAL) {
             self.check_stalls();
         }
+        self.broadcast.measure_backlog();
         self.request_holes();
         self.maintain_connectivity();
         self.maintain_recovery();

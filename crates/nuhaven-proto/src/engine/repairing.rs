@@ -47,14 +47,17 @@ impl Engine {
             .list_sources()
             .filter(|&member| !self.requester.is_idle() && samples.get_voter(member).is_none())
             .collect();
-        let list_peers = || {
-            let members = samples.voters().iter().map(|voter| voter.member).chain(sources.iter().copied());
-            let usable = members.filter(|&member| !self.payloads.is_banned(now, member));
-            usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect()
-        };
+        let members =
+            samples.voters().iter().map(|voter| voter.member).chain(sources).take_while(|_| !self.requester.is_idle());
+        let usable = members.filter(|&member| !self.payloads.is_banned(now, member));
+        let peers = usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect();
         if !self.durability.is_congested() {
+            let max_window_bytes = self.broadcast.backlog_size().get_reserve_bytes() as usize;
             let plan_pull = |slot: Slot, certainty| {
                 let Some(target) = find_target(&self.broadcast, &self.damaged, slot) else { return PullPlan::Cancel };
+                if !self.broadcast.try_start_pull(slot) {
+                    return PullPlan::Cancel;
+                }
                 if self.broadcast.is_below_floor(slot) {
                     let holders = self.searches.list_holders(now, slot);
                     return if holders.is_empty() {
@@ -72,9 +75,12 @@ impl Engine {
                 };
                 if is_committed || is_within_budget() { PullPlan::Request(target, None) } else { PullPlan::Postpone }
             };
-            let limits =
-                PullLimits { round_trip_time: liveness.median_round_trip_time(), max_window_bytes: usize::MAX };
-            let pulls = self.requester.poll_requests(now, limits, queues, list_peers, plan_pull);
+            let limits = PullLimits {
+                round_trip_time: liveness.median_round_trip_time(),
+                max_window_bytes,
+                uplink_rate: self.limits.uplink_rate,
+            };
+            let pulls = self.requester.poll_requests(now, limits, queues, peers, plan_pull);
             self.send_pulls(pulls);
         }
         self.counters.frame_requests += frame_requests.len() as u64;

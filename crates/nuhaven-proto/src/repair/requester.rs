@@ -59,6 +59,8 @@ pub struct PullLimits {
     /// The median among the peers.
     pub round_trip_time: Duration,
     pub max_window_bytes: usize,
+    /// Bytes per second. The downlink is assumed to be at least as fast.
+    pub uplink_rate: f64,
 }
 
 struct Request {
@@ -85,8 +87,9 @@ struct Source {
     responded_at: Duration,
     requests: VecDeque<Request>,
     requested_bytes: usize,
-    /// Of the expired requests that it is still answering.
+    /// Of the expired requests that it may still be answering, and the time of the last expiry.
     overdue_bytes: usize,
+    expired_at: Duration,
     /// Requests that nothing waits for.
     expired_requests: VecDeque<(Slot, Duration)>,
 }
@@ -137,6 +140,7 @@ pub struct Requester {
     response_times: Median,
     /// Of all responses, including their time in queues.
     queued_response_times: Median,
+    queued_response_time: Duration,
     timeout: Duration,
     busy_timeout: Duration,
     pub timeout_count: u64,
@@ -205,7 +209,7 @@ impl Requester {
         let searched = std::mem::take(&mut self.searched);
         self.queues[Certainty::Committed as usize].extend(searched.into_iter().map(|slot| (Duration::ZERO, slot)));
         self.sources.values_mut().for_each(|source| source.response_time = None);
-        (self.response_times, self.queued_response_times) = Default::default();
+        self.response_times = Median::default();
     }
 
     /// Returns whether `peer` was asked for the message.
@@ -279,12 +283,13 @@ impl Requester {
                 source.record_time(self.busy_timeout);
                 source.record_expired_request((request.slot, request.sent_at));
                 source.requested_bytes -= request.expected_size;
-                source.overdue_bytes += request.expected_size;
+                (source.overdue_bytes, source.expired_at) = (source.overdue_bytes + request.expected_size, now);
                 expired.push(request);
             }
-            if is_silent {
+            // A full link can drop a peer's whole first burst, so silence does not show at once that nothing will come.
+            if is_silent && now >= source.expired_at + self.busy_timeout {
                 source.overdue_bytes = 0;
-            } else if expired.len() > expired_count {
+            } else if !is_silent && expired.len() > expired_count {
                 // The response takes at least this long. If most do, the timeout doubles before any has arrived.
                 self.queued_response_times.record(timeout);
             }
@@ -342,20 +347,20 @@ impl Requester {
         }
         pull.attempt_count += 1;
         // While a backlog fills the link, a second copy would only displace another message.
-        let is_first_timeout = pull.attempt_count == 2 && pull.refusal_count == 0;
-        if is_first_timeout && !self.queued_committed.is_empty() {
+        let is_merely_late = pull.refusal_count == 0 && (pull.attempt_count == 2 || self.window.is_reduced());
+        if is_merely_late && !self.queued_committed.is_empty() {
             return 1;
         }
         u32::from(pull.attempt_count).min(MAX_PARALLEL_REQUESTS)
     }
 
-    /// `list_peers` returns the peers that can be asked, with their round trip times.
+    /// `usable_peers` are the peers that can be asked, with their round trip times.
     pub fn poll_requests(
         &mut self,
         now: Duration,
         limits: PullLimits,
         queues: &dyn SendQueues,
-        list_peers: impl Fn() -> Vec<(Duration, MemberId)>,
+        usable_peers: Vec<(Duration, MemberId)>,
         mut plan_pull: impl FnMut(Slot, Certainty) -> PullPlan,
     ) -> BTreeMap<MemberId, Vec<Target>> {
         self.polled_at = now;
@@ -363,13 +368,19 @@ impl Requester {
         if !self.pulls.is_empty() || self.in_flight_count > 0 || self.timeout.is_zero() {
             let response_time = self.response_times.compute().unwrap_or(limits.round_trip_time);
             self.timeout = (response_time.mul_f64(TIMEOUT_FACTOR) + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
-            self.busy_timeout =
-                BUSY_TIMEOUT_FACTOR * self.timeout.max(self.queued_response_times.compute().unwrap_or_default());
+            self.queued_response_time = self.queued_response_times.compute().unwrap_or_default();
+            self.busy_timeout = BUSY_TIMEOUT_FACTOR * self.timeout.max(self.queued_response_time);
             overdue_bytes = self.expire_requests(now, queues);
         }
         let window = self
             .window
-            .update_size(now, limits.round_trip_time + TIMEOUT_MARGIN, overdue_bytes)
+            .update_size(
+                now,
+                limits.round_trip_time + TIMEOUT_MARGIN,
+                self.queued_response_time,
+                overdue_bytes,
+                limits.uplink_rate * MAX_TIMEOUT.as_secs_f64(),
+            )
             .min(limits.max_window_bytes);
         self.pushers.retain(|_, (pushed_at, _)| now < *pushed_at + PUSHER_LIFETIME);
         let late_share_sum: f64 = self.pushers.values().map(|(_, late_share)| late_share).sum();
@@ -392,7 +403,7 @@ impl Requester {
                     continue;
                 }
             };
-            let peers = peers.get_or_insert_with(|| self.sort_peers(list_peers()));
+            let peers = peers.get_or_insert_with(|| self.sort_peers(usable_peers.clone()));
             let peer_count = self.start_attempt(slot, new_certainty);
             if peer_count == 0 {
                 continue;

@@ -38,6 +38,7 @@ pub struct PullWindow {
     served_bytes: MemberTable<usize>,
     sender_sizes: MemberTable<MeanSize>,
     overall_size: MeanSize,
+    is_reduced: bool,
 }
 
 impl PullWindow {
@@ -59,6 +60,11 @@ impl PullWindow {
         2 * in_flight_bytes < self.served_bytes.values().sum()
     }
 
+    /// Returns whether the initial window is reduced to one message.
+    pub fn is_reduced(&self) -> bool {
+        self.is_reduced
+    }
+
     /// Returns what `peer` has served within the last two cycles.
     pub fn get_served_bytes(&self, peer: MemberId) -> usize {
         self.served_bytes[peer]
@@ -69,15 +75,26 @@ impl PullWindow {
         self.served_bytes[peer] + (INITIAL_WINDOW / peer_count.div_ceil(2)).max(MAX_MESSAGE_SIZE)
     }
 
-    /// `cycle_time` is the time from a request to the one that its response permits, without queues. `overdue_bytes` are
-    /// still being transferred after their timeout. They take only the initial window, so that slow peers cannot close it.
-    pub fn update_size(&mut self, now: Duration, cycle_time: Duration, overdue_bytes: usize) -> usize {
+    /// `cycle_time` is the time from a request to the one that its response permits, without queues. A `response_time`
+    /// above two cycles and the `overdue_bytes` of expired requests show that the initial window exceeds the link. They
+    /// reduce only that part, so that slow peers cannot close the window.
+    pub fn update_size(
+        &mut self,
+        now: Duration,
+        cycle_time: Duration,
+        response_time: Duration,
+        overdue_bytes: usize,
+        max_initial_size: f64,
+    ) -> usize {
         while let Some((_, size, source)) =
             self.arrivals.pop_front_if(|(arrived_at, ..)| now >= *arrived_at + 2 * cycle_time)
         {
             self.arrived_bytes -= size;
             source.into_iter().for_each(|peer| self.served_bytes[peer] -= size);
         }
-        self.arrived_bytes + INITIAL_WINDOW.saturating_sub(overdue_bytes).max(MAX_MESSAGE_SIZE)
+        let full_size = max_initial_size.min(INITIAL_WINDOW as f64);
+        let size = full_size * (2 * cycle_time).div_duration_f64(response_time).min(1.0) - overdue_bytes as f64;
+        self.is_reduced = size < MAX_MESSAGE_SIZE as f64;
+        self.arrived_bytes + MAX_MESSAGE_SIZE.max(size as usize)
     }
 }

@@ -1,0 +1,22 @@
+//! A catch-up stays within the disk space that the size limit implies.
+
+use crate::network::Network;
+
+#[test]
+fn backlog_of_five_size_limits_is_fetched_on_a_disk_of_two() {
+    const MAX_SIZE_MIB: u64 = 16;
+    let mut network = Network::start(4, |_| {});
+    network.nodes[3].stop();
+    network.nodes[3].config.retention.max_size_mib = MAX_SIZE_MIB;
+    network.nodes[3].file_system.set_capacity(Some((2 * MAX_SIZE_MIB) << 20));
+    for _ in 0..5 * MAX_SIZE_MIB {
+        for _ in 0..15 {
+            let response = network.nodes[0].post("/v1/messages?timeout_ms=0").body(vec![0; 65_536]).send().unwrap();
+            assert!(response.status().is_success());
+        }
+        network.nodes[0].publish([0; 65_536]);
+    }
+    let last_id = network.nodes[0].publish("last");
+    network.start_stopped_nodes();
+    network.nodes[3].wait_for_delivery(&last_id);
+}
