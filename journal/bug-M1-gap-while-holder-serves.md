@@ -1,0 +1,34 @@
+# M1: A gap was recorded while a member held the messages
+
+A review of the journal found it, and a tester of recorded histories reproduced it (model-labelled).
+
+## How it showed
+
+A wiped node skipped 1,180 of 1,500 messages while their holder served them at 0.2 Mbit/s. A search could also end after 5 s, never ask the holder in a federation
+of over 1,000, or miss a holder that retained only the middle of a pruned range.
+
+## Cause
+
+One timer served all chains, and only a transfer above 32 KiB/s postponed it. The search pulled just the two ends of a range, from members in rotation, and did not record who had answered.
+
+## Fix
+
+`Packet::Search` asks every member for whole ranges, and `Packet::Holdings` lists what it holds. The store keeps its retained gaps in memory, so the answer is exact up to
+eight runs per range, and a superset beyond that. `repair/search.rs` awaits each member until it has answered that it lacks the slot, or has been silent or has served nothing for 60 s.
+
+## What was tried or rejected
+
+Two new packets in wire version 3. By calculation, a search of 3,000 chains among 3,000 members sends up to 150 MB, at a quarter of the uplink. A hostile holder that serves one
+real message per minute delays the chains that it claims for as long as it has such messages. A log with retained gaps searches its index for them at each start.
+
+## Test
+
+Rejected by reasoning, not built:
+- A timer per chain. A slow holder that is busy with one chain lets the timers of the others expire. Progress therefore counts per holder.
+- A new 60 s for each range. Members prune more meanwhile, so one offline member would keep a node behind forever. Silence counts per member, while the node keeps asking it.
+- Pulling the union of all claims from the front. One false claim would hide a true one. A claimant gets single trial pulls until it has served.
+
+## Cost
+
+`history_that_a_slow_holder_serves_is_not_a_gap`, `search_soon_after_another_waits_for_a_paused_holder`, `history_before_a_gap_is_delivered_if_enough_holders_report_it`,
+`last_of_3000_members_is_asked_for_each_of_3000_chains`, `false_claim_delays_the_gap_by_one_timeout_and_hides_no_holder`.

@@ -1,0 +1,24 @@
+# M15: Messages of a single holder are skipped if their successors are pruned everywhere
+
+A tester of recorded histories found it (model-labelled).
+
+## How it showed
+
+Of seven nodes, one retained 50 messages, and nobody retained the sender's next ones. A returning node recorded a gap over the 50.
+
+## Cause
+
+One delivery report is below `feedback_threshold`, and the `prev` path from a confirmed id ends in the range that nobody holds.
+
+## Fix
+
+None; it is open. With what members store, this case equals a Byzantine holder that offers a second version by a Byzantine sender, so delivering it would break consistency.
+Members would have to keep ids of pruned slots: all of them, which has no bound, or a sparse set, which still loses the messages after the last kept id.
+
+## Test
+
+`known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it`.
+
+## Cost
+
+The node waits 60 s for more reports before it records that gap.

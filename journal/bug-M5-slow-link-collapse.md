@@ -1,0 +1,41 @@
+# M5: Catch-up collapsed on a slow link
+
+A tester of the core found it (model-labelled).
+
+## How it showed
+
+26 MB at 10 Mbit/s took 243 s and 300 MB of traffic.
+
+## Cause
+
+The pull window counted messages, with a minimum of 48. Requests timed out while their responses waited in queues, and went to up to four more peers. A response older than 6 s was discarded.
+
+## Fix
+
+- A response for a missing message is always accepted.
+- The window is in bytes: what has arrived in two request cycles, in total and per peer, plus an initial part. Overdue requests and long response times reduce that part.
+- A peer is silent only if the transport has no partial response from it. Otherwise its timeout is twice the median response time, including queues.
+- At the end of a backlog, the requests of the slowest peers are repeated elsewhere.
+
+This removes `LONG_PATH_*`, `MAX_PATH_EXCESS`, `REFUSAL_WEIGHT`, `WINDOW_TIME` and `MIN_WINDOW`.
+
+## What was tried or rejected
+
+A node that has seen no message assumes the largest size, so its first round has 16 requests. The window uses each sender's mean size, and overshoots for one round if the sizes jump.
+
+## Test
+
+Single simulated runs. The satellite test's limit is 17.4 s; each row includes the earlier ones.
+
+| Design | Catch-up |
+|---|---|
+| Byte window with equal shares for the faster half of the peers | About 19 s: slow sessions timed out, and silent peers were asked again |
+| Each peer's share follows what it has served | 17.6 s, of which one slow session took the last 2.5 s |
+| Repeat the last requests, and one time sample per peer and batch | About 16 s |
+
+A node that is configured for 200 Mbit/s, on a link of 0.5 Mbit/s with a queue of 2 s, delivers 92 of 100 large messages in 1.5 times their link time. Its first 1 MiB of
+responses overflows the queue, so most peers look silent. Serving the rest of the backlog before any retry gave 96, and was not kept. This case is open.
+
+## Cost
+
+`backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first`. The open case is `known_issue_m5_first_pulls_overload_a_link_far_below_its_configured_speed`.
