@@ -8,7 +8,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
 use crate::stream::limit_duration;
-use crate::types::{Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, Status};
+use crate::types::{Deletion, Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, Status};
 use crate::{Error, Result};
 
 /// Time allowed for a complete response, beyond any time that the request asks the node to wait.
@@ -106,10 +106,11 @@ impl Client {
         self.get_json(&format!("/v1/outbox/{}", check_id(id)?)).await
     }
 
-    /// Discards an update that is not signed. Needs the publish scope.
-    pub async fn delete_outbox_entry(&self, id: &str) -> Result<()> {
+    /// Discards a queued or failed update. Needs the publish scope.
+    pub async fn delete_outbox_entry(&self, id: &str) -> Result<Deletion> {
         let request = self.create_request(Method::DELETE, &format!("/v1/outbox/{}", check_id(id)?));
-        send_request(request.timeout(RESPONSE_TIMEOUT)).await.map(drop)
+        let status = send_request(request.timeout(RESPONSE_TIMEOUT)).await?.status();
+        Ok(if status == StatusCode::NO_CONTENT { Deletion::NeverSent } else { Deletion::OutcomeUnknown })
     }
 
     /// Returns the metrics in Prometheus text format.

@@ -17,6 +17,9 @@ pub enum Error {
     /// The connection failed. The node may have executed the request.
     #[error("the connection to {} failed: {}", .0.url().map_or("the node", reqwest::Url::authority), get_root_cause(.0))]
     Transport(reqwest::Error),
+    /// An attempt to publish may have succeeded, and the last one has failed with `cause`.
+    #[error("{cause}; an earlier attempt may have published the update")]
+    OutcomeUnknown { idempotency_key: String, cause: Box<Self> },
     #[error("the node sent nothing for {0:?}")]
     Silent(Duration),
     #[error("the node closed the delivery stream")]
@@ -36,11 +39,23 @@ impl Error {
         }
     }
 
+    /// Whether the node may have executed the request.
+    pub fn is_outcome_unknown(&self) -> bool {
+        match self {
+            Self::InvalidArgument(_) => false,
+            // A proxy answers with 502 or 504 if it has lost the node's response.
+            Self::Refused(problem) => problem.status >= 500 && problem.status != 503,
+            Self::Transport(error) => !error.is_connect(),
+            _ => true,
+        }
+    }
+
     /// Whether the same request to the same node may succeed later without an operator's action.
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Refused(problem) => matches!(problem.status, 408 | 429 | 500..),
             Self::Transport(error) => !is_tls_error(error),
+            Self::OutcomeUnknown { cause, .. } => cause.is_transient(),
             Self::Silent(_) | Self::StreamClosed | Self::Pending(_) => true,
             Self::InvalidArgument(_) | Self::InvalidResponse(_) => false,
         }

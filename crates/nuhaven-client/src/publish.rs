@@ -73,27 +73,35 @@ impl Client {
     /// Publishes one message, and retries transient errors until `publication.timeout` has elapsed.
     ///
     /// All attempts carry one idempotency key, which is random unless the caller sets it. A caller that retries after
-    /// an error of this method must set it.
+    /// an error of this method must set it. [`Error::is_outcome_unknown`] covers all attempts.
     pub async fn publish_with_retry(&self, publication: &Publication) -> Result<Receipt> {
         let start = Instant::now();
         let mut attempt = publication.clone();
-        attempt.idempotency_key.get_or_insert_with(generate_idempotency_key);
-        let mut failure_count = 0;
+        let idempotency_key = attempt.idempotency_key.get_or_insert_with(generate_idempotency_key).clone();
+        let (mut failure_count, mut may_be_published) = (0, false);
         loop {
             let is_shortened = attempt.timeout > MAX_ATTEMPT_TIMEOUT;
             attempt.timeout = attempt.timeout.min(MAX_ATTEMPT_TIMEOUT);
             let error = match self.publish(&attempt).await {
                 Ok(receipt) if is_shortened && receipt.state == MessageState::Pending => {
+                    may_be_published = true;
                     sleep(MAX_RETRY_DELAY).await;
                     attempt.timeout = publication.timeout.saturating_sub(start.elapsed());
                     continue;
                 }
-                Err(error) if error.is_transient() => error,
-                result => return result,
+                Ok(receipt) => return Ok(receipt),
+                Err(error) => error,
             };
             let requested_delay = error.problem().and_then(|problem| problem.retry_after_ms);
             let delay = requested_delay.map_or(compute_retry_delay(failure_count), Duration::from_millis);
-            attempt.timeout = publication.timeout.checked_sub(start.elapsed().saturating_add(delay)).ok_or(error)?;
+            attempt.timeout = match publication.timeout.checked_sub(start.elapsed().saturating_add(delay)) {
+                Some(timeout) if error.is_transient() => timeout,
+                _ if may_be_published && !error.is_outcome_unknown() => {
+                    return Err(Error::OutcomeUnknown { idempotency_key, cause: Box::new(error) });
+                }
+                _ => return Err(error),
+            };
+            may_be_published |= error.is_outcome_unknown();
             failure_count += 1;
             sleep(delay).await;
         }

@@ -67,6 +67,18 @@ pub struct Receipt {
     /// Present in state `failed`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
+    /// Present while the node is recovering. `state` then describes only its disk, and the update may be saved already.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub provisional: bool,
+}
+
+/// What a node knows about an update that it has removed from its outbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Deletion {
+    NeverSent,
+    /// The node does not send the update, but it may have done so earlier, for example before it lost its disk.
+    OutcomeUnknown,
 }
 
 /// The updates of this node that are not saved, in the order in which it sends them.

@@ -176,6 +176,20 @@ async fn publish_does_not_retry_permanent_error() {
     assert_eq!(error.problem().unwrap().status, 422);
 }
 
+#[tokio::test]
+async fn refusal_after_a_lost_response_has_an_unknown_outcome() {
+    for (first_reply, expected) in
+        [(Reply::Disconnect, true), (create_refusal(500), true), (create_refusal(503), false)]
+    {
+        let node = MockNode::start(vec![first_reply, create_refusal(401)]).await;
+        let error = node.client.publish_with_retry(&Publication::new("payload")).await.unwrap_err();
+        assert_eq!((error.is_outcome_unknown(), error.problem().is_none()), (expected, expected), "{error}");
+        if let Error::OutcomeUnknown { idempotency_key, .. } = error {
+            assert_eq!(find_header(&node.get_requests()[0], "idempotency-key: "), Some(&*idempotency_key));
+        }
+    }
+}
+
 fn format_heartbeat(state: &str, lag_ms: u64) -> String {
     json!({"heartbeat": {"state": state, "lag_ms": lag_ms}}).to_string() + "\n"
 }

@@ -20,4 +20,5 @@ mod stream;
 
 pub use config::Config;
 pub use node::{CheckReport, Hooks, check_config, run, run_until, run_with};
+pub use outbox::{OperationHook, verify_outbox};
 pub use server::get_send_queue_size;

@@ -17,7 +17,7 @@ use crate::config::Config;
 use crate::driver::{self, Clock};
 use crate::files::{read_key, read_roster};
 use crate::logger::{flush_logger, install_logger};
-use crate::outbox::{Outbox, StoredOutbox};
+use crate::outbox::{OperationHook, Outbox, StoredOutbox};
 use crate::roster_backup::RosterBackup;
 use crate::server::{self, Server};
 
@@ -33,11 +33,18 @@ pub struct Hooks {
     pub wrap_engine: Box<dyn FnOnce(Engine) -> Box<dyn Protocol>>,
     /// Added to the wall clock.
     pub clock_offset_ms: i64,
+    pub outbox_hook: Option<OperationHook>,
 }
 
 impl Default for Hooks {
     fn default() -> Self {
-        Self { socket: None, api_listener: None, wrap_engine: Box::new(|engine| Box::new(engine)), clock_offset_ms: 0 }
+        Self {
+            socket: None,
+            api_listener: None,
+            wrap_engine: Box::new(|engine| Box::new(engine)),
+            clock_offset_ms: 0,
+            outbox_hook: None,
+        }
     }
 }
 
@@ -120,8 +127,6 @@ pub fn run_until(
 
     let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config.to_store_config())
         .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
-    let stored_outbox = StoredOutbox::open(&config.data_directory)
-        .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
     let roster_backup = RosterBackup::new(&config.data_directory);
     let rosters = RosterHistory::new(roster_backup.select_latest(configured_roster.clone())?, &recovered.rosters)
         .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
@@ -137,6 +142,8 @@ pub fn run_until(
         seed: rand::random(),
     };
     let engine = Engine::new(clock.now(), setup)?;
+    let stored_outbox = StoredOutbox::open(&config.data_directory, engine.get_last_recovered_seq(), hooks.outbox_hook)
+        .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
     let member_id = engine.member_id();
     let endpoint = Endpoint::new(socket, &key, member_id, roster.clone(), config.to_transport_config())?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -164,7 +171,6 @@ pub fn run_until(
         let _ = handle.call(|event_loop| event_loop.limit_publish_timeouts(server::CLOSE_TIMEOUT / 2)).await;
         Ok(())
     }));
-    runtime.block_on(outbox.save_replacements());
     drop(runtime);
     threads.stop()?;
     tracing::info!("node stopped");

@@ -130,8 +130,9 @@ pub fn verify_storage(arguments: VerifyArguments, json: bool) -> Result<()> {
         None => Config::load(&arguments.config.context("pass a data directory or --config FILE")?)?.data_directory,
     };
     ensure!(directory.is_dir(), "data directory {directory:?} does not exist; a node creates it at its first start");
-    let report = nuhaven_store::verify(DiskFileSystem::open_read_only(&directory)?)?;
+    let mut report = nuhaven_store::verify(DiskFileSystem::open_read_only(&directory)?)?;
     ensure!(report.segment_count > 0 || !report.problems.is_empty(), "{directory:?} contains no log segment");
+    report.problems.extend(nuhaven_node::verify_outbox(&directory).context("cannot list the outbox directory")?);
     if json {
         print_json(&report)?;
     } else {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use nuhaven_client::Client;
-use nuhaven_client::types::{MessageState, OutboxEntry, Receipt};
+use nuhaven_client::types::{Deletion, MessageState, OutboxEntry, Receipt};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::NodeArguments;
@@ -23,7 +23,7 @@ pub struct Arguments {
     /// Fail if the update is not saved after this time [default: none]
     #[arg(long, value_name = "MS", requires = "wait")]
     timeout_ms: Option<u64>,
-    /// Remove the update, which must not be signed yet.
+    /// Remove the update, which must be queued or failed.
     #[arg(long, requires = "id", conflicts_with = "wait")]
     delete: bool,
     #[command(flatten)]
@@ -34,11 +34,14 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let client = arguments.node.connect()?;
     let Some(id) = arguments.id else { return print_outbox(&client, json).await };
     if arguments.delete {
-        client.delete_outbox_entry(&id).await?;
-        return if json {
-            print_json(&serde_json::json!({ "deleted": id }))
-        } else {
-            print_text(&format!("Deleted {id}."))
+        let outcome = client.delete_outbox_entry(&id).await?;
+        return match outcome {
+            _ if json => print_json(&serde_json::json!({ "deleted": id, "outcome": outcome })),
+            Deletion::NeverSent => print_text(&format!("Deleted {id}.")),
+            Deletion::OutcomeUnknown => print_text(&format!(
+                "Removed {id} from the outbox. The node cannot rule out that it has sent the update earlier; when it is \
+                 ready, check with `nuhaven outbox ID`."
+            )),
         };
     }
     let entry = if arguments.wait {
@@ -54,7 +57,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
 }
 
 /// Polls the update until it is saved or has failed, also across a restart of the node, or until `timeout`.
-pub async fn wait_for_outcome(client: &Client, id: &str, timeout: Duration) -> Result<OutboxEntry> {
+pub async fn wait_for_outcome(client: &Client, id: &str, timeout: Duration) -> nuhaven_client::Result<OutboxEntry> {
     let start = Instant::now();
     loop {
         let result = client.get_outbox_entry(id).await;
@@ -63,7 +66,7 @@ pub async fn wait_for_outcome(client: &Client, id: &str, timeout: Duration) -> R
             Err(error) => !error.is_transient(),
         };
         if is_final || start.elapsed() >= timeout {
-            return Ok(result?);
+            return result;
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -77,7 +80,9 @@ pub fn describe_state(receipt: &Receipt) -> String {
         MessageState::Queued => "queued",
         MessageState::Failed => "failed",
     };
-    receipt.error.as_ref().map_or(name.to_owned(), |error| format!("{name}: {}", error.detail))
+    let qualifier = if receipt.provisional { " (provisional while the node recovers)" } else { "" };
+    let cause = receipt.error.as_ref().map(|error| format!(": {}", error.detail)).unwrap_or_default();
+    format!("{name}{qualifier}{cause}")
 }
 
 async fn print_outbox(client: &Client, json: bool) -> Result<()> {

@@ -53,15 +53,21 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     };
     let start = Instant::now();
     let mut receipt = match client.publish_with_retry(&publication).await {
-        Err(error) if error.is_transient() => {
+        Err(error) if error.is_transient() || error.is_outcome_unknown() => {
             anyhow::bail!("{error}; to retry without a duplicate, pass --idempotency-key {key}")
         }
         result => result?,
     };
     if receipt.state == MessageState::Queued {
-        // The update is on the node's disk, so a failed poll must not fail the command.
         let outcome = wait_for_outcome(&client, &receipt.id, publication.timeout.saturating_sub(start.elapsed())).await;
-        receipt = outcome.map_or(receipt, |entry| entry.receipt);
+        match outcome {
+            Ok(entry) => receipt = entry.receipt,
+            Err(error) if error.problem().is_some_and(|problem| problem.status == 404) => anyhow::bail!(
+                "the queued update is deleted or lost; to retry without a duplicate, pass --idempotency-key {key}"
+            ),
+            // The update is on the node's disk, so a failed poll must not fail the command.
+            Err(_) => {}
+        }
     }
     match receipt.state {
         MessageState::Saved => {}

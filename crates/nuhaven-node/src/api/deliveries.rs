@@ -119,7 +119,7 @@ pub async fn list_replies(
                 options.filter = select_replies(copy_ids);
             }
         }
-        Ok(Found::Pending(..) | Found::Queued(..)) => start = end,
+        Ok(Found::Pending(..) | Found::Queued(..) | Found::Failed(..)) => start = end,
         // The replies to a pruned message may be retained.
         Err(error) => {
             if find_page_start(&api.reader, start..end, 1, &options).await? == end.position() {

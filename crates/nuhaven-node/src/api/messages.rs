@@ -6,24 +6,27 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use nuhaven_client::get_content_type;
-use nuhaven_client::types::{self, MessageState, NodeState, Problem, Receipt};
-use nuhaven_proto::engine::PublishState;
+use nuhaven_client::types::{self, MessageState, Receipt};
+use nuhaven_proto::engine::{Engine, FailedUpdate, PublishState};
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::MessageId;
 use nuhaven_store::{Cursor, Delivery, ReadError};
 
-use super::outbox::{describe_queued, describe_send_error, describe_signed};
+use super::outbox::{describe_failed, describe_queued, describe_signed};
 use super::publish::respond_with_receipt;
 use super::request::{NoQuery, PathId, Query};
-use super::{Api, ApiError, ApiResult, check_storage, run_blocking};
-use crate::outbox::{QueuedUpdate, parse_outbox_id};
+use super::{Api, ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
+use crate::driver::SenderStatus;
+use crate::outbox::{QueuedUpdate, Source, find_failed};
 use crate::stream::encode::DeliveryWriter;
 
 pub enum Found {
     Delivered(Cursor, Delivery),
-    /// The problem, here and below, is the reason why the node can send nothing.
-    Pending(Message, Option<Problem>),
-    Queued(Arc<QueuedUpdate>, Option<Problem>),
+    Pending(Message, SenderStatus),
+    /// It is not signed, and may have failed.
+    Queued(Arc<QueuedUpdate>, SenderStatus),
+    /// With its message, unless that is unreadable.
+    Failed(FailedUpdate, Option<Message>, SenderStatus),
 }
 
 /// Get one delivery record
@@ -85,14 +88,20 @@ async fn respond_with_delivery(
 ) -> ApiResult<Response> {
     Ok(match find_message(api, id, with_payload).await? {
         Found::Delivered(cursor, delivery) => run_blocking(move || create_response(cursor, delivery)).await?,
-        Found::Pending(message, error) => {
-            respond_with_receipt(describe_signed(api, message.header(), MessageState::Pending, error).receipt)
+        // The data directory may be a backup from before the update was saved.
+        Found::Pending(_, status) if status.is_recovering => return Err(create_recovering_error(id)),
+        Found::Queued(update, status) if status.is_recovering && update.source != Source::Request => {
+            return Err(create_recovering_error(id));
         }
-        Found::Queued(update, error) => respond_with_receipt(describe_queued(api, &update, error).receipt),
+        Found::Pending(message, status) => {
+            respond_with_receipt(describe_signed(api, message.header(), MessageState::Pending, status).receipt)
+        }
+        Found::Queued(update, status) => respond_with_receipt(describe_queued(api, &update, status).receipt),
+        Found::Failed(update, _, status) => respond_with_receipt(describe_failed(api, &update, status).receipt),
     })
 }
 
-/// Finds a message by its id, or an update of this node by any id that it has had.
+/// Finds a message by its id, or an update of this node by any id that it has had. The result is on disk.
 ///
 /// An update moves from the queue to the engine and then to the log, so a search in that order cannot miss it.
 pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiResult<Found> {
@@ -103,36 +112,47 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
     if let Some((cursor, delivery)) = read_delivery(id).await? {
         return Ok(Found::Delivered(cursor, delivery));
     }
-    let key_hash = parse_outbox_id(id);
-    let queued = key_hash.and_then(|key_hash| api.outbox.find_queued(key_hash));
-    let is_queued = queued.is_some();
+    if api.outbox.find_queued(id).is_some() {
+        // If the recovery has ended, this compares the queue with its result. An error leaves the update queued.
+        let _ = api.outbox.sign_queue().await;
+    }
     let outbox = api.outbox.clone();
     let lookup = api.handle.call(move |event_loop| {
         let engine = event_loop.engine();
-        // An update counts as queued until its message is durable, because a crash would discard that id.
-        let published = key_hash.and_then(|key_hash| engine.find_published(key_hash)).filter(|published| {
-            !is_queued || published.state != PublishState::Pending || published.batch <= engine.durable_batch()
-        });
-        let id = published.map_or_else(|| outbox.get_current_id(id), |published| Ok(published.reference.id))?;
-        let state = engine.find_pending(id).map(|(_, state)| state);
-        let pending = (state == Some(PublishState::Pending)).then(|| engine.read_pending(id));
-        let is_expected = state.is_some() || engine.is_reported_as_delivered(id);
-        let send_error = describe_send_error(engine);
-        Ok::<_, ReadError>((id, pending, send_error, is_expected || event_loop.get_state() == NodeState::Recovering))
-    });
-    let (id, pending, send_error, may_be_delivered) = lookup.await??;
-    match (read_delivery(id).await?, pending, queued) {
-        (Some((cursor, delivery)), ..) => return Ok(Found::Delivered(cursor, delivery)),
-        (_, Some(Some(message)), _) => return Ok(Found::Pending(message, send_error)),
-        (_, Some(None), _) => {
-            return Err(ApiError::new(503, "damaged", format!("pending message {id} is damaged on disk")));
+        if let Some(update) = outbox.find_queued(id).filter(|update| !outbox.is_published_again(engine, update)) {
+            return Ok((id, Ok(Some((Found::Queued(update, SenderStatus::new(engine)), 0)))));
         }
-        (.., Some(update)) => return Ok(Found::Queued(update, send_error)),
-        _ => check_storage(&api.handle)?,
+        outbox.get_current_id(engine, id).map(|id| (id, find_undelivered(engine, id)))
+    });
+    let (id, undelivered) = lookup.await??;
+    if let Some((cursor, delivery)) = read_delivery(id).await? {
+        return Ok(Found::Delivered(cursor, delivery));
     }
-    if may_be_delivered {
-        Err(ApiError::new(503, "recovering", format!("the node is catching up and does not yet hold message {id}")))
-    } else {
-        Err(ApiError::new(404, "unknown_message", format!("message {id} is not delivered at this node, or is pruned")))
+    if let Ok(Some((found, batch))) = undelivered {
+        return wait_until_durable(&api.handle, batch).await.map(|()| found);
     }
+    check_storage(&api.handle)?;
+    undelivered?;
+    Err(ApiError::new(404, "unknown_message", format!("message {id} is not delivered at this node, or is pruned")))
+}
+
+/// Returns this node's pending or failed message, and the batch that makes that state durable.
+fn find_undelivered(engine: &mut Engine, id: MessageId) -> ApiResult<Option<(Found, u64)>> {
+    let status = SenderStatus::new(engine);
+    match (engine.find_pending(id), find_failed(engine, id)) {
+        (Some((_, PublishState::Pending)), _) => match engine.read_pending(id) {
+            Some(message) => Ok(Some((Found::Pending(message, status), engine.get_pending_batch(id)))),
+            None => Err(ApiError::new(503, "damaged", format!("pending message {id} is damaged on disk"))),
+        },
+        (None, Some(update)) => {
+            let (message, batch) = (engine.read_failed(update.reference.id), update.batch);
+            Ok(Some((Found::Failed(update, message, status), batch)))
+        }
+        (None, None) if !status.is_recovering && !engine.is_reported_as_delivered(id) => Ok(None),
+        _ => Err(create_recovering_error(id)),
+    }
+}
+
+fn create_recovering_error(id: MessageId) -> ApiError {
+    ApiError::new(503, "recovering", format!("the node is catching up and cannot yet tell whether {id} is delivered"))
 }

@@ -35,7 +35,7 @@ const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYL
     request_body(description = "The payload, 0 to 65,536 bytes", content(("*/*"))),
     responses(
         (status = 201, body = Receipt, description = "Delivered at this node and on its disk"),
-        (status = 202, body = Receipt, description = "Pending or queued: on disk, and sent when the network allows"),
+        (status = 202, body = Receipt, description = "On disk: pending or queued, or failed if the member cannot sign"),
         (status = 413, description = "The payload is too large"),
         (status = 415, description = "The encoding is not supported"),
         (status = 422, description = "Unknown link, too many links, or a key reused with other content"),
@@ -72,7 +72,7 @@ pub async fn publish_message(
     let request = PublishRequest { content, bare_key_hash: key.map(KeyHash::from_key), timeout, may_queue };
     let accepted = api.outbox.publish(request).await?;
     api.metrics.record_publish(start.elapsed());
-    Ok(respond_with_receipt(create_receipt(&api, accepted, None)))
+    Ok(respond_with_receipt(create_receipt(&api, accepted, None, api.handle.get_sender_status())))
 }
 
 pub fn respond_with_receipt(receipt: Receipt) -> Response {

@@ -17,7 +17,7 @@ use super::huge_pages::HugePageSwitch;
 use super::problems::{self, ProblemLog};
 use super::waiters::{PublishOutcome, Waiters};
 use super::wake_limiter::{ReadInterval, TICK, WakeLimiter};
-use super::{Clock, Job, MAX_FINISHED_LOOKUPS, Shared};
+use super::{Clock, Job, MAX_FINISHED_LOOKUPS, SenderStatus, Shared};
 
 /// Keeps a burst of client requests from delaying peer traffic.
 const MAX_JOBS_PER_ITERATION: usize = 256;
@@ -186,6 +186,7 @@ impl EventLoop {
                 job(&mut self);
                 job_count += 1;
             }
+            self.refresh_sender_status();
             if is_online {
                 self.handle_output();
                 self.waiters.handle_timeouts(self.now.monotonic, durable_batch);
@@ -249,17 +250,20 @@ impl EventLoop {
                 Event::Delivered(header) if header.slot().sender == member_id => {
                     self.waiters.handle_delivery(header.reference());
                 }
-                Event::Replaced { old, new } => {
-                    self.shared
-                        .replacements
-                        .lock()
-                        .expect("no holder of the lock panics")
-                        .push((old, new.reference.id));
-                    self.waiters.handle_replacement(old, new);
-                }
-                Event::Delivered(_) | Event::Failed(_) | Event::RosterChanged(_) => {}
+                Event::Replaced { old, new } => self.waiters.handle_replacement(old, new),
+                Event::Failed(update) => self.waiters.handle_failure(update.reference.id, update.cause),
+                Event::Delivered(_) | Event::RosterChanged(_) => {}
             }
         }
+    }
+
+    /// No publish waits for a delivery while the node can send nothing.
+    fn refresh_sender_status(&mut self) {
+        let status = SenderStatus::new(self.engine());
+        if status.send_error.is_some() {
+            self.waiters.limit_deadlines(self.now.monotonic);
+        }
+        *self.shared.sender_status.lock() = status;
     }
 
     fn refresh_heartbeat(&mut self) {

@@ -10,7 +10,7 @@ mod wake_limiter;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,10 +20,10 @@ pub use health::STALL_TIMEOUT;
 use health::{Health, MAX_PROGRESS_INTERVAL};
 use nuhaven_client::types::Heartbeat;
 use nuhaven_net::{Endpoint, Waker};
-use nuhaven_proto::engine::Protocol;
+use nuhaven_proto::engine::{Engine, NodeState, Protocol, PublishError};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::storage::FinishedLookup;
-use nuhaven_proto::types::{MessageId, Now};
+use nuhaven_proto::types::Now;
 use nuhaven_store::{Cursor, Flusher, Reader, StoreError};
 use tokio::sync::{mpsc, oneshot, watch};
 pub use waiters::PublishOutcome;
@@ -49,6 +49,20 @@ impl Clock {
     pub fn now(self) -> Now {
         let unix_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         Now { monotonic: self.origin.elapsed(), unix_micros: unix_micros.saturating_add_signed(self.offset_micros) }
+    }
+}
+
+/// What applies to all unsaved updates of this node.
+#[derive(Clone, Default)]
+pub struct SenderStatus {
+    /// The reason why the node can send nothing.
+    pub send_error: Option<PublishError>,
+    pub is_recovering: bool,
+}
+
+impl SenderStatus {
+    pub fn new(engine: &Engine) -> Self {
+        Self { send_error: engine.get_send_error(), is_recovering: engine.state() == NodeState::Recovering }
     }
 }
 
@@ -108,9 +122,14 @@ impl Handle {
         Ok(self.shared.health.lock().get_snapshot(self.shared.clock.origin.elapsed()))
     }
 
-    /// Returns the ids of the pending messages that were replaced since the last call, each with its replacement.
-    pub fn take_replacements(&self) -> Vec<(MessageId, MessageId)> {
-        std::mem::take(&mut self.shared.replacements.lock().expect("no holder of the lock panics"))
+    /// It is at least as recent as every reply to a publish.
+    pub fn get_sender_status(&self) -> SenderStatus {
+        self.shared.sender_status.lock().clone()
+    }
+
+    /// Takes the node off the network, and stops all writes and confirmations until it restarts.
+    pub fn report_storage_failure(&self, message: String) {
+        self.shared.report_storage_failure(message);
     }
 
     pub fn get_storage_error(&self) -> Option<&str> {
@@ -149,7 +168,7 @@ pub fn start(
         durable_batch: AtomicU64::new(0),
         is_stopping: AtomicBool::new(false),
         storage_failure: OnceLock::new(),
-        replacements: Mutex::default(),
+        sender_status: parking_lot::Mutex::new(SenderStatus::new(protocol.engine())),
         roster_backup_error: watch::Sender::new(None),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
@@ -171,12 +190,9 @@ pub fn start(
     let (disk_shared, engine_thread) = (shared.clone(), engine.thread().clone());
     let disk = thread::Builder::new().name("disk".into()).spawn(move || {
         if let Err(error) = flush_log(flusher, &disk_shared, &engine_thread, clock) {
-            let message = error.to_string();
-            disk_shared.storage_failure.get_or_init(|| StorageFailure { message, time: clock.now().monotonic });
-            disk_shared.health.lock().disk_progress_time = None;
-            disk_shared.waker.wake();
-            tracing::error!(%error, "storage failed; the node serves only reads until it is restarted");
+            disk_shared.report_storage_failure(error.to_string());
         }
+        disk_shared.health.lock().disk_progress_time = None;
     })?;
     Ok((Handle { jobs, shared: shared.clone() }, Threads { shared, handles: [engine, disk, lookup] }))
 }
@@ -186,12 +202,20 @@ struct Shared {
     durable_batch: AtomicU64,
     is_stopping: AtomicBool,
     storage_failure: OnceLock<StorageFailure>,
-    replacements: Mutex<Vec<(MessageId, MessageId)>>,
+    sender_status: parking_lot::Mutex<SenderStatus>,
     roster_backup_error: watch::Sender<Option<String>>,
     roster: watch::Sender<Arc<Roster>>,
     clock: Clock,
     health: parking_lot::Mutex<Health>,
     log_end: watch::Sender<Cursor>,
+}
+
+impl Shared {
+    fn report_storage_failure(&self, message: String) {
+        tracing::error!(error = message, "storage failed; the node serves only reads until it is restarted");
+        self.storage_failure.get_or_init(|| StorageFailure { message, time: self.clock.origin.elapsed() });
+        self.waker.wake();
+    }
 }
 
 struct StorageFailure {
@@ -212,10 +236,10 @@ fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, waker: &Wa
     }
 }
 
-/// Runs until the engine thread drops the log writer.
+/// Runs until the engine thread drops the log writer, or storage fails.
 fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, clock: Clock) -> Result<(), StoreError> {
     let record_progress = || shared.health.lock().disk_progress_time = Some(clock.origin.elapsed());
-    while flusher.wait_for_batch(MAINTENANCE_INTERVAL) {
+    while flusher.wait_for_batch(MAINTENANCE_INTERVAL) && shared.storage_failure.get().is_none() {
         record_progress();
         let batch = flusher.flush_batches()?;
         if shared.durable_batch.fetch_max(batch, Ordering::AcqRel) < batch {

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use nuhaven_client::types::MessageState;
-use nuhaven_proto::engine::{PublishError, PublishState, Published};
+use nuhaven_proto::engine::{FailureCause, PublishError, PublishState, Published};
 use nuhaven_proto::types::{MessageId, MessageRef};
 use tokio::sync::oneshot;
 
@@ -18,6 +18,8 @@ pub enum PublishOutcome {
     StorageFailed,
     /// Storage failed while the message was being written. It may be found and sent after a restart.
     Unknown,
+    /// The engine has stopped sending the signed message.
+    Failed(FailureCause),
 }
 
 #[derive(Default)]
@@ -55,6 +57,12 @@ impl Waiters {
     pub fn handle_replacement(&mut self, old: MessageId, new: Published) {
         for waiter in self.by_id.remove(&old).unwrap_or_default() {
             self.insert(new, waiter.deadline, waiter.reply);
+        }
+    }
+
+    pub fn handle_failure(&mut self, id: MessageId, cause: FailureCause) {
+        for waiter in self.by_id.remove(&id).unwrap_or_default() {
+            let _ = waiter.reply.send(PublishOutcome::Failed(cause));
         }
     }
 
@@ -145,6 +153,15 @@ mod tests {
         waiters.handle_storage_failure(1);
         assert_eq!(first.try_recv(), Ok(PublishOutcome::Accepted(durable.reference, MessageState::Pending)));
         assert_eq!(second.try_recv(), Ok(PublishOutcome::Unknown));
+    }
+
+    #[test]
+    fn failed_message_is_not_confirmed_as_pending() {
+        let (mut waiters, published) = (Waiters::default(), create_published(1));
+        let mut receiver = insert_waiter(&mut waiters, published);
+        waiters.handle_failure(published.reference.id, FailureCause::Damaged);
+        waiters.handle_timeouts(DEADLINE, 1);
+        assert_eq!(receiver.try_recv(), Ok(PublishOutcome::Failed(FailureCause::Damaged)));
     }
 
     #[test]

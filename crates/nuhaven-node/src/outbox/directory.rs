@@ -1,79 +1,120 @@
 //! Small files that are replaced atomically and survive a damaged sector.
 //!
 //! A file is two identical halves, each padded to [`BLOCK_SIZE`]: the BLAKE3 hash of the rest of the half, the format
-//! version, and a JSON document.
+//! version, and a JSON document. The documents of format 1 lack some optional fields.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::{sync::Arc, time::SystemTime};
 
 use serde::{Serialize, de::DeserializeOwned};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const BLOCK_SIZE: usize = 4096;
 const TEMPORARY_NAME: &str = "unfinished";
+pub const DIRECTORY_NAME: &str = "outbox";
 
-/// Only one thread at a time may write.
+/// Runs before each write, sync, rename and removal in the outbox directory. Its error fails that operation.
+pub type OperationHook = Arc<dyn Fn() -> io::Result<()> + Send + Sync>;
+
+/// Only one thread at a time may write. Every change is durable when its method returns.
 #[derive(Clone)]
-pub struct Directory(PathBuf);
+pub struct Directory {
+    path: PathBuf,
+    hook: Option<OperationHook>,
+}
 
 impl Directory {
     /// The first write creates the directory.
-    pub fn new(path: PathBuf) -> Self {
-        Self(path)
+    pub fn new(data_directory: &Path, hook: Option<OperationHook>) -> Self {
+        Self { path: data_directory.join(DIRECTORY_NAME), hook }
+    }
+
+    /// Syncs the changes that a crash has interrupted, and restricts a directory of release 0.2.0 to its owner.
+    pub fn recover_directory(&self) -> io::Result<()> {
+        if !self.path.try_exists()? {
+            return Ok(());
+        }
+        fs::set_permissions(&self.path, fs::Permissions::from_mode(0o700))?;
+        self.remove_files(&[TEMPORARY_NAME.to_owned()])
     }
 
     pub fn list_names(&self) -> io::Result<Vec<String>> {
-        if !self.0.try_exists()? {
+        if !self.path.try_exists()? {
             return Ok(Vec::new());
         }
-        fs::read_dir(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// Returns `None` if the file system records no such time. A copy of a file has a new one.
+    pub fn get_creation_time(&self, name: &str) -> Option<SystemTime> {
+        fs::metadata(self.path.join(name)).ok()?.created().ok()
     }
 
     pub fn read_file<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
-        let file = File::open(self.0.join(name))?;
+        let [(_, first), (_, second)] = self.read_halves(name)?;
+        Ok(serde_json::from_slice(&first.or(second)?)?)
+    }
+
+    /// Returns the file offset and the JSON document of each half.
+    pub fn read_halves(&self, name: &str) -> io::Result<[(u64, io::Result<Vec<u8>>); 2]> {
+        let file = File::open(self.path.join(name))?;
         let half_size = file.metadata()?.len() / 2;
         let read_half = |offset| {
             let mut half = vec![0; half_size as usize];
             file.read_exact_at(&mut half, offset)?;
             match half.split_first_chunk::<{ blake3::OUT_LEN }>() {
-                Some((hash, body @ [FORMAT_VERSION, json @ ..])) if blake3::hash(body) == *hash => {
-                    Ok(serde_json::from_slice(json)?)
+                Some((hash, body @ [1..=FORMAT_VERSION, json @ ..])) if blake3::hash(body) == *hash => {
+                    Ok(json.to_vec())
                 }
                 _ => Err(io::Error::new(io::ErrorKind::InvalidData, "wrong checksum or format version")),
             }
         };
-        read_half(0).or_else(|_| read_half(half_size))
+        Ok([0, half_size].map(|offset| (offset, read_half(offset))))
     }
 
-    /// The file is durable when this returns.
-    pub fn write_file(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+    /// `create_value` gets the file's [creation time](Self::get_creation_time).
+    pub fn write_file<T: Serialize>(
+        &self,
+        name: &str,
+        create_value: impl FnOnce(Option<SystemTime>) -> T,
+    ) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        let temporary_path = self.path.join(TEMPORARY_NAME);
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(temporary_path)?;
         let mut body = vec![FORMAT_VERSION];
-        serde_json::to_writer(&mut body, value)?;
+        serde_json::to_writer(&mut body, &create_value(self.get_creation_time(TEMPORARY_NAME)))?;
         body.resize((blake3::OUT_LEN + body.len()).next_multiple_of(BLOCK_SIZE) - blake3::OUT_LEN, b' ');
         let half = [blake3::hash(&body).as_bytes(), &body[..]].concat();
-        fs::create_dir_all(&self.0)?;
-        let temporary_path = self.0.join(TEMPORARY_NAME);
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&half.repeat(2))?;
-        file.sync_data()?;
-        fs::rename(temporary_path, self.0.join(name))?;
-        self.0.ancestors().take(2).try_for_each(sync_directory)
+        self.run_operation(|| file.write_all(&half.repeat(2)))?;
+        self.run_operation(|| file.sync_data())?;
+        self.rename_file(TEMPORARY_NAME, name)
     }
 
-    /// The removal is durable when this returns.
+    pub fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.run_operation(|| fs::rename(self.path.join(name), self.path.join(new_name)))?;
+        self.sync_directory()
+    }
+
     pub fn remove_files(&self, names: &[String]) -> io::Result<()> {
         for name in names {
-            match fs::remove_file(self.0.join(name)) {
+            match self.run_operation(|| fs::remove_file(self.path.join(name))) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
         }
-        sync_directory(&self.0)
+        self.sync_directory()
     }
-}
 
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    /// Also syncs the parent, in which the directory may be new.
+    fn sync_directory(&self) -> io::Result<()> {
+        self.path.ancestors().take(2).try_for_each(|path| self.run_operation(|| File::open(path)?.sync_all()))
+    }
+
+    fn run_operation(&self, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.hook.as_ref().map_or(Ok(()), |hook| hook())?;
+        operation()
+    }
 }

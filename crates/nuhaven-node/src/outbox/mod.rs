@@ -3,39 +3,47 @@
 //! An update leaves the queue only after its signed message is durable. If the node crashes in between, it submits the
 //! update again, and the idempotency key makes the engine return the same message.
 
+mod baseline;
 mod directory;
 mod id;
+mod lookup;
 mod queue;
 mod replacements;
 mod signer;
+mod verify;
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 
+use baseline::Baseline;
 use bytes::Bytes;
 use directory::Directory;
-pub use id::{create_outbox_id, parse_outbox_id};
-use nuhaven_client::types::{MessageState, NodeState};
-use nuhaven_proto::engine::{Engine, PublishError};
+pub use directory::OperationHook;
+pub use id::get_outbox_id;
+use id::{create_key_only_id, create_outbox_id, is_matching_id, parse_outbox_id};
+pub use lookup::{find_failed, get_failed_outbox_id};
+use nuhaven_client::types::{Deletion, MessageState};
+use nuhaven_proto::engine::{self, PublishError};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_store::{ReadError, Reader};
-pub use queue::{Metadata, QueuedUpdate};
+pub use queue::{Metadata, QueuedUpdate, Source};
 use queue::{Queue, create_damage_error};
 use replacements::Replacements;
 use tokio::sync::Mutex;
+pub use verify::verify_outbox;
 
-use crate::api::{ApiError, ApiResult, run_blocking};
+use crate::api::{ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
 use crate::driver::{Handle, PublishOutcome, Stopped};
 
 /// The slot of a link that is not resolved. The engine refuses it, unless the request repeats an earlier one.
 const UNKNOWN_SLOT: Slot = Slot { sender: MemberId(u16::MAX), seq: Seq(0) };
-const MAX_REPLACEMENT_DEPTH: usize = 64;
 
 pub struct Outbox {
     handle: Handle,
     reader: Reader,
-    queue: Arc<Queue>,
-    replacements: Arc<Replacements>,
+    queue: Queue,
+    replacements: Replacements,
+    baseline: Baseline,
     /// Held by the task that changes the queue or its directory.
     queue_lock: Mutex<()>,
 }
@@ -50,7 +58,7 @@ pub struct PublishRequest {
 }
 
 pub struct Accepted {
-    pub key_hash: KeyHash,
+    pub outbox_id: MessageId,
     /// `None` until the update is signed.
     pub reference: Option<MessageRef>,
     pub state: MessageState,
@@ -61,85 +69,75 @@ pub fn create_unresolved_link(id: MessageId) -> MessageRef {
 }
 
 /// The content of an outbox directory.
-pub struct StoredOutbox(Queue, Replacements);
+pub struct StoredOutbox(Queue, Replacements, Baseline);
 
 impl StoredOutbox {
-    pub fn open(data_directory: &Path) -> io::Result<Self> {
-        let directory = Directory::new(data_directory.join("outbox"));
-        Ok(Self(Queue::open(directory.clone())?, Replacements::open(directory)))
+    /// `last_own_seq` is this member's last message in the log.
+    pub fn open(data_directory: &Path, last_own_seq: Option<Seq>, hook: Option<OperationHook>) -> io::Result<Self> {
+        let directory = Directory::new(data_directory, hook);
+        directory.recover_directory()?;
+        let queue = Queue::open(directory.clone())?;
+        let log_seq = queue.has_waiting_update().then(|| last_own_seq.unwrap_or_default());
+        Ok(Self(queue, Replacements::open(directory.clone()), Baseline::open(directory, log_seq)?))
     }
 }
 
 impl Outbox {
-    pub fn new(StoredOutbox(queue, replacements): StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
-        Arc::new(Self {
-            handle,
-            reader,
-            queue: Arc::new(queue),
-            queue_lock: Mutex::new(()),
-            replacements: Arc::new(replacements),
-        })
+    pub fn new(StoredOutbox(queue, replacements, baseline): StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
+        Arc::new(Self { handle, reader, queue, replacements, baseline, queue_lock: Mutex::new(()) })
     }
 
     pub async fn publish(self: &Arc<Self>, request: PublishRequest) -> ApiResult<Accepted> {
         let PublishRequest { mut content, bare_key_hash, timeout, may_queue } = request;
         content.check_limits()?;
         let queue_error = self.sign_queue().await.err();
-        let was_recovering = self.is_recovering();
         self.resolve_delivered_links(&mut content)?;
-        let queue_content = may_queue.then(|| content.clone());
+        let (outbox, queue_content) = (self.clone(), content.clone());
 
         let is_behind_queue = queue_error.is_some();
         let (reply, outcome) = tokio::sync::oneshot::channel();
         let submission = self.handle.call(move |event_loop| {
             let engine = event_loop.engine();
-            let key_hash =
-                bare_key_hash.filter(|hash| engine.find_published(*hash).is_some()).unwrap_or(content.key_hash);
+            outbox.resolve_content(engine, &mut content, bare_key_hash)?;
+            let key_hash = content.key_hash;
             // Only a retry or a refusal may overtake a queued update.
             if !is_behind_queue || engine.find_published(key_hash).is_some() || engine.get_send_error().is_some() {
-                resolve_own_links(engine, &mut content);
-                event_loop.publish(Content { key_hash, ..content }, timeout, reply);
+                event_loop.publish(content, timeout, reply);
             }
-            key_hash
+            Ok::<_, ReadError>(key_hash)
         });
-        let key_hash = submission.await?;
+        let key_hash = submission.await??;
         let error = match outcome.await {
             Ok(PublishOutcome::Accepted(reference, state)) => {
-                self.remove_failed_update(key_hash).await;
-                return Ok(Accepted { key_hash, reference: Some(reference), state });
-            }
-            // Recovery may have delivered the link, and ended, after the lookup.
-            Ok(PublishOutcome::Refused(PublishError::UnknownLink(_))) if was_recovering => {
-                PublishError::Recovering.into()
+                self.remove_failed_update(queue_content.key_hash).await;
+                let outbox_id = create_outbox_id(&Content { key_hash, ..queue_content });
+                return Ok(Accepted { outbox_id, reference: Some(reference), state });
             }
             Ok(PublishOutcome::Refused(error)) => error.into(),
             Ok(PublishOutcome::StorageFailed) => {
                 ApiError::from_storage_error(self.handle.get_storage_error().unwrap_or_default())
             }
             Ok(PublishOutcome::Unknown) => create_unknown_outcome_error("storage failed"),
+            Ok(PublishOutcome::Failed(cause)) => ApiError::new(
+                500,
+                "outcome_unknown",
+                format!("the node has stopped sending the signed update: {cause}"),
+            ),
             Err(_) => queue_error.unwrap_or_else(|| create_unknown_outcome_error("the node stopped")),
         };
-        match queue_content {
-            Some(content) if error.0.code == "recovering" => self.change_queue(|outbox| outbox.enqueue(content)).await,
-            _ => Err(error),
+        // A refusal would tell the client that an update which is still queued is not sent.
+        let is_queued = signer::is_temporary(&error)
+            && self.queue.find_update(queue_content.key_hash).is_some_and(|update| update.is_waiting());
+        if is_queued || may_queue && error.0.code == "recovering" {
+            self.change_queue(|outbox| outbox.enqueue(queue_content, bare_key_hash)).await
+        } else {
+            Err(error)
         }
     }
 
-    /// Follows `id` through the messages that have replaced it, up to a delivered one.
-    pub fn get_current_id(&self, mut id: MessageId) -> Result<MessageId, ReadError> {
-        self.replacements.add_pairs(self.handle.take_replacements());
-        // Two copies replace each other if the original is delivered after all.
-        for _ in 0..MAX_REPLACEMENT_DEPTH {
-            match self.replacements.find_new_id(id) {
-                Some(new_id) if self.reader.find_by_id(id)?.is_none() => id = new_id,
-                _ => break,
-            }
-        }
-        Ok(id)
-    }
-
-    pub fn find_queued(&self, key_hash: KeyHash) -> Option<Arc<QueuedUpdate>> {
-        self.queue.find_update(key_hash)
+    /// Returns the queued or failed update with the outbox id `id`.
+    pub fn find_queued(&self, id: MessageId) -> Option<Arc<QueuedUpdate>> {
+        self.queue.find_update(parse_outbox_id(id)?).filter(|update| is_matching_id(id, update.outbox_id))
     }
 
     /// Includes failed updates, and those whose signed message is not yet durable.
@@ -148,11 +146,11 @@ impl Outbox {
     }
 
     /// Returns `None` if `update` has left the queue.
-    pub async fn read_queued_payload(&self, update: Arc<QueuedUpdate>) -> ApiResult<Option<Bytes>> {
-        let (_guard, queue) = (self.queue_lock.lock().await, self.queue.clone());
+    pub async fn read_queued_payload(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> ApiResult<Option<Bytes>> {
+        let (_guard, outbox) = (self.queue_lock.lock().await, self.clone());
         run_blocking(move || {
-            let Some(update) = queue.find_update(update.key_hash) else { return Ok(None) };
-            match queue.read_payload(&update) {
+            let Some(update) = outbox.find_queued(update.outbox_id) else { return Ok(None) };
+            match outbox.queue.read_payload(&update) {
                 Err(error) if update.is_waiting() => Err(create_damage_error(&error)),
                 // The error of a failed update reports the damage.
                 result => Ok(Some(result.unwrap_or_default())),
@@ -161,22 +159,56 @@ impl Outbox {
         .await
     }
 
-    /// Returns false if the update is not in the queue, or is signed.
-    pub async fn discard_queued(self: &Arc<Self>, key_hash: KeyHash) -> ApiResult<bool> {
+    /// Removes the queued or failed update with the outbox id `id`. Returns `None` if it is neither.
+    pub async fn discard_update(self: &Arc<Self>, id: MessageId) -> ApiResult<Option<Deletion>> {
         self.change_queue(async move |outbox| {
-            let published = outbox.handle.call(move |event_loop| event_loop.engine().find_published(key_hash)).await?;
-            Ok(published.is_none() && outbox.remove_by_key(key_hash).await?)
+            check_storage(&outbox.handle)?;
+            let deletion = outbox.discard_queued(id).await?;
+            let batch = outbox.handle.call(move |event_loop| {
+                let key_hash = find_failed(event_loop.engine(), id)?.key_hash;
+                event_loop.engine().discard_failed(key_hash)
+            });
+            let Some(batch) = batch.await? else { return Ok(deletion) };
+            wait_until_durable(&outbox.handle, batch).await.map(|()| Some(Deletion::OutcomeUnknown))
         })
         .await
     }
 
-    /// A successful retry replaces a failed update.
+    /// Returns `None` if the update is not in the queue, or is signed.
+    async fn discard_queued(self: &Arc<Self>, id: MessageId) -> ApiResult<Option<Deletion>> {
+        let Some(update) = self.find_queued(id) else { return Ok(None) };
+        let (payload, outbox, queued) = (self.read_payload(update.clone()).await, self.clone(), update.clone());
+        let search = self.handle.call(move |event_loop| {
+            let (engine, mut content) = (event_loop.engine(), queued.to_content(payload.ok()?));
+            let copy = outbox.find_signed_copy(engine, &queued, &mut content).ok()?;
+            let is_signed = matches!(copy, Ok(Some(_))) || outbox.is_published_again(engine, &queued);
+            // Without a client's key, the request has no earlier attempt.
+            let is_first_attempt = queued.source == Source::Request && queued.metadata.bare_key_hash.is_none();
+            let is_unknown = engine.state() == engine::NodeState::Recovering && !is_first_attempt
+                || queued.is_waiting() && queued.source != Source::Request
+                || queued.source == Source::DamagedFile
+                || queued.has_error_code("outcome_unknown")
+                || matches!(copy, Err(PublishError::Damaged(_)));
+            (is_signed || !is_unknown).then_some(is_signed)
+        });
+        let deletion = match search.await? {
+            Some(true) => return Ok(None),
+            Some(false) => Deletion::NeverSent,
+            None => Deletion::OutcomeUnknown,
+        };
+        self.change_files(|outbox| outbox.queue.remove_updates(&[update])).await.map(|()| Some(deletion))
+    }
+
+    /// A successful retry replaces a failed update. A retry of the update that already had the key does not.
     async fn remove_failed_update(self: &Arc<Self>, key_hash: KeyHash) {
-        if self.queue.find_update(key_hash).is_some()
-            && let Err(ApiError(problem)) =
-                self.change_queue(async move |outbox| outbox.remove_by_key(key_hash).await).await
-        {
-            tracing::warn!(error = problem.detail, "cannot remove a failed update");
+        let find_replaced = move |outbox: &Self| {
+            let update = outbox.queue.find_update(key_hash);
+            update.filter(|update| !update.is_waiting() && !update.has_error_code("key_reused"))
+        };
+        if find_replaced(self).is_some() {
+            let remove_file = move |outbox: &Self| outbox.queue.remove_updates(find_replaced(outbox).as_slice());
+            // `change_files` has reported the error, and the retry is accepted in any case.
+            let _ = self.change_queue(async move |outbox| outbox.change_files(remove_file).await).await;
         }
     }
 
@@ -193,67 +225,48 @@ impl Outbox {
         task.await.map_err(|_| Stopped)?
     }
 
-    async fn enqueue(self: Arc<Self>, content: Content) -> ApiResult<Accepted> {
+    async fn enqueue(self: Arc<Self>, content: Content, bare_key_hash: Option<KeyHash>) -> ApiResult<Accepted> {
+        let outbox_id = create_outbox_id(&content);
         let Content { links, content_type, key_hash, payload } = content;
         let links: Vec<_> = links.iter().map(|link| link.id).collect();
-        let accepted = Accepted { key_hash, reference: None, state: MessageState::Queued };
+        let accepted = Accepted { outbox_id, reference: None, state: MessageState::Queued };
         if let Some(update) = self.queue.find_update(key_hash).filter(|update| update.is_waiting()) {
-            let is_same = (&update.metadata.links, &update.metadata.content_type) == (&links, &content_type)
-                && self.access_files(move |queue| queue.read_payload(&update)).await? == payload;
-            return if is_same {
-                Ok(accepted)
-            } else {
-                Err(PublishError::KeyReused(create_outbox_id(key_hash)).into())
-            };
+            let is_same = update.outbox_id == outbox_id && update.metadata.links == links;
+            return if is_same { Ok(accepted) } else { Err(PublishError::KeyReused(update.outbox_id).into()) };
         }
-        self.remove_by_key(key_hash).await?;
-        let number = self.queue.get_next_number(payload.len())?;
+        check_storage(&self.handle)?;
+        let (number, payload_size) = (self.queue.get_next_number(key_hash, payload.len())?, payload.len());
         let timestamp_micros = self.handle.call(|event_loop| event_loop.now().unix_micros).await?;
-        let metadata = Metadata { timestamp_micros, links, content_type, payload_size: payload.len(), error: None };
-        let (queue, update) = (self.queue.clone(), QueuedUpdate { number, key_hash, metadata });
-        let result = run_blocking(move || queue.write_update(update, &payload)).await;
-        result.map_err(|error| create_unknown_outcome_error(&format!("storage failed ({error})")))?;
-        Ok(accepted)
+        let metadata = Metadata { timestamp_micros, links, content_type, payload_size, error: None, bare_key_hash };
+        let update = QueuedUpdate { number, key_hash, outbox_id, metadata, source: Source::Request };
+        let result = self.change_files(move |outbox| outbox.queue.write_update(update, &payload)).await;
+        result.map(|()| accepted).map_err(|_| create_unknown_outcome_error("storage failed"))
     }
 
-    /// Returns whether the queue held such an update.
-    async fn remove_by_key(&self, key_hash: KeyHash) -> ApiResult<bool> {
-        let Some(update) = self.queue.find_update(key_hash) else { return Ok(false) };
-        self.access_files(|queue| queue.remove_updates(&[update])).await.map(|()| true)
+    async fn read_payload(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> io::Result<Bytes> {
+        let outbox = self.clone();
+        run_blocking(move || outbox.queue.read_payload(&update)).await
     }
 
-    async fn access_files<T: Send + 'static>(
-        &self,
-        function: impl FnOnce(&Queue) -> io::Result<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        let queue = self.queue.clone();
-        let result = run_blocking(move || function(&queue)).await;
-        result.map_err(|error| {
-            ApiError::new(503, "storage_failed", format!("cannot access the outbox directory: {error}"))
+    /// An error of `change` is a storage failure: the directory may differ from memory until the next start reads it.
+    async fn change_files(
+        self: &Arc<Self>,
+        change: impl FnOnce(&Self) -> io::Result<()> + Send + 'static,
+    ) -> ApiResult<()> {
+        check_storage(&self.handle)?;
+        let outbox = self.clone();
+        run_blocking(move || change(&outbox)).await.or_else(|error| {
+            self.handle.report_storage_failure(format!("cannot write to the outbox directory: {error}"));
+            check_storage(&self.handle)
         })
     }
 
-    fn is_recovering(&self) -> bool {
-        self.handle.get_heartbeat().state == NodeState::Recovering
-    }
-
+    /// Keeps most reads of the log off the engine thread.
     fn resolve_delivered_links(&self, content: &mut Content) -> Result<(), ReadError> {
         for link in &mut content.links {
-            link.id = self.get_current_id(link.id)?;
             *link = self.reader.find_by_id(link.id)?.unwrap_or(*link);
         }
         Ok(())
-    }
-}
-
-/// Resolves the links that name a pending message, or the outbox id of a signed one.
-fn resolve_own_links(engine: &mut Engine, content: &mut Content) {
-    for link in content.links.iter_mut().filter(|link| link.slot == UNKNOWN_SLOT) {
-        let reference = match parse_outbox_id(link.id) {
-            Some(key_hash) => engine.find_published(key_hash).map(|published| published.reference),
-            None => engine.find_pending(link.id).map(|(reference, _)| reference),
-        };
-        *link = reference.unwrap_or(*link);
     }
 }
 

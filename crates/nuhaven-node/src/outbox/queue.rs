@@ -1,15 +1,19 @@
 //! The updates that are not signed yet. Each is one file, and memory holds all but its payload.
+//!
+//! A file that was once unreadable gets the extension `damaged`. That fails the update without overwriting its content.
 
 use std::collections::{BTreeMap, HashMap};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use nuhaven_client::types::Problem;
+use nuhaven_proto::message::Content;
 use nuhaven_proto::types::{KeyHash, MessageId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::directory::Directory;
+use super::{create_key_only_id, create_outbox_id, create_unresolved_link};
 use crate::api::{ApiError, ApiResult};
 
 const MAX_QUEUED_UPDATES: usize = 4096;
@@ -25,6 +29,8 @@ pub struct Metadata {
     pub payload_size: usize,
     /// Once it is set, the update is never signed.
     pub error: Option<Problem>,
+    /// See [`super::PublishRequest::bare_key_hash`].
+    pub bare_key_hash: Option<KeyHash>,
 }
 
 #[derive(Clone)]
@@ -32,7 +38,19 @@ pub struct QueuedUpdate {
     /// Increases in the order of acceptance.
     pub number: u64,
     pub key_hash: KeyHash,
+    pub outbox_id: MessageId,
     pub metadata: Metadata,
+    pub source: Source,
+}
+
+/// Where this process has a queued update from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Request,
+    OriginalFile,
+    /// A restored backup. The original file may have been signed or deleted.
+    CopiedFile,
+    DamagedFile,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +58,8 @@ struct UpdateFile {
     metadata: Metadata,
     /// Base64.
     payload: String,
+    /// That of the file which the node wrote. Format 1 lacks it.
+    creation_time: Option<SystemTime>,
 }
 
 /// The methods that return `io::Result` block, and only one thread at a time may change the queue.
@@ -50,7 +70,8 @@ pub struct Queue {
 
 #[derive(Default)]
 struct Index {
-    updates: BTreeMap<u64, Arc<QueuedUpdate>>,
+    /// Release 0.2.0 could give one number to several updates, of which it confirmed at most one.
+    updates: BTreeMap<(u64, KeyHash), Arc<QueuedUpdate>>,
     numbers: HashMap<KeyHash, u64>,
 }
 
@@ -58,21 +79,33 @@ impl Queue {
     /// An unreadable file becomes a failed update, and does not prevent the start.
     pub fn open(directory: Directory) -> io::Result<Self> {
         let queue = Self { directory, index: Mutex::default() };
-        for name in queue.directory.list_names()? {
-            let Some((number, key_hash)) = parse_file_name(&name) else { continue };
-            let metadata =
-                queue.directory.read_file(&name).map(|file: UpdateFile| file.metadata).unwrap_or_else(|error| {
-                    tracing::error!(%error, name, "cannot read a queued update");
-                    Metadata { error: Some(*create_damage_error(&error).0), ..Metadata::default() }
-                });
-            queue.index_update(QueuedUpdate { number, key_hash, metadata });
-        }
+        let mut files: Vec<_> = queue.directory.list_names()?.iter().filter_map(|name| parse_file_name(name)).collect();
+        files.sort_by_key(|update| update.number);
+        files.into_iter().try_for_each(|update| queue.load_update(update))?;
         Ok(queue)
+    }
+
+    /// `update` comes from [`parse_file_name`].
+    fn load_update(&self, mut update: QueuedUpdate) -> io::Result<()> {
+        let (file, payload) = match self.read_file(&update) {
+            Ok(content) => content,
+            Err(error) => return self.mark_damaged(update, &error),
+        };
+        update.metadata = file.metadata;
+        update.outbox_id = create_outbox_id(&update.to_content(payload));
+        if update.source == Source::DamagedFile {
+            return self.mark_damaged(update, &io::Error::other("an earlier read has failed"));
+        }
+        let creation_times = file.creation_time.zip(self.directory.get_creation_time(&update.get_file_name()));
+        if creation_times.is_some_and(|(original, actual)| original != actual) {
+            update.source = Source::CopiedFile;
+        }
+        self.index_update(update)
     }
 
     pub fn find_update(&self, key_hash: KeyHash) -> Option<Arc<QueuedUpdate>> {
         let index = self.index.lock();
-        index.updates.get(index.numbers.get(&key_hash)?).cloned()
+        index.updates.get(&(*index.numbers.get(&key_hash)?, key_hash)).cloned()
     }
 
     pub fn list_updates(&self) -> Vec<Arc<QueuedUpdate>> {
@@ -83,10 +116,11 @@ impl Queue {
         self.index.lock().updates.values().any(|update| update.is_waiting())
     }
 
-    /// Returns the number of the next update, if the queue has capacity for its payload.
-    pub fn get_next_number(&self, payload_size: usize) -> ApiResult<u64> {
-        let updates = &self.index.lock().updates;
-        let byte_count: usize = updates.values().map(|update| update.metadata.payload_size).sum();
+    /// Returns the number of the next update, if the queue has capacity for it in place of the one with `key_hash`.
+    pub fn get_next_number(&self, key_hash: KeyHash, payload_size: usize) -> ApiResult<u64> {
+        let index = self.index.lock();
+        let updates: Vec<_> = index.updates.values().filter(|update| update.key_hash != key_hash).collect();
+        let byte_count: usize = updates.iter().map(|update| update.metadata.payload_size).sum();
         if updates.len() >= MAX_QUEUED_UPDATES || byte_count + payload_size > MAX_QUEUED_BYTES {
             let detail = format!(
                 "the outbox holds {} queued or failed updates with {byte_count} bytes; its limits are {MAX_QUEUED_UPDATES} \
@@ -95,21 +129,36 @@ impl Queue {
             );
             return Err(ApiError::new(429, "outbox_full", detail));
         }
-        Ok(updates.last_key_value().map_or(0, |(number, _)| number + 1))
+        Ok(index.updates.last_key_value().map_or(0, |((number, _), _)| number + 1))
     }
 
     pub fn read_payload(&self, update: &QueuedUpdate) -> io::Result<Bytes> {
-        let file: UpdateFile = self.directory.read_file(&update.get_file_name())?;
-        Ok(base64_simd::STANDARD.decode_to_vec(file.payload).map_err(io::Error::other)?.into())
+        self.read_file(update).map(|(_, payload)| payload)
     }
 
-    /// Adds `update`, or replaces the one with its number.
+    fn read_file(&self, update: &QueuedUpdate) -> io::Result<(UpdateFile, Bytes)> {
+        let file: UpdateFile = self.directory.read_file(&update.get_file_name())?;
+        let payload = base64_simd::STANDARD.decode_to_vec(&file.payload).map_err(io::Error::other)?;
+        Ok((file, payload.into()))
+    }
+
+    /// Adds `update`, or replaces the one with its key.
     pub fn write_update(&self, update: QueuedUpdate, payload: &[u8]) -> io::Result<()> {
-        let file =
-            UpdateFile { metadata: update.metadata.clone(), payload: base64_simd::STANDARD.encode_to_string(payload) };
-        self.directory.write_file(&update.get_file_name(), &file)?;
-        self.index_update(update);
-        Ok(())
+        let (metadata, payload) = (update.metadata.clone(), base64_simd::STANDARD.encode_to_string(payload));
+        let create_file = |creation_time| UpdateFile { metadata, payload, creation_time };
+        self.directory.write_file(&update.get_file_name(), create_file)?;
+        self.index_update(update)
+    }
+
+    /// Fails `update`, whose file gave the read error `error`.
+    pub fn mark_damaged(&self, mut update: QueuedUpdate, error: &io::Error) -> io::Result<()> {
+        let name = update.get_file_name();
+        if std::mem::replace(&mut update.source, Source::DamagedFile) != Source::DamagedFile {
+            tracing::error!(%error, name, "cannot read a queued update");
+            self.directory.rename_file(&name, &update.get_file_name())?;
+        }
+        update.metadata.error.get_or_insert_with(|| *create_damage_error(error).0);
+        self.index_update(update)
     }
 
     pub fn remove_updates(&self, updates: &[Arc<QueuedUpdate>]) -> io::Result<()> {
@@ -119,16 +168,24 @@ impl Queue {
         self.directory.remove_files(&updates.iter().map(|update| update.get_file_name()).collect::<Vec<_>>())?;
         let mut index = self.index.lock();
         for update in updates {
-            index.updates.remove(&update.number);
+            index.updates.remove(&(update.number, update.key_hash));
             index.numbers.remove(&update.key_hash);
         }
         Ok(())
     }
 
-    fn index_update(&self, update: QueuedUpdate) {
+    /// Removes the file of an earlier update with the same key.
+    fn index_update(&self, update: QueuedUpdate) -> io::Result<()> {
+        let replaced = self.find_update(update.key_hash).map(|replaced| (replaced.number, replaced.get_file_name()));
+        if let Some((_, name)) = replaced.filter(|(number, _)| *number != update.number) {
+            self.directory.remove_files(&[name])?;
+        }
         let mut index = self.index.lock();
-        index.numbers.insert(update.key_hash, update.number);
-        index.updates.insert(update.number, Arc::new(update));
+        if let Some(number) = index.numbers.insert(update.key_hash, update.number) {
+            index.updates.remove(&(number, update.key_hash));
+        }
+        index.updates.insert((update.number, update.key_hash), Arc::new(update));
+        Ok(())
     }
 }
 
@@ -137,8 +194,19 @@ impl QueuedUpdate {
         self.metadata.error.is_none()
     }
 
+    pub fn has_error_code(&self, code: &str) -> bool {
+        self.metadata.error.as_ref().is_some_and(|error| error.code == code)
+    }
+
+    /// Its links are unresolved.
+    pub fn to_content(&self, payload: Bytes) -> Content {
+        let links = self.metadata.links.iter().copied().map(create_unresolved_link).collect();
+        Content { links, content_type: self.metadata.content_type.clone(), key_hash: self.key_hash, payload }
+    }
+
     fn get_file_name(&self) -> String {
-        format!("{:010}-{}.update", self.number, const_hex::encode(self.key_hash.0))
+        let extension = if self.source == Source::DamagedFile { "damaged" } else { "update" };
+        format!("{:010}-{}.{extension}", self.number, const_hex::encode(self.key_hash.0))
     }
 }
 
@@ -146,7 +214,20 @@ pub fn create_damage_error(error: &io::Error) -> ApiError {
     ApiError::new(503, "damaged", format!("cannot read the queued update from disk: {error}"))
 }
 
-fn parse_file_name(name: &str) -> Option<(u64, KeyHash)> {
-    let (number, key_hash) = name.strip_suffix(".update")?.split_once('-')?;
-    Some((number.parse().ok()?, KeyHash(const_hex::decode_to_array(key_hash).ok()?)))
+/// Returns an update without metadata.
+pub fn parse_file_name(name: &str) -> Option<QueuedUpdate> {
+    let (stem, source) = match name.split_once('.')? {
+        (stem, "update") => (stem, Source::OriginalFile),
+        (stem, "damaged") => (stem, Source::DamagedFile),
+        _ => return None,
+    };
+    let (number, key_hash) = stem.split_once('-')?;
+    let (number, key_hash) = (number.parse().ok()?, KeyHash(const_hex::decode_to_array(key_hash).ok()?));
+    Some(QueuedUpdate {
+        number,
+        key_hash,
+        outbox_id: create_key_only_id(key_hash),
+        metadata: Metadata::default(),
+        source,
+    })
 }

@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nuhaven_proto::engine::{PublishError, PublishState, Published};
+use nuhaven_proto::engine::{NodeState, PublishError, PublishState, Published};
 use nuhaven_proto::message::Content;
+use nuhaven_proto::types::MessageId;
 
-use super::queue::{Metadata, QueuedUpdate, create_damage_error};
-use super::{Outbox, create_unresolved_link, resolve_own_links};
+use super::queue::{QueuedUpdate, Source};
+use super::{Outbox, find_failed};
 use crate::api::{ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
 use crate::driver::EventLoop;
 
@@ -14,120 +15,170 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the time of one job on the engine thread.
 const MAX_UPDATES_PER_JOB: usize = 64;
 
+/// The result of comparing the queue with this member's history.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum History {
+    Unchecked,
+    Unchanged,
+    /// The recovery has found messages that this data directory did not sign.
+    Advanced,
+}
+
+/// The result of one job on the engine thread.
+#[derive(Default)]
+struct Submission {
+    signed: Vec<Arc<QueuedUpdate>>,
+    last_batch: u64,
+    /// The outbox ids of the updates whose message has their bare key hash, each with the id of that message.
+    bare_key_ids: Vec<(MessageId, MessageId)>,
+    /// The update at which the job stopped, so that no later one overtakes it before its failure is durable.
+    refusal: Option<(Arc<QueuedUpdate>, ApiError)>,
+}
+
 impl Outbox {
     /// Runs until the runtime stops.
     pub async fn run_signer(self: Arc<Self>) {
+        // Removes the files of the job that a crash has interrupted. Their keys could expire during a long recovery.
+        let _ = self.change_queue(async |outbox| outbox.sign_updates(History::Unchecked).await).await;
         loop {
             if let Err(ApiError(problem)) = self.sign_queue().await {
                 tracing::trace!(cause = problem.detail, "the queued updates must wait");
             }
-            self.save_replacements().await;
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    pub async fn save_replacements(&self) {
-        self.replacements.add_pairs(self.handle.take_replacements());
-        if self.replacements.is_unsaved() {
-            let (_guard, replacements) = (self.queue_lock.lock().await, self.replacements.clone());
-            if let Err(error) = run_blocking(move || replacements.save_file()).await {
-                tracing::warn!(%error, "cannot save the earlier ids of messages that were signed again");
-            }
-        }
-    }
-
     /// Signs every waiting update or records why it has failed. An error is the reason why some must wait.
-    pub(super) async fn sign_queue(self: &Arc<Self>) -> ApiResult<()> {
+    pub async fn sign_queue(self: &Arc<Self>) -> ApiResult<()> {
         if !self.queue.has_waiting_update() {
             return Ok(());
         }
         check_storage(&self.handle)?;
-        if self.is_recovering() {
-            return Err(PublishError::Recovering.into());
-        }
         self.change_queue(async |outbox| {
-            let mut updates = outbox.queue.list_updates();
-            updates.retain(|update| update.is_waiting());
-            for updates in updates.chunks(MAX_UPDATES_PER_JOB) {
-                outbox.sign_updates(updates).await?;
+            let recovered_seq = outbox.handle.call(|event_loop| match event_loop.engine().state() {
+                NodeState::Recovering => Err(PublishError::Recovering),
+                _ => Ok(event_loop.engine().get_last_recovered_seq()),
+            });
+            let history = if outbox.baseline.is_outdated(recovered_seq.await??) {
+                History::Advanced
+            } else {
+                outbox.change_files(|outbox| outbox.baseline.remove_file()).await?;
+                History::Unchanged
+            };
+            while outbox.queue.has_waiting_update() {
+                outbox.sign_updates(history).await?;
             }
-            Ok(())
+            outbox.change_files(|outbox| outbox.baseline.remove_file()).await
         })
         .await
     }
 
-    async fn sign_updates(&self, updates: &[Arc<QueuedUpdate>]) -> ApiResult<()> {
-        let (queue, listed) = (self.queue.clone(), updates.to_vec());
-        let payloads: Vec<_> =
-            run_blocking(move || listed.iter().map(|update| queue.read_payload(update)).collect()).await;
+    /// Signs or fails at least the first waiting update.
+    async fn sign_updates(self: &Arc<Self>, history: History) -> ApiResult<()> {
+        let outbox = self.clone();
+        let payloads: Vec<_> = run_blocking(move || {
+            let updates = outbox.queue.list_updates().into_iter().filter(|update| update.is_waiting());
+            updates.take(MAX_UPDATES_PER_JOB).map(|update| (outbox.queue.read_payload(&update), update)).collect()
+        })
+        .await;
         let mut requests = Vec::new();
-        for (update, payload) in updates.iter().zip(payloads) {
+        for (payload, update) in payloads {
             match payload {
                 Ok(payload) => {
-                    let Metadata { links, content_type, .. } = update.metadata.clone();
-                    let links = links.into_iter().map(create_unresolved_link).collect();
-                    let mut content = Content { links, content_type, key_hash: update.key_hash, payload };
+                    let mut content = update.to_content(payload);
                     self.resolve_delivered_links(&mut content)?;
-                    requests.push((update.clone(), content));
+                    requests.push((update, content));
                 }
-                Err(error) => self.record_failure(update, create_damage_error(&error)).await?,
+                Err(error) => {
+                    self.change_files(move |outbox| outbox.queue.mark_damaged((*update).clone(), &error)).await?
+                }
             }
         }
-        let results = self.handle.call(|event_loop| submit_updates(event_loop, requests)).await?;
-        let (mut signed, mut last_batch, mut outcome) = (Vec::new(), 0, Ok(()));
-        for (update, result) in results {
-            match result {
-                // A peer supplied this message after a disk loss. It may never be delivered, so the update stays.
-                Ok(Published { state: PublishState::Restored, .. }) => {}
-                Ok(Published { batch, .. }) => {
-                    last_batch = last_batch.max(batch);
-                    signed.push(update);
-                }
-                Err(error) if is_temporary(&error) => outcome = Err(error),
-                Err(error) => self.record_failure(&update, error).await?,
-            }
-        }
+        let outbox = self.clone();
+        let Submission { signed, last_batch, bare_key_ids, refusal } =
+            self.handle.call(move |event_loop| outbox.submit_updates(event_loop, requests, history)).await?;
         wait_until_durable(&self.handle, last_batch).await?;
-        self.access_files(move |queue| queue.remove_updates(&signed)).await?;
-        outcome
+        self.change_files(move |outbox| {
+            outbox.replacements.add_pairs(bare_key_ids)?;
+            outbox.queue.remove_updates(&signed)
+        })
+        .await?;
+        match refusal {
+            Some((_, error)) if is_temporary(&error) => Err(error),
+            Some((update, error)) => self.record_failure(&update, error).await,
+            None => Ok(()),
+        }
     }
 
-    async fn record_failure(&self, update: &QueuedUpdate, ApiError(problem): ApiError) -> ApiResult<()> {
+    async fn record_failure(self: &Arc<Self>, update: &QueuedUpdate, ApiError(problem): ApiError) -> ApiResult<()> {
         tracing::warn!(error = problem.detail, "a queued update cannot be sent");
         let mut update = update.clone();
         update.metadata.error = Some(*problem);
-        self.access_files(|queue| {
-            let payload = queue.read_payload(&update).unwrap_or_default();
-            queue.write_update(update, &payload)
+        self.change_files(|outbox| match outbox.queue.read_payload(&update) {
+            Ok(payload) => outbox.queue.write_update(update, &payload),
+            Err(error) => outbox.queue.mark_damaged(update, &error),
         })
         .await
     }
-}
 
-/// Stops after the first update that must wait, so that no later one overtakes it.
-fn submit_updates(
-    event_loop: &mut EventLoop,
-    requests: Vec<(Arc<QueuedUpdate>, Content)>,
-) -> Vec<(Arc<QueuedUpdate>, ApiResult<Published>)> {
-    let now = event_loop.now();
-    let (engine, mut results) = (event_loop.engine(), Vec::new());
-    for (update, mut content) in requests {
-        resolve_own_links(engine, &mut content);
-        let result =
-            engine.publish_written_at(now, content, update.metadata.timestamp_micros).map_err(|error| match error {
-                PublishError::UnknownLink(id) if engine.find_pending(id).is_some() => PublishError::Recovering.into(),
-                error => ApiError::from(error),
-            });
-        let must_wait = result.as_ref().is_err_and(is_temporary);
-        results.push((update, result));
-        if must_wait {
-            break;
+    fn submit_updates(
+        &self,
+        event_loop: &mut EventLoop,
+        requests: Vec<(Arc<QueuedUpdate>, Content)>,
+        history: History,
+    ) -> Submission {
+        let mut submission = Submission::default();
+        for (update, mut content) in requests {
+            match self.submit_update(event_loop, &update, &mut content, history) {
+                Ok(Published { reference, batch, .. }) => {
+                    if content.key_hash != update.key_hash {
+                        submission.bare_key_ids.push((update.outbox_id, reference.id));
+                    }
+                    submission.last_batch = submission.last_batch.max(batch);
+                    submission.signed.push(update);
+                }
+                Err(error) => return Submission { refusal: Some((update, error)), ..submission },
+            }
+        }
+        submission
+    }
+
+    fn submit_update(
+        &self,
+        event_loop: &mut EventLoop,
+        update: &QueuedUpdate,
+        content: &mut Content,
+        history: History,
+    ) -> ApiResult<Published> {
+        let now = event_loop.now();
+        let engine = event_loop.engine();
+        let is_outcome_unknown = match update.source {
+            Source::Request => false,
+            Source::OriginalFile => history == History::Advanced || find_failed(engine, update.outbox_id).is_some(),
+            Source::CopiedFile | Source::DamagedFile => true,
+        };
+        let result = match self.find_signed_copy(engine, update, content)?? {
+            Some(published) => Ok(published),
+            None if history == History::Unchecked => Err(PublishError::Recovering),
+            None if is_outcome_unknown => {
+                let detail = "the queued update is from a copied, outdated or damaged data directory, so it may have been \
+                              sent or deleted already; publish it again if it is still current";
+                return Err(ApiError::new(500, "outcome_unknown", detail));
+            }
+            None => engine.publish_written_at(now, content.clone(), update.metadata.timestamp_micros),
+        };
+        // A message that a peer has supplied after a disk loss may never be delivered, so the update waits for it.
+        match result {
+            Ok(Published { state: PublishState::Restored, .. }) => Err(PublishError::Recovering.into()),
+            Err(PublishError::UnknownLink(id)) if engine.find_pending(id).is_some() => {
+                Err(PublishError::Recovering.into())
+            }
+            result => Ok(result?),
         }
     }
-    results
 }
 
 /// Status 403 ends when the node restarts with a key that the roster lists.
-fn is_temporary(ApiError(problem): &ApiError) -> bool {
+pub(super) fn is_temporary(ApiError(problem): &ApiError) -> bool {
     matches!(problem.status, 403 | 429 | 503)
 }

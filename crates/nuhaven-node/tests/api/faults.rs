@@ -136,7 +136,7 @@ fn equivocator_cannot_publish_and_its_evidence_is_listed() {
 
 #[test]
 fn own_message_restored_from_peers_is_not_reported_as_pending() {
-    for (origin, expected_status) in [(Origin::Client, 202), (Origin::Peer, 503)] {
+    for (origin, expected_status, entry_status) in [(Origin::Client, 202, 200), (Origin::Peer, 503, 503)] {
         let mut network = Network::create(2, |_| {});
         let node = &mut network.nodes[0];
         let key = read_key(&node.config.key_file).unwrap();
@@ -147,9 +147,10 @@ fn own_message_restored_from_peers_is_not_reported_as_pending() {
         append_records(node, [Record::Origin(message.header().reference(), origin), Record::Message(&message)]);
         node.start();
         let path = format!("/v1/messages/{}", message.header().id());
-        node.get(&path).expect_status(expected_status);
+        node.get(&path).expect_problem(503, "recovering");
         node.post("/v1/messages?timeout_ms=0").header("idempotency-key", "key").expect_status(expected_status);
-        node.get(&path).expect_status(expected_status);
+        node.get(&path).expect_problem(503, "recovering");
+        node.get(&format!("/v1/outbox/{}", message.header().id())).expect_status(entry_status);
 
         let request = node.post("/v1/messages?timeout_ms=50000").header("idempotency-key", "key");
         let publisher = std::thread::spawn(|| request.expect_json::<Receipt>(201));

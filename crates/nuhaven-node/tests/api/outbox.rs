@@ -11,33 +11,34 @@ use reqwest::blocking::RequestBuilder;
 use crate::history::{Incarnation, append_records, get_id};
 use crate::network::{Network, Node, RequestExt, UNKNOWN_ID, run_async, wait_until};
 
-fn start_recovering_node() -> Network {
+pub fn start_recovering_node() -> Network {
     let mut network = Network::create(2, |_| {});
     network.nodes[0].start();
     network
 }
 
 /// `text` is both the payload and the idempotency key.
-fn create_request(node: &Node, text: &str, query: &str) -> RequestBuilder {
+pub fn create_request(node: &Node, text: &str, query: &str) -> RequestBuilder {
     node.post(&format!("/v1/messages?queue=true&{query}")).header("idempotency-key", text).body(text.to_owned())
 }
 
-fn get_entry(node: &Node, id: &str) -> OutboxEntry {
+pub fn get_entry(node: &Node, id: &str) -> OutboxEntry {
     node.get(&format!("/v1/outbox/{id}")).expect_json(200)
 }
 
-fn list_receipts(node: &Node) -> Vec<Receipt> {
+pub fn list_receipts(node: &Node) -> Vec<Receipt> {
     node.get("/v1/outbox").expect_json::<Outbox>(200).outbox.into_iter().map(|entry| entry.receipt).collect()
 }
 
-fn read_texts(node: &Node) -> Vec<String> {
+pub fn read_texts(node: &Node) -> Vec<String> {
     let records = node.get("/v1/deliveries?aliases=true").read_deliveries();
     records.map(|record| String::from_utf8(record.decode_payload().unwrap()).unwrap()).collect()
 }
 
-fn list_queue_files(node: &Node) -> Vec<std::path::PathBuf> {
+pub fn list_queue_files(node: &Node) -> Vec<std::path::PathBuf> {
     let entries = std::fs::read_dir(node.config.data_directory.join("outbox")).unwrap();
     let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "update"));
     paths.sort();
     paths
 }
@@ -50,13 +51,14 @@ fn queued_updates_survive_a_restart_and_are_signed_in_order() {
     let first: Receipt = create_request(node, "closed", "").expect_json(202);
     let second: Receipt = create_request(node, "open again", &format!("link={}", first.id)).expect_json(202);
     assert_eq!((first.state, first.seq, &first.id), (MessageState::Queued, 0, &first.outbox_id));
+    assert_eq!(node.get(&format!("/v1/messages/{}", first.id)).expect_json::<Receipt>(202), first);
     node.stop();
     node.start();
     assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(202), first);
     create_request(node, "closed", "").body("other").expect_problem(422, "key_reused");
     node.post("/v1/messages").expect_problem(503, "recovering");
     assert_eq!(list_receipts(node), [first.clone(), second.clone()]);
-    assert_eq!(node.get(&format!("/v1/messages/{}", first.id)).expect_json::<Receipt>(202), first);
+    node.get(&format!("/v1/messages/{}", first.id)).expect_problem(503, "recovering");
     assert_eq!(get_entry(node, &first.id).payload.unwrap(), "Y2xvc2Vk");
     let restart_time = Timestamp::now();
 
@@ -160,7 +162,8 @@ fn pending_update_is_listed_read_and_cited() {
     node.start();
     let third: Receipt = create_request(node, "open", &format!("link={}", second.outbox_id)).expect_json(202);
     assert_eq!([first.state, third.state], [MessageState::Pending, MessageState::Queued]);
-    assert_eq!(list_receipts(node), [first.clone(), second.clone(), third.clone()]);
+    let expected = [&first, &second, &third].map(|receipt| Receipt { provisional: true, ..receipt.clone() });
+    assert_eq!(list_receipts(node), expected);
     for id in [&first.id, &first.outbox_id] {
         assert_eq!(get_entry(node, id).payload.unwrap(), "Y2xvc2Vk");
         node.request(Method::DELETE, &format!("/v1/outbox/{id}")).expect_problem(409, "already_signed");

@@ -118,7 +118,8 @@ fn pending_message_survives_a_restart_and_is_delivered_once() {
     sender.post("/v1/messages").expect_problem(503, "recovering");
     sender.get(&format!("/v1/messages/{UNKNOWN_ID}")).expect_problem(503, "recovering");
     assert_eq!(sender.get(&format!("/v1/messages/{saved}")).expect_json::<Delivery>(200).id, saved);
-    assert_eq!(sender.get(&format!("/v1/messages/{}", pending.id)).expect_json::<Receipt>(202), pending);
+    sender.get(&format!("/v1/messages/{}", pending.id)).expect_problem(503, "recovering");
+    assert_eq!(crate::outbox::get_entry(sender, &pending.id).receipt, Receipt { provisional: true, ..pending.clone() });
 
     network.start_stopped_nodes();
     for node in &network.nodes {

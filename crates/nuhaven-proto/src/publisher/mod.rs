@@ -106,7 +106,7 @@ pub struct Publisher {
     closed_client_ids: VecDeque<(u64, MessageId)>,
     /// The messages below this have a second copy.
     next_mirror_seq: Seq,
-    /// The highest `seq` of this member that the recovery has found.
+    /// The highest `seq` of this member in the log at start-up, and then at the end of the recovery.
     pub last_recovered_seq: Option<Seq>,
     pub events: Vec<Event>,
     pub signed_count: u64,
@@ -164,6 +164,10 @@ impl Publisher {
         for MessageRef { slot, id } in unread.filter(|unread| publisher.outbox.get_mut(unread.slot.seq).is_none()) {
             publisher.damaged_messages.insert(id, (slot, None));
         }
+        let delivered = recovered.frontier.chains_of(member_id).map(|chain| chain.last);
+        let readable = publisher.outbox.range(..).map(|pending| pending.header.slot());
+        let unreadable = publisher.damaged_messages.values().map(|&(slot, _)| slot);
+        publisher.last_recovered_seq = delivered.chain(readable).chain(unreadable).map(|slot| slot.seq).max();
         publisher.restore_unsaved_updates(recovered);
         publisher
     }

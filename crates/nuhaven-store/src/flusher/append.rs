@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use foldhash::HashMap;
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{MessageRef, Votes};
@@ -11,10 +11,11 @@ use nuhaven_proto::types::{MessageRef, Votes};
 use super::Flusher;
 use crate::StoreError;
 use crate::block::{BlockFile, compute_block_size};
-use crate::file_system::sectors::create_filler;
+use crate::file_system::sectors::{MAX_SECTOR_SIZE, create_filler};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
 use crate::record::{
-    CompactVote, Location, LogRecord, StoredDelivery, StoredMessage, compute_checksums, encode_metadata, encode_records,
+    CompactVote, Location, LogRecord, StoredDelivery, StoredMessage, compute_checksums, encode_metadata,
+    encode_records, to_mirror_reference,
 };
 use crate::state::State;
 use crate::tail::{Increment, Tail};
@@ -57,6 +58,8 @@ pub struct SyncBuilder {
     messages: Vec<(u64, Message)>,
     /// The index in `records` of each new message.
     record_indexes: HashMap<MessageRef, usize>,
+    /// The locations of the new and relocated messages, in ascending order.
+    locations: Vec<(MessageRef, Location)>,
     repairs: Vec<Message>,
 }
 
@@ -69,14 +72,36 @@ impl SyncBuilder {
         offset
     }
 
-    fn push_message(&mut self, reference: MessageRef, message: Message) {
+    /// Starts a new sector if the current one holds the other copy of the message.
+    fn push_open_message(
+        &mut self,
+        state: &State,
+        reference: MessageRef,
+        mut location: Location,
+        message: StoredMessage,
+    ) -> Location {
+        let used_size = (self.next_offset - state.active_segment().offset) % MAX_SECTOR_SIZE;
+        let is_in_sector = |other: Location| other.offset + other.get_size(true) > self.next_offset - used_size;
+        let mut neighbors = self.locations.iter().rev().take_while(|(_, other)| is_in_sector(*other));
+        let mirror = to_mirror_reference(reference);
+        if neighbors.any(|(other, _)| *other == mirror)
+            || state.log.open_versions.get_location(mirror).is_some_and(is_in_sector)
+        {
+            self.push_stored_message([Bytes::new(), create_filler(MAX_SECTOR_SIZE - used_size)]);
+        }
+        location.offset = self.push_stored_message(message);
+        self.locations.push((reference, location));
+        location
+    }
+
+    fn push_message(&mut self, state: &State, reference: MessageRef, message: Message) {
         self.checksums.put_slice(&compute_checksums(&message));
         let checksums = self.checksums.split().freeze();
-        let offset = self.push_stored_message([checksums, message.bytes().clone()]);
-        let location = Location::new(offset, message.header());
+        let stored_message = [checksums, message.bytes().clone()];
+        let location = self.push_open_message(state, reference, Location::new(0, message.header()), stored_message);
         self.record_indexes.insert(reference, self.records.len());
         self.records.push(LogRecord::Version(StoredVersion(reference, Some(location), Votes::NONE)));
-        self.messages.push((offset, message));
+        self.messages.push((location.offset, message));
     }
 
     fn push_votes(&mut self, state: &State, reference: MessageRef, votes: Votes) {
@@ -160,6 +185,7 @@ impl Flusher {
         }
         drop(state);
 
+        let changes_outbox = builder.records.iter().any(|record| matches!(record, LogRecord::Unsaved(..)));
         // Compact votes refer to the state before this sync, so they are its first record.
         let votes = (!builder.votes.is_empty()).then(|| LogRecord::CompactVotes(builder.votes.split_off(0).into()));
         let records = encode_records(votes.iter().chain(&builder.records));
@@ -174,9 +200,11 @@ impl Flusher {
         self.repair_messages(&std::mem::take(&mut builder.repairs))?;
         if plan.operation_count <= RETAINED_CAPACITY {
             builder.record_indexes.clear();
+            builder.locations.clear();
             self.spare_builder = builder;
         }
-        Ok(())
+        // No peer can supply the state of an unsaved update, so its block must never be discarded as torn.
+        if changes_outbox { self.confirm_last_block() } else { Ok(()) }
     }
 
     /// Moves the tail from the journal to the active segment.
@@ -194,7 +222,7 @@ impl Flusher {
         let (journal, offset) = (state.get_journal(), state.tail.journal_offset);
         let is_small = state.tail.get_size() + increment.get_size() < MIN_BLOCK_SIZE.min(self.config.segment_size / 2);
         drop(state);
-        let has_room = |metadata: &bytes::Bytes| {
+        let has_room = |metadata: &Bytes| {
             let size = compute_block_size(file_system.get_sector_size(), metadata.len() as u64, 0);
             offset + size <= self.get_max_journal_size()
         };
@@ -237,9 +265,9 @@ impl Flusher {
 
     fn add_operation(&self, state: &State, builder: &mut SyncBuilder, operation: Operation) {
         match operation {
-            Operation::Message(reference, message) => builder.push_message(reference, message),
-            Operation::Relocation(reference, mut location, message) => {
-                location.offset = builder.push_stored_message(message);
+            Operation::Message(reference, message) => builder.push_message(state, reference, message),
+            Operation::Relocation(reference, location, message) => {
+                let location = builder.push_open_message(state, reference, location, message);
                 builder.records.push(LogRecord::Message(reference, location));
             }
             Operation::Repair(message) => builder.repairs.push(message),

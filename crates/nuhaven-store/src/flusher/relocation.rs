@@ -6,7 +6,7 @@ use nuhaven_proto::types::MessageRef;
 
 use super::Flusher;
 use crate::StoreError;
-use crate::record::{Location, LogRecord};
+use crate::record::{Location, LogRecord, to_mirror_reference};
 use crate::state::Segment;
 use crate::writer::Operation;
 
@@ -67,8 +67,10 @@ impl Flusher {
             }
         }
         drop(state);
-        let copies = self.shared.read_stored_messages(&locations, true).into_iter().enumerate();
-        let operations: Vec<_> = copies
+        let mut copies: Vec<_> = self.shared.read_stored_messages(&locations, true).into_iter().enumerate().collect();
+        // Adjacent copies of one message would need padding between them.
+        copies.sort_by_key(|&(index, _)| references[index] < to_mirror_reference(references[index]));
+        let operations: Vec<_> = (copies.into_iter())
             .filter_map(|(index, copy)| Some(Operation::Relocation(references[index], locations[index], copy?)))
             .collect();
         relocation.has_failed_read |= operations.len() < references.len();

@@ -6,6 +6,7 @@ mod damage;
 mod disk;
 mod model;
 mod open_versions;
+mod pending_updates;
 mod reads;
 mod retention;
 mod saved_keys;

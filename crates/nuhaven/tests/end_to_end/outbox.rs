@@ -37,7 +37,12 @@ fn updates_queued_while_cut_off_survive_a_restart_and_are_followed_to_saved() {
     let list = spawn_client("outbox").expect_success().read_stdout();
     assert_eq!(list.lines().skip(1).map(|line| &line[..64]).collect::<Vec<_>>(), [&first, &reply]);
     let text = spawn_client(&format!("outbox {reply}")).expect_success().read_stdout();
-    assert!(text.ends_with(&format!("  state: queued\n  link: {first}\n  | Route 9 is closed\n")), "{text}");
+    assert!(
+        text.ends_with(&format!(
+            "  state: queued (provisional while the node recovers)\n  link: {first}\n  | Route 9 is closed\n"
+        )),
+        "{text}"
+    );
     spawn_client(&format!("outbox {reply} --wait --timeout-ms 100")).expect_failure("its state is queued");
 
     let waiter = spawn_client(&format!("outbox {reply} --wait --json"));
@@ -45,4 +50,37 @@ fn updates_queued_while_cut_off_survive_a_restart_and_are_followed_to_saved() {
     let (entry, records) = (waiter.expect_json(), testnet.wait_for_deliveries(1, 2).read_json_lines());
     assert_eq!((&records[1]["id"], &records[1]["links"][0]), (&entry["id"], &records[0]["id"]));
     assert_eq!(spawn_client("outbox --json").expect_json()["count"], 0);
+}
+
+#[test]
+fn publish_fails_if_its_queued_update_is_deleted_and_verify_reads_the_outbox() {
+    let testnet = Testnet::start(2);
+    (0..2).for_each(|index| testnet.kill_node(index));
+    let spawn_client = |arguments: &str| testnet.spawn_client(0, arguments);
+    let node = spawn_client("run");
+    wait_until("the API answers", || spawn_client("status").wait_for_exit().success());
+    fs::write(testnet.resolve_path("update.txt"), "Route 9 is closed").unwrap();
+
+    let publisher = spawn_client("publish update.txt --timeout-ms 600000");
+    wait_until("the update is queued", || spawn_client("outbox --json").expect_json()["count"] == 1);
+    let list = spawn_client("outbox --json").expect_json();
+    let deletion = spawn_client(&format!("outbox {} --delete --json", list["outbox"][0]["id"].as_str().unwrap()));
+    assert_eq!(deletion.expect_json()["outcome"], "outcome_unknown");
+    let peer = testnet.spawn_client(1, "run");
+    publisher.expect_failure("deleted or lost");
+    drop((node, peer));
+
+    let node = spawn_client("run");
+    wait_until("the API answers", || spawn_client("status").wait_for_exit().success());
+    spawn_client("publish update.txt --timeout-ms 0").expect_success();
+    drop(node);
+    spawn_client("storage verify").expect_success();
+    let path =
+        fs::read_dir(testnet.resolve_path("testnet/node-0000/data/outbox")).unwrap().next().unwrap().unwrap().path();
+    let mut content = fs::read(&path).unwrap();
+    for (offset, expected_advice) in [(100, "start the node"), (content.len() - 100, "restore a backup")] {
+        content[offset] ^= 1;
+        fs::write(&path, &content).unwrap();
+        spawn_client("storage verify").expect_failure(expected_advice);
+    }
 }

@@ -1,0 +1,100 @@
+//! Finds the message that carries an update. These methods run on the engine thread, so the message cannot move from
+//! the engine to the log during a search.
+
+use nuhaven_proto::engine::{Engine, FailedUpdate, PublishError, PublishState, Published};
+use nuhaven_proto::message::Content;
+use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
+use nuhaven_store::ReadError;
+
+use super::{Outbox, QueuedUpdate, UNKNOWN_SLOT, create_key_only_id, get_outbox_id, is_matching_id, parse_outbox_id};
+
+const MAX_REPLACEMENT_DEPTH: usize = 64;
+
+impl Outbox {
+    /// Returns the id of the message that now carries the update `id`, or `id` if there is none.
+    pub fn get_current_id(&self, engine: &mut Engine, mut id: MessageId) -> Result<MessageId, ReadError> {
+        if let Some(reference) = self.find_by_outbox_id(engine, id) {
+            return Ok(reference.id);
+        }
+        // Two copies replace each other if the original is delivered after all.
+        for _ in 0..MAX_REPLACEMENT_DEPTH {
+            match engine.find_replacement(id).map(|new| new.id).or(self.replacements.find_new_id(id)) {
+                Some(new_id) if self.reader.find_by_id(id)?.is_none() => id = new_id,
+                _ => break,
+            }
+        }
+        Ok(id)
+    }
+
+    /// Returns whether a client has published the failed `update` again. Its file is then obsolete.
+    pub fn is_published_again(&self, engine: &mut Engine, update: &QueuedUpdate) -> bool {
+        !update.is_waiting()
+            && !update.has_error_code("key_reused")
+            && engine.find_published(update.key_hash).is_some_and(|published| {
+                published.state != PublishState::Restored
+                    && self.read_outbox_id(engine, published.reference.id) == Some(update.outbox_id)
+            })
+    }
+
+    /// Resolves the links that name a message of this node, and selects the key hash with which to publish `content`.
+    pub(super) fn resolve_content(
+        &self,
+        engine: &mut Engine,
+        content: &mut Content,
+        bare_key_hash: Option<KeyHash>,
+    ) -> Result<(), ReadError> {
+        content.key_hash =
+            bare_key_hash.filter(|hash| engine.find_published(*hash).is_some()).unwrap_or(content.key_hash);
+        for link in content.links.iter_mut().filter(|link| link.slot == UNKNOWN_SLOT) {
+            *link = self.resolve_link(engine, link.id)?.unwrap_or(*link);
+        }
+        Ok(())
+    }
+
+    /// Returns the message that has the key and the content of `update`.
+    pub(super) fn find_signed_copy(
+        &self,
+        engine: &mut Engine,
+        update: &QueuedUpdate,
+        content: &mut Content,
+    ) -> Result<Result<Option<Published>, PublishError>, ReadError> {
+        self.resolve_content(engine, content, update.metadata.bare_key_hash)?;
+        Ok(engine.find_same_update(content))
+    }
+
+    fn resolve_link(&self, engine: &mut Engine, id: MessageId) -> Result<Option<MessageRef>, ReadError> {
+        if self.find_queued(id).is_some_and(|update| !update.is_waiting() && !self.is_published_again(engine, &update))
+        {
+            return Ok(None);
+        }
+        // The key of a pruned message still leads to its reference.
+        if let Some(reference) = self.find_by_outbox_id(engine, id) {
+            return Ok(Some(reference));
+        }
+        let id = self.get_current_id(engine, id)?;
+        engine.find_pending(id).map_or_else(|| self.reader.find_by_id(id), |(reference, _)| Ok(Some(reference)))
+    }
+
+    /// A message that is pruned or damaged matches by its key alone.
+    fn find_by_outbox_id(&self, engine: &mut Engine, id: MessageId) -> Option<MessageRef> {
+        let reference = engine.find_published(parse_outbox_id(id)?)?.reference;
+        self.read_outbox_id(engine, reference.id).is_none_or(|actual| is_matching_id(id, actual)).then_some(reference)
+    }
+
+    fn read_outbox_id(&self, engine: &mut Engine, id: MessageId) -> Option<MessageId> {
+        match engine.read_pending(id) {
+            Some(message) => Some(get_outbox_id(message.header())),
+            None => self.reader.read_by_id(id, false).ok()?.map(|(_, delivery)| get_outbox_id(&delivery.header)),
+        }
+    }
+}
+
+/// Returns the signed and failed update with the message id or outbox id `id`.
+pub fn find_failed(engine: &Engine, id: MessageId) -> Option<FailedUpdate> {
+    let has_id = |update: &FailedUpdate| update.reference.id == id || is_matching_id(id, get_failed_outbox_id(update));
+    engine.list_failed().into_iter().find(has_id)
+}
+
+pub fn get_failed_outbox_id(update: &FailedUpdate) -> MessageId {
+    update.header.as_ref().map_or_else(|| create_key_only_id(update.key_hash), get_outbox_id)
+}
