@@ -1,6 +1,8 @@
 // Unconfirmed updates of a node that restarts or loses its disk.
 
 import assert from "node:assert/strict";
+import { cpSync, renameSync } from "node:fs";
+import { join } from "node:path";
 import {
   getButton,
   getOutboxRow,
@@ -93,6 +95,49 @@ testPage("never shows Saved beside an edit that the rebuilt node did not send", 
   assert.equal(await page.locator("#outbox .badge", { hasText: /Saved|Failed/ }).innerText(), "Failed");
   await getOutboxRow(page, "Failed", "Send 3 boats").waitFor();
   assert.deepEqual(await localNode.findDeliveries("Send 3 boats"), []);
+});
+
+testPage("reports that a discarded retry had been sent before the disk loss", async (page) => {
+  const text = "Evacuate sector 5.";
+  await submitWithoutResponse(page, text);
+  await waitUntilSaved(text);
+  await restartCutOff({ deleteData: true });
+  await page.locator("#publish").click();
+  const [dialog] = await Promise.all([
+    page.waitForEvent("dialog"),
+    getButton(getOutboxRow(page, "Queued", text), "Discard").click(),
+  ]);
+  assert.match(dialog.message(), /no effect if it was already sent/);
+  await getOutboxRow(page, "Checking", text).getByText("Discarded.").waitFor();
+  await repairTestnet();
+  await getOutboxRow(page, "Saved", text).getByText("It was sent before you discarded it").waitFor();
+  assert.equal((await localNode.findDeliveries(text)).length, 1);
+});
+
+testPage("does not say that a queued update from a backup was never sent", async (page) => {
+  const text = "Close the east gate.";
+  const [dataDirectory, backupDirectory] = [join(localNode.directory, "data"), join(localNode.directory, "backup")];
+  await restartCutOff();
+  await submitText(page, text);
+  await getOutboxRow(page, "Queued", text).waitFor();
+  await localNode.killProcess();
+  cpSync(dataDirectory, backupDirectory, { recursive: true });
+  // The page does not see that another client discards the update and publishes a newer one.
+  await page.context().setOffline(true);
+  await localNode.startProcess("recovering");
+  const { outbox } = await localNode.fetchJson("/v1/outbox");
+  await localNode.fetchText(`/v1/outbox/${outbox.at(-1).outbox_id}`, { method: "DELETE" });
+  await repairTestnet();
+  await localNode.publishMessage("Keep the east gate open.");
+  await localNode.killProcess();
+  localNode.deleteData();
+  renameSync(backupDirectory, dataDirectory);
+  await repairTestnet();
+  await page.context().setOffline(false);
+  const row = getOutboxRow(page, "Unknown", text);
+  assert.match(await row.innerText(), /It may have been sent, and this node will not send it again/);
+  await getButton(row, "Discard").click();
+  await getOutboxRow(page, "", text).waitFor({ state: "detached" });
 });
 
 testPage("does not say that a signed update which failed will never be sent", async (page) => {
