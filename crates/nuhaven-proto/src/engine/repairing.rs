@@ -344,10 +344,16 @@ impl Engine {
             samples.committee().report_threshold.min(samples.current().thresholds.feedback_threshold);
         for (chain, last) in self.queries.list_pruned_chains(self.broadcast.samples(), self.member_id) {
             let head = chain.with_index(self.broadcast.frontier().get_next_index(chain));
+            let may_report = |member| {
+                self.broadcast
+                    .samples()
+                    .get_voter(member)
+                    .is_some_and(|voter| !self.queries.is_undelivered_at(head, voter))
+            };
             // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.
             if !self.broadcast.has_earlier_backlog(head)
                 && let Some((end, has_timed_out)) =
-                    self.searches.find_unserved_end(self.now.monotonic, head, report_threshold)
+                    self.searches.find_unserved_end(self.now.monotonic, head, report_threshold, may_report)
                 && let Some(gap) = self.broadcast.find_gap(head, end, has_timed_out)
             {
                 let last_id = gap.last_id.or(last.filter(|&(index, _)| index == gap.last.index()).map(|(_, id)| id));

@@ -50,6 +50,10 @@ impl Publisher {
     /// Runs [`Self::repair_outbox`] if the first pending message cannot be echoed.
     pub fn check_outbox(&mut self, context: &mut Context<'_>) {
         let Some(first) = self.outbox.range(..).next() else { return };
+        // The wait for a peer's copy overlaps the stall that makes the message an orphan.
+        if first.is_damaged && self.awaited_repairs.insert(first.header.reference()) {
+            self.repair_started_at = Some(context.now.monotonic);
+        }
         // Peers that have delivered the original of a copy cannot check its `prev` once they have pruned that.
         let lacks_echoes =
             has_stalled(context, first, VOTE_TIMEOUT) && !context.broadcast.has_echo_quorum(first.header.reference());
@@ -105,6 +109,7 @@ impl Publisher {
         let is_awaited = self.awaited_repairs.remove(&message.header().reference());
         if is_awaited {
             log.append(Record::Message(message));
+            self.outbox.get_mut(message.header().slot().seq).into_iter().for_each(|pending| pending.is_damaged = false);
         }
         is_awaited
     }

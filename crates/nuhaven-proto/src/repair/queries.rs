@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use fixedbitset::FixedBitSet;
+
 use crate::broadcast::Stall;
 use crate::config::Limits;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
-use crate::types::{MemberId, MessageId, Slot};
+use crate::types::{MemberId, MessageId, Slot, Votes};
 use crate::votes::Claim;
 use crate::wire::{Answer, Floor};
 
@@ -54,6 +56,8 @@ struct ChainQueries {
     /// A bit for each voter number that has answered for the head, ever and since the last query.
     answered: [Vec<u64>; 2],
     answer_count: u16,
+    /// The numbers of the voters that have answered that they have delivered or pruned the head.
+    reporters: FixedBitSet,
     /// The voters whose first answer has reported the head as pruned.
     pruned_count: u16,
     floors: Vec<(Floor, u16)>,
@@ -222,7 +226,12 @@ impl Queries {
             std::mem::replace(&mut words[index], word | bit) & bit == 0
         });
         chain_queries.answer_count += u16::from(is_first);
-        if let Some(floor) = answer.floor.filter(|floor| is_new && floor.last_index >= answer.slot.index()) {
+        let floor = answer.floor.filter(|floor| floor.last_index >= answer.slot.index());
+        let mut head_votes = answer.votes.iter().filter(|(reference, _)| reference.slot == answer.slot);
+        if floor.is_some() || head_votes.any(|(_, votes)| votes.contains(Votes::DELIVERED)) {
+            chain_queries.reporters.grow_and_insert(voter.number.into());
+        }
+        if let Some(floor) = floor.filter(|_| is_new) {
             chain_queries.pruned_count += u16::from(is_first);
             match chain_queries.floors.iter_mut().find(|(other, _)| *other == floor) {
                 Some((_, count)) => *count += 1,
@@ -271,6 +280,16 @@ impl Queries {
             floors.push((last, preceding));
         }
         floors
+    }
+
+    /// Returns whether `voter` has answered for `head`, and never that it has delivered that slot.
+    pub fn is_undelivered_at(&self, head: Slot, voter: Voter) -> bool {
+        self.queries_by_chain.get(&head.chain()).is_some_and(|chain_queries| {
+            let word = chain_queries.answered[0].get(usize::from(voter.number / 64));
+            chain_queries.head == head
+                && word.is_some_and(|word| word >> (voter.number % 64) & 1 == 1)
+                && !chain_queries.reporters.contains(voter.number.into())
+        })
     }
 
     /// Restarts every timeout, after an outage of this node.

@@ -46,6 +46,13 @@ impl Search {
     fn iter_missing(&self, run: &Range<u32>) -> impl Iterator<Item = Range<u32>> {
         intersect_runs(&self.missing, run.clone())
     }
+
+    /// Iterates over the runs from `start` on that this node has.
+    fn iter_fetched(&self, start: u32) -> impl Iterator<Item = Range<u32>> {
+        let starts = [start].into_iter().chain(self.missing.iter().map(move |run| run.end.max(start)));
+        let ends = self.missing.iter().map(|run| run.start).chain([self.end]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|run| !run.is_empty())
+    }
 }
 
 /// One request for several searches, which goes to every member.
@@ -295,9 +302,15 @@ impl Searches {
     }
 
     /// Returns the end of the slots from `head` for which no member is awaited, and whether none of their messages has
-    /// arrived for [`GAP_TIMEOUT`]. `None` if a member is awaited for `head`. Fewer than `report_threshold` holders
-    /// cannot decide a message.
-    pub fn find_unserved_end(&self, now: Duration, head: Slot, report_threshold: u16) -> Option<(u32, bool)> {
+    /// arrived for [`GAP_TIMEOUT`]. `None` if a member is awaited for `head`. A fetched message can still be decided
+    /// if `report_threshold` of its holders satisfy `may_report`.
+    pub fn find_unserved_end(
+        &self,
+        now: Duration,
+        head: Slot,
+        report_threshold: u16,
+        may_report: impl Fn(MemberId) -> bool,
+    ) -> Option<(u32, bool)> {
         let (mut end, mut has_timed_out) = (head.index(), true);
         let searches = self.searches.range(head.chain()..=head.with_index(u32::MAX)).map(|(_, search)| search);
         for search in searches.filter(|search| search.end > head.index()) {
@@ -306,18 +319,21 @@ impl Searches {
             }
             // The holders of a message that this node has fetched are awaited too, if their reports can decide it.
             let is_stalled = now >= search.progressed_at + GAP_TIMEOUT;
-            let holders = search.holdings.values().filter(|runs| runs.iter().any(|run| run.end > head.index()));
-            let may_decide = !is_stalled && holders.count() >= report_threshold.into();
-            let is_awaited = |member: MemberId, run: &Range<u32>| {
-                let may_serve =
-                    !self.peers[member].has_failed_to_serve(now) && search.iter_missing(run).next().is_some();
-                run.end > head.index() && (may_decide || may_serve)
+            let may_be_decided = |fetched: &Range<u32>| {
+                let holders = search
+                    .holdings
+                    .iter()
+                    .filter(|(_, runs)| runs.iter().any(|run| run.start < fetched.end && fetched.start < run.end));
+                !is_stalled && holders.filter(|(member, _)| may_report(**member)).count() >= report_threshold.into()
             };
-            let awaited_start = search
-                .holdings
-                .iter()
-                .filter_map(|(&member, runs)| Some(runs.iter().find(|run| is_awaited(member, run))?.start))
-                .min();
+            let served_starts = (search.holdings.iter())
+                .filter(|(member, _)| !self.peers[**member].has_failed_to_serve(now))
+                .filter_map(|(_, runs)| {
+                    runs.iter().find(|run| run.end > head.index() && search.iter_missing(run).next().is_some())
+                })
+                .map(|run| run.start);
+            let awaited_start =
+                served_starts.chain(search.iter_fetched(end).find(may_be_decided).map(|run| run.start)).min();
             (end, has_timed_out) = (awaited_start.unwrap_or(search.end), has_timed_out && is_stalled);
             if awaited_start.is_some() {
                 break;
@@ -379,9 +395,23 @@ mod tests {
         for now in (0..300).map(|step| STEP * step) {
             run_step(&mut searches, now, &histories, 3000, |member| (member == holder).then_some(0));
             let mut heads = histories.iter().step_by(MAX_SEARCH_RANGES).map(|history| history.range.first);
-            assert!(heads.all(|head| searches.find_unserved_end(now, head, 1).is_none()), "now {now:?}");
+            assert!(heads.all(|head| searches.find_unserved_end(now, head, 1, |_| true).is_none()), "now {now:?}");
         }
         assert_eq!(searches.searches.values().filter(|search| search.holdings.contains_key(&holder)).count(), 3000);
+    }
+
+    #[test]
+    fn fetched_run_is_awaited_only_while_enough_of_its_own_holders_may_report_it() {
+        let mut searches = Searches::default();
+        let histories = [PrunedHistory { missing: Vec::from_iter(std::iter::once(10..50)), ..create_history(1, 100) }];
+        run_step(&mut searches, Duration::ZERO, &histories, 7, |member| Some(if member.0 <= 2 { 0 } else { 50 }));
+        for member in [1, 2].map(MemberId) {
+            searches.searches.values_mut().for_each(|search| search.holdings.get_mut(&member).unwrap()[0].end = 10);
+        }
+        let head = histories[0].range.first;
+        assert_eq!(searches.find_unserved_end(STEP, head, 2, |_| true), None);
+        assert_eq!(searches.find_unserved_end(STEP, head, 3, |_| true), Some((50, false)));
+        assert_eq!(searches.find_unserved_end(STEP, head, 2, |member| member.0 != 1), Some((50, false)));
     }
 
     #[test]
@@ -399,7 +429,7 @@ mod tests {
             searches.peers[honest].pulled_since = None;
             assert_eq!(searches.list_served_slots(now, &histories[0])[0].index(), 50);
             assert_eq!(
-                searches.find_unserved_end(now, head, 1),
+                searches.find_unserved_end(now, head, 1, |_| true),
                 (now >= MIN_RETRY_INTERVAL + GAP_TIMEOUT).then_some((50, true)),
                 "now {now:?}"
             );
