@@ -15,6 +15,8 @@
 The design counted the members that report a slot. That would let liars block a sender by reporting it to that sender alone, so the check counts those that lack it.
 
 **Limit.** Another sender's stranded message does not spread: one witness looks like a liar. A stranded message that its sender has pruned is bypassed, not copied.
+The first version did that after 10 s too, and schedule 800118 then reordered saved updates whose holders were only cut off. If enough other members may hold it, the sender now waits 10 minutes
+(`sender_waits_for_the_offline_holders_of_a_prev_that_it_has_pruned`). Waiting for good would let silent members block it.
 
 **Tests.** `saved_updates_that_only_their_sender_holds_are_signed_again`, `reply_to_a_stranded_message_fails_durably_and_blocks_no_later_update`, `reply_does_not_fail_while_the_holders_of_its_link_are_offline`,
 `sign_refuses_more_new_members_than_can_learn_the_history` and `apply_refuses_further_growth_until_the_added_members_are_ready`.

@@ -209,6 +209,9 @@ mod tests {
         ) -> Option<(MessageRef, crate::message::UpdateDigest)> {
             None
         }
+        fn find_pruned_copy(&mut self, _: Slot, _: Slot) -> Option<(MessageId, bool)> {
+            None
+        }
         fn try_look_up(&mut self, _: Lookup) -> Result<Found, NotInMemory> {
             Err(NotInMemory)
         }

@@ -133,15 +133,18 @@ impl<'a> LogHistory<'a> {
 
     /// Returns whether the update in the delivered `slot` is also delivered below `end`.
     fn poll_has_copy_below(&mut self, slot: Slot, end: Slot) -> Poll<bool> {
-        let Some(reference) = ready!(self.poll_reference(slot.sender, Lookup::Id(slot))) else {
-            return Poll::Ready(false);
+        let (first_id, has_copy) = if let Some(reference) = ready!(self.poll_reference(slot.sender, Lookup::Id(slot))) {
+            let Some(header) = ready!(self.poll_header(reference)) else { return Poll::Ready(false) };
+            let first = ready!(self.poll_key_use(&header)).original.unwrap_or(reference);
+            (first.id, first.slot < end)
+        } else {
+            let Some(pruned) = self.storage.find_pruned_copy(slot, end) else { return Poll::Ready(false) };
+            pruned
         };
-        let Some(header) = ready!(self.poll_header(reference)) else { return Poll::Ready(false) };
-        let first = ready!(self.poll_key_use(&header)).original.unwrap_or(reference);
-        if first.slot < end {
+        if has_copy {
             return Poll::Ready(true);
         }
-        self.poll_key(slot.sender, derive_alias_key(first.id, end.seq.roster_version()))
+        self.poll_key(slot.sender, derive_alias_key(first_id, end.seq.roster_version()))
             .map(|alias| alias.is_some_and(|alias| alias.slot < end))
     }
 

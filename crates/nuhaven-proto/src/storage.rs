@@ -58,6 +58,10 @@ pub trait Storage: Send {
     /// Returns a pruned delivery with this idempotency key and its update digest, if the log still has both.
     fn find_pruned_update(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<(MessageRef, UpdateDigest)>;
 
+    /// Returns the id of the first copy of the update in the pruned `slot`, if the log still has it, and whether that
+    /// delivery is an alias or has a pruned alias below `end`.
+    fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)>;
+
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 

@@ -51,6 +51,16 @@ impl PrunedCopies {
             .map(|(&slot, &(id, _, digest))| (MessageRef { slot, id }, digest))
     }
 
+    /// See [`nuhaven_proto::storage::Storage::find_pruned_copy`].
+    pub fn find_copy(&self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
+        if let Some(alias) = self.aliases.get(&slot) {
+            return Some((alias.duplicate_of, true));
+        }
+        let (id, ..) = *self.updates.get(&slot)?;
+        let mut aliases = self.aliases.range(Slot::range_of(slot.sender));
+        Some((id, aliases.any(|(&alias_slot, alias)| alias_slot < end && alias.duplicate_of == id)))
+    }
+
     /// Given the last pruned slot of an incarnation, returns its last pruned slot that is not an alias.
     pub fn skip_trailing_aliases(&self, last: Slot) -> Option<Slot> {
         let aliases = self.trailing_aliases.get(&last.chain()).filter(|indexes| indexes.contains(&last.index()));
@@ -68,12 +78,12 @@ impl PrunedCopies {
         }
         let state = shared.state.read();
         let mut copies = state.log.updates.pruned_copies.clone();
-        copies.add_aliases(&state, entries);
         let mut open_ends = BTreeMap::new();
         for slot in state.log.open_versions.messages().map(|(reference, _)| reference.slot) {
             open_ends.entry(slot.chain()).and_modify(|end| *end = slot.end().max(*end)).or_insert(slot.end());
         }
         let may_have_copy = |slot| may_have_open_copy(&state.log.frontier, &open_ends, slot);
+        copies.add_aliases(&state, entries, may_have_copy);
         copies.updates.retain(|&slot, _| may_have_copy(slot));
         let requests: Vec<_> = (entries.iter().filter_map(StoredEntry::as_delivery))
             .filter(|delivery| delivery.notes.duplicate_of.is_none() && may_have_copy(delivery.reference.slot))
@@ -91,7 +101,7 @@ impl PrunedCopies {
         Ok(copies)
     }
 
-    fn add_aliases(&mut self, state: &State, entries: &[StoredEntry]) {
+    fn add_aliases(&mut self, state: &State, entries: &[StoredEntry], may_have_copy: impl Fn(Slot) -> bool) {
         for delivery in entries.iter().filter_map(StoredEntry::as_delivery) {
             let (MessageRef { slot, id }, Some(duplicate_of)) = (delivery.reference, delivery.notes.duplicate_of)
             else {
@@ -111,6 +121,7 @@ impl PrunedCopies {
         let positions = state.positions();
         self.aliases.retain(|&slot, alias| {
             state.log.frontier.get_chains(slot.sender).last().is_some_and(|chain| chain.last == slot)
+                || may_have_copy(slot)
                 || *alias.end_position.get_or_insert(positions.end) > positions.start + entries.len() as u64
         });
     }

@@ -316,6 +316,10 @@ impl Storage for Writer {
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
     }
 
+    fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
+        self.shared.state.read().log.updates.pruned_copies.find_copy(slot, end)
+    }
+
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest> {
         self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
     }

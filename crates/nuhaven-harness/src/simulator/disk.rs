@@ -214,6 +214,10 @@ impl Storage for ObservedStorage {
         self.writer.find_pruned_update(sender, key_hash)
     }
 
+    fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
+        self.writer.find_pruned_copy(slot, end)
+    }
+
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<nuhaven_proto::message::UpdateDigest> {
         self.writer.get_pruned_tip(sender)
     }

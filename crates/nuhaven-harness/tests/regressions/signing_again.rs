@@ -359,3 +359,41 @@ fn sender_that_returns_to_a_new_roster_does_not_repeat_updates_that_the_others_h
         assert_eq!(publications, [closed, open, later], "{stop:?}");
     }
 }
+
+#[test]
+fn original_is_not_late_after_the_copy_of_its_prev_is_pruned() {
+    let mut run = Script::new(10)
+        .with_byzantine(BYZANTINE..10, "silent")
+        .with_retention(5000, &[1, 2, 3, 4, 5, 6, 7, 8])
+        .start_run();
+    let first = run.inject_message(BYZANTINE, 1, create_content("first", "closed", &[]));
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        packet.receiver.index() != 0 || memchr::memmem::find(&packet.bytes, b"withheld").is_none()
+    })));
+    let link = run.inject_message(8, 1, create_content("link", "withheld", &[]));
+    let second = run.inject_successor(first, create_content("second", "open", &[link]));
+    run.run_for(2000);
+    let copy = run.inject_message(BYZANTINE, 100_000, create_content("first", "closed", &[]));
+    run.run_for(4 * TOTALITY_MS);
+    let originals = Vec::from_iter(run.iter_deliveries(0).map(|delivery| delivery.notes.duplicate_of));
+    assert_eq!(originals, [None, Some(first.id)], "precondition: the second update waits for its link");
+    assert_eq!(run.simulation.get_reader(0).find_by_id(copy.id).unwrap(), None, "precondition: the copy is pruned");
+    run.simulation.set_packet_filter(None);
+    run.run_for(4 * TOTALITY_MS);
+    assert!(!run.find_delivery(0, second.id).unwrap().notes.is_late);
+}
+
+#[test]
+fn sender_waits_for_the_offline_holders_of_a_prev_that_it_has_pruned() {
+    let mut script = Script::new(10).with_retention(5000, &[1, 2, 3, 4, 5, 6, 7, 8, 9]);
+    let expected = [0, 20_000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+    let mut run = script.start_run();
+    run.run_until(15_000);
+    run.apply_operations(&[Kill], &[7, 8, 9]);
+    run.apply_operations(&[Wipe, Restart], &[1, 2, 3, 4, 5, 6]);
+    run.run_until(60_000);
+    assert!(run.is_ready(1), "precondition: a quorum votes without the first update");
+    run.apply_operations(&[Restart], &[7, 8, 9]);
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.list_publications(1), expected);
+}

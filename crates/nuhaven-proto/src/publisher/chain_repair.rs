@@ -273,10 +273,19 @@ impl Publisher {
             && !broadcast.is_superseded(header.slot())
             && !broadcast.is_refused_fork(header)
             && !is_unreadable
-            && header.prev().is_none_or(|prev| {
-                self.outbox.find_by_id(prev.id).is_some() || get_delivered_id(context, prev.slot) == Some(prev.id)
-            })
+            && header
+                .prev()
+                .is_none_or(|prev| self.outbox.find_by_id(prev.id).is_some() || is_prev_usable(context, pending, prev))
     }
+}
+
+/// The other members may still hold a `prev` that this node has pruned, so only a stall shows that it is unusable.
+fn is_prev_usable(context: &mut Context<'_>, pending: &Pending, prev: MessageRef) -> bool {
+    get_delivered_id(context, prev.slot).map(|id| id == prev.id).unwrap_or_else(|| {
+        let has_echo_quorum = context.broadcast.has_echo_quorum(pending.header.reference());
+        let timeout = if has_echo_quorum { VOTE_TIMEOUT } else { STALL_TIMEOUT };
+        context.broadcast.frontier().contains(prev.slot) && !has_stalled(context, pending, timeout)
+    })
 }
 
 /// Returns the content for a copy of `orphan`. It cites the copies of the messages that cannot be delivered.

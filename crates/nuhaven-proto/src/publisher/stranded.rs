@@ -15,6 +15,9 @@ use crate::types::{MemberId, MessageRef, Slot, Votes};
 use crate::wire::Answer;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// A pruned message cannot be copied, so bypassing it reorders the updates if its holders return. The sender waits this
+/// long for them.
+const PRUNED_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Asks the sample for the dependencies of one message.
 #[derive(Default)]
@@ -55,15 +58,21 @@ impl StrandedSlots {
 }
 
 impl DependencyCheck {
-    fn find_stranded(&self, thresholds: Thresholds) -> StrandedSlots {
+    fn find_stranded(&self, thresholds: Thresholds, mut is_pruned: impl FnMut(Slot) -> bool) -> StrandedSlots {
         // These include an honest member, and leave an echo quorum fewer holders than a message needs to spread.
         let Thresholds { echo_threshold, feedback_threshold, .. } = thresholds;
         let min_count = feedback_threshold.max((echo_threshold + 1).saturating_sub(feedback_threshold));
         let first_slots = self.reports.iter().filter_map(|(slot, reports)| {
-            let overdue = reports.values().filter(|report| report.last_at >= report.first_at + VOTE_TIMEOUT);
-            let mut ends = Vec::from_iter(overdue.map(|report| report.delivered_end).filter(|&end| end < slot.end()));
+            let list_ends = |timeout| {
+                let overdue = reports.values().filter(|report| report.last_at >= report.first_at + timeout);
+                Vec::from_iter(overdue.map(|report| report.delivered_end).filter(|&end| end < slot.end()))
+            };
+            let mut ends = list_ends(VOTE_TIMEOUT);
             ends.sort_unstable();
-            Some(slot.with_index(*ends.get(usize::from(min_count) - 1)?))
+            let first = slot.with_index(*ends.get(usize::from(min_count) - 1)?);
+            let may_spread = ends.len() + usize::from(feedback_threshold) <= thresholds.sample_size.into();
+            let must_wait = may_spread && is_pruned(first) && list_ends(PRUNED_TIMEOUT).len() < min_count.into();
+            (!must_wait).then_some(first)
         });
         StrandedSlots { first_slots: first_slots.collect(), fork_slot: None }
     }
@@ -91,7 +100,10 @@ impl Publisher {
         if std::mem::replace(&mut check.subject, subject) != subject {
             check.reports = prev.iter().chain(&links).map(|cited| (cited.slot, BTreeMap::new())).collect();
         }
-        let stranded = check.find_stranded(sample.thresholds);
+        let stranded = check.find_stranded(sample.thresholds, |first| {
+            first.sender == self.member_id
+                && first.index().saturating_sub(1) < context.log.storage.get_retention_floor(first)
+        });
         if !stranded.first_slots.is_empty() {
             check.reports.clear();
             self.bypass_stranded(context, prev, stranded);
