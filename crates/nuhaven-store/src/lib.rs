@@ -51,8 +51,9 @@ pub use writer::Writer;
 /// Opens or creates the log. Everything that it reports has been synced.
 pub fn open(file_system: impl FileSystem, config: Config) -> Result<(Writer, Flusher, Reader, Recovered), StoreError> {
     config.check_limits()?;
-    let (state, archive) = recovery::recover_log(&file_system, &config)?;
+    let (state, archive, repair_count) = recovery::recover_log(&file_system, &config)?;
     let shared = Arc::new(shared::Shared::new(Box::new(file_system), state));
+    shared.repair_count.store(repair_count, std::sync::atomic::Ordering::Relaxed);
     let recovered = recovery::build_recovered(&shared, archive);
     let flusher = Flusher::new(shared.clone(), config)?;
     Ok((Writer::new(shared.clone()), flusher, Reader::new(shared), recovered))

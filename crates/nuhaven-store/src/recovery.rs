@@ -29,11 +29,17 @@ type FileSizes = BTreeMap<FileId, u64>;
 pub struct Replay {
     pub state: State,
     /// The file and offset of the last sync. A torn write can complete just one copy of its metadata.
-    pub last_sync: Option<(FileId, u64)>,
+    last_sync: Option<(FileId, u64)>,
     patches: Vec<Patch>,
 }
 
 impl Replay {
+    /// Returns a test of whether a patch repairs damage, instead of completing a torn write.
+    pub fn create_damage_filter(&self) -> impl Fn(&Patch) -> bool + use<> {
+        let last_sync = self.last_sync;
+        move |patch| last_sync.is_none_or(|(file, offset)| patch.file != file || patch.offset < offset)
+    }
+
     /// Applies a block of the active segment or of the journal.
     fn apply_block(&mut self, reader: &mut BlockReader<'_>, block: &Block, records: &[u8]) -> Result<(), StoreError> {
         if !decode_records(block.version(), records).is_some_and(|records| self.state.apply_records(records)) {
@@ -62,26 +68,36 @@ pub fn replay_log(file_system: &dyn FileSystem, files: &FileSizes) -> Result<Opt
         match_files(&mut replay.state, files)?;
         return Ok(Some(replay));
     }
-    if files.keys().any(|file| !matches!(file, FileId::Segment(0) | FileId::Temporary(_) | FileId::Reserve)) {
+    if files
+        .keys()
+        .any(|file| !matches!(file, FileId::Segment(0) | FileId::Temporary(_) | FileId::Reserve | FileId::End(_)))
+    {
         return Err(StoreError::from_damage(torn_file.unwrap_or(FileId::Segment(0)), 0));
     }
     Ok(None)
 }
 
-/// Replays or creates the log, removes what a crash left unfinished and syncs the rest. Also returns the archive.
-pub fn recover_log(file_system: &dyn FileSystem, config: &Config) -> Result<(State, Vec<PermanentRecord>), StoreError> {
+/// Replays or creates the log, removes what a crash left unfinished and syncs the rest. Also returns the archive,
+/// and the number of repairs.
+pub fn recover_log(
+    file_system: &dyn FileSystem,
+    config: &Config,
+) -> Result<(State, Vec<PermanentRecord>, u64), StoreError> {
     let files = file_system.list_files()?;
     let last_segment = files.keys().rfind(|file| matches!(file, FileId::Segment(_)));
     let newest_files: Vec<_> =
         last_segment.into_iter().chain(files.keys().find(|file| **file == FileId::Journal)).collect();
     newest_files.iter().try_for_each(|file| file_system.evict_cached_pages(**file))?;
-    let Some(Replay { state, mut patches, .. }) = replay_log(file_system, &files)? else {
+    let Some(replay) = replay_log(file_system, &files)? else {
         files.keys().try_for_each(|file| file_system.remove_file(*file))?;
-        return Ok((create_log(file_system, config)?, Vec::new()));
+        return Ok((create_log(file_system, config)?, Vec::new(), 0));
     };
-    let (mut archive, archive_range) = (Vec::new(), 0..state.log.archive_size);
+    let is_damage = replay.create_damage_filter();
+    let (Replay { mut state, mut patches, .. }, mut has_format_1) = (replay, false);
+    let (mut archive, archive_range) = (Vec::new(), state.log.updates.archive_start..state.log.archive_size);
     let mut reader = BlockReader::new(file_system, FileId::Archive.into(), archive_range, Some(state.salt));
     while let Some(block) = reader.read_block()? {
+        has_format_1 |= block.version() == 1;
         archive.extend(block.decode_metadata::<Vec<PermanentRecord>>()?);
         patches.extend(reader.find_patches(&block)?);
     }
@@ -101,7 +117,12 @@ pub fn recover_log(file_system: &dyn FileSystem, config: &Config) -> Result<(Sta
         }
     }
     file_system.sync_directory()?;
-    Ok((state, archive))
+    // The archive is never pruned, and format 1 can have both copies of a block in one sector.
+    if has_format_1 {
+        state.unarchived.splice(..0, archive.drain(..));
+        state.log.updates.archive_start = state.log.archive_size;
+    }
+    Ok((state, archive, patches.iter().filter(|patch| is_damage(patch)).count() as u64))
 }
 
 /// Reads and checks open messages. A damaged one stays in the log, because its read error may be transient.

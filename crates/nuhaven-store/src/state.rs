@@ -73,6 +73,8 @@ pub struct Updates {
     /// Ascending. They cover the closed segments, including pruned ones.
     pub key_files: Vec<KeyFile>,
     pub pruned_copies: PrunedCopies,
+    /// The archive's blocks before this offset include some of format 1, and a later block repeats their records.
+    pub archive_start: u64,
 }
 
 impl Checkpoint {

@@ -34,7 +34,12 @@ pub fn verify(file_system: impl FileSystem) -> Result<VerifyReport, StoreError> 
 fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> Result<(), StoreError> {
     let files = file_system.list_files()?;
     report.disk_bytes = files.values().sum();
-    let Some(replay) = replay_log(&*file_system, &files)? else {
+    let replay = replay_log(&*file_system, &files)?;
+    let newest = replay.as_ref().map(|replay| replay.state.active_segment()).unwrap_or_default();
+    if files.keys().any(|file| matches!(file, FileId::End(offset) if *offset > newest.end_offset())) {
+        return Err(StoreError::from_damage(newest.file(), newest.size));
+    }
+    let Some(replay) = replay else {
         report.torn_tail_bytes = report.disk_bytes;
         return Ok(());
     };
@@ -43,6 +48,7 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
     report.torn_tail_bytes =
         files.range(active.file()..FileId::Archive).map(|(_, size)| size).sum::<u64>() - active.size;
 
+    let is_damage = replay.create_damage_filter();
     let shared = Shared::new(file_system, replay.state);
     let (mut scan, mut findings) = (Scan::new(&shared.state.read()), Vec::new());
     while scan.run_step(&shared, &mut findings).is_some() {}
@@ -59,11 +65,7 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
     for finding in findings {
         problems.push(match finding {
             Finding::Message(_, reference, location) => describe_message("delivered", reference, location),
-            Finding::Metadata(patch)
-                if replay.last_sync.is_some_and(|(file, offset)| patch.file == file && patch.offset >= offset) =>
-            {
-                continue;
-            }
+            Finding::Metadata(patch) if !is_damage(&patch) => continue,
             Finding::Metadata(patch) => {
                 (patch.file, patch.offset, "one copy of a block's metadata is damaged".into(), true)
             }
@@ -109,7 +111,8 @@ pub(crate) struct Scan {
 impl Scan {
     pub fn new(state: &State) -> Self {
         let files = state.iter_files().filter(|(file, _)| *file != FileId::Reserve);
-        let mut files: Vec<_> = files.map(|(file, size)| (file, 0..size)).collect();
+        let get_start = |file| if file == FileId::Archive { state.log.updates.archive_start } else { 0 };
+        let mut files: Vec<_> = files.map(|(file, size)| (file, get_start(file)..size)).collect();
         files.reverse();
         Self { files, positions: state.positions(), delivery_count: 0, gap_count: 0 }
     }

@@ -68,6 +68,8 @@ pub enum FileId {
     Journal,
     /// Disk space that a start releases in order to prune on a full disk.
     Reserve,
+    /// An empty file, which shows that the log reached this offset at a clean shutdown.
+    End(u64),
     /// The entries of the closed segment that starts at this log offset.
     Table(u64),
     /// The search index of the closed segment that starts at this log offset.
@@ -93,6 +95,7 @@ impl FileId {
             "keys" => Self::Keys(numbers.next()??, numbers.next()??),
             "journal" => Self::Journal,
             "reserve" => Self::Reserve,
+            "end" => Self::End(numbers.next()??),
             "postings" => Self::Postings(numbers.next()??),
             "table" => Self::Table(numbers.next()??),
             "run" => Self::Run(numbers.next()??, numbers.next()??),
@@ -112,6 +115,7 @@ impl fmt::Display for FileId {
             Self::Keys(start, end) => write!(formatter, "{start:016x}-{end:016x}.keys"),
             Self::Journal => formatter.write_str("tail.journal"),
             Self::Reserve => formatter.write_str("space.reserve"),
+            Self::End(offset) => write!(formatter, "{offset:016x}.end"),
             Self::Postings(offset) => write!(formatter, "{offset:016x}.postings"),
             Self::Table(offset) => write!(formatter, "{offset:016x}.table"),
             Self::Run(first, end) => write!(formatter, "{first:012x}-{end:012x}.run"),

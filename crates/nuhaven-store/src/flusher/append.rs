@@ -40,6 +40,8 @@ pub struct SyncPlan {
     entry_count: u64,
     /// Approximate disk space, including indexes.
     pub size: u64,
+    /// The size of its new messages, less that of the messages that it delivers.
+    pub opened_bytes: i64,
 }
 
 /// The contents of one sync. The flusher keeps an empty one for its allocations.
@@ -139,10 +141,14 @@ impl Flusher {
             plan.entry_count += u64::from(is_entry);
             plan.size += if is_entry { 2 * RECORD_SIZE + INDEX_BYTES_PER_ENTRY } else { RECORD_SIZE };
             plan.size += match operation {
-                Operation::Message(_, message) => message.bytes().len() as u64,
+                Operation::Message(_, message) => {
+                    plan.opened_bytes += message.bytes().len() as i64;
+                    message.bytes().len() as u64
+                }
                 Operation::Relocation(_, location, _) => location.get_size(true),
                 Operation::Record(LogRecord::Delivery(delivery, _, terms)) => {
                     let location = state.log.open_versions.get_location(delivery.reference);
+                    plan.opened_bytes -= delivery.location.get_size(true) as i64;
                     let copied = location.filter(|location| self.is_copied_at_delivery(&state, *location));
                     copied.map_or(0, |location| location.get_size(true)) + terms.len() as u64 * TERM_SIZE
                 }

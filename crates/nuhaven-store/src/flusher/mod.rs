@@ -20,7 +20,7 @@ use crate::index::{postings::Postings, run::Merge};
 use crate::shared::Shared;
 use crate::state::Segment;
 use crate::writer::{Operation, RETAINED_CAPACITY};
-use crate::{Config, StoreError};
+use crate::{Config, FileId, StoreError};
 
 const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// A message leaves the cache after one to two times this long.
@@ -113,7 +113,7 @@ impl Flusher {
         flusher.build_missing_indexes()?;
         flusher.load_recent_indexes();
         flusher.update_key_expiry();
-        flusher.extend_reserve();
+        flusher.extend_reserve(0)?;
         Ok(flusher)
     }
 
@@ -136,8 +136,7 @@ impl Flusher {
         drop(queue);
         if !is_open
             && is_working
-            && let Err(error) =
-                self.run_unless_failed(|flusher| flusher.write_tail().and_then(|()| flusher.confirm_last_block()))
+            && let Err(error) = self.run_unless_failed(Self::close_log)
         {
             tracing::warn!(%error, "the last write before the shutdown failed; no confirmed record is lost");
         }
@@ -161,8 +160,9 @@ impl Flusher {
                     flusher.close_full_segment()?;
                     plan = flusher.plan_sync(&operations);
                 }
+                flusher.extend_reserve(plan.opened_bytes.max(0) as u64)?;
                 flusher.sync_planned(plan, &mut operations)?;
-                flusher.extend_reserve();
+                flusher.extend_reserve(0)?;
             }
             operations.shrink_to(RETAINED_CAPACITY);
             flusher.spare_operations = operations;
@@ -211,6 +211,14 @@ impl Flusher {
             flusher.extend_key_filter();
             flusher.advance_scrub(elapsed)
         })
+    }
+
+    fn close_log(&mut self) -> Result<(), StoreError> {
+        self.write_tail()?;
+        self.confirm_last_block()?;
+        let marker = FileId::End(self.shared.state.read().active_segment().end_offset());
+        self.shared.file_system.write_chunks(marker, 0, &[])?;
+        Ok(self.shared.file_system.sync_directory()?)
     }
 
     fn confirm_last_block(&mut self) -> Result<(), StoreError> {

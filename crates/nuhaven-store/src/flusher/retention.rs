@@ -14,7 +14,7 @@ use super::{Flusher, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
 use crate::key_file::KeyFile;
 use crate::pruned_copies::PrunedCopies;
-use crate::record::{LogRecord, PermanentRecord, StoredEntry};
+use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
 use crate::shared::MAX_READ_MESSAGE_COUNT;
 use crate::state::{Floors, State};
 use crate::writer::Operation;
@@ -111,13 +111,13 @@ impl Flusher {
         Ok(())
     }
 
-    /// Keeps the reserve at twice the space that deleting one file can need. The log may use the last free space, so a
-    /// failure is not an error.
-    pub(super) fn extend_reserve(&mut self) {
+    /// Keeps the reserve at twice the space that deleting one file can need once `message_bytes` of new messages are
+    /// open. Other records may use the last free space, so a failure is an error only if there are such messages.
+    pub(super) fn extend_reserve(&mut self, message_bytes: u64) -> Result<(), StoreError> {
         let state = self.shared.state.read();
-        let (size, target_size) = (state.reserve_size, self.get_reserve_target(&state));
-        if target_size <= size || self.has_failed_allocation {
-            return;
+        let (size, target_size) = (state.reserve_size, self.get_reserve_target(&state, message_bytes));
+        if target_size <= size || (self.has_failed_allocation && message_bytes == 0) {
+            return Ok(());
         }
         let target_size = target_size.min(size + self.config.max_bytes.saturating_sub(state.get_disk_bytes()));
         drop(state);
@@ -127,9 +127,10 @@ impl Flusher {
             tracing::warn!(%error, target_size, "cannot extend the space reserve; the disk may be almost full");
             _ = self.shared.file_system.truncate_file(FileId::Reserve, size);
             self.has_failed_allocation = true;
-        } else {
-            self.shared.state.write().reserve_size = target_size;
+            return if message_bytes > 0 { Err(error.into()) } else { Ok(()) };
         }
+        self.shared.state.write().reserve_size = target_size;
+        Ok(())
     }
 
     /// Frees the space for a sync of `sync_size` bytes. It copies just enough open messages to keep up with such syncs.
@@ -214,10 +215,11 @@ impl Flusher {
         state.log.open_versions.totals().message_bytes.min(2 * segment_size)
     }
 
-    fn get_reserve_target(&self, state: &State) -> u64 {
+    fn get_reserve_target(&self, state: &State, message_bytes: u64) -> u64 {
         let max_copied_size = self.config.segment_size / (MAX_COPY_RATIO + 1) * MAX_COPY_RATIO;
-        let min_size =
-            2 * (self.estimate_closing_size(state) + self.estimate_relocation_size(state).min(max_copied_size));
+        let min_size = 2
+            * (self.estimate_closing_size(state)
+                + (self.estimate_relocation_size(state) + message_bytes).min(max_copied_size));
         let size = if state.reserve_size < min_size { min_size + min_size / 4 } else { state.reserve_size };
         size.min(self.config.max_bytes / RESERVE_DIVISOR)
     }
@@ -228,7 +230,7 @@ impl Flusher {
         let version_bytes = open.version_count * RECORD_SIZE;
         let snapshot_size = if open.version_count > self.config.min_snapshot_change_count { version_bytes } else { 0 };
         let growth_size = self.get_max_journal_size().saturating_sub(state.journal_size)
-            + self.get_reserve_target(&state).saturating_sub(state.reserve_size)
+            + self.get_reserve_target(&state, 0).saturating_sub(state.reserve_size)
             + self.get_max_run_size()
             + snapshot_size;
         // Copying open messages can close a segment too.
@@ -236,8 +238,18 @@ impl Flusher {
         let headroom = 2 * sync_size + closing_size + self.estimate_relocation_size(&state) + growth_size;
         // Exempt data raises the limit. Otherwise it would displace every delivery at once.
         let body_size = self.config.segment_size.max(state.checkpoint_size);
-        let exempt_segment_count = (open.message_bytes + version_bytes) / body_size + 1;
-        let min_limit = 2 * exempt_segment_count * (body_size + state.checkpoint_size) + state.log.archive_size;
+        let compute_min_limit = |mirror_bytes| {
+            let [total_count, unique_count] =
+                [0, mirror_bytes].map(|bytes| (open.message_bytes + version_bytes - bytes) / body_size + 1);
+            (2 * unique_count).max(total_count + 1) * (body_size + state.checkpoint_size) + state.log.archive_size
+        };
+        // Finding the mirrors takes a lookup each, and matters only if they raise the limit.
+        let mut min_limit = compute_min_limit(0);
+        if min_limit > self.config.max_bytes.saturating_sub(headroom) {
+            let mirrors = state.log.updates.unsaved.keys().map(|&reference| to_mirror_reference(reference));
+            let locations = mirrors.filter_map(|reference| state.log.open_versions.get_location(reference));
+            min_limit = compute_min_limit(locations.map(|location| location.get_size(true)).sum());
+        }
         let min_limit = self.open_peak.update_maximum(min_limit);
         // A merge needs as much space again as its inputs.
         let key_bytes: u64 = state.log.updates.key_files.iter().map(|file| file.size).sum();

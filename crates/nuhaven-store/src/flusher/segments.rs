@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Flusher;
 use crate::block::{BlockFile, FORMAT_VERSION};
 use crate::checkpoint::{Snapshot, write_checkpoint};
+use crate::file_system::sectors::create_filler;
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
 use crate::record::encode_metadata;
 use crate::version_map::BucketKey;
@@ -46,6 +47,14 @@ impl Flusher {
         let segment = state.active_segment();
         if !state.unarchived.is_empty() {
             let (offset, metadata) = (state.log.archive_size, encode_metadata(&state.unarchived));
+            // Extending an archive of format 1 in place would rewrite its last sector, which a power loss can destroy.
+            let padding_size = offset.next_multiple_of(file_system.get_sector_size()) - offset;
+            if padding_size > 0 {
+                let chunks = [file_system.read_range(FileId::Archive, 0..offset)?, create_filler(padding_size)];
+                file_system.write_chunks(FileId::Temporary(0), 0, &chunks)?;
+                file_system.sync_file(FileId::Temporary(0))?;
+                file_system.rename_file(FileId::Temporary(0), FileId::Archive)?;
+            }
             let size = BlockFile::from(FileId::Archive).write_block(file_system, offset, salt, metadata, [])?;
             self.count_written_bytes(size - offset);
             // A new archive's name must be durable before that of the segment whose checkpoint requires it.

@@ -225,3 +225,27 @@ fn arbitrary_metadata_with_valid_checksums_causes_no_panic() {
     }
     assert!((500..4500).contains(&open_count), "open_count {open_count}");
 }
+
+#[test]
+fn verify_reports_a_truncated_copy_of_a_closed_log() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config::new(1)).unwrap();
+    store.deliver_messages(&create_chain(0, 0..4, 60_000));
+    let (file, size) = find_last_segment(&disk);
+    store.deliver_messages(&create_chain(0, 4..8, 60_000));
+    drop(store.writer);
+    assert!(!store.flusher.wait_for_batch(std::time::Duration::ZERO));
+    assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    disk.truncate_file(file, size).unwrap();
+    let problems = verify(disk).unwrap().problems;
+    assert!(matches!(&problems[..], [Problem { offset, is_repairable: false, .. }] if *offset == size), "{problems:?}");
+}
+
+#[test]
+fn repair_at_the_start_is_counted() {
+    let disk = MemoryFileSystem::default().with_sector_size(4096);
+    TestStore::open(&disk, 1).write_sample_log();
+    assert_eq!(TestStore::open(&disk, 2).reader.get_statistics().repair_count, 0);
+    disk.write_chunks(find_last_segment(&disk).0, 0, &[vec![0; 4096].into()]).unwrap();
+    assert!(TestStore::open(&disk, 3).reader.get_statistics().repair_count > 0);
+}

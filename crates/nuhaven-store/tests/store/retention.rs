@@ -220,3 +220,33 @@ fn limits_below_the_minimum_are_refused() {
         TestStore::try_open(MemoryFileSystem::default(), Config { max_bytes: 10, ..Config::new(1) }).err().unwrap();
     assert_eq!(error.to_string(), "max_bytes 10 is below the minimum 65536");
 }
+
+#[test]
+fn lower_limit_frees_a_disk_that_a_burst_of_undelivered_messages_has_filled() {
+    let disk = MemoryFileSystem::default().with_sector_size(4096);
+    let mut store = TestStore::try_open(disk.clone(), Config::new(1)).unwrap();
+    store.deliver_messages(&create_chain(0, 0..200, 60_000));
+    disk.set_capacity(Some(disk.get_used_bytes() + (2 << 20)));
+    create_chain(1, 0..30, 60_000).iter().for_each(|message| store.writer.append(Record::Message(message)));
+    store.writer.start_sync();
+    let expected_count = store.flusher.flush_batches().map_or(0, |_| 30);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: 8 << 20, ..Config::new(2) }).unwrap();
+    assert_eq!(store.recovered.messages.len(), expected_count);
+    store.deliver_messages(&create_chain(0, 200..400, 60_000));
+}
+
+#[test]
+fn pending_updates_under_a_third_of_the_limit_do_not_raise_it() {
+    let (disk, max_bytes) = (MemoryFileSystem::default().with_sector_size(4096), 16 << 20);
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes, ..Config::new(1) }).unwrap();
+    store.deliver_messages(&create_chain(0, 0..1024, 16 << 10));
+    for message in create_chain(1, 0..320, 16 << 10) {
+        let unsaved = Record::Unsaved(
+            message.header().reference(),
+            Some(nuhaven_proto::storage::UnsavedUpdate { key_hash: create_key_hash(0), failure: None }),
+        );
+        store.commit_records(&[Record::Message(&message), Record::Mirror(&message), unsaved]);
+        assert!(disk.get_used_bytes() <= max_bytes, "{:?}", disk.list_files());
+    }
+}

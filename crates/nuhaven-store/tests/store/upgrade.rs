@@ -141,3 +141,14 @@ fn delivery_keeps_the_format_version_of_its_segment() {
         assert_eq!(versions, [Some(version), Some(3)]);
     }
 }
+
+#[test]
+fn upgraded_archive_survives_the_loss_of_any_sector() {
+    let disk = load_fixture("format-1");
+    let expected = TestStore::open(&disk, 2).recovered.rosters;
+    for offset in (0..disk.list_files().unwrap()[&FileId::Archive]).step_by(4096) {
+        let damaged = disk.take_snapshot();
+        damaged.write_chunks(FileId::Archive, offset, &[vec![0; 4096].into()]).unwrap();
+        assert_eq!(TestStore::open(&damaged, 3).recovered.rosters, expected, "offset {offset}");
+    }
+}
