@@ -12,6 +12,7 @@ mod repair;
 mod replayed_history;
 mod roster_schedules;
 mod rosters;
+mod routes;
 mod rules;
 mod send_window;
 mod slow_disks;

@@ -2,10 +2,14 @@
 //!
 //! A sender with little traffic pushes to every root of the route. A busy one injects at a few *entry* roots, which
 //! forward to the others. A message has passed its route when it comes back through this node's own parent.
+//!
+//! Retries of the oldest message cycle through all routes. Each member is a root of one route, so the sender's own copy
+//! reaches all members whatever the relays do.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use fixedbitset::FixedBitSet;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha12Rng;
@@ -42,6 +46,8 @@ pub enum Spread {
 struct Injection {
     reference: MessageRef,
     route: Route,
+    /// The routes of the present cycle through all routes, including `route`.
+    attempted_routes: FixedBitSet,
     /// The stripe's rotation when it was sent.
     rotation: usize,
     sent_at: Duration,
@@ -72,7 +78,7 @@ pub struct Injector {
     /// Messages up to this stay in `pending` until they are [`Spread::Echoed`].
     last_doubted_seq: Option<Seq>,
     stripes: Vec<Stripe>,
-    /// The routes of the latest pushes, which are known to work.
+    /// The routes of the latest pushes, which work at least up to this node.
     recent_routes: VecDeque<Route>,
     return_times: Median,
     direct_bucket: Bucket,
@@ -118,12 +124,16 @@ impl Injector {
         routes.filter(|&route| !self.is_avoided(now, topology, route)).choose(rng).unwrap_or_default()
     }
 
-    fn choose_retry_route(&self, now: Duration, topology: &Topology, failed: Route, rng: &mut ChaCha12Rng) -> Route {
-        let is_usable = |route: &Route| {
-            *route < topology.route_count() && *route != failed && !self.is_avoided(now, topology, *route)
-        };
-        let routes: Vec<_> = self.recent_routes.iter().copied().filter(is_usable).collect();
-        routes.choose(rng).copied().unwrap_or_else(|| self.choose_route(now, topology, rng))
+    fn choose_retry_route(&self, now: Duration, topology: &Topology, seq: Seq, rng: &mut ChaCha12Rng) -> Route {
+        let Injection { attempted_routes, attempt_count, .. } = &self.pending[&seq];
+        let is_new = |route: &Route| *route < topology.route_count() && !attempted_routes.contains(*route);
+        let is_usable = |route: &Route| is_new(route) && !self.is_avoided(now, topology, *route);
+        let recent_routes: Vec<_> = self.recent_routes.iter().copied().filter(is_usable).collect();
+        let must_complete_cycle =
+            self.pending.keys().next() == Some(&seq) && has_exhausted_routes(topology, *attempt_count);
+        (recent_routes.choose(rng).copied())
+            .or_else(|| iter_routes(topology).find(is_new).filter(|_| must_complete_cycle))
+            .unwrap_or_else(|| self.choose_route(now, topology, rng))
     }
 
     pub fn record_push(&mut self, route: Route) {
@@ -134,7 +144,9 @@ impl Injector {
     pub fn record_return(&mut self, now: Duration, topology: &Topology, seq: Seq, route: Route) {
         if let Some(injection) = self.pending.get_mut(&seq).filter(|injection| !injection.has_returned) {
             injection.has_returned = true;
-            self.return_times.record(now - injection.sent_at + MIN_TIMEOUT * injection.attempt_count);
+            // Relays control the time of a return, from which the next timeouts are derived.
+            let return_time = now - injection.sent_at + MIN_TIMEOUT * injection.attempt_count;
+            self.return_times.record(return_time.min(MAX_TIMEOUT));
         }
         let stripe = &mut self.stripes[topology.get_stripe(route)];
         stripe.failure_count = stripe.failure_count.saturating_sub(u32::from(now >= stripe.avoided_until));
@@ -159,13 +171,27 @@ impl Injector {
         let Stripe { rotation, entry_rotation, .. } = self.stripes[topology.get_stripe(route)];
         let attempt_count = self.pending.get(&reference.slot.seq).map_or(0, |injection| injection.attempt_count + 1);
         let is_blocking = attempt_count > 0 && self.pending.keys().next() == Some(&reference.slot.seq);
-        let injection = Injection { reference, route, rotation, sent_at: now, attempt_count, has_returned: is_root };
+        let is_cycle_open =
+            |attempted: &FixedBitSet| iter_routes(topology).any(|other| other != route && !attempted.contains(other));
+        let previous_routes = self.pending.remove(&reference.slot.seq).map(|previous| previous.attempted_routes);
+        let mut attempted_routes = previous_routes.filter(is_cycle_open).unwrap_or_default();
+        attempted_routes.grow_and_insert(route);
+        let injection = Injection {
+            reference,
+            route,
+            attempted_routes,
+            rotation,
+            sent_at: now,
+            attempt_count,
+            has_returned: is_root,
+        };
         self.pending.insert(reference.slot.seq, injection);
         let direct_rate = (limits.uplink_rate * DIRECT_UPLINK_SHARE).min(MAX_DIRECT_RATE);
         let (direct_rate, direct_cost) =
             (Rate::new(direct_rate, direct_rate * DIRECT_BURST_SECONDS), (roots.len() * size) as f64);
         if roots.len() <= entry_count
             || (limits.is_relay && (is_root || is_blocking))
+            || (is_blocking && has_exhausted_routes(topology, attempt_count))
             || (direct_cost < 2.0 * direct_rate.burst && self.direct_bucket.try_take(now, direct_rate, direct_cost))
         {
             return (roots, Class::Push);
@@ -276,7 +302,68 @@ impl Injector {
         }
         overdue
             .into_iter()
-            .map(|(reference, route, _)| (reference, self.choose_retry_route(now, topology, route, rng), rng.random()))
+            .map(|(reference, ..)| {
+                (reference, self.choose_retry_route(now, topology, reference.slot.seq, rng), rng.random())
+            })
             .collect()
+    }
+}
+
+/// Iterates over the routes that have a root.
+fn iter_routes(topology: &Topology) -> impl Iterator<Item = Route> + '_ {
+    (0..topology.route_count()).filter(|&route| !topology.get_roots(route).is_empty())
+}
+
+/// After one failed attempt per route, the oldest message relies neither on entries nor on a random route.
+fn has_exhausted_routes(topology: &Topology, attempt_count: u32) -> bool {
+    attempt_count as usize >= topology.route_count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::test_support::{create_limits, create_roster, create_slot};
+
+    /// Retries a message that gets no vote, during the time of two attempts per route. `run_relays` is called before
+    /// each attempt. Returns the number of members that have received a copy.
+    fn count_recipients(is_relay: bool, run_relays: impl Fn(&mut Injector, Duration, &Topology, Seq)) -> usize {
+        let (topology, mut limits) = (Topology::new(&create_roster(600)), create_limits(600));
+        (limits.is_relay, limits.uplink_rate) = (is_relay, 1e6);
+        let (mut injector, mut rng) = (Injector::new(MemberId(0)), ChaCha12Rng::seed_from_u64(1));
+        let reference = MessageRef { slot: create_slot(0, 1, 0), id: Default::default() };
+        let step = Duration::from_millis(100);
+        let (mut recipients, mut route) = (BTreeSet::new(), Some(0));
+        for now in (0..2 * 52 * topology.route_count() as u32).map(|step_count| step * step_count) {
+            if let Some(route) = route {
+                run_relays(&mut injector, now, &topology, reference.slot.seq);
+                let (roots, _) = injector.start_injection(now, &limits, &topology, reference, 60_000, route, |_| true);
+                recipients.extend(roots);
+            }
+            let retries =
+                injector.list_retries(now, &limits, &topology, step, Duration::ZERO, &mut rng, |_| Spread::Unknown);
+            route = retries.first().map(|&(_, route, _)| route);
+        }
+        recipients.len()
+    }
+
+    #[test]
+    fn retries_reach_every_member_whichever_routes_have_brought_pushes() {
+        for is_relay in [true, false] {
+            let recipient_count = count_recipients(is_relay, |injector, _, _, _| {
+                [17, 18, 19].into_iter().for_each(|route| injector.record_push(route));
+            });
+            assert_eq!(recipient_count, 599, "is_relay {is_relay}");
+        }
+    }
+
+    #[test]
+    fn returns_just_before_each_timeout_do_not_extend_it_without_limit() {
+        let recipient_count =
+            count_recipients(true, |injector, now, topology, seq| injector.record_return(now, topology, seq, 0));
+        assert_eq!(recipient_count, 599);
     }
 }
