@@ -25,7 +25,7 @@ takes the remaining routes in turn, and goes to all their roots. A return counts
 
 **Tests.** `every_message_spreads_without_honest_relays` (3 publications were never confirmed without the fix),
 `retries_reach_every_member_whichever_routes_have_brought_pushes` (75 of 599 members),
-`returns_just_before_each_timeout_do_not_extend_it_without_limit` (336 of 599).
+`returns_just_before_each_timeout_do_not_extend_it_without_limit` (336 of 599). The command above now delivers all 54 messages everywhere within 24.4 s (one run).
 
 **Cost.** A sender on a slow link uploads its oldest message about 16 times per retry once all routes have failed. A message whose routes are congested
 is sent again after at most 6 s. Without relays, delivery takes one retry per route for about a third of the routes.

@@ -19,6 +19,8 @@ const MAX_MISCOUNT_PROBABILITY: f64 = 1e-12;
 
 /// What a fifth of the members can store at a node: half of the default retention, and about 250 MB of memory.
 const COALITION_WINDOW: Window = Window { message_count: 1_300_000, byte_count: 10 << 30 };
+/// What the hubs among that fifth can store in addition, in messages.
+const COALITION_BURST_COUNT: u64 = COALITION_WINDOW.message_count / 4;
 const MIN_WINDOW: Window = Window { message_count: 2048, byte_count: 16 << 20 };
 const MAX_WINDOW: Window = Window { message_count: 65_536, byte_count: 256 << 20 };
 /// The first message of a chain takes this fraction of a window's message count, which bounds a key's open chains.
@@ -69,15 +71,24 @@ pub struct Window {
 }
 
 impl Window {
-    /// Returns the echo window of a member with `quota` in a roster of `member_count` members.
+    /// Returns the echo window of a member with `quota` in a roster of `member_count` members, before the limit of
+    /// [`Self::compute_max_message_count`].
     pub fn for_member(member_count: usize, quota: &Quota) -> Self {
-        let coalition_size = (member_count as u64 / 5).max(1);
+        let coalition_size = get_coalition_size(member_count);
         let message_count = (COALITION_WINDOW.message_count / coalition_size).max(4 * u64::from(quota.burst_messages));
         Self {
             message_count: message_count.clamp(MIN_WINDOW.message_count, MAX_WINDOW.message_count),
             byte_count: (COALITION_WINDOW.byte_count / coalition_size)
                 .clamp(MIN_WINDOW.byte_count, MAX_WINDOW.byte_count),
         }
+    }
+
+    /// Returns the highest `message_count` of a window in `roster`. Hubs share `COALITION_BURST_COUNT` equally.
+    pub fn compute_max_message_count(roster: &Roster) -> u64 {
+        let get_message_count = |quota: &Quota| Self::for_member(roster.members.len(), quota).message_count;
+        let default_count = get_message_count(&Quota::DEFAULT);
+        let hub_count = roster.members.iter().filter(|member| get_message_count(&member.quota) > default_count).count();
+        default_count + COALITION_BURST_COUNT / (hub_count as u64).clamp(1, get_coalition_size(roster.members.len()))
     }
 
     /// Returns whether `usage`, in which `chain_count` messages open a chain, is below `1 / divisor` of this window.
@@ -93,6 +104,10 @@ impl Window {
     pub fn remove_message(&mut self, size: usize) {
         (self.message_count, self.byte_count) = (self.message_count - 1, self.byte_count - size as u64);
     }
+}
+
+fn get_coalition_size(member_count: usize) -> u64 {
+    (member_count as u64 / 5).max(1)
 }
 
 /// What several components derive from the settings and the current roster.

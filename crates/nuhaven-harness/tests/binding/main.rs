@@ -2,6 +2,8 @@
 
 mod hostile_voters;
 mod node;
+mod resource_limits;
+mod stalled_slots;
 
 use node::*;
 use nuhaven_proto::message::Message;

@@ -13,7 +13,7 @@ use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_proto::wire::{
     ChainVotes, Frame, FrameRequest, MergedFrame, Packet, ProbeReply, StreamKind, StreamPosition, TagKey,
 };
-use nuhaven_store::{Config, Flusher, MemoryFileSystem};
+use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader};
 
 pub const SENDER: MemberId = MemberId(1);
 pub const COMMITTEE_SIZE: usize = 128;
@@ -27,10 +27,11 @@ pub const COMMITTED: [u32; 4] = [0, 0, 1, 0];
 pub const DELIVERED: [u32; 4] = [1; 4];
 
 pub struct Node {
-    scenario: Scenario,
+    pub scenario: Scenario,
     pub engine: Engine,
     flusher: Flusher,
-    now: Now,
+    pub reader: Reader,
+    pub now: Now,
     /// In the order of the sample, without the node itself.
     pub voters: Vec<MemberId>,
     requests: BTreeMap<MemberId, FrameRequest>,
@@ -38,15 +39,22 @@ pub struct Node {
     /// The control packets other than probes and frame requests.
     pub sent_packets: Vec<(MemberId, Packet)>,
     delivery_count: usize,
+    pub push_count: usize,
 }
 
 impl Node {
     /// Returns a node that follows its committee, and a message that it holds.
     pub fn start() -> (Self, Message) {
+        Self::start_edited(|_| ())
+    }
+
+    pub fn start_edited(edit: impl FnOnce(&mut Scenario)) -> (Self, Message) {
         let arguments = ScenarioArguments { node_count: 3000, duration: 0.0, ..ScenarioArguments::default() };
-        let scenario = Scenario::new(&arguments).unwrap();
+        let mut scenario = Scenario::new(&arguments).unwrap();
+        edit(&mut scenario);
         let roster = scenario.create_roster(|node| format!("127.0.0.1:{}", node + 1)).unwrap();
-        let (writer, flusher, _, recovered) = nuhaven_store::open(MemoryFileSystem::default(), Config::new(1)).unwrap();
+        let (writer, flusher, reader, recovered) =
+            nuhaven_store::open(MemoryFileSystem::default(), Config::new(1)).unwrap();
         let setup = Setup {
             settings: Settings::default(),
             key: scenario.derive_key(0),
@@ -60,8 +68,19 @@ impl Node {
         let engine = Engine::new(now, setup).unwrap();
         let voters = engine.sample().to_vec();
         assert!(!voters.contains(&engine.member_id()), "the node's own votes would change every count");
-        let mut node =
-            Self { scenario, engine, flusher, now, voters, requests, positions, sent_packets, delivery_count: 0 };
+        let mut node = Self {
+            scenario,
+            engine,
+            flusher,
+            reader,
+            now,
+            voters,
+            requests,
+            positions,
+            sent_packets,
+            delivery_count: 0,
+            push_count: 0,
+        };
         let message = node.sign_message(None, 0);
         node.push_message(&message);
         assert!(node.requests.values().map(|request| request.since.kind).eq([StreamKind::Reports; COMMITTEE_SIZE]));
@@ -126,6 +145,10 @@ impl Node {
         self.send_frame(ranks, &Frame { chains, ..Frame::default() }, tip)
     }
 
+    pub fn send_control(&mut self, peer: MemberId, packet: &Packet) {
+        self.engine.handle_packet(self.now, peer, Class::Control, packet.encode());
+    }
+
     pub fn list_pulls(&self) -> Vec<(MemberId, Slot)> {
         let list_targets = |(peer, packet): &(MemberId, Packet)| match packet {
             Packet::Pull(targets) => targets.iter().map(|target| (*peer, target.slot)).collect(),
@@ -151,6 +174,7 @@ impl Node {
             self.engine.handle_durable(self.flusher.flush_batches().unwrap());
             self.engine.poll_output(self.now, &EmptyQueues, &mut output);
             self.delivery_count += output.events.iter().filter(|event| matches!(event, Event::Delivered(_))).count();
+            self.push_count += output.transmits.iter().filter(|transmit| transmit.class == Class::Push).count();
             for transmit in output.transmits.into_iter().filter(|transmit| transmit.class == Class::Control) {
                 match Packet::decode(&transmit.bytes).unwrap() {
                     Packet::FrameRequest(request) => drop(self.requests.insert(transmit.peer, request)),

@@ -21,3 +21,4 @@ mod stalls;
 mod stolen_key;
 mod support;
 mod totality;
+mod unavailable_messages;

@@ -98,7 +98,9 @@ impl Broadcast {
 
     pub fn get_window(&self, sender: MemberId) -> Window {
         let members = &self.roster.members;
-        members.get(sender.index()).map(|member| Window::for_member(members.len(), &member.quota)).unwrap_or_default()
+        let Some(member) = members.get(sender.index()) else { return Window::default() };
+        let window = Window::for_member(members.len(), &member.quota);
+        Window { message_count: window.message_count.min(self.max_window_message_count), ..window }
     }
 
     /// Returns the header of another version in the slot of `reference`, which `peer` has sent.
@@ -177,12 +179,16 @@ impl Broadcast {
                     && (!chain.is_compacted || self.now < chain.changed_at + COMPACTION_TIMEOUT)
                 {
                     chain.compact_versions();
+                } else if self.version_count > MAX_ACTIVE_VERSIONS && !chain.is_compacted {
+                    chain.release_unvoted_headers(self.now.saturating_sub(COMPACTION_TIMEOUT));
                 }
                 let discarded_count = self.changes.discarded.len();
                 let is_superseded = self.is_superseded(chain.first);
                 // The outbox needs this node's own messages until they are signed again.
                 let is_ineligible = !chain.is_echoable && sender != self.member_id;
-                if (is_superseded || is_ineligible) && self.now >= chain.changed_at + DISCARD_TIMEOUT {
+                if !is_superseded && !is_ineligible {
+                    chain.discard_timeout_start = self.now;
+                } else if self.now >= chain.discard_timeout_start + DISCARD_TIMEOUT {
                     // Each window releases from one chain at a time.
                     let version = Some(chain.first.seq.roster_version());
                     let may_release = is_superseded

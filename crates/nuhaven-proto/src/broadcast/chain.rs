@@ -61,6 +61,11 @@ impl Version {
     pub fn is_stored(&self) -> bool {
         self.stored_size > 0
     }
+
+    /// Frees a header that arrived before `received_before`, unless it shows a dependency of the chain.
+    fn release_details(&mut self, received_before: Duration) {
+        self.details.take_if(|details| self.index > 0 && !details.has_waited && details.received_at < received_before);
+    }
 }
 
 /// Each is one more than an index that an honest node has reached.
@@ -129,6 +134,12 @@ pub struct Chain {
     pub awaited_committed_end: u32,
     pub changed_at: Duration,
     pub released_at: Duration,
+    /// When it last got a header or could be echoed. No vote changes this time.
+    pub discard_timeout_start: Duration,
+    /// A peer has queried this node's votes for the slots below this.
+    pub queried_end: u32,
+    /// The usual peers refuse the head, and a quorum has answered that no honest member has delivered it.
+    pub is_head_unavailable: bool,
     pub is_changed: bool,
     /// The slots to evaluate, or all of them.
     pub changed_indexes: SmallVec<[u32; 4]>,
@@ -419,6 +430,7 @@ impl Chain {
             (self.awaited_since, self.awaited_end) = (now, self.ends.voted);
         }
         (self.next_index, self.last_id, self.advanced_at, self.extra_lookahead) = (last_index + 1, last_id, now, 0);
+        self.is_head_unavailable = false;
         self.mark_slot_changed(self.next_index);
     }
 
@@ -431,11 +443,21 @@ impl Chain {
             let is_root = version.root_position as usize == position;
             root_count += usize::from(is_root);
             if !is_root || (version.index > self.next_index && root_count > 2) {
+                // No ancestor holds the votes of a root, and no voter repeats them unasked.
+                if is_root && version.tally.get_voter_count(0) > 0 {
+                    self.uncounted_end = self.uncounted_end.max(version.index + 1);
+                }
                 version.tally = Tally::default();
-                version.details.take_if(|details| version.index > 0 && !details.has_waited);
+                version.release_details(Duration::MAX);
             }
         }
         self.versions.shrink_to_fit();
+    }
+
+    /// Frees the headers beyond every honest vote. A sender can prevent compaction by advancing its chain slowly.
+    pub fn release_unvoted_headers(&mut self, received_before: Duration) {
+        let first_position = self.find_slot(self.ends.voted.max(self.next_index + 1)).start;
+        self.versions.range_mut(first_position..).for_each(|version| version.release_details(received_before));
     }
 
     /// Returns this node's votes up to `max_index`, without those that a listed descendant covers.

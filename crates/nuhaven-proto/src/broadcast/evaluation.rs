@@ -20,7 +20,7 @@ const DELIVERED_PREV: PrevState = PrevState { is_echoed: true, is_ready: true, i
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Permission {
     None,
-    /// Ready and commit for undecided versions, which totality needs.
+    /// Ready and commit for undecided or queried versions, which totality needs.
     Feedback,
     All,
 }
@@ -120,7 +120,9 @@ impl Broadcast {
         let allowed =
             Votes(u8::from(steps.echo && needs_echo) | u8::from(steps.ready) << 1 | u8::from(steps.commit) << 2);
         let votes = allowed.without(chain.versions[position].votes);
-        if votes.is_empty() || permission == Permission::None || (permission == Permission::Feedback && steps.decide) {
+        let is_omitted =
+            permission == Permission::Feedback && steps.decide && chain.versions[position].index >= chain.queried_end;
+        if votes.is_empty() || permission == Permission::None || is_omitted {
             return false;
         }
         let reference = chain.get_reference(position);

@@ -45,6 +45,7 @@ pub use progress::{Backlog, Certainty, Stall};
 pub use pruned::PrunedHistory;
 use tally::Planes;
 
+use crate::config::Window;
 use crate::flow::Bucket;
 use crate::frontier::Frontier;
 use crate::member_table::MemberTable;
@@ -72,6 +73,7 @@ pub struct Changes {
 pub struct Broadcast {
     member_id: MemberId,
     roster: Arc<Roster>,
+    max_window_message_count: u64,
     samples: Samples,
     now: Duration,
     frontier: Frontier,
@@ -100,6 +102,7 @@ impl Broadcast {
     pub fn new(member_id: MemberId, roster: Arc<Roster>, samples: Samples, frontier: Frontier) -> Self {
         Self {
             member_id,
+            max_window_message_count: Window::compute_max_message_count(&roster),
             roster,
             samples,
             frontier,
@@ -163,6 +166,12 @@ impl Broadcast {
             chain.set_stored_size(position, size);
             self.backlog_size.record_message(chain, reference.slot.index(), size);
         }
+        chain.discard_timeout_start = self.now;
+        // An arrival ends the pull of its slot, in which another version may still be missing.
+        if chain.is_forked && reference.slot.index() < chain.scanned_end {
+            let other_target = chain.find_target(reference.slot.index());
+            self.changes.missing.extend(other_target.map(|target| (target.slot, Certainty::Voted)));
+        }
     }
 
     /// Frees a header that the log has. It is read again when it is needed.
@@ -207,6 +216,7 @@ impl Broadcast {
     /// whose votes it has forgotten.
     pub fn handle_rosters(&mut self, rosters: &RosterHistory) -> Vec<Voter> {
         self.roster = rosters.current().roster().clone();
+        self.max_window_message_count = Window::compute_max_message_count(&self.roster);
         let mut removed_voters = self.samples.set_roster(&self.roster);
         removed_voters.retain(|voter| voter.member != self.member_id);
         let mut removed_bitmap = vec![0; self.samples.word_count()];
@@ -245,6 +255,17 @@ impl Broadcast {
     pub fn mark_all_changed(&mut self) {
         let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
         senders.into_iter().for_each(|sender| self.mark_sender_changed(sender));
+    }
+
+    /// Lets [`Permission::Feedback`] vote for the decided versions up to `slot`, which a peer has queried.
+    pub fn record_query(&mut self, slot: Slot) {
+        let Some(chain) = self.get_chain(slot) else { return };
+        let queried_end = slot.end().min(chain.ends.delivered);
+        if queried_end > chain.queried_end.max(chain.next_index) {
+            let index = self.mark_changed(slot);
+            let chain = &mut self.chains[slot.sender][index];
+            (chain.queried_end, chain.are_all_changed) = (queried_end, true);
+        }
     }
 
     pub fn mark_sender_changed(&mut self, sender: MemberId) {

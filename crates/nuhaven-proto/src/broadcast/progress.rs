@@ -1,5 +1,6 @@
 //! What this node lacks, and which chains do not advance.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::Broadcast;
@@ -81,7 +82,11 @@ impl Chain {
             _ if index < self.next_index => return None,
             Some(decided) => Some((!decided.is_stored()).then_some(decided.id)?),
             None if versions.len() == 0 => None,
-            None => Some(versions.clone().find(|version| !version.is_signed)?.id),
+            // A version with fewer ready votes may be abandoned, and held by nobody.
+            None => {
+                let unsigned = versions.filter(|version| !version.is_signed);
+                Some(unsigned.min_by_key(|version| Reverse(version.tally.get_counts(0).readies))?.id)
+            }
         };
         Some(Target { slot, id })
     }
@@ -275,7 +280,9 @@ impl Broadcast {
     pub fn compute_missing_time(&self) -> Duration {
         let is_missing = |chain: &&Chain| {
             chain.is_head_pruned()
-                || (chain.ends.committed > chain.next_index && chain.find_target(chain.next_index).is_some())
+                || (chain.ends.committed > chain.next_index
+                    && !chain.is_head_unavailable
+                    && chain.find_target(chain.next_index).is_some())
         };
         let since = self.chains.values().flatten().filter(is_missing).map(|chain| chain.awaited_since).min();
         since.map_or(Duration::ZERO, |since| self.now.saturating_sub(since))
@@ -285,16 +292,38 @@ impl Broadcast {
     pub fn has_earlier_backlog(&self, slot: Slot) -> bool {
         self.chains[slot.sender]
             .iter()
-            .any(|chain| chain.first < slot.chain() && chain.ends.delivered > chain.next_index)
+            .filter(|chain| chain.first < slot.chain() && chain.ends.delivered > chain.next_index)
+            .any(|chain| !self.awaits_unavailable_message(chain.first))
+    }
+
+    /// Byzantine votes can decide a superseded message after every honest member has released it. It is still
+    /// searched for, but is no history that this node lacks. A `slot` beyond the head clears the mark.
+    pub fn set_head_unavailable(&mut self, slot: Slot, is_unavailable: bool) {
+        if let Ok(index) = self.search_chain(slot) {
+            let chain = &mut self.chains[slot.sender][index];
+            chain.is_head_unavailable = is_unavailable && chain.head() == slot;
+        }
+    }
+
+    /// Returns whether the delivery of `slot` waits for a head that [`Self::set_head_unavailable`] has marked.
+    pub fn awaits_unavailable_message(&self, slot: Slot) -> bool {
+        self.find_blocking_chain(slot).is_some_and(|chain| chain.is_head_unavailable)
     }
 
     /// Returns the undecided head that the delivery of `slot` waits for, if there is one.
-    pub fn find_undecided_dependency(&self, mut slot: Slot) -> Option<Slot> {
+    pub fn find_undecided_dependency(&self, slot: Slot) -> Option<Slot> {
+        let is_undecided =
+            |chain: &&Chain| !chain.versions.range(chain.find_slot(chain.next_index)).any(|version| version.is_decided);
+        self.find_blocking_chain(slot).filter(is_undecided).map(Chain::head)
+    }
+
+    /// Returns the chain whose undecided or missing head the delivery of `slot` waits for.
+    fn find_blocking_chain(&self, mut slot: Slot) -> Option<&Chain> {
         for _ in 0..MAX_DEPENDENCY_DEPTH {
             let chain = self.get_chain(slot)?;
-            let Some(head) = chain.versions.range(chain.find_slot(chain.next_index)).find(|version| version.is_decided)
-            else {
-                return Some(chain.head());
+            let mut heads = chain.versions.range(chain.find_slot(chain.next_index));
+            let Some(head) = heads.find(|version| version.is_decided && version.is_stored()) else {
+                return Some(chain);
             };
             let header = &head.details.as_ref()?.header;
             slot =

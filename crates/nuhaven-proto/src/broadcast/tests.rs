@@ -1,3 +1,4 @@
+mod memory;
 mod rosters;
 
 use std::time::Duration;

@@ -357,5 +357,7 @@ impl Engine {
 /// that the message needs.
 fn is_delivery_awaited(broadcast: &Broadcast, queries: &Queries, own_id: MemberId, target: Slot) -> bool {
     let is_unconfirmed = |head| queries.is_unconfirmed(head, broadcast.samples(), own_id);
-    !broadcast.frontier().contains(target) && !broadcast.find_undecided_dependency(target).is_some_and(is_unconfirmed)
+    !broadcast.frontier().contains(target)
+        && !broadcast.find_undecided_dependency(target).is_some_and(is_unconfirmed)
+        && !broadcast.awaits_unavailable_message(target)
 }

@@ -137,6 +137,8 @@ pub struct Engine {
     publisher: Publisher,
     relay: Relay,
     usage: Usage,
+    /// Counts the rerouted copies of messages that this node held already.
+    reroute_usage: Usage,
     allowances: Allowances,
     payloads: Payloads,
     broadcast: Broadcast,
@@ -196,6 +198,7 @@ impl Engine {
             lookups: Lookups::default(),
             relay: Relay::new(member_id, &roster, limits),
             usage: Usage::default(),
+            reroute_usage: Usage::default(),
             allowances: Allowances::default(),
             payloads: Payloads::new(verifier),
             announcer: Announcer::new(stream),
@@ -337,6 +340,9 @@ impl Engine {
             // This node's own requests bound the work for these.
             Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) => {
                 self.voter_inputs.push((peer, VoterInput::Packet(now, Box::new(packet))));
+            }
+            Packet::Unavailable(_) if !self.allowances.try_charge_refusals(now, &self.limits, peer, bytes.len()) => {
+                self.counters.refused_requests += 1;
             }
             Packet::Unavailable(slots) => self.handle_refusals(peer, slots),
             Packet::AttachReply { is_accepted } => self.relay.handle_attach_reply(now, peer, is_accepted),

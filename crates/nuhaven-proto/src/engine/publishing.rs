@@ -42,6 +42,9 @@ impl Engine {
         if self.recovery.is_some() {
             return Err(PublishError::Recovering);
         }
+        if self.durability.is_backlogged() {
+            return Err(PublishError::Overloaded);
+        }
         let (quota, size) = (self.get_quota(self.member_id), content.payload.len());
         if let Some(retry_after) = self.usage.get_quota_delay(now.monotonic, self.member_id, &quota, 1.0) {
             let (messages_per_second, bytes_per_second) = (quota.messages_per_second, quota.bytes_per_second);

@@ -72,6 +72,7 @@ impl Engine {
                 self.add_conflicting_header(peer, header);
                 self.damaged.contains(reference)
             }
+            Admission::Known if routed.reroute.is_some() && self.exceeds_reroute_quota(reference.slot.sender) => false,
             _ if push_action == PushAction::Forward => {
                 let share = self.get_share(header);
                 self.relay.try_admit(peer, share) && self.is_within_quota(header)
@@ -101,6 +102,11 @@ impl Engine {
             || slot.index() < self.broadcast.get_ends(slot).voted
     }
 
+    fn exceeds_reroute_quota(&mut self, sender: MemberId) -> bool {
+        let quota = self.get_quota(sender);
+        self.reroute_usage.get_quota_delay(self.now.monotonic, sender, &quota, MAX_BORROWED_DAYS).is_some()
+    }
+
     pub(super) fn accept_arrivals(&mut self) {
         if self.payloads.is_empty() {
             return;
@@ -109,6 +115,11 @@ impl Engine {
             let &Arrival { peer, class, signing_key, ref routed } = &arrival;
             let is_relayed = class != Class::Pull && self.relay.is_relay_of(routed);
             let is_withdrawal = class != Class::Pull && self.relay.may_withdraw(routed);
+            // Such copies would replace each other in the queue, so no budget would limit their signature checks.
+            if is_valid && is_relayed && self.relay.is_redundant_reroute(class, routed) {
+                self.counters.duplicate_messages += 1;
+                continue;
+            }
             if !is_valid || ((is_relayed || is_withdrawal) && self.has_forged_reroute(routed)) {
                 self.counters.invalid_signatures += 1;
                 self.payloads.ban_peer(self.now.monotonic, peer);
@@ -191,6 +202,10 @@ impl Engine {
         }
         if class == Class::Pull && is_new {
             self.searches.record_arrival(now, peer, slot);
+        }
+        if admission == Admission::Known && routed.reroute.is_some() && class != Class::Pull {
+            let quota = self.get_quota(slot.sender);
+            self.reroute_usage.charge_quota(now, slot.sender, &quota, message.header().payload_size());
         }
         if is_new || routed.reroute.is_some() {
             let share = self.get_share(message.header());

@@ -182,6 +182,10 @@ impl Engine {
     pub(super) fn handle_query(&mut self, peer: MemberId, slots: Vec<Slot>) {
         let cost = slots.iter().map(|&slot| Allowances::LOOKUP_COST + self.broadcast.count_versions(slot)).sum();
         if self.try_charge(peer, cost) && !self.durability.is_backlogged() {
+            // The peer repeats its query, and the next answer has the new votes.
+            if self.following.is_following() {
+                slots.iter().for_each(|&slot| self.broadcast.record_query(slot));
+            }
             let (query, expires_at) =
                 (self.deferred_queries.entry(peer).or_default(), self.now.monotonic + DEFERRED_QUERY_LIFETIME);
             let room = MAX_DEFERRED_SLOTS - query.slots.len();
@@ -238,6 +242,7 @@ impl Engine {
         }
         for answer in answers {
             self.queries.record_answer(voter, answer);
+            self.binder.record_answer(voter, answer.slot);
             for &(reference, votes) in &answer.votes {
                 self.binder.bind_explicit(&mut self.broadcast, voter, reference, votes);
             }
@@ -280,6 +285,10 @@ impl Engine {
             let is_fetching = stall
                 .first_missing
                 .is_some_and(|slot| !stall.is_pruned && !self.requester.is_refused(slot, !self.searches.is_idle()));
+            let is_unavailable = !stall.is_pruned
+                && self.requester.is_searching(stall.head)
+                && self.queries.is_unreported(stall.head, self.broadcast.samples(), self.member_id);
+            self.broadcast.set_head_unavailable(stall.head, is_unavailable);
             let has_dropped_claims = self.binder.has_dropped_claims(stall.head.sender);
             let input =
                 QueryInput { stall, has_dropped_claims, claims: self.binder.get_claims(stall.head), is_fetching };

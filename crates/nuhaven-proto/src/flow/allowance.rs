@@ -21,6 +21,7 @@ pub struct Allowances {
     reserved: MemberTable<Bucket>,
     pool: Bucket,
     frames: MemberTable<Bucket>,
+    refusals: MemberTable<Bucket>,
 }
 
 impl Allowances {
@@ -36,7 +37,16 @@ impl Allowances {
 
     /// Returns whether a frame is within what an honest voter sends at the full budget.
     pub fn try_charge_frame(&mut self, now: Duration, limits: &Limits, voter: MemberId, size: usize) -> bool {
-        let per_second = FRAME_OVERHEAD_RATE + FRAME_BYTES_PER_MESSAGE * limits.budget_rate / limits.get_cost(0);
-        self.frames[voter].try_take(now, Rate::new(per_second, per_second), (size + 64) as f64)
+        try_charge_packet(&mut self.frames[voter], now, limits, size)
     }
+
+    /// Refusals of pulls have the same limit. This node causes the honest ones, so they must not use up another allowance.
+    pub fn try_charge_refusals(&mut self, now: Duration, limits: &Limits, peer: MemberId, size: usize) -> bool {
+        try_charge_packet(&mut self.refusals[peer], now, limits, size)
+    }
+}
+
+fn try_charge_packet(bucket: &mut Bucket, now: Duration, limits: &Limits, size: usize) -> bool {
+    let per_second = FRAME_OVERHEAD_RATE + FRAME_BYTES_PER_MESSAGE * limits.budget_rate / limits.get_cost(0);
+    bucket.try_take(now, Rate::new(per_second, per_second), (size + 64) as f64)
 }

@@ -267,6 +267,11 @@ impl Relay {
         routed.reroute.is_some() && self.queue.contains_slot(routed.message.header().slot())
     }
 
+    /// Returns whether a rerouted copy's slot is queued, unless the copy adds the other roots to the same attempt.
+    pub fn is_redundant_reroute(&self, class: Class, routed: &RoutedMessage) -> bool {
+        self.may_withdraw(routed) && self.find_recipients(class, routed) != (true, false)
+    }
+
     /// Drops the queued copy of a message that its sender has moved to another stripe.
     pub fn withdraw_message(&mut self, slot: Slot) {
         self.queue.remove_slot(slot);

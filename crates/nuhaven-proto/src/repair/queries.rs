@@ -23,7 +23,7 @@ const UPLINK_BYTES_PER_QUERY: f64 = 50.0;
 /// Voters asked per second. In a slow network every chain stalls, and queries must then add few packets to the frames.
 /// Chains with an honest commit have the second rate, so that chains which never advance cannot delay them.
 const VOTER_RATES: [Rate; 2] = [Rate::new(100.0, 100.0), Rate::new(300.0, 300.0)];
-/// A voter is asked this often about an unchanged claim.
+/// A voter is asked this often about an unchanged claim, and then with a backoff until it has answered.
 const MAX_QUERIES_PER_CLAIM: u8 = 2;
 /// Per round, in chains that no honest member is known to have delivered. Liars have claims in every chain.
 const MAX_UNDELIVERED_SLOTS_PER_VOTER: usize = 32;
@@ -50,6 +50,7 @@ struct ChainQueries {
     head: Slot,
     tip: Option<Slot>,
     claimants_due_at: Duration,
+    claimant_round_count: u32,
     sample_due_at: Duration,
     sample_query_count: u32,
     has_asked_committee: bool,
@@ -160,14 +161,19 @@ impl Queries {
         }
         if now >= chain_queries.claimants_due_at && tip.is_some() {
             chain_queries.claimants_due_at = now + QUERY_INTERVAL;
+            chain_queries.claimant_round_count += 1;
+            let round_count = chain_queries.claimant_round_count;
+            let is_retry_round = round_count > MAX_QUERIES_PER_CLAIM.into()
+                && (round_count.is_power_of_two() || round_count.is_multiple_of(1 << MAX_BACKOFF_EXPONENTS[0]));
             let limit = if is_delivered { usize::MAX } else { MAX_UNDELIVERED_SLOTS_PER_VOTER };
             for claim in claims.iter_mut().filter(|claim| claim.get_ends().voted > head.index()) {
                 // On another branch, the head is the only slot at which all its voters name the same id.
                 let is_on_other_branch = claim.mismatch_end.max(claim.explicit_end) > head.index();
-                if claim.query_count < MAX_QUERIES_PER_CLAIM
+                let is_unanswered = tip.is_some_and(|tip| claim.answered_end < tip.end());
+                if (claim.query_count < MAX_QUERIES_PER_CLAIM || (is_retry_round && is_unanswered))
                     && request_slots(claim.voter.member, [is_on_other_branch.then_some(head), tip], limit)
                 {
-                    claim.query_count += 1;
+                    (claim.query_count, claim.answered_end) = (claim.query_count.saturating_add(1), 0);
                 }
             }
         }
@@ -249,6 +255,13 @@ impl Queries {
                 && chain_queries.pruned_count < samples.current().thresholds.feedback_threshold
                 && chain_queries.search.is_none()
         })
+    }
+
+    /// Returns whether a quorum has answered for `head`, and so few have delivered or pruned it that all may be liars.
+    pub fn is_unreported(&self, head: Slot, samples: &Samples, own_id: MemberId) -> bool {
+        self.is_unconfirmed(head, samples, own_id)
+            && self.queries_by_chain[&head.chain()].reporters.count_ones(..)
+                < samples.current().thresholds.feedback_threshold.into()
     }
 
     /// Returns, for each chain whose head an honest member has pruned, the last such slot and the last slot of the

@@ -6,7 +6,7 @@
 //! 3. It is a bare index, and the version there is on that branch.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 
@@ -19,6 +19,7 @@ use crate::sample::{Samples, Voter};
 use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::TagKey;
 
+/// Applies separately to the ids that a voter has only echoed, and to those with a later vote.
 const MAX_UNKNOWN_IDS_PER_VOTER: usize = 1024;
 /// The vote_table of so many steps are looked up before any is written to, so that the lookups overlap in the processor.
 const STEP_BLOCK_SIZE: usize = 256;
@@ -105,7 +106,8 @@ struct VoterState {
     key: TagKey,
     epoch: u16,
     claim_usage: ClaimUsage,
-    unknown_id_count: usize,
+    /// Its latest keys of [`Binder::unknown_ids`], oldest first, by [`get_queue_index`]. Some may have been removed there.
+    unknown_id_queues: [VecDeque<MessageRef>; 2],
 }
 
 #[derive(Default)]
@@ -373,22 +375,51 @@ impl Binder {
         if matches!(table.locate_slot(reference.slot), Located::Decided) {
             return;
         }
-        let has_room = self.get_state(voter).unknown_id_count < MAX_UNKNOWN_IDS_PER_VOTER;
-        let voters = self.unknown_ids.get_mut(&reference);
-        if let Some((_, stored)) =
-            voters.and_then(|voters| voters.iter_mut().find(|(other, _)| other.number == voter.number))
-        {
-            *stored |= votes;
-        } else if has_room && reference.id != MessageId::default() {
-            self.unknown_ids.entry(reference).or_default().push((voter, votes));
-            self.get_state(voter).unknown_id_count += 1;
-            self.changed_ids.push(reference);
+        self.get_state(voter);
+        if reference.id != MessageId::default() {
+            self.add_unknown_id(voter, reference, votes);
         }
         if let Some(claim) = self
             .find_or_insert_claim(table, voter, reference.slot, votes)
             .filter(|claim| claim.explicit_end < reference.slot.end())
         {
             (claim.explicit_end, claim.query_count) = (reference.slot.end(), 0);
+        }
+    }
+
+    /// Evicts the voter's oldest id beyond the limit, because an abandoned version neither arrives nor is delivered.
+    fn add_unknown_id(&mut self, voter: Voter, reference: MessageRef, votes: Votes) {
+        let voters = self.unknown_ids.entry(reference).or_default();
+        if let Some((_, stored)) = voters.iter_mut().find(|(other, _)| other.number == voter.number) {
+            let previous = std::mem::replace(stored, *stored | votes);
+            if get_queue_index(previous) >= get_queue_index(votes) {
+                return;
+            }
+        } else {
+            voters.push((voter, votes));
+            self.changed_ids.push(reference);
+        }
+        let queue_index = get_queue_index(votes);
+        let queue = &mut self.voters[usize::from(voter.number)].unknown_id_queues[queue_index];
+        if queue.len() == MAX_UNKNOWN_IDS_PER_VOTER
+            && let Some(oldest) = queue.pop_front().filter(|&oldest| oldest != reference)
+            && let Some(voters) = self.unknown_ids.get_mut(&oldest)
+        {
+            voters.retain(|(other, stored)| other.number != voter.number || get_queue_index(*stored) != queue_index);
+            if voters.is_empty() {
+                self.unknown_ids.remove(&oldest);
+            }
+        }
+        queue.push_back(reference);
+    }
+
+    /// Records that `voter` has answered a query for `slot`.
+    pub fn record_answer(&mut self, voter: Voter, slot: Slot) {
+        let Ok(index) = self.search_chain(slot) else { return };
+        let chain = &mut self.chains[slot.sender][index];
+        if let Some(position) = chain.find_claim(voter) {
+            let claim = &mut chain.claims_mut()[position];
+            claim.answered_end = claim.answered_end.max(slot.end());
         }
     }
 
@@ -438,7 +469,6 @@ impl Binder {
     pub fn retry_claims(&mut self, table: &mut impl VersionTable, versions: &mut Vec<MessageRef>) {
         for &reference in versions.iter() {
             for (voter, votes) in self.unknown_ids.remove(&reference).into_iter().flatten() {
-                self.get_state(voter).unknown_id_count -= 1;
                 if let Some(version) = table.locate_version(reference) {
                     table.count_votes(BoundVotes {
                         version,
@@ -476,7 +506,8 @@ impl Binder {
         let mut is_removed = MemberTable::<bool>::default();
         for &voter in removed_voters {
             let state = self.get_state(voter);
-            (state.claim_usage, state.unknown_id_count, is_removed[voter.member]) = (ClaimUsage::default(), 0, true);
+            (state.claim_usage, state.unknown_id_queues) = Default::default();
+            is_removed[voter.member] = true;
         }
         self.chains
             .values_mut()
@@ -498,14 +529,15 @@ impl Binder {
                 !chain.claims().is_empty()
             });
         }
+        let is_open = |reference: &MessageRef| reference.slot.index() >= table.get_next_index(reference.slot);
         self.unknown_ids.retain(|reference, voters| {
-            let is_open = reference.slot.index() >= table.get_next_index(reference.slot);
-            for (voter, _) in voters {
-                update_voter(voter);
-                self.voters[usize::from(voter.number)].unknown_id_count -= usize::from(!is_open);
-            }
-            is_open
+            voters.iter_mut().for_each(|(voter, _)| update_voter(voter));
+            is_open(reference)
         });
+        for queue in self.voters.iter_mut().flat_map(|state| &mut state.unknown_id_queues) {
+            queue.retain(is_open);
+            queue.shrink_to(2 * queue.len());
+        }
     }
 
     /// Counts all claims again, after a change of the sample.
@@ -561,6 +593,10 @@ impl Binder {
     pub fn iter_claims(&self) -> impl Iterator<Item = (Slot, &Claim)> {
         self.chains.values().flatten().flat_map(|chain| chain.claims().iter().map(|claim| (chain.chain, claim)))
     }
+}
+
+fn get_queue_index(votes: Votes) -> usize {
+    usize::from(!votes.without(Votes::ECHO).is_empty())
 }
 
 fn locate_single<T: VersionTable>(table: &T, slot: Slot) -> Option<T::Handle> {

@@ -87,6 +87,8 @@ pub struct Claim {
     pub mismatch_end: u32,
     /// Queries since the claim last changed.
     pub query_count: u8,
+    /// The end of the highest slot for which the voter has answered since the last of those queries.
+    pub answered_end: u32,
     /// `None` in a chain that was active when the claim was made.
     pub limit: Option<ClaimLimit>,
 }

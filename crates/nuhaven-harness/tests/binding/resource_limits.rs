@@ -1,0 +1,83 @@
+//! The memory, bandwidth and work that one member or client can cause.
+
+use nuhaven_proto::engine::{Protocol, PublishError};
+use nuhaven_proto::message::{Content, Message};
+use nuhaven_proto::types::{Class, KeyHash};
+use nuhaven_proto::wire::{MAX_PULL_TARGETS, Packet, Reroute, RoutedMessage};
+
+use crate::node::*;
+
+/// Injects `message` again on its route, with a reroute that the member at `signer_index` has signed.
+fn inject_rerouted_copy(node: &mut Node, message: &Message, signer_index: usize, nonce: u32) {
+    let (key, header) = (node.scenario.derive_key(signer_index), message.header());
+    let reroute = Reroute::sign(&key, 1, header.id(), header.timestamp_micros() as u16, nonce);
+    let routed = RoutedMessage { message: message.clone(), reroute: Some(Box::new(reroute)) };
+    node.engine.handle_packet(node.now, SENDER, Class::Inject, routed.encode());
+}
+
+#[test]
+fn repeated_copies_are_relayed_only_within_the_quota_of_their_sender() {
+    let (mut node, prev) = Node::start_edited(|scenario| scenario.roles[SENDER.index()].quota.bytes_per_second = 1);
+    let message = node.sign_edited(Some(&prev), |draft| draft.content.payload = vec![0; 50_000].into());
+    let is_relayed = |&nonce: &u32| {
+        node.push_count = 0;
+        inject_rerouted_copy(&mut node, &message, SENDER.index(), nonce);
+        node.run_steps(25);
+        node.push_count > 0
+    };
+    // The first copy, and the repetitions that start within the 172,800 bytes of two days.
+    assert_eq!((0..20).filter(is_relayed).count(), 1 + 4);
+}
+
+#[test]
+fn reroutes_of_a_queued_message_cost_no_signature_check() {
+    let (mut node, message) = Node::start();
+    for (has_queued_copy, expected_count) in [(true, 0), (false, 1)] {
+        if has_queued_copy {
+            inject_rerouted_copy(&mut node, &message, SENDER.index(), 0);
+        }
+        inject_rerouted_copy(&mut node, &message, SENDER.index() + 1, 1);
+        node.run_steps(10);
+        assert_eq!(node.engine.get_counters().invalid_signatures, expected_count);
+    }
+}
+
+#[test]
+fn flood_of_refusals_is_dropped() {
+    let (mut node, message) = Node::start();
+    let packet = Packet::Unavailable(vec![message.header().slot(); MAX_PULL_TARGETS]);
+    (0..32).for_each(|_| node.send_control(SENDER, &packet));
+    assert_eq!(node.engine.get_counters().refused_requests, 0);
+    (0..10_000).for_each(|_| node.send_control(SENDER, &packet));
+    assert!(node.engine.get_counters().refused_requests > 9000);
+}
+
+#[test]
+fn publishing_pauses_while_32_mib_wait_for_the_disk() {
+    let (mut node, message) = Node::start_voting();
+    node.send_ends(0.., &message, DELIVERED);
+    node.run_steps(500);
+    let publish = |node: &mut Node, number: u32| {
+        let key_hash = KeyHash::from_key(&number.to_le_bytes());
+        node.engine.publish(node.now, Content { key_hash, payload: vec![0; 64 << 10].into(), ..Content::default() })
+    };
+    let error = (0..).find_map(|number| publish(&mut node, number).err());
+    assert_eq!(node.engine.get_status().outbox_bytes >> 20, 32);
+    assert!(matches!(error, Some(PublishError::Overloaded)), "{error:?}");
+    node.run_steps(10);
+    publish(&mut node, u32::MAX).unwrap();
+}
+
+/// The log keeps every version forever, and a start reads all of them into memory.
+#[test]
+#[should_panic(expected = "known issue M11")]
+fn known_issue_m11_each_roster_version_stores_its_unchanged_members_again() {
+    let (mut node, _) = Node::start();
+    let roster =
+        node.engine.rosters().current().create_successor(node.scenario.derive_authority_seed(), |_| ()).unwrap();
+    let (roster_size, initial_size) = (roster.encode().len() as u64, node.reader.get_statistics().written_bytes);
+    node.engine.apply_roster(node.now, roster).unwrap();
+    node.run_steps(10);
+    let added_size = node.reader.get_statistics().written_bytes - initial_size;
+    assert!(added_size < roster_size, "known issue M11: added_size {added_size}, roster_size {roster_size}");
+}
