@@ -2,6 +2,8 @@
 
 use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::{Action, Throttle};
+use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::types::{Seq, Slot};
 
 use crate::gaps::GAP_TIMEOUT_MS;
 use crate::script::{Run, Script, TOTALITY_MS};
@@ -164,4 +166,21 @@ fn known_issue_m10_searching_node_does_not_vote_for_the_sender_whose_history_it_
     run.run_for(GAP_TIMEOUT_MS);
     assert!(run.list_publications(3).contains(&update));
     assert!(is_on_time, "known issue M10");
+}
+
+#[test]
+fn tip_beside_a_fork_is_fetched_after_the_members_that_have_pruned_it_restart() {
+    let mut run = Script::new(7).with_byzantine(5..6, "silent").with_retention(10_000, &[HOLDER]).start_run();
+    let create_content = |payload: &'static str| Content { payload: payload.into(), ..Content::default() };
+    run.apply_operations(&[Kill], &[RETURNING]);
+    let first = run.inject_message(5, 1, create_content("first"));
+    let tip = run.inject_successor(first, create_content("tip"));
+    run.run_for(2000);
+    let slot = Slot { seq: Seq::new(1, 100_000, 0), ..first.slot };
+    let fork = run.inject_draft(Draft { slot, prev: Some(first), content: create_content("fork"), ..Draft::default() });
+    run.run_until(RESTART_MS);
+    assert_eq!(run.simulation.get_reader(1).find_by_id(fork.id).unwrap(), None, "precondition: the fork is pruned");
+    run.apply_operations(&[Kill, Restart], &run.list_honest_nodes());
+    run.run_for(TOTALITY_MS);
+    assert_eq!([first, tip, fork].map(|message| run.find_delivery(RETURNING, message.id).is_some()), [true; 3]);
 }

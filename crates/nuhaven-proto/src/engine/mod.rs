@@ -263,16 +263,10 @@ impl Engine {
             }
             broadcast.restore_votes(reference, votes);
         }
-        // A peer learns the other chains from `prev`, or from the floor of the next chain if that is pruned too.
+        // A peer learns the other chains from `prev`. A pruned tip is announced too, since one member may still serve it.
         let chains: Vec<_> = broadcast.frontier().chains().copied().collect();
         self.announcer.delivered_count = chains.iter().map(|chain| u64::from(chain.last.end())).sum();
-        for (index, chain) in chains.iter().enumerate().filter(|(_, chain)| chain.is_tip) {
-            let next = chains.get(index + 1).filter(|next| next.last.sender == chain.last.sender);
-            let mut is_pruned = |slot: crate::types::Slot| slot.index() < log.storage.get_retention_floor(slot);
-            if !next.is_some_and(|next| is_pruned(chain.last) && is_pruned(next.last.chain())) {
-                broadcast.mark_unannounced(chain.last.chain());
-            }
-        }
+        chains.iter().filter(|chain| chain.is_tip).for_each(|chain| broadcast.mark_unannounced(chain.last.chain()));
         self.announcer.send_frames(
             self.now.monotonic,
             self.durability.certify_recovered(broadcast.take_announcements()),
