@@ -117,7 +117,13 @@ impl Queries {
         }
         let chain_queries = self.queries_by_chain.entry(head.chain()).or_default();
         if chain_queries.head != head {
-            let delay = if stall.has_uncounted_votes || tip.is_none() { Duration::ZERO } else { 2 * QUERY_INTERVAL };
+            // The delay lets the claimants answer first. A lost last frame leaves no claim.
+            let has_lost_commits = claimant_count == 0 && stall.ends.committed > head.index() && !needs_confirmation;
+            let delay = if stall.has_uncounted_votes || tip.is_none() || has_lost_commits {
+                Duration::ZERO
+            } else {
+                2 * QUERY_INTERVAL
+            };
             // Stored messages can divide a pruned run, and one search covers all parts.
             let search = chain_queries.search.take().filter(|search| head.index() < search.last_end);
             *chain_queries = ChainQueries { head, search, sample_due_at: now + delay, ..ChainQueries::default() };

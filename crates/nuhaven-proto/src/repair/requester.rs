@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::window::PullWindow;
+use super::window::{INITIAL_WINDOW, PullWindow};
 use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Median, Rate};
 use crate::member_table::MemberTable;
@@ -276,7 +276,9 @@ impl Requester {
             self.sources.iter_mut().filter(|(_, source)| source.requested_bytes + source.overdue_bytes > 0)
         {
             let is_silent = now >= source.responded_at + self.timeout && !queues.has_partial_response(peer);
-            let is_straggler = is_draining && source.requested_bytes > self.window.get_served_bytes(peer);
+            let is_straggler = is_draining
+                && (source.requested_bytes > self.window.get_served_bytes(peer)
+                    || self.in_flight_bytes < INITIAL_WINDOW);
             let (timeout, expired_count) =
                 (if is_silent || is_straggler { self.timeout } else { self.busy_timeout }, expired.len());
             while let Some(request) = source.requests.pop_front_if(|request| now >= request.sent_at + timeout) {

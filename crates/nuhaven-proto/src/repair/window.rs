@@ -13,7 +13,7 @@ use crate::message::MAX_MESSAGE_SIZE;
 use crate::types::MemberId;
 
 /// The window of an idle node.
-const INITIAL_WINDOW: usize = 16 * MAX_MESSAGE_SIZE;
+pub const INITIAL_WINDOW: usize = 16 * MAX_MESSAGE_SIZE;
 /// The weight of one message in a mean size is the inverse of this.
 const SIZE_SAMPLE_COUNT: u32 = 16;
 
