@@ -16,6 +16,8 @@ Peers ask for their next version, which that node lacked, and `apply` sent only 
 The response to `PUT /v1/roster` names the node's `missing_version`, and `apply` sends each from `FILE.vN` or fails. A node that no peer has answered, and whose key is not that of
 version 1, refuses to confirm a roster that it already has.
 
+A second tester (model-labelled) showed the same at a node whose key is revoked or replaced. It now refuses further versions (`revoked_node_refuses_a_roster_that_it_cannot_spread`).
+
 ## Test
 
 `apply_spreads_a_roster_that_is_already_the_roster_file`.

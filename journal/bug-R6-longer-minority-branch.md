@@ -20,6 +20,9 @@ version that was signed later than the node's first sight of the fork. Members o
 A fork of an older version, or one that only retired authority keys have signed, needs `feedback_threshold` members that advertise another branch, and cannot be applied.
 Otherwise one hostile member could raise the alarm at any time.
 
+A second tester (model-labelled) bypassed the check with a `roster_file` two versions above the fork. Every replacement of a held version now passes it, and a refused one is reported
+as a fork (`later_roster_file_of_another_branch_replaces_only_versions_that_agree_with_the_deliveries`).
+
 ## Tests
 
 `longer_branch_that_contradicts_a_delivery_is_reported_and_refused`, `discarded_branch_is_reported_until_a_later_version` and

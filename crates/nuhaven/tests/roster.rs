@@ -322,7 +322,13 @@ fn sign_refuses_a_key_that_an_earlier_version_retired() {
     let workspace = Workspace::with_signed_roster();
     workspace.run_json(&format!("roster rotate list --name agency-0 --public-key {}", create_public_key(9)));
     workspace.sign_roster();
-    workspace.run_json(&format!("roster rotate list --name agency-0 --public-key {}", create_public_key(0)));
+    let rotation = format!("roster rotate list --name agency-0 --public-key {}", create_public_key(0));
+    workspace.assert_refused(&rotation, "a key of version 1");
+    // The draft's author may lack a version that the signer has.
+    let first_version = workspace.read_file("list.v1");
+    fs::remove_file(workspace.0.path().join("list.v1")).unwrap();
+    workspace.run_json(&rotation);
+    workspace.write_file("list.v1", first_version);
     workspace.assert_refused("roster sign list --key a", "a key of version 1 that was since revoked or replaced");
 }
 

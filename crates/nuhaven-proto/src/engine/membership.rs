@@ -27,8 +27,12 @@ impl Engine {
         self.set_time(now);
         let mut rosters = self.rosters.clone();
         if rosters.insert(roster.clone())? {
-            if roster.roster().version >= self.rosters.current_version() {
-                self.rosters.check_deliveries(std::slice::from_ref(&roster), self.broadcast.frontier())?;
+            self.rosters.check_deliveries(std::slice::from_ref(&roster), self.broadcast.frontier())?;
+            let own_entry = self.rosters.current().roster().get_active(self.member_id);
+            if roster.roster().previous_hash == self.rosters.current().hash()
+                && own_entry.is_none_or(|member| member.keys.signing != self.publisher.signing_key())
+            {
+                return Err(RosterError::UnknownToPeers { version: roster.roster().version });
             }
             self.rosters = rosters;
             self.handle_new_roster(&roster);

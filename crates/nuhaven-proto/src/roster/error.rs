@@ -33,7 +33,8 @@ pub enum RosterError {
     Growth { added_count: usize, holder_count: usize, max_added_count: usize },
     #[error(
         "members that were added earlier have not caught up: this node sees no quorum of ready members in version \
-         {version}; start or revoke the others, and then add new ones"
+         {version}; start the others and apply again. To revoke them instead, discard the refused versions, which no \
+         node holds: copy FILE.v{version} over FILE, remove later FILE.vN, and sign with --allow-conflict"
     )]
     UnreadyMembers { version: u16 },
     #[error(
@@ -42,8 +43,7 @@ pub enum RosterError {
     )]
     ContradictedDelivery { name: String, version: u16 },
     #[error(
-        "this node already has roster version {version} and cannot spread it: no member has accepted its key; apply it \
-         at another member"
+        "no member accepts this node's key, so it cannot spread roster version {version}; apply it at another member"
     )]
     UnknownToPeers { version: u16 },
     #[error("unsafe roster for {member_count} active members: {reason}")]

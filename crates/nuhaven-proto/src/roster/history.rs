@@ -109,7 +109,7 @@ impl RosterHistory {
     }
 
     /// Verifies a peer's roster that [`Self::check_insertable`] has accepted, and adds it to the history or the branch.
-    pub(super) fn insert_authorized(&mut self, roster: SignedRoster) -> Result<(), RosterError> {
+    pub(super) fn insert_authorized(&mut self, roster: SignedRoster, frontier: &Frontier) -> Result<(), RosterError> {
         roster.verify()?;
         if self.is_next_of_other_branch(&roster.manifest) {
             self.branch = vec![roster];
@@ -117,6 +117,9 @@ impl RosterHistory {
             successor.check_successor_of(&roster)?;
             self.branch.push(roster);
         } else {
+            if self.versions.contains_key(&roster.roster().version) {
+                self.check_deliveries(std::slice::from_ref(&roster), frontier)?;
+            }
             self.insert_verified(roster)?;
         }
         Ok(())
@@ -132,10 +135,7 @@ impl RosterHistory {
 
     /// Returns the held version that the fetched part of the branch contradicts and does not yet replace.
     pub(super) fn find_missing_branch_version(&self) -> Option<u16> {
-        self.find_contradicted_version(self.branch.last()?)
-    }
-
-    fn find_contradicted_version(&self, successor: &SignedRoster) -> Option<u16> {
+        let successor = self.branch.last()?;
         let version = successor.roster().version - 1;
         (self.get_signed(version)?.hash() != successor.roster().previous_hash).then_some(version)
     }
@@ -162,19 +162,18 @@ impl RosterHistory {
         branch
     }
 
-    /// Checks that each delivery in `frontier` keeps its sender and key under `branch`, which is in descending order
-    /// from the version that would become current.
+    /// Checks that each delivery in `frontier` keeps its sender and key under the versions of `branch`, which is in
+    /// descending order. Other versions of that branch are checked when they arrive.
     pub fn check_deliveries(&self, branch: &[SignedRoster], frontier: &Frontier) -> Result<(), RosterError> {
-        let Some((highest, lowest)) = branch.first().zip(branch.last()) else { return Ok(()) };
-        for slot in frontier.chains().map(|chain| chain.last) {
+        let Some(highest) = branch.first() else { return Ok(()) };
+        let slots = frontier.chains().map(|chain| chain.last);
+        for slot in slots.filter(|slot| slot.seq.roster_version() <= highest.roster().version) {
             let Some(sender) = self.current().roster().members.get(slot.sender.index()) else { continue };
             let version = slot.seq.roster_version();
-            let has_same_key = match branch.iter().map(SignedRoster::roster).find(|roster| roster.version == version) {
-                Some(roster) => {
-                    roster.get_active(slot.sender).map(|member| member.keys.signing) == self.get_signing_key(slot)
-                }
-                None => self.find_contradicted_version(lowest) != Some(version),
-            };
+            let replacement = branch.iter().map(SignedRoster::roster).find(|roster| roster.version == version);
+            let has_same_key = replacement.zip(self.get_signing_key(slot)).is_none_or(|(roster, key)| {
+                roster.get_active(slot.sender).is_some_and(|member| member.keys.signing == key)
+            });
             let member = highest.roster().members.get(slot.sender.index());
             if !has_same_key || member.is_none_or(|member| member.name != sender.name) {
                 return Err(RosterError::ContradictedDelivery { name: sender.name.clone(), version });

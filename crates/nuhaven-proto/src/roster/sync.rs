@@ -157,7 +157,14 @@ impl RosterSync {
     ) -> Option<RosterFork> {
         let [current, outdated] = [&self.current_fork, &self.outdated_fork]
             .map(|seen| seen.as_ref().filter(|seen| seen.is_active(now, history)).map(|seen| seen.fork));
-        current.or_else(|| outdated.filter(|_| has_honest_witness()))
+        current.or(self.find_refused_predecessor(history)).or_else(|| outdated.filter(|_| has_honest_witness()))
+    }
+
+    /// Returns a held version that its successor contradicts, if its replacement was refused.
+    fn find_refused_predecessor(&self, history: &RosterHistory) -> Option<RosterFork> {
+        let version = history.find_missing_version()?;
+        let (held_hash, other_hash) = (history.get_signed(version)?.hash(), history.get(version + 1)?.previous_hash);
+        self.rejected.contains(&other_hash).then_some(RosterFork { version, held_hash, other_hash })
     }
 
     fn request_manifest(&mut self, now: Duration, peer: MemberId, version: u16, needed_version: u16) {
@@ -302,7 +309,7 @@ impl RosterSync {
         let (hash, transfer) = self.transfers.remove(index).filter(|(_, transfer)| transfer.is_needed(history))?;
         let best_sources = transfer.select_best_sources();
         let version = transfer.version();
-        if let Err(error) = transfer.into_roster().and_then(|roster| history.insert_authorized(roster)) {
+        if let Err(error) = transfer.into_roster().and_then(|roster| history.insert_authorized(roster, frontier)) {
             tracing::warn!(version, %error, "refused a roster with valid authority signatures");
             self.rejected.push_front(hash);
             self.rejected.truncate(MAX_REJECTED_COUNT);

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use nuhaven_proto::keys::{AuthorityPublicKey, KeyError, PublicKeys};
-use nuhaven_proto::roster::{Authority, Budget, Member, Quota, RosterDraft};
+use nuhaven_proto::roster::{Authority, Budget, Member, Quota, RosterDraft, SignedRoster};
 use nuhaven_proto::types::FederationId;
 use unicode_normalization::UnicodeNormalization;
 
@@ -246,11 +246,15 @@ fn edit_roster(path: &Path, json: bool, edit: impl FnOnce(&mut RosterDraft) -> R
     let (own_archive, previous_archive) =
         (file::get_archive_path(path, version), file::get_archive_path(path, version - 1));
     ensure!(!own_archive.exists(), "{path:?} is outdated: {own_archive:?} already holds a signed version {version}");
+    let check_successor = |previous: &SignedRoster| {
+        edited.check_successor_of(previous)?;
+        file::check_new_keys(path, edited.roster(), previous.roster())
+    };
     if is_signed {
-        edited.check_successor_of(&original)?;
+        check_successor(&original)?;
         file::archive_roster(path, &original)?;
     } else if previous_archive.exists() {
-        edited.check_successor_of(&file::read_roster(&previous_archive)?)?;
+        check_successor(&file::read_roster(&previous_archive)?)?;
     }
     file::write_roster(path, &edited, IfExists::Replace)?;
     if !is_signed && original.signers().next().is_some() {

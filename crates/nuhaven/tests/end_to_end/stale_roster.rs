@@ -137,6 +137,7 @@ fn apply_refuses_further_growth_until_the_added_members_are_ready() {
     testnet.spawn_client(0, "roster apply latest").expect_success();
     sign_edit(&testnet, &format_addition(&testnet, 3));
     testnet.spawn_client(0, "roster apply latest").expect_failure("have not caught up");
+    testnet.spawn_client(0, "roster apply latest").expect_failure("copy FILE.v3 over FILE");
     fs::rename(testnet.resolve_path("latest"), testnet.resolve_path("next")).unwrap();
     fs::copy(testnet.resolve_path("latest.v3"), testnet.resolve_path("latest")).unwrap();
     let _nodes = [1, 2].map(|index| start_new_node(&testnet, index));
@@ -144,4 +145,13 @@ fn apply_refuses_further_growth_until_the_added_members_are_ready() {
         wait_for_status(&testnet, directory, |status| is_ready(status) && !has_problem(status, "no_quorum"));
     }
     testnet.spawn_client(0, "roster apply next").expect_success();
+}
+
+#[test]
+fn revoked_node_refuses_a_roster_that_it_cannot_spread() {
+    let testnet = start_testnet(3);
+    sign_edit(&testnet, "revoke --name node-0000");
+    testnet.spawn_client(0, "roster apply latest").expect_success();
+    sign_edit(&testnet, "revoke --name node-0001");
+    testnet.spawn_client(0, "roster apply latest").expect_failure("apply it at another member");
 }

@@ -152,3 +152,21 @@ fn retired_authority_alone_neither_raises_a_fork_nor_replaces_the_roster() {
     assert_eq!(nodes[0].sync.get_fork(Duration::from_secs(5), &nodes[0].history, || false), None);
     assert_refused(&nodes[0].history, chain[1].clone(), "conflicting roster");
 }
+
+#[test]
+fn later_roster_file_of_another_branch_replaces_only_versions_that_agree_with_the_deliveries() {
+    let chain = create_chain(4, 4);
+    let rotation = chain[0].create_successor(SEED, |draft| draft.members[1].keys = create_member(99).keys).unwrap();
+    for (configured, sender) in chain[2..].iter().flat_map(|configured| [(configured, 0), (configured, 1)]) {
+        let mut nodes = [create_node(&[chain[0].clone(), rotation.clone()]), create_node(&chain)];
+        let Node { history, log, frontier, .. } = &mut nodes[0];
+        frontier.advance(Slot { sender: MemberId(sender), seq: Seq::new(2, 1, 0) }, None, None);
+        *history = RosterHistory::new(configured.clone(), log).unwrap();
+        assert_eq!(history.check_stored_branch(log, frontier), Ok(()));
+        let [fork, _] = exchange_packets(&mut nodes);
+        if sender == 0 {
+            assert_chain(&nodes[0].history, &chain);
+        }
+        assert_eq!(fork.map(|fork| fork.held_hash), (sender == 1).then(|| rotation.hash()));
+    }
+}
