@@ -7,7 +7,8 @@ api_url=${1:?pass the API URL of a node}
 
 # The header goes through standard input, which keeps the token out of the process list.
 send_request() {
-    printf 'Authorization: Bearer %s' "$NUHAVEN_TOKEN" | curl --silent --show-error --fail-with-body -H @- "$@"
+    printf 'Authorization: Bearer %s' "$NUHAVEN_TOKEN" |
+        curl --noproxy '*' --silent --show-error --fail-with-body -H @- "$@"
 }
 
 receipt=$(send_request "$api_url/v1/messages" -H 'Content-Type: text/plain' --data-binary 'Route 9 is closed')

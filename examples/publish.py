@@ -12,9 +12,10 @@ import uuid
 from http.client import HTTPException
 from urllib.error import HTTPError
 from urllib.parse import urlencode
-from urllib.request import Request, urlopen
+from urllib.request import ProxyHandler, Request, build_opener
 
 MAX_ATTEMPTS = 30
+OPENER = build_opener(ProxyHandler({}))  # A proxy from the environment would receive the token.
 
 
 def publish_message(api_url: str, token: str, payload: bytes, links: list[str]) -> dict[str, str]:
@@ -25,7 +26,7 @@ def publish_message(api_url: str, token: str, payload: bytes, links: list[str]) 
     outcome = "not published"
     for _ in range(MAX_ATTEMPTS):
         try:
-            with urlopen(Request(url, payload, headers), timeout=20) as response:
+            with OPENER.open(Request(url, payload, headers), timeout=20) as response:
                 receipt = dict(json.load(response))
             if receipt["state"] == "failed":
                 sys.exit(f"failed: {receipt['error']['detail']!r}")

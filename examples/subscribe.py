@@ -18,18 +18,19 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
-from urllib.request import Request, urlopen
+from urllib.request import ProxyHandler, Request, build_opener
 
 SEQ_INDEX_BITS = 18  # seq >> SEQ_INDEX_BITS identifies an incarnation of the sender.
 SILENCE_TIMEOUT_SECONDS = 6
 MAX_LAG_MS = 5000
+OPENER = build_opener(ProxyHandler({}))  # A proxy from the environment would receive the token.
 
 
 def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     """Yield delivery, gap and alias records from `nodes`, a list of API URLs with their tokens."""
     last_seen: dict[tuple[int, int], dict[str, Any]] = {}
     max_lag_ms = MAX_LAG_MS
-    pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried.
+    pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried without progress.
     for api_url, token in itertools.cycle(nodes):
         checkpoint = json.dumps({"last_seen": list(last_seen.values())}).encode()
         url = f"{api_url}/v1/deliveries?follow=true&aliases=true"
@@ -37,7 +38,7 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
             url += "&accept_gap=true"
         request = Request(url, checkpoint, {"Authorization": f"Bearer {token}"})
         try:
-            with urlopen(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
+            with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
                 for line in map(json.loads, response):
                     if "error" in line:
                         raise ConnectionError(line["error"]["detail"])
@@ -54,11 +55,14 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                     record = line.get("gap") or line.get("alias") or line
                     sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
                     last_seen[sender_id, int(seq) >> SEQ_INDEX_BITS] = {"sender_id": sender_id, "seq": seq}
+                    pruned_urls.clear()
                     yield record
         except (OSError, HTTPException, ValueError) as error:
             print(f"{api_url}: {error!r}", file=sys.stderr)
             if isinstance(error, HTTPError) and error.code == 410:
                 pruned_urls.add(api_url)
+            elif isinstance(error, HTTPError) and error.code in (408, 429):
+                pruned_urls.clear()  # A busy node may retain the messages.
         time.sleep(0.5)
 
 

@@ -12,3 +12,17 @@ The round trip of probes would also work in an idle network, but a few liars in 
 **Test.** `queueing_delay_of_the_downlink_is_reported_as_lag`.
 
 **Cost.** A lag can be reported for 4 s after it has ended. After an idle period, the delay shows only when the first frames arrive.
+
+## Open: a queue that precedes the start
+
+**Found by** a tester of the clients (model-labelled), after the first fix.
+
+**Symptom.** A node that restarted behind a full queue of 6 s reported no lag while it was 11 s behind.
+
+**Cause.** `TransitDelays` cannot distinguish a constant delay from a clock offset.
+
+**Fix.** None was attempted: it changes the engine's timing, and there was no time to test that. It needs the round-trip times of enough voters to include an honest one.
+
+**Test.** `known_issue_n12_queueing_delay_that_precedes_the_start_is_reported_as_lag` is expected to fail.
+
+**Cost.** Subscribers do not leave such a node.

@@ -11,3 +11,18 @@
 **Test.** `invalid_value_is_named_with_its_limit`.
 
 **Cost.** A hand-written file with `[api]` and no token sections must list its tokens. `init` has always written them.
+
+## The first fix was incomplete and refused valid files
+
+**Found by** a tester of the clients (model-labelled), after the first fix.
+
+**Symptom.** Without an `[api]` line the revoked tokens still returned. A released file with `[api]` and no token section stopped the upgraded node.
+
+**Cause.** The file alone cannot show whether sections were removed or never existed.
+
+**Fix.** The first fix is undone. A start with token sections creates `explicit-tokens.marker` in the data directory. With that file, `run` and `config check` refuse
+a configuration without sections. If the last section is removed before the first start of this release, or together with the data directory, the defaults apply.
+
+**Test.** `default_tokens_apply_only_to_a_node_that_has_never_listed_tokens`.
+
+**Cost.** One empty file.

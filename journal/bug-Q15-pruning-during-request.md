@@ -8,6 +8,7 @@
 
 **Fix.** Until such a stream has sent a record or has reached the end of the log, its start moves to the oldest retained record.
 
-**Test.** `request_without_a_cursor_is_not_refused_during_pruning`.
+**Test.** `request_without_a_cursor_is_not_refused_during_pruning`. Its first version failed once under load. It blocked a stream at a damaged record of a
+one-member network, but a record that every member lacks becomes a gap, which raced with pruning. Now an offline member holds the only intact copy.
 
 **Cost.** None.

@@ -16,3 +16,18 @@ checkpoint's lock to the handler would block the next run for as long as any bac
 `signal_leaves_no_unread_bytes_in_a_pipe` and `signal_waits_for_the_reader_of_a_unix_socket`.
 
 **Cost.** A second shell per record. A handler cannot read from the terminal. Ending a subscriber whose socket is not read takes a second signal.
+
+## A handler under `timeout` survived
+
+**Found by** a tester of the clients (model-labelled), after the first fix.
+
+**Symptom.** With `--exec 'timeout 60 sh handler.sh'`, SIGTERM and a restart, the effects were closed, open, closed.
+
+**Cause.** `timeout` creates its own process group.
+
+**Fix.** The command has its own session, and the watchdog kills every process group in it until none runs. A subreaper was rejected, because it does not survive SIGKILL
+of the subscriber. A process that calls `setsid` still detaches itself.
+
+**Test.** `no_process_group_of_a_command_outlives_the_subscriber`.
+
+**Cost.** A `fork` instead of `posix_spawn` per record, and a scan of `/proc` after a failed or cancelled command. A handler cannot open `/dev/tty`.

@@ -12,3 +12,17 @@ and takes the smallest gap. It does not wait for an unreachable node, which migh
 **Test.** `subscription_accepts_only_the_smallest_gap`.
 
 **Cost.** One round of requests before a gap.
+
+## One lost connection accepted the gap
+
+**Found by** a tester of the clients (model-labelled), after the first fix.
+
+**Symptom.** A subscriber printed 3 of 150 closures after its connection to the retaining node closed once, and 56 if that node was cut off.
+
+**Cause.** Only a heartbeat without lag cleared the set of nodes that had answered 410.
+
+**Fix.** Progress of the checkpoint, a lost stream, 408 and 429 clear it too; in the Python example, a record, 408 and 429. A 503 does not, because a proxy can send it forever.
+
+**Test.** `gap_is_not_accepted_after_one_failure_of_a_node_that_retains_the_messages`.
+
+**Cost.** No gap is accepted while a listed node keeps answering 429 or keeps losing its streams.

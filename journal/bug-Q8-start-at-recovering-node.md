@@ -12,3 +12,17 @@
 **Test.** `end_of_a_recovering_log_is_not_the_present`.
 
 **Cost.** `--last` prints nothing at a node that cannot finish its recovery.
+
+## A failed run saved its starting point
+
+**Found by** a tester of the clients (model-labelled), after the first fix.
+
+**Symptom.** `--last 0 --no-follow` failed at a recovering node, and the retry printed all 20 old messages.
+
+**Cause.** The state was checked after the checkpoint was saved.
+
+**Fix.** `--last` never takes its starting point from a recovering node.
+
+**Test.** `end_of_a_recovering_log_is_not_the_present`.
+
+**Cost.** `--last N --no-follow` prints nothing at a recovering node.

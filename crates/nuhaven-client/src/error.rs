@@ -50,6 +50,11 @@ impl Error {
         }
     }
 
+    /// Whether this is a 404 without a problem document, which a proxy may send while its node restarts.
+    pub(crate) fn is_missing_proxy_route(&self) -> bool {
+        self.problem().is_some_and(|problem| problem.status == 404 && problem.code.is_empty())
+    }
+
     /// Whether the same request to the same node may succeed later without an operator's action.
     pub fn is_transient(&self) -> bool {
         match self {

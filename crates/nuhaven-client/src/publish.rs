@@ -95,7 +95,7 @@ impl Client {
             let requested_delay = error.problem().and_then(|problem| problem.retry_after_ms);
             let delay = requested_delay.map_or(compute_retry_delay(failure_count), Duration::from_millis);
             attempt.timeout = match publication.timeout.checked_sub(start.elapsed().saturating_add(delay)) {
-                Some(timeout) if error.is_transient() => timeout,
+                Some(timeout) if error.is_transient() || error.is_missing_proxy_route() => timeout,
                 _ if may_be_published && !error.is_outcome_unknown() => {
                     return Err(Error::OutcomeUnknown { idempotency_key, cause: Box::new(error) });
                 }

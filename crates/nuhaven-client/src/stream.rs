@@ -7,7 +7,7 @@ use reqwest::{Body, Method, RequestBuilder, Response};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{check_id, send_request};
-use crate::types::{Checkpoint, Delivery, MAX_UPLOAD_TIME_PER_BYTE, StreamLine};
+use crate::types::{BLOCKED_TIMEOUT, Checkpoint, Delivery, END_LINE_HEADER, MAX_UPLOAD_TIME_PER_BYTE, StreamLine};
 use crate::{Client, Error, Result};
 
 /// A delivery record with the largest payload and the most links has about 100 KB.
@@ -77,6 +77,14 @@ impl Default for StreamOptions {
     }
 }
 
+impl StreamOptions {
+    /// The defaults without `follow`. Such a stream has no heartbeats, so `silence_timeout` covers the wait for a repair.
+    pub fn without_follow() -> Self {
+        let defaults = Self::default();
+        Self { follow: false, silence_timeout: defaults.silence_timeout + BLOCKED_TIMEOUT, ..defaults }
+    }
+}
+
 impl Client {
     /// Opens a stream that does not reconnect. [`crate::Subscription`] does.
     pub async fn stream_deliveries(&self, start: &Start, options: StreamOptions) -> Result<DeliveryStream> {
@@ -111,7 +119,7 @@ impl Client {
 async fn open_stream(client: &Client, request: RequestBuilder, options: &StreamOptions) -> Result<DeliveryStream> {
     let &StreamOptions { payload, header, limit, silence_timeout, .. } = options;
     let request = request.query(&[("payload", payload), ("header", header)]).query(&[("limit", limit)]);
-    let (http, request) = request.build_split();
+    let (http, request) = request.header(END_LINE_HEADER, "true").build_split();
     let request = request?;
     let body_size = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
     let response = tokio::select! {
@@ -119,7 +127,14 @@ async fn open_stream(client: &Client, request: RequestBuilder, options: &StreamO
         response = send_request(RequestBuilder::from_parts(http, request)) => response?,
         error = wait_for_upload_timeout(client, body_size, silence_timeout) => return Err(error),
     };
-    Ok(DeliveryStream { response, lines: LineSplitter::default(), silence_timeout, deadline: None })
+    let is_end_line_pending = response.headers().contains_key(END_LINE_HEADER);
+    Ok(DeliveryStream {
+        response,
+        is_end_line_pending,
+        lines: LineSplitter::default(),
+        silence_timeout,
+        deadline: None,
+    })
 }
 
 /// Buffers hide the progress of an upload. While it may still be running, a second request shows that the node responds.
@@ -138,6 +153,8 @@ async fn wait_for_upload_timeout(client: &Client, body_size: usize, silence_time
 /// The lines of one response. Both read methods are cancel-safe.
 pub struct DeliveryStream {
     response: Response,
+    /// The node has announced an empty last line. A proxy can make a truncated body look complete.
+    is_end_line_pending: bool,
     lines: LineSplitter,
     silence_timeout: Duration,
     /// Set by the first wait for a chunk, so that the time a slow consumer spends elsewhere does not count.
@@ -157,6 +174,11 @@ impl DeliveryStream {
     pub async fn next_line(&mut self) -> Result<Option<&[u8]>> {
         loop {
             if let Some(range) = self.lines.find_line()? {
+                if self.is_end_line_pending && range.is_empty() && self.lines.prefix.is_empty() {
+                    self.lines.take_line(range);
+                    self.is_end_line_pending = false;
+                    continue;
+                }
                 return Ok(Some(self.lines.take_line(range)));
             }
             self.deadline = self.deadline.or_else(|| Instant::now().checked_add(self.silence_timeout));
@@ -167,7 +189,7 @@ impl DeliveryStream {
             self.deadline = None;
             match chunk.map_err(|_| Error::Silent(self.silence_timeout))?? {
                 Some(chunk) => self.lines.push_chunk(chunk),
-                None if self.lines.prefix.is_empty() => return Ok(None),
+                None if self.lines.prefix.is_empty() && !self.is_end_line_pending => return Ok(None),
                 None => return Err(Error::StreamClosed),
             }
         }

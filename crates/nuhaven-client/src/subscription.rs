@@ -79,9 +79,11 @@ pub struct Subscription {
     /// The clients that were left since the last heartbeat without lag. A probe skips them, because a healthy node may
     /// be unable to serve this checkpoint.
     tried_indexes: BTreeSet<usize>,
-    /// The clients that have answered 410 since the last heartbeat without lag. A gap is accepted only when one of them
-    /// is selected again, because another node may retain the messages.
+    /// The clients that have answered 410 since the last sign that a node can serve the checkpoint. A gap is accepted
+    /// only when one of them is selected again, because another node may retain the messages.
     pruned_indexes: BTreeSet<usize>,
+    /// The clients that have opened a stream, which shows that their URLs are correct.
+    connected_indexes: BTreeSet<usize>,
     /// Failures since the last received line.
     failure_count: usize,
     /// Consecutive failures that were not transient.
@@ -113,6 +115,7 @@ impl Subscription {
             probe: None,
             tried_indexes: BTreeSet::new(),
             pruned_indexes: BTreeSet::new(),
+            connected_indexes: BTreeSet::new(),
             failure_count: 0,
             refusal_count: 0,
         }
@@ -134,12 +137,19 @@ impl Subscription {
         };
         let url = self.get_url();
         let client_count = self.clients.len();
+        let was_open = matches!(self.connection, Connection::Open(_));
         // After an error line, such as `pruned`, the same node may accept a new request.
-        let is_error_line = matches!(self.connection, Connection::Open(_)) && error.problem().is_some();
+        let is_error_line = was_open && error.problem().is_some();
         let is_acceptable_gap = self.options.accept_gap && error.problem().is_some_and(|problem| problem.status == 410);
+        // A node that has lost a connection or is busy may still retain the messages.
+        if error.problem().map_or(was_open, |problem| matches!(problem.status, 408 | 429)) {
+            self.pruned_indexes.clear();
+        }
+        let is_transient = error.is_transient()
+            || error.is_missing_proxy_route() && self.connected_indexes.contains(&self.client_index);
         self.pruned_indexes.extend(is_acceptable_gap.then_some(self.client_index));
         self.refusal_count =
-            if error.is_transient() || is_error_line || is_acceptable_gap { 0 } else { self.refusal_count + 1 };
+            if is_transient || is_error_line || is_acceptable_gap { 0 } else { self.refusal_count + 1 };
         let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
         self.failure_count += 1;
         self.select_client((self.client_index + 1) % client_count, delay);
@@ -154,6 +164,7 @@ impl Subscription {
                     let (client_index, checkpoint, stream) = opening.await?;
                     (self.client_index, self.checkpoint) = (client_index, checkpoint);
                     self.connection = Connection::Open(Box::new(stream));
+                    self.connected_indexes.insert(client_index);
                     return Ok(Event::Connected { url: self.get_url() });
                 }
             };
@@ -182,6 +193,9 @@ impl Subscription {
             StreamLine::Alias(alias) => (alias.sender_id, alias.seq, Event::Alias(alias)),
             StreamLine::Heartbeat(heartbeat) => return Some(self.handle_heartbeat(heartbeat)),
             StreamLine::Progress(Progress { heartbeat, last_seen, .. }) => {
+                if last_seen.iter().any(|seen| !self.checkpoint.contains(seen.sender_id, seen.seq)) {
+                    self.pruned_indexes.clear();
+                }
                 last_seen.iter().for_each(|seen| self.checkpoint.advance(seen.sender_id, seen.seq));
                 return Some(self.handle_heartbeat(heartbeat));
             }
@@ -191,6 +205,7 @@ impl Subscription {
             return None;
         }
         self.checkpoint.advance(sender_id, seq);
+        self.pruned_indexes.clear();
         Some(event)
     }
 

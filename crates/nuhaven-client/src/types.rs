@@ -19,6 +19,10 @@ pub const CURSOR_HEADER: &str = "nuhaven-cursor";
 
 /// Response header of a delivery stream without `follow`: the cursor up to which it reads, unless `limit` ends it.
 pub const END_CURSOR_HEADER: &str = "nuhaven-end-cursor";
+/// In a request for a stream, asks for an empty line at its end. In the response, announces that line.
+pub const END_LINE_HEADER: &str = "nuhaven-end-line";
+/// How long a stream without `follow` waits for a repair, or for the messages of its checkpoint. It sends no heartbeats.
+pub const BLOCKED_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An RFC 9457 problem document.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

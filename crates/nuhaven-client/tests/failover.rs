@@ -228,3 +228,32 @@ async fn assert_no_event_after_heartbeats(subscription: &mut Subscription, heart
     let event = timeout(Duration::from_secs(1), subscription.next_event()).await;
     assert!(event.is_err(), "{event:?}");
 }
+
+#[tokio::test]
+async fn gap_is_not_accepted_after_one_failure_of_a_node_that_retains_the_messages() {
+    for failure in [Reply::Close(200, format_deliveries(&[1])), Reply::Close(200, String::new()), create_refusal(429)] {
+        let pruned = MockNode::start(vec![create_refusal(410), create_refusal(410)]).await;
+        let retaining = MockNode::start(vec![failure, Reply::Stall(format_deliveries(&[1, 2]))]).await;
+        let mut checkpoint = Checkpoint::default();
+        checkpoint.advance(0, 0);
+        let options = SubscriptionOptions { accept_gap: true, silence_timeout: TEST_TIMEOUT, ..Default::default() };
+        let mut subscription = Subscription::new(vec![pruned.client.clone(), retaining.client], checkpoint, options);
+        assert_eq!(collect_seqs(&mut subscription, 2).await.unwrap(), [1, 2]);
+        let requests = pruned.get_requests();
+        assert!(requests.iter().all(|request| request.contains("accept_gap=false")), "{requests:?}");
+    }
+}
+
+#[tokio::test]
+async fn not_found_response_of_a_proxy_is_retried() {
+    let create_not_found = || Reply::Close(404, "no route".into());
+    let receipt = json!({"id": "id", "sender": "sender", "seq": "7", "state": "saved"}).to_string();
+    let node = MockNode::start(vec![create_not_found(), Reply::Close(201, receipt)]).await;
+    assert_eq!(node.client.publish_with_retry(&Publication::new("payload")).await.unwrap().seq, 7);
+
+    let [first, second] = [1, 2].map(|seq| Reply::Close(200, format_deliveries(&[seq])));
+    let node = MockNode::start(vec![create_not_found(), first, create_not_found(), second]).await;
+    // Before the first stream, the URL may be wrong.
+    collect_seqs(&mut create_subscription(&[&node], TEST_TIMEOUT), 1).await.unwrap_err();
+    assert_eq!(collect_seqs(&mut create_subscription(&[&node], TEST_TIMEOUT), 2).await.unwrap(), [1, 2]);
+}

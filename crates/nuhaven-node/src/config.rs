@@ -84,9 +84,10 @@ pub struct ApiConfig {
     pub url: Option<String>,
     pub max_connections: usize,
     pub tls: Option<TlsConfig>,
-    /// Empty if the `[api]` table lacks it, so that removing the last section does not restore the default tokens.
-    #[serde(default)]
     pub tokens: Vec<TokenConfig>,
+    /// Whether `tokens` is the default because the file has no `[[api.tokens]]` section.
+    #[serde(skip)]
+    pub has_implicit_tokens: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -163,6 +164,7 @@ impl Default for ApiConfig {
             tokens: tokens
                 .map(|(file, scopes)| TokenConfig { file: file.into(), scopes: scopes.into(), name: None })
                 .into(),
+            has_implicit_tokens: false,
         }
     }
 }
@@ -177,7 +179,9 @@ impl Config {
 
     /// Parses and validates TOML text.
     pub fn parse(text: &str) -> Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let mut config: Self = toml::from_str(text)?;
+        let table: toml::Table = toml::from_str(text)?;
+        config.api.has_implicit_tokens = table.get("api").and_then(|api| api.get("tokens")).is_none();
         config.validate()?;
         Ok(config)
     }

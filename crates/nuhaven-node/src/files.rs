@@ -12,6 +12,8 @@ use nuhaven_proto::roster::SignedRoster;
 use crate::Config;
 
 pub const CONFIG_FILE_NAME: &str = "nuhaven.toml";
+/// An empty file in the data directory, which shows that the node has run with `[[api.tokens]]` sections.
+const TOKEN_MARKER_FILE_NAME: &str = "explicit-tokens.marker";
 const TOKEN_LENGTH: RangeInclusive<usize> = 16..=512;
 
 /// The result of [`init_node`].
@@ -65,6 +67,26 @@ pub fn read_token(path: &Path) -> Result<String> {
         TOKEN_LENGTH.end()
     );
     Ok(token)
+}
+
+/// Fails if the last `[[api.tokens]]` section was removed, because the default tokens may be revoked ones.
+pub(crate) fn check_token_marker(config: &Config) -> Result<()> {
+    let path = config.data_directory.join(TOKEN_MARKER_FILE_NAME);
+    ensure!(
+        !config.api.has_implicit_tokens || !path.try_exists().with_context(|| format!("cannot access {path:?}"))?,
+        "api.tokens is empty, and the default tokens do not apply to a node that has listed its tokens before; add an \
+         [[api.tokens]] section with file and scopes"
+    );
+    Ok(())
+}
+
+pub(crate) fn write_token_marker(config: &Config) -> Result<()> {
+    let path = config.data_directory.join(TOKEN_MARKER_FILE_NAME);
+    if config.api.has_implicit_tokens || path.try_exists()? {
+        return Ok(());
+    }
+    fs::create_dir_all(&config.data_directory)?;
+    crate::atomic_file::replace_file(&path, b"")
 }
 
 pub fn read_roster(path: &Path) -> Result<SignedRoster> {

@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::api::{self, Tokens};
 use crate::config::Config;
 use crate::driver::{self, Clock};
-use crate::files::{read_key, read_roster};
+use crate::files::{check_token_marker, read_key, read_roster, write_token_marker};
 use crate::logger::{flush_logger, install_logger};
 use crate::outbox::{OperationHook, Outbox, StoredOutbox};
 use crate::roster_backup::RosterBackup;
@@ -57,10 +57,11 @@ pub struct CheckReport {
     pub name: Option<String>,
 }
 
-/// Reads and verifies every file that `config` names. Binds no socket and does not open the data directory.
+/// Reads and verifies every file that `config` names. Binds no socket and does not open the log.
 pub fn check_config(config: &Config) -> Result<CheckReport> {
     config.validate()?;
     let keys = read_key(&config.key_file)?.public_keys();
+    check_token_marker(config)?;
     Tokens::load(&config.api.tokens)?;
     config.api.tls.as_ref().map(server::load_tls).transpose()?;
     if let Some(ca_file) = config.api.tls.as_ref().and_then(|tls| tls.ca_file.as_ref()) {
@@ -112,6 +113,7 @@ pub fn run_until(
     config.validate()?;
     let key = read_key(&config.key_file)?;
     let configured_roster = read_roster(&config.roster_file)?;
+    check_token_marker(config)?;
     let tokens = Tokens::load(&config.api.tokens)?;
     let describe_bind_error = |name, address| format!("cannot bind {name} {address}; free the port or choose another");
     let socket = match (hooks.socket, config.network.listen) {
@@ -127,6 +129,7 @@ pub fn run_until(
 
     let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config.to_store_config())
         .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
+    write_token_marker(config)?;
     let roster_backup = RosterBackup::new(&config.data_directory);
     let rosters = RosterHistory::new(roster_backup.select_latest(configured_roster.clone())?, &recovered.rosters)
         .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;

@@ -3,13 +3,14 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
-use nuhaven_node::config::{Config, TlsConfig};
+use nuhaven_node::config::{ApiConfig, Config, TlsConfig};
 use nuhaven_node::files::{init_node, read_key};
 
 #[test]
 fn written_file_preserves_every_value() {
     let mut config = Config::default();
-    assert_eq!(Config::parse("").unwrap(), config);
+    let api = ApiConfig { has_implicit_tokens: true, ..ApiConfig::default() };
+    assert_eq!(Config::parse("").unwrap(), Config { api, ..Config::default() });
     assert_eq!(Config::parse(&config.to_toml().unwrap()).unwrap(), config);
     config.data_directory = r#"C:\my "data""#.into();
     config.network.vote_interval_ms = Some(7);
@@ -29,7 +30,7 @@ fn invalid_value_is_named_with_its_limit() {
         ("[retention]\nmax_age_hours = nan", "max_age_hours NaN is outside"),
         ("[retention]\nmax_size_mib = 0", "max_size_mib 0 is outside the range 1"),
         ("[api]\nlisten = '0.0.0.0:7001'", "[api.tls]"),
-        ("[api]\nmax_connections = 8", "api.tokens is empty"),
+        ("[api]\ntokens = []", "api.tokens is empty"),
         ("[[api.tokens]]\nfile = 'a'\nscopes = ['write']", "unknown variant `write`"),
     ] {
         let error = Config::parse(text).unwrap_err().to_string();

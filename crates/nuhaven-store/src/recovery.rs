@@ -7,7 +7,7 @@ use nuhaven_proto::message::{Evidence, Header};
 use nuhaven_proto::storage::{Origin, Recovered};
 use nuhaven_proto::types::MessageRef;
 
-use crate::block::{Block, BlockFile, BlockReader};
+use crate::block::{Block, BlockFile, BlockReader, MAGIC};
 use crate::checkpoint::{read_checkpoint, write_checkpoint};
 use crate::file_system::sectors::Patch;
 use crate::index::{page::PAGE_SIZE, run::Run};
@@ -112,6 +112,15 @@ pub fn recover_log(
                 tracing::info!(%file, size, expected, "truncating an unfinished write");
                 file_system.truncate_file(file, expected)?;
                 file_system.sync_file(file)?;
+            }
+            // A date is a valid snapshot number. The next snapshot is always removed, because a crash can tear its frame.
+            (FileId::Snapshot(number), None)
+                if number > u64::from(state.log.extension.snapshot.number) + 1
+                    && file_system
+                        .read_range(file, 0..MAGIC.len() as u64)
+                        .is_ok_and(|prefix| prefix[..] != MAGIC[..] && prefix[..] != [0; MAGIC.len()]) =>
+            {
+                tracing::warn!(%file, "ignoring a file that has the name of a snapshot but not its format");
             }
             _ => file_system.remove_file(file)?,
         }

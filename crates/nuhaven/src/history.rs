@@ -60,12 +60,11 @@ pub async fn print_replies(arguments: RepliesArguments, json: bool) -> Result<()
 
 fn create_options(fields: &FieldArguments, limit: Option<u64>) -> StreamOptions {
     StreamOptions {
-        follow: false,
         payload: !fields.no_payload,
         header: fields.header,
         aliases: Some(fields.aliases),
         limit,
-        ..StreamOptions::default()
+        ..StreamOptions::without_follow()
     }
 }
 

@@ -8,7 +8,7 @@ use nuhaven_node::files::{init_node, read_key};
 use nuhaven_store::DiskFileSystem;
 
 use crate::listen_check::list_warnings;
-use crate::output::{escape_line, print_json, print_text, quote_path};
+use crate::output::{escape_line, print_diagnostic, print_json, print_text, quote_path};
 use crate::roster::read_roster;
 
 #[derive(clap::Args)]
@@ -108,7 +108,7 @@ pub fn check_config(arguments: ConfigArguments, json: bool) -> Result<()> {
             "roster_file does not list this key; the node starts only if its log holds a roster that does".to_owned(),
         ],
     };
-    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    warnings.iter().for_each(|warning| print_diagnostic!("warning: {warning}"));
     if json {
         let mut report = serde_json::to_value(report)?;
         report["public_key"] = public_key.into();

@@ -1,11 +1,12 @@
 //! The state that a node reports names its real condition.
 
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
 use nuhaven_proto::roster::SignedRoster;
 use reqwest::Method;
 use serde_json::Value;
 
 use crate::network::{Network, RequestExt, wait_until};
-use crate::script::{Script, TOTALITY_MS};
+use crate::script::{Run, Script, TOTALITY_MS};
 
 #[test]
 fn members_that_send_but_receive_nothing_are_not_responsive() {
@@ -57,13 +58,47 @@ fn api_of_a_revoked_member_reports_the_revocation() {
 
 #[test]
 fn queueing_delay_of_the_downlink_is_reported_as_lag() {
-    const STEP_MS: usize = 20;
     let mut script = Script::new(7);
     (0..45).for_each(|index| _ = script.add_publication(1000 * index, 2, &[]));
     let mut run = script.start_run();
+    run_with_downlink_delay(
+        &mut run,
+        40_000,
+        |at_ms| (at_ms / 2).min(10_000),
+        |run, at_ms| {
+            let lag = run.simulation.get_engine(0).get_status().lag;
+            assert!(at_ms < 25_000 || lag.as_secs() >= 5, "lag {lag:?} at {at_ms} ms");
+        },
+    );
+    assert!(run.is_ready(0), "precondition: node 0 is not cut off");
+}
+
+#[test]
+#[should_panic(expected = "known issue N12")]
+fn known_issue_n12_queueing_delay_that_precedes_the_start_is_reported_as_lag() {
+    let mut script = Script::new(7);
+    (0..120).for_each(|index| _ = script.add_publication(1000 * index, 2, &[]));
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill, Restart], &[0]);
+    run_with_downlink_delay(
+        &mut run,
+        120_000,
+        |_| 6000,
+        |run, at_ms| {
+            let lag = run.simulation.get_engine(0).get_status().lag;
+            assert!(
+                at_ms < 60_000 || !run.is_ready(0) || lag.as_secs() >= 5,
+                "known issue N12: lag {lag:?} at {at_ms} ms"
+            );
+        },
+    );
+}
+
+/// Delays every packet to node 0, and calls `check_state` with the time after each step of 20 ms.
+fn run_with_downlink_delay(run: &mut Run, end_ms: u64, get_delay_ms: fn(u64) -> u64, check_state: fn(&mut Run, u64)) {
     let (packet_sender, packet_receiver) = std::sync::mpsc::channel();
     let mut queue = std::collections::VecDeque::new();
-    for at_ms in (0..40_000).step_by(STEP_MS) {
+    for at_ms in (0..end_ms).step_by(20) {
         let packet_sender = packet_sender.clone();
         run.simulation.set_packet_filter(Some(Box::new(move |packet| {
             packet.receiver.index() != 0 || packet_sender.send(packet.clone()).is_err()
@@ -71,12 +106,10 @@ fn queueing_delay_of_the_downlink_is_reported_as_lag() {
         run.run_until(at_ms);
         // The filter would capture the injected packets too.
         run.simulation.set_packet_filter(None);
-        queue.extend(packet_receiver.try_iter().map(|packet| (at_ms + (at_ms / 2).min(10_000), packet)));
+        queue.extend(packet_receiver.try_iter().map(|packet| (at_ms + get_delay_ms(at_ms), packet)));
         while let Some((_, packet)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= at_ms) {
             run.simulation.inject_packet(packet);
         }
-        let lag = run.simulation.get_engine(0).get_status().lag;
-        assert!(at_ms < 25_000 || lag.as_secs() >= 5, "lag {lag:?} at {at_ms} ms");
+        check_state(run, at_ms);
     }
-    assert!(run.is_ready(0), "precondition: node 0 is not cut off");
 }

@@ -23,6 +23,7 @@ export class ApiError extends Error {
 export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS) {
   const headers = new Headers(options?.headers);
   headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}`);
+  headers.set("Nuhaven-End-Line", "true");
   const controller = new AbortController();
   const startTimer = () => setTimeout(() => controller.abort(), idleTimeoutMs);
   let timer = startTimer();
@@ -36,6 +37,9 @@ export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS
       text += chunk;
     }
     if (!response.ok) throw new ApiError(JSON.parse(text));
+    if (response.headers.has("Nuhaven-End-Line") && text !== "\n" && !text.endsWith("\n\n")) {
+      throw new TypeError("the response is truncated");
+    }
     return { text, status: response.status, headers: response.headers };
   } finally {
     clearTimeout(timer);

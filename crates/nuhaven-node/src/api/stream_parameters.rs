@@ -51,6 +51,7 @@ impl FormatParameters {
             filter: None,
             limit: self.limit.unwrap_or(u64::MAX),
             follow: false,
+            with_end_line: headers.contains_key(nuhaven_client::types::END_LINE_HEADER),
             is_start_movable: false,
         }
     }

@@ -18,8 +18,10 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use chunk::{Chunk, ChunkCache, ChunkRequest};
 pub use chunk::{Format, SlotRange};
+use futures_util::StreamExt;
 use nuhaven_client::types::{
-    CURSOR_HEADER, Checkpoint, END_CURSOR_HEADER, Heartbeat, LastSeen, NodeState, Progress, StreamLine,
+    BLOCKED_TIMEOUT, CURSOR_HEADER, Checkpoint, END_CURSOR_HEADER, END_LINE_HEADER, Heartbeat, LastSeen, NodeState,
+    Progress, StreamLine,
 };
 use nuhaven_store::{Cursor, Filter, ReadError, Reader};
 use parking_lot::Mutex;
@@ -34,8 +36,6 @@ use crate::server::Protection;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a stream without `follow` waits for a repair, or for the messages of its checkpoint.
-const BLOCKED_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that is ready without lag for four times the bound of totality has every message that a client has seen.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A stream within this many records of the end reads pages that were just written, so it reads on the HTTP thread.
@@ -73,6 +73,8 @@ pub struct StreamOptions {
     pub follow: bool,
     /// Set if the request has no cursor. The start then moves on if it is pruned before the first record is sent.
     pub is_start_movable: bool,
+    /// Whether an empty line ends the body. Over HTTP/1.0, nothing else distinguishes its end from a crash.
+    pub with_end_line: bool,
 }
 
 pub struct DeliveryStream {
@@ -82,6 +84,7 @@ pub struct DeliveryStream {
     filter: Option<Arc<Filter>>,
     cursor: Cursor,
     is_start_movable: bool,
+    with_end_line: bool,
     remaining_count: u64,
     /// `None` if the stream follows the log.
     end: Option<Cursor>,
@@ -131,6 +134,7 @@ impl DeliveryStream {
             filter: options.filter,
             cursor: range.start,
             is_start_movable: options.is_start_movable,
+            with_end_line: options.with_end_line,
             remaining_count: options.limit,
             end: (!options.follow).then_some(range.end),
             seen: None,
@@ -445,6 +449,8 @@ impl IntoResponse for DeliveryStream {
         let content_type = if self.format.is_sse { "text/event-stream" } else { "application/x-ndjson" };
         let cursor = self.cursor.to_string();
         let end_header = self.end.map(|end| [(END_CURSOR_HEADER, end.to_string())]);
+        let end_line_header = self.with_end_line.then_some([(END_LINE_HEADER, "true")]);
+        let end_line = futures_util::stream::iter(self.with_end_line.then_some(Ok(Bytes::from_static(b"\n"))));
         let body = futures_util::stream::unfold(Some(Box::new(self)), async |stream| {
             let mut stream = stream?;
             let (bytes, next) = match stream.read_next().await {
@@ -457,6 +463,6 @@ impl IntoResponse for DeliveryStream {
         });
         // `x-accel-buffering` stops a reverse proxy from delaying records.
         let headers = [("content-type", content_type), (CURSOR_HEADER, &cursor), ("x-accel-buffering", "no")];
-        (headers, end_header, Body::from_stream(body)).into_response()
+        (headers, end_header, end_line_header, Body::from_stream(body.chain(end_line))).into_response()
     }
 }

@@ -68,14 +68,18 @@ fn client_publishes_with_a_non_ascii_key_and_a_timeout_above_one_hour() {
 
 #[test]
 fn request_without_a_cursor_is_not_refused_during_pruning() {
-    let mut network = Network::start(1, |node| node.config.retention.max_size_mib = 2);
+    let mut network = Network::start(4, |node| node.config.retention.max_size_mib = 2);
     let ids = [1, 2, 3].map(|value| network.nodes[0].publish([value; 65_536]));
-    network.nodes[0].stop();
-    // The stream waits at the damaged first record until that is pruned.
-    let file_system = &network.nodes[0].file_system;
-    let log = file_system.read_range(FileId::Segment(0), 0..65_536).unwrap();
-    let payload_offset = log.windows(64).position(|bytes| bytes == [1; 64]).unwrap();
-    file_system.flip_bit(FileId::Segment(0), payload_offset as u64 + 1000, 0).unwrap();
+    network.nodes.iter().for_each(|node| node.wait_for_delivery(&ids[2]));
+    network.nodes.iter_mut().for_each(|node| node.stop());
+    // The stream waits at the damaged first record until that is pruned. Only an offline member has an intact copy;
+    // without one, the record would become a gap.
+    let _offline_node = network.nodes.pop();
+    for file_system in network.nodes.iter().map(|node| &node.file_system) {
+        let log = file_system.read_range(FileId::Segment(0), 0..65_536).unwrap();
+        let payload_offset = log.windows(64).position(|bytes| bytes == [1; 64]).unwrap();
+        file_system.flip_bit(FileId::Segment(0), payload_offset as u64 + 1000, 0).unwrap();
+    }
     network.start_stopped_nodes();
     let (node, path) = (&network.nodes[0], format!("/v1/messages/{}", ids[0]));
     node.get(&path).expect_problem(503, "damaged");

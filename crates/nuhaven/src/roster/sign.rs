@@ -1,6 +1,6 @@
 //! The `roster sign` command.
 
-use std::io::{IsTerminal, stdin};
+use std::io::{IsTerminal, Write, stderr, stdin};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
         hex::encode(signed.hash())
     );
     if !yes && stdin().is_terminal() {
-        eprint!("{review}\nSign this roster? [y/N] ");
+        write!(stderr(), "{review}\nSign this roster? [y/N] ").context("cannot print the changes")?;
         let answer = stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
         ensure!(matches!(answer.trim(), "y" | "yes"), "cancelled; {path:?} is not modified");
     } else if !json {

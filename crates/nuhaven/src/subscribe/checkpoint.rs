@@ -13,6 +13,8 @@ use crate::output::{duplicate_stdout, flush_stdout};
 
 /// Minimum time between checkpoint writes. After SIGKILL, the records seen since the last write repeat.
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// The limit of Linux for one path.
+const MAX_SYMLINK_COUNT: usize = 40;
 
 /// The records that the consumer has taken or a filter has skipped.
 pub struct Position {
@@ -65,7 +67,7 @@ impl Position {
 pub struct CheckpointFile {
     path: PathBuf,
     /// A separate file, because each save replaces the checkpoint's inode.
-    _lock: File,
+    lock: File,
     /// Standard output, if it is a regular file.
     output_file: Option<File>,
 }
@@ -73,8 +75,10 @@ pub struct CheckpointFile {
 impl CheckpointFile {
     /// Fails if another process has opened `path`.
     pub fn open(path: PathBuf) -> Result<Self> {
+        let path = resolve_symlinks(path)?;
         let lock_path = path.with_added_extension("lock");
-        let lock = File::create(&lock_path).with_context(|| format!("cannot create {lock_path:?}"))?;
+        let lock = File::options().read(true).write(true).create(true).truncate(false).open(&lock_path);
+        let lock = lock.with_context(|| format!("cannot create {lock_path:?}"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 bail!("another subscriber uses checkpoint {path:?}; give each its own file")
@@ -82,7 +86,12 @@ impl CheckpointFile {
             result => result?,
         }
         let stdout = duplicate_stdout()?;
-        Ok(Self { path, _lock: lock, output_file: stdout.metadata()?.is_file().then_some(stdout) })
+        Ok(Self { path, lock, output_file: stdout.metadata()?.is_file().then_some(stdout) })
+    }
+
+    /// The content of the lock file belongs to the consumer.
+    pub fn duplicate_lock_file(&self) -> std::io::Result<File> {
+        self.lock.try_clone()
     }
 
     /// Returns `None` if the file does not exist.
@@ -103,4 +112,17 @@ impl CheckpointFile {
         }
         replace_file(&self.path, &serde_json::to_vec(checkpoint)?)
     }
+}
+
+/// Follows `path` while it is a symbolic link. Unlike `canonicalize`, it accepts a target that does not exist.
+fn resolve_symlinks(mut path: PathBuf) -> Result<PathBuf> {
+    for _ in 0..=MAX_SYMLINK_COUNT {
+        if !path.is_symlink() {
+            return Ok(path);
+        }
+        let target = path.read_link()?;
+        path.pop();
+        path.push(target);
+    }
+    bail!("checkpoint {path:?} has more than {MAX_SYMLINK_COUNT} levels of symbolic links")
 }

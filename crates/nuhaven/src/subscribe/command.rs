@@ -6,16 +6,37 @@ use anyhow::{Context, Result, ensure};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 
-/// Kills its process group when its standard input closes, which happens however this process ends.
-/// It ignores the signals that the command or a terminal can send to that group.
-const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM TTIN TTOU; read -r line; kill -s KILL 0";
+/// Reads a session id, and kills that session when its standard input closes, which happens however this process ends.
+/// No system call signals a session. The fields after a process's name are its state, parent, group and session.
+const WATCHDOG_SCRIPT: &str = r#"
+trap '' HUP INT TERM
+exec 2>/dev/null
+read -r session_id || exit
+read -r line
+kill -s KILL -- "-$session_id"
+is_running=true
+while $is_running; do
+    is_running=false
+    for file in /proc/[0-9]*/stat; do
+        read -r line < "$file" || continue
+        set -- ${line##*) }
+        [ "$4" = "$session_id" ] && [ "$1" != Z ] && kill -0 "${line%% *}" && kill -s KILL -- "-$3" && is_running=true
+    done
+done
+"#;
 
 /// Returns true if `command` succeeds, or false if it is killed, with all its processes, after `cancellation`.
 ///
-/// It runs in a process group of its own, so Ctrl-C at a terminal does not interrupt it.
+/// It runs in a session of its own, so Ctrl-C at a terminal does not interrupt it. A process group would not contain
+/// programs that create their own, such as `timeout`.
 pub async fn run_command(command: &str, input: &[u8], cancellation: impl Future<Output = ()>) -> Result<bool> {
-    let mut watchdog = spawn_shell(WATCHDOG_SCRIPT, 0)?;
-    let mut child = spawn_shell(command, watchdog.id().expect("the watchdog has not been awaited") as i32)?;
+    let mut watchdog = spawn_shell(WATCHDOG_SCRIPT, |shell| shell.process_group(0))?;
+    let create_session = || rustix::process::setsid().map(drop).map_err(io::Error::from);
+    // SAFETY: `create_session` makes one async-signal-safe system call and does not allocate.
+    let mut child = spawn_shell(command, |shell| unsafe { shell.pre_exec(create_session) })?;
+    let session_line = format!("{}\n", child.id().expect("the command has not been awaited"));
+    let watchdog_input = watchdog.stdin.as_mut().expect("stdin is piped");
+    watchdog_input.write_all(session_line.as_bytes()).await.context("cannot write to the watchdog of --exec")?;
     let (status, is_cancelled) = tokio::select! {
         biased;
         status = async { send_input(&mut child, input).await?; anyhow::Ok(child.wait().await?) } => (status?, false),
@@ -37,10 +58,9 @@ pub async fn run_command(command: &str, input: &[u8], cancellation: impl Future<
     Ok(status.success())
 }
 
-/// A `process_group_id` of 0 creates a new process group.
-fn spawn_shell(script: &str, process_group_id: i32) -> Result<Child> {
+fn spawn_shell(script: &str, configure: impl FnOnce(&mut Command) -> &mut Command) -> Result<Child> {
     let mut command = Command::new("/bin/sh");
-    command.args(["-c", script]).stdin(Stdio::piped()).process_group(process_group_id);
+    configure(command.args(["-c", script]).stdin(Stdio::piped()));
     command.spawn().context("cannot start /bin/sh for --exec")
 }
 

@@ -5,13 +5,14 @@ use std::os::unix::fs::FileTypeExt;
 use anyhow::{Context, Result};
 use nuhaven_client::types::StreamLine;
 
+use super::{checkpoint::CheckpointFile, terminal::NoFlushGuard};
 use super::{command::run_command, output_file::OutputFile, pipe::Pipe};
 use crate::output::{duplicate_stdout, format_json};
 use crate::record::{format_record, print_record};
 
 pub enum Consumer {
     /// A terminal, or any output without a checkpoint. Takes a record when it is written.
-    Stdout,
+    Stdout { _guard: Option<NoFlushGuard> },
     /// Takes a record when it is written. Saving the checkpoint syncs the file first.
     File(OutputFile),
     /// Takes a record when the reader has read it.
@@ -21,18 +22,20 @@ pub enum Consumer {
 }
 
 impl Consumer {
-    pub fn new(command: Option<String>, has_checkpoint: bool) -> Result<Self> {
+    pub fn new(command: Option<String>, checkpoint_file: Option<&CheckpointFile>) -> Result<Self> {
         if let Some(command) = command {
             return Ok(Self::Command(command));
         }
+        let Some(checkpoint_file) = checkpoint_file else { return Ok(Self::Stdout { _guard: None }) };
         let stdout = duplicate_stdout()?;
         let file_type = stdout.metadata()?.file_type();
-        if !has_checkpoint || file_type.is_char_device() {
-            Ok(Self::Stdout)
+        if file_type.is_char_device() {
+            Ok(Self::Stdout { _guard: NoFlushGuard::new().context("cannot set NOFLSH on the terminal")? })
         } else if file_type.is_file() {
             OutputFile::new(stdout).map(Self::File)
         } else {
-            Pipe::new(stdout).map(Self::Pipe).context("cannot use --checkpoint with this standard output")
+            let pipe = Pipe::new(stdout, checkpoint_file.duplicate_lock_file()?);
+            pipe.map(Self::Pipe).context("cannot use --checkpoint with this standard output")
         }
     }
 
@@ -44,7 +47,7 @@ impl Consumer {
         cancellation: impl Future<Output = ()>,
     ) -> Result<bool> {
         match self {
-            Self::Stdout => print_record(record, json).map(|()| true),
+            Self::Stdout { .. } => print_record(record, json).map(|()| true),
             Self::File(file) => file.append_record((format_record(record, json)? + "\n").as_bytes()).map(|()| true),
             Self::Pipe(pipe) => pipe.send_bytes((format_record(record, json)? + "\n").as_bytes(), cancellation).await,
             Self::Command(command) => {

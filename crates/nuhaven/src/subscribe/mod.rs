@@ -6,6 +6,7 @@ mod consumer;
 mod output_file;
 mod pipe;
 mod start;
+mod terminal;
 
 use std::{path::PathBuf, pin::pin, time::Duration};
 
@@ -23,7 +24,7 @@ use crate::signals::listen_for_shutdown;
 use checkpoint::{CheckpointFile, Position};
 use consumer::Consumer;
 pub use start::warn_if_incomplete;
-use start::{get_checkpoint, wait_for_recovery};
+use start::{get_end_checkpoint, get_start_checkpoint};
 
 /// Time that the consumer has to take its current record after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -66,23 +67,19 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     );
     let (clients, filter) = (node.connect_all()?, filter.into_filter());
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
-    let get_checkpoint = |record_count| get_checkpoint(&clients, record_count, &filter, fields.aliases);
     let mut checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
         // Without `federation`, a subscription would skip the pruned messages silently.
         (Some(mut checkpoint), _) if checkpoint == Checkpoint::default() => {
-            checkpoint.federation = get_checkpoint(0).await?.0.federation;
+            checkpoint.federation = get_end_checkpoint(&clients).await?.1.federation;
             checkpoint
         }
         (Some(checkpoint), _) => checkpoint,
         (None, Some(record_count)) => {
-            if !no_follow {
-                wait_for_recovery(&clients).await;
-            }
-            get_checkpoint(record_count).await?.0
+            get_start_checkpoint(&clients, record_count, &filter, fields.aliases, !no_follow).await?
         }
         (None, None) => Checkpoint::default(),
     };
-    let (end_checkpoint, end_state) = if no_follow { Some(get_checkpoint(0).await?) } else { None }.unzip();
+    let (end_state, end_checkpoint) = if no_follow { Some(get_end_checkpoint(&clients).await?) } else { None }.unzip();
     if let Some(end) = end_checkpoint.as_ref().filter(|end| end.entries().next().is_none()) {
         // No stream is opened for an empty log, but the next run must continue from here.
         checkpoint.federation = checkpoint.federation.take().or_else(|| end.federation.clone());
@@ -99,7 +96,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let mut reporter = HealthReporter { options, warnings: Vec::new() };
     // Otherwise the default signal action ends the process, even while a write to stdout blocks.
     let handles_signals = file.is_some() || command.is_some();
-    let mut consumer = Consumer::new(command, file.is_some())?;
+    let mut consumer = Consumer::new(command, file.as_ref())?;
     let mut shutdown = pin!(OptionFuture::from(handles_signals.then(listen_for_shutdown).transpose()?));
     let mut position = Position::new(checkpoint, file);
 

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, ensure};
+use futures_util::stream::{FuturesOrdered, FuturesUnordered, Stream, StreamExt};
 use nuhaven_client::types::{Checkpoint, LastSeen, NodeState, SEQ_INDEX_BITS, Status};
 use nuhaven_client::{Client, Filter, Start, StreamOptions, SubscriptionOptions};
 
@@ -11,64 +12,72 @@ use crate::record::{get_cursor, get_seq_range};
 
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Returns the checkpoint `record_count` matching records before the end of a node's log, and that node's state.
+/// Returns the checkpoint `record_count` matching records before the end of the log of a node that is not recovering.
 ///
-/// It prefers the first healthy node, and uses a recovering one only if no other answers.
-pub async fn get_checkpoint(
+/// It reads all nodes concurrently, because the subscriber skips whatever is published while it waits for one.
+pub async fn get_start_checkpoint(
     clients: &[Client],
     record_count: u64,
     filter: &Filter,
     with_aliases: bool,
-) -> Result<(Checkpoint, NodeState)> {
-    let (mut errors, mut unhealthy_clients) = (Vec::new(), Vec::new());
-    for client in clients {
-        match client.get_status().await {
-            Ok(Status { state, lag_ms, .. }) if !SubscriptionOptions::default().is_healthy(state, lag_ms) => {
-                unhealthy_clients.push((state, lag_ms, client));
-            }
-            Ok(Status { state, .. }) => match read_checkpoint(client, record_count, filter, with_aliases).await {
-                Ok(checkpoint) => return Ok((checkpoint, state)),
-                Err(error) => errors.push(error.to_string()),
-            },
-            Err(error) => errors.push(error.to_string()),
+    waits_for_recovery: bool,
+) -> Result<Checkpoint> {
+    let read_node = async |client: &Client| {
+        let status = client.get_status().await?;
+        if status.state == NodeState::Recovering {
+            return Ok((status, None));
         }
-    }
-    unhealthy_clients.sort_by_key(|&(state, lag_ms, _)| (state == NodeState::Recovering, lag_ms));
-    let Some(&(state, _, client)) = unhealthy_clients.first() else { bail!(errors.join("\n")) };
-    print_incomplete_warning(state);
-    Ok((read_checkpoint(client, record_count, filter, with_aliases).await?, state))
-}
-
-/// Returns when a node is not recovering, or when none answers.
-pub async fn wait_for_recovery(clients: &[Client]) {
-    for attempt_index in 0.. {
-        let mut is_any_recovering = false;
-        for client in clients {
-            match client.get_status().await {
-                Ok(status) if status.state != NodeState::Recovering => return,
-                response => is_any_recovering |= response.is_ok(),
-            }
+        Ok((status, Some(read_checkpoint(client, record_count, filter, with_aliases).await?)))
+    };
+    let mut is_first_attempt = true;
+    loop {
+        let responses: FuturesUnordered<_> = clients.iter().map(&read_node).collect();
+        if let (state, Some(checkpoint)) = select_response(responses).await? {
+            print_incomplete_warning(state);
+            return Ok(checkpoint);
         }
-        if !is_any_recovering {
-            return;
-        }
-        if attempt_index == 0 {
+        ensure!(waits_for_recovery, "the node is recovering, and --last counts from the end of its log; retry later");
+        if std::mem::take(&mut is_first_attempt) {
             print_diagnostic!("waiting for the node's recovery, because --last counts from the end of its log");
         }
         tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
     }
 }
 
-pub async fn warn_if_incomplete(client: &Client) -> Result<()> {
-    let state = client.get_status().await?.state;
-    if state != NodeState::Ready {
-        print_incomplete_warning(state);
+/// Returns the state of a node and the checkpoint of its whole log. It prefers the first healthy one of `clients`.
+pub async fn get_end_checkpoint(clients: &[Client]) -> Result<(NodeState, Checkpoint)> {
+    let read_node =
+        async |client: &Client| Ok((client.get_status().await?, client.get_checkpoint(0).await?.checkpoint));
+    let responses: FuturesOrdered<_> = clients.iter().map(&read_node).collect();
+    select_response(responses).await.inspect(|&(state, _)| print_incomplete_warning(state))
+}
+
+/// Returns the first response of a healthy node, and that of a recovering node only if no other answers.
+async fn select_response<T>(mut responses: impl Stream<Item = Result<(Status, T)>> + Unpin) -> Result<(NodeState, T)> {
+    let (mut errors, mut unhealthy_responses) = (Vec::new(), Vec::new());
+    while let Some(response) = responses.next().await {
+        match response {
+            Ok((Status { state, lag_ms, .. }, value)) if SubscriptionOptions::default().is_healthy(state, lag_ms) => {
+                return Ok((state, value));
+            }
+            Ok((Status { state, lag_ms, .. }, value)) => unhealthy_responses.push((state, lag_ms, value)),
+            Err(error) => errors.push(error.to_string()),
+        }
     }
+    let best =
+        unhealthy_responses.into_iter().min_by_key(|&(state, lag_ms, _)| (state == NodeState::Recovering, lag_ms));
+    best.map(|(state, _, value)| (state, value)).ok_or_else(|| anyhow!(errors.join("\n")))
+}
+
+pub async fn warn_if_incomplete(client: &Client) -> Result<()> {
+    print_incomplete_warning(client.get_status().await?.state);
     Ok(())
 }
 
 fn print_incomplete_warning(state: NodeState) {
-    print_diagnostic!("warning: the node's log may be incomplete (state {})", state.as_str());
+    if state != NodeState::Ready {
+        print_diagnostic!("warning: the node's log may be incomplete (state {})", state.as_str());
+    }
 }
 
 async fn read_checkpoint(
@@ -81,7 +90,7 @@ async fn read_checkpoint(
     if record_count == 0 {
         return Ok(end);
     }
-    let options = StreamOptions { follow: false, payload: false, filter: filter.clone(), ..StreamOptions::default() };
+    let options = StreamOptions { payload: false, filter: filter.clone(), ..StreamOptions::without_follow() };
     let first_options = StreamOptions { aliases: Some(with_aliases), limit: Some(1), ..options.clone() };
     let first_line = client.stream_deliveries(&Start::Last(record_count), first_options).await?.next_event().await?;
     let Some(first_cursor) = first_line.as_ref().and_then(get_cursor) else { return Ok(end) };

@@ -1,6 +1,6 @@
 //! The programs in `examples/`.
 
-use std::{fs, process::Command};
+use std::{fs, net::TcpListener, process::Command};
 
 use crate::support::{Process, Testnet, wait_until};
 
@@ -46,4 +46,23 @@ fn python_subscriber_prints_messages_with_any_content_type_and_characters() {
     let mut subscriber = Process::spawn(&mut command, b"");
     wait_until("subscribe.py prints or exits", || !subscriber.read_stdout().is_empty() || !subscriber.is_running());
     assert_eq!(subscriber.read_stdout(), "'node-0000': '\\u6771'\n");
+}
+
+#[test]
+fn examples_ignore_proxy_variables() {
+    let testnet = Testnet::start(1);
+    let (node, proxy) = (&testnet.nodes[0], TcpListener::bind("127.0.0.1:0").unwrap());
+    proxy.set_nonblocking(true).unwrap();
+    for name in ["curl.sh", "publish.py", "subscribe.py"] {
+        let mut command = Command::new("env");
+        command.args(["-u", "no_proxy", "-u", "NO_PROXY"]).env("NUHAVEN_TOKEN", &node.token);
+        command.env("http_proxy", format!("http://{}", proxy.local_addr().unwrap()));
+        command.arg(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR"))).arg(&node.api);
+        command.args((name == "subscribe.py").then(|| node.config.with_file_name("read.token")));
+        let example = Process::spawn(&mut command, b"closed");
+        wait_until("the example prints", || {
+            assert!(proxy.accept().is_err(), "{name} has connected to the proxy");
+            !example.read_stdout().is_empty()
+        });
+    }
 }

@@ -177,3 +177,83 @@ fn interrupt_of_the_process_group_lets_the_command_finish() {
     assert!(subscriber.wait_for_exit().success());
     assert_eq!([handled_ids, read_remaining_ids(&testnet)].concat(), ids);
 }
+
+#[test]
+fn no_process_group_of_a_command_outlives_the_subscriber() {
+    let (testnet, ids) = start_with_messages(10);
+    for signal in [Signal::TERM, Signal::KILL] {
+        let (reader, writer) = io::pipe().unwrap();
+        let arguments = ["--exec", "timeout 85 sh -c 'cat; sleep 80; echo survived'; true"];
+        let subscriber = Subscriber::spawn(&testnet, |command| command.args(arguments).stdout(writer));
+        assert_eq!(read_ids(&reader, 1), ids[..1]);
+        subscriber.signal_group(signal);
+        assert_eq!(io::read_to_string(reader).unwrap(), "");
+    }
+}
+
+#[test]
+fn diagnostic_does_not_split_a_record_in_a_shared_output() {
+    let (testnet, ids) = start_with_messages(8000);
+    let (reader, writer) = UnixStream::pair().unwrap();
+    let writer = OwnedFd::from(writer);
+    let subscriber = Subscriber::spawn(&testnet, |command| command.stderr(writer.try_clone().unwrap()).stdout(writer));
+    assert!(BufReader::with_capacity(1, &reader).lines().any(|line| line.unwrap().starts_with("connected to")));
+    wait_for_unread_bytes(&reader);
+    subscriber.signal_group(Signal::TERM);
+    // No output shows that the subscriber's shutdown timeout has elapsed.
+    thread::sleep(Duration::from_secs(4));
+    assert_eq!(read_ids(&reader, usize::MAX), ids[..1]);
+    assert!(subscriber.wait_for_exit().success());
+}
+
+#[test]
+fn partial_line_in_a_pipe_is_terminated_after_sigkill() {
+    let (testnet, ids) = start_with_messages(8000);
+    for is_same_pipe in [true, false] {
+        let (reader, writer) = io::pipe().unwrap();
+        let subscriber = Subscriber::spawn(&testnet, |command| command.stdout(writer.try_clone().unwrap()));
+        wait_for_unread_bytes(&reader);
+        drop(subscriber);
+        let (reader, writer) = if is_same_pipe { (reader, writer) } else { io::pipe().unwrap() };
+        let subscriber = Subscriber::spawn(&testnet, |command| command.stdout(writer));
+        if is_same_pipe {
+            BufReader::with_capacity(1, &reader).skip_until(b'\n').unwrap();
+        }
+        assert_eq!(read_ids(&reader, usize::MAX), ids);
+        assert!(subscriber.wait_for_exit().success());
+        fs::remove_file(testnet.resolve_path("file")).unwrap();
+    }
+}
+
+#[test]
+fn interrupt_discards_no_output_of_a_terminal() {
+    const SCRIPT: &str = r#"
+import os, select, subprocess, sys, termios
+controller, terminal = os.openpty()
+subprocess.run(["stty", "-echo"], stdin=terminal, check=True)
+process = subprocess.Popen(["setsid", "--ctty", *sys.argv[1:]], stdin=terminal, stdout=terminal)
+select.select([controller], [], [])
+os.write(controller, b"\x03")
+assert process.wait() == 0
+assert not termios.tcgetattr(terminal)[3] & termios.NOFLSH
+while select.select([controller], [], [], 0)[0]:
+    sys.stdout.buffer.write(os.read(controller, 4096))
+"#;
+    let testnet = Testnet::start(1);
+    // The record exceeds the 4,096 bytes that the controller buffers, so its end stays in the output queue.
+    let id = testnet.publish_message(0, &[b'x'; 4000]);
+    fs::write(testnet.resolve_path("terminal.py"), SCRIPT).unwrap();
+    let script = format!("python3 terminal.py nuhaven subscribe --json --checkpoint file {}", select_node(0));
+    assert_eq!(testnet.spawn_script(&script).expect_success().read_fields("id"), [id]);
+}
+
+#[test]
+fn checkpoint_is_saved_in_the_target_of_a_symlink() {
+    let (testnet, ids) = start_with_messages(10);
+    fs::create_dir(testnet.resolve_path("release")).unwrap();
+    std::os::unix::fs::symlink("../file", testnet.resolve_path("release/link")).unwrap();
+    for _ in 0..2 {
+        testnet.spawn_client(0, "subscribe --limit 1 --checkpoint release/link").expect_success();
+    }
+    assert_eq!(read_remaining_ids(&testnet), ids[2..]);
+}

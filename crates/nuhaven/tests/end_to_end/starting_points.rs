@@ -1,6 +1,6 @@
 //! Where a subscriber starts if a log is empty or a node is recovering.
 
-use std::fs;
+use std::{fs, net::TcpListener};
 
 use nuhaven_node::Config;
 use rustix::process::Signal;
@@ -35,6 +35,10 @@ fn end_of_a_recovering_log_is_not_the_present() {
     wait_until("node 0 answers", || testnet.spawn_client(0, "status").wait_for_exit().success());
 
     testnet.spawn_client(0, "subscribe --no-follow").expect_failure("the node is recovering");
+    testnet
+        .spawn_client(0, "subscribe --no-follow --last 0 --checkpoint file")
+        .expect_failure("the node is recovering");
+    assert!(!testnet.resolve_path("file").exists(), "the checkpoint of a recovering log is saved");
     let arguments = format!("subscribe --json --no-follow {}", select_node(0));
     let listing = testnet.spawn_client(1, &arguments);
     wait_until("the listing connects", || listing.read_stderr().contains("connected to"));
@@ -57,4 +61,22 @@ fn age_is_refused_with_a_checkpoint() {
         subscribe("2h").expect_failure("need an RFC 3339 time");
         subscribe("9999-12-31T23:59:59Z").expect_success();
     }
+}
+
+#[test]
+fn starting_point_does_not_wait_for_a_node_that_hangs() {
+    let testnet = Testnet::start(1);
+    testnet.publish_message(0, b"old order");
+    let (node, listeners) = (&testnet.nodes[0], [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()));
+    let urls = listeners.iter().map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+    let selection: Vec<_> =
+        urls.chain([node.api.clone()]).map(|url| format!("--api {url} --token {}", node.token)).collect();
+    let subscriber = testnet.spawn_command(&format!("subscribe --json --last 0 --limit 1 {}", selection.join(" ")));
+    // The subscriber cancels this request when it has its starting point, or else at the request's timeout.
+    std::io::read_to_string(listeners[0].accept().unwrap().0).unwrap();
+    let expected_id = testnet.publish_message(0, b"new order");
+    drop(listeners);
+    wait_until("the subscriber connects", || subscriber.read_stderr().contains("connected to"));
+    testnet.publish_message(0, b"later order");
+    assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
 }

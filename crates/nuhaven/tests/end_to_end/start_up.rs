@@ -1,0 +1,49 @@
+//! What a start does with an edited configuration file and with other files in the data directory.
+
+use std::fs;
+
+use crate::support::{Process, Testnet, select_node, wait_until};
+
+fn start_node(testnet: &Testnet) -> Process {
+    let mut node = testnet.spawn_client(0, "run");
+    wait_until("the node answers", || {
+        assert!(node.is_running(), "the node has exited");
+        testnet.spawn_client(0, "status").wait_for_exit().success()
+    });
+    node
+}
+
+#[test]
+fn default_tokens_apply_only_to_a_node_that_has_never_listed_tokens() {
+    let testnet = Testnet::start(1);
+    testnet.kill_node(0);
+    let node = &testnet.nodes[0];
+    let text = fs::read_to_string(&node.config).unwrap();
+    for first_removed_header in ["\n[api]", "\n[[api.tokens]]"] {
+        fs::write(&node.config, text.split_once(first_removed_header).unwrap().0).unwrap();
+        testnet.spawn_client(0, "config check").expect_failure("api.tokens is empty");
+        testnet.spawn_client(0, "run").expect_failure("api.tokens is empty");
+    }
+    // Releases up to 0.2.0 do not write this file.
+    fs::remove_file(node.data_directory.join("explicit-tokens.marker")).unwrap();
+    (0..2).for_each(|_| drop(start_node(&testnet)));
+}
+
+#[test]
+fn start_keeps_a_file_that_is_named_like_a_future_snapshot() {
+    let testnet = Testnet::start(1);
+    testnet.kill_node(0);
+    let path = testnet.nodes[0].data_directory.join("20270109.snapshot");
+    fs::write(&path, "notes").unwrap();
+    let _node = start_node(&testnet);
+    assert_eq!(fs::read_to_string(path).unwrap(), "notes");
+}
+
+#[test]
+fn warning_does_not_abort_a_command_whose_standard_error_fails() {
+    let testnet = Testnet::start(1);
+    let unlisted_key = nuhaven_proto::keys::NodeKey::from_seed([7; 32]);
+    fs::write(testnet.nodes[0].config.with_file_name("node.key"), unlisted_key.to_file_text()).unwrap();
+    assert!(testnet.spawn_client(0, "config check").expect_success().read_stderr().contains("warning"));
+    testnet.spawn_script(&format!("nuhaven config check {} 2>/dev/full", select_node(0))).expect_success();
+}
