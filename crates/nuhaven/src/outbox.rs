@@ -8,7 +8,7 @@ use nuhaven_client::types::{Deletion, MessageState, OutboxEntry, Receipt};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::NodeArguments;
-use crate::output::{escape_line, format_table, print_json, print_text};
+use crate::output::{escape_line, format_table, print_diagnostic, print_json, print_text};
 use crate::record::format_payload;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -91,7 +91,7 @@ async fn print_outbox(client: &Client, json: bool) -> Result<()> {
         return print_json(&list);
     }
     if list.count > list.outbox.len() {
-        eprintln!("warning: the list has the first {} of {} updates", list.outbox.len(), list.count);
+        print_diagnostic!("warning: the list has the first {} of {} updates", list.outbox.len(), list.count);
     }
     let heading = ["ID", "WRITTEN", "BYTES", "TYPE", "STATE"].map(String::from);
     let rows = list.outbox.into_iter().map(|OutboxEntry { receipt, timestamp, size, content_type, .. }| {

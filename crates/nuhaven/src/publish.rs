@@ -11,7 +11,7 @@ use nuhaven_proto::message::MAX_PAYLOAD_SIZE;
 use crate::connection::NodeArguments;
 use crate::media_type::guess_content_type;
 use crate::outbox::{describe_state, wait_for_outcome};
-use crate::output::{escape_line, print_json, print_text};
+use crate::output::{escape_line, print_diagnostic, print_json, print_text};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -72,7 +72,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     match receipt.state {
         MessageState::Saved => {}
         MessageState::Failed => anyhow::bail!("update {} has {}", receipt.id, describe_state(&receipt)),
-        MessageState::Pending | MessageState::Queued => eprintln!(
+        MessageState::Pending | MessageState::Queued => print_diagnostic!(
             "warning: the message is {}: it is on the node's disk and is sent when the network allows; follow it with \
              `nuhaven outbox ID --wait`",
             escape_line(&describe_state(&receipt))
@@ -91,7 +91,7 @@ fn read_payload(file: Option<&PathBuf>) -> Result<Vec<u8>> {
         }
         None => {
             if io::stdin().is_terminal() {
-                eprintln!("Type the payload, then press Ctrl-D.");
+                print_diagnostic!("Type the payload, then press Ctrl-D.");
             }
             Box::new(io::stdin())
         }

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_client::types::{MAX_PUBLISH_TIMEOUT_MS, MessageState, Receipt};
 use nuhaven_proto::message::{Content, MAX_PAYLOAD_SIZE};
 use nuhaven_proto::types::KeyHash;
 
@@ -19,7 +19,6 @@ use super::{Api, ApiError, ApiResult, Caller};
 use crate::outbox::{PublishRequest, create_unresolved_link};
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
-const MAX_TIMEOUT_MS: u64 = 3_600_000;
 const MAX_IDEMPOTENCY_KEY_SIZE: usize = 1024;
 const PAYLOAD_LIMIT: BodyLimit = BodyLimit { name: "payload", max_size: MAX_PAYLOAD_SIZE };
 
@@ -55,8 +54,10 @@ pub async fn publish_message(
     let timeout_ms = query.take_one("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
     let may_queue = query.take_one("queue")?.unwrap_or(false);
     query.reject_unknown()?;
-    if timeout_ms > MAX_TIMEOUT_MS {
-        return Err(create_parameter_error(format!("timeout_ms {timeout_ms} exceeds the limit {MAX_TIMEOUT_MS}")));
+    if timeout_ms > MAX_PUBLISH_TIMEOUT_MS {
+        return Err(create_parameter_error(format!(
+            "timeout_ms {timeout_ms} exceeds the limit {MAX_PUBLISH_TIMEOUT_MS}"
+        )));
     }
     let links = links.iter().map(|text| parse_id("link", text).map(create_unresolved_link));
     let content_type = headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes());

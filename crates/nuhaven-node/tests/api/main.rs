@@ -11,6 +11,7 @@ mod limits;
 mod network;
 mod operations;
 mod outbox;
+mod outbox_crashes;
 mod outbox_states;
 mod own_updates;
 mod publish;

@@ -75,7 +75,7 @@ pub struct Node {
     pub client: Client,
     socket: UdpSocket,
     listener: TcpListener,
-    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
 }
 
 impl Node {
@@ -93,16 +93,24 @@ impl Node {
         let (stop, stop_receiver) = oneshot::channel();
         let thread = thread::spawn(move || {
             let hooks = Hooks { socket: Some(Box::new(socket)), api_listener, ..create_hooks() };
-            nuhaven_node::run_until(&config, hooks, file_system, async { Ok(stop_receiver.await?) }).unwrap();
+            nuhaven_node::run_until(&config, hooks, file_system, async { Ok(stop_receiver.await?) })
         });
         self.running = Some((stop, thread));
     }
 
     pub fn stop(&mut self) {
-        if let Some((stop, thread)) = self.running.take() {
-            let _ = stop.send(());
-            assert!(thread.join().is_ok() || thread::panicking(), "the node failed");
-        }
+        let result = self.try_stop();
+        assert!(result.is_ok() || thread::panicking(), "the node failed: {result:?}");
+    }
+
+    pub fn try_stop(&mut self) -> anyhow::Result<()> {
+        let Some((stop, thread)) = self.running.take() else { return Ok(()) };
+        let _ = stop.send(());
+        thread.join().map_err(|_| anyhow::anyhow!("the node panicked"))?
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.as_ref().is_some_and(|(_, thread)| !thread.is_finished())
     }
 
     /// Stops the node, and returns the new peer address that it has from its next start.

@@ -147,6 +147,18 @@ fn failed_write_in_the_outbox_is_a_storage_failure() {
 }
 
 #[test]
+fn queued_update_is_sent_after_a_restart_of_a_node_with_saved_updates() {
+    let mut network = Network::start(2, |_| {});
+    network.nodes[0].publish("closed");
+    network.nodes.iter_mut().for_each(Node::stop);
+    network.nodes[0].start();
+    let id = queue_update(&network.nodes[0], "open again");
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &id), None);
+}
+
+#[test]
 fn deleted_update_is_not_sent_from_a_copied_backup() {
     let mut network = start_recovering_node();
     let node = &mut network.nodes[0];

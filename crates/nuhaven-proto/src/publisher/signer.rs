@@ -58,3 +58,22 @@ impl Signer {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// Each process has an empty disk and the same clock reading, and reaches no member that has seen the others.
+    #[test]
+    #[should_panic(expected = "known issue U5")]
+    fn known_issue_u5_seq_can_repeat_after_a_disk_loss_and_a_clock_step_back() {
+        let open_incarnation =
+            |seed| Signer::new(0).open_incarnation(0, &mut ChaCha12Rng::seed_from_u64(seed)).unwrap();
+        let incarnations: BTreeSet<_> = (0..1000).map(open_incarnation).collect();
+        assert_eq!(incarnations.len(), 1000, "known issue U5: two processes opened the same incarnation");
+    }
+}
