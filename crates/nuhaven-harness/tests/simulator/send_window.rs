@@ -50,3 +50,13 @@ fn backlog_of_a_returning_sender_is_delivered() {
     scenario.budget.bytes_per_second *= 8;
     Simulation::new(scenario, Options::default()).unwrap().assert_all_delivered();
 }
+
+/// Simulated time, so the host's speed does not matter.
+#[test]
+#[should_panic(expected = "known issue P1")]
+fn known_issue_p1_quiet_sender_misses_the_latency_target_when_nodes_lack_cpu() {
+    let scenario = parse_scenario("--nodes 10 --duration 5 --payload-size 1024 --quiet-senders 1 --rate 800");
+    let options = Options { cpu_share: 0.008, ..Options::default() };
+    let p99_ms = Simulation::new(scenario, options).unwrap().finish().latencies.quiet_sender_p99_ms.unwrap();
+    assert!(p99_ms < 2000.0, "known issue P1: quiet_sender_p99_ms {p99_ms}");
+}

@@ -161,3 +161,21 @@ fn tag_size_and_margin_follow_the_current_roster() {
     shrink_roster(&mut node, 5);
     assert_eq!(get_tags(&node), (TagSize::Long, 0));
 }
+
+#[test]
+#[should_panic(expected = "known issue R21")]
+fn known_issue_r21_echoed_messages_of_an_old_version_outlast_their_copies() {
+    let (mut node, originals) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 100, 0));
+    node.store_headers(&originals);
+    node.apply_rules();
+    assert_eq!(get_own_votes(&node, &originals[99]), Votes::ECHO);
+    change_roster(&mut node, |_| ());
+    let (copy, voters) = (create_second_version_header(2, None), node.list_voters());
+    node.store_headers(std::slice::from_ref(&copy));
+    assert_eq!(count_votes(&mut node, &voters, &copy, Votes::COMMIT).len(), 1);
+    for minutes in 0..10 {
+        node.broadcast.set_time(std::time::Duration::from_mins(minutes));
+        node.broadcast.release_memory();
+    }
+    assert!(!node.broadcast.is_stored(originals[0].reference()), "known issue R21");
+}
