@@ -30,6 +30,12 @@ struct Entry {
     frame_number: u64,
 }
 
+fn retire_entry(entries: &mut [Entry], chain: Slot) {
+    if let Ok(index) = entries.binary_search_by_key(&chain, |entry| entry.chain) {
+        entries[index].is_current = false;
+    }
+}
+
 /// A frame without tags, and the ids that they bind.
 #[derive(Default)]
 struct Draft {
@@ -58,14 +64,16 @@ struct Stream {
     position: StreamPosition,
     /// Each sender's chains in ascending order.
     entries: MemberTable<SmallVec<[Entry; 1]>>,
+    /// The only chain of each sender whose entry can be current.
+    current_chains: MemberTable<Slot>,
     /// The context after the frame at `position`.
     pending: PendingSenders,
 }
 
 impl Stream {
     fn new(kind: StreamKind, stream: u32) -> Self {
-        let (entries, pending) = Default::default();
-        Self { position: StreamPosition { kind, stream, number: 1 }, entries, pending }
+        let (entries, current_chains, pending) = Default::default();
+        Self { position: StreamPosition { kind, stream, number: 1 }, entries, current_chains, pending }
     }
 
     fn update_entry(
@@ -103,7 +111,8 @@ impl Stream {
             }
             (_, Some(new)) => {
                 if index + 1 == entries.len() {
-                    entries.iter_mut().for_each(|entry| entry.is_current = entry.chain == chain);
+                    retire_entry(entries, std::mem::replace(&mut self.current_chains[sender], chain));
+                    entries[index].is_current = true;
                 }
                 draft.push_branch(new, entries[index].is_current);
             }
@@ -121,8 +130,7 @@ impl Stream {
     /// Steps are applied after a frame's chains, so a sender's current chain gets none in the frame that replaces it.
     fn retire_replaced_chains(&mut self, announcements: &[Announcement]) {
         for pair in announcements.windows(2).filter(|pair| pair[0].chain.sender == pair[1].chain.sender) {
-            let entries = self.entries[pair[0].chain.sender].iter_mut();
-            entries.filter(|entry| entry.chain == pair[0].chain).for_each(|entry| entry.is_current = false);
+            retire_entry(&mut self.entries[pair[0].chain.sender], pair[0].chain);
         }
     }
 
