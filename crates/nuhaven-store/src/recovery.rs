@@ -31,6 +31,7 @@ pub struct Replay {
     /// The file and offset of the last sync. A torn write can complete just one copy of its metadata.
     last_sync: Option<(FileId, u64)>,
     patches: Vec<Patch>,
+    pub missing_key_files: Vec<FileId>,
 }
 
 impl Replay {
@@ -65,6 +66,8 @@ pub fn replay_log(file_system: &dyn FileSystem, files: &FileSizes) -> Result<Opt
         if let Some(damaged_file) = torn_file.filter(|torn_file| *torn_file != next_file || is_upgraded) {
             return Err(StoreError::from_damage(damaged_file, 0));
         }
+        let key_files = replay.state.log.updates.key_files.iter().map(|key_file| key_file.file());
+        replay.missing_key_files = key_files.filter(|file| !files.contains_key(file)).collect();
         match_files(&mut replay.state, files)?;
         return Ok(Some(replay));
     }
@@ -223,7 +226,8 @@ fn replay_segment(
         return Err(block.to_error());
     }
     state.format_version = block.version();
-    let mut replay = Replay { state, last_sync: None, patches: reader.find_patches(&block)? };
+    let mut replay =
+        Replay { state, last_sync: None, patches: reader.find_patches(&block)?, missing_key_files: Vec::new() };
     drop(block);
 
     let open_journal = |segment_size| {

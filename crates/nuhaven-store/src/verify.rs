@@ -61,7 +61,9 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
             format!("{kind} message {} is damaged; the node fetches it from a peer that has it", reference.id);
         (file, offset, description, true)
     };
-    let mut problems = Vec::new();
+    let description = "the file is missing; a retry after its message is pruned is a new update";
+    let mut problems: Vec<_> =
+        replay.missing_key_files.iter().map(|&file| (file, 0, description.into(), false)).collect();
     for finding in findings {
         problems.push(match finding {
             Finding::Message(_, reference, location) => describe_message("delivered", reference, location),

@@ -139,3 +139,21 @@ fn pruned_delivery_is_remembered_while_its_copy_is_undelivered() {
         assert_eq!(store.writer.find_pruned_update(MemberId(0), header.key_hash()), None);
     }
 }
+
+#[test]
+fn verify_reports_a_missing_key_file_but_no_merged_or_expired_one() {
+    let (disk, keys) = (MemoryFileSystem::default(), (0..1500).map(create_key));
+    let mut store = open_store(&disk, 1);
+    store.commit_records(&Vec::from_iter(keys.map(Record::SavedKey)));
+    let copy = disk.take_snapshot();
+    let file = copy.list_files().unwrap().into_keys().find(|file| matches!(file, FileId::Keys(..))).unwrap();
+    copy.remove_file(file).unwrap();
+    assert_eq!(
+        Vec::from_iter(verify(copy).unwrap().problems.into_iter().map(|problem| problem.file)),
+        [file.to_string()]
+    );
+    for minutes in [5, 48 * 60] {
+        store.advance_minutes(minutes).unwrap();
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
+}
