@@ -397,3 +397,48 @@ fn sender_waits_for_the_offline_holders_of_a_prev_that_it_has_pruned() {
     run.run_for(4 * TOTALITY_MS);
     assert_eq!(run.list_publications(1), expected);
 }
+
+#[test]
+fn reply_cites_the_copy_of_an_update_that_is_signed_again_during_the_request() {
+    let mut run = Script::new(5).start_run();
+    let publish = |run: &mut Run, content| run.simulation.get_engine(0).publish(Default::default(), content).unwrap();
+    let closure = publish(&mut run, create_content("closure", "closed", &[]));
+    run.simulation.apply_action(&Action::RotateKey { node: 4 });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    publish(&mut run, create_content("reply", "confirmed", &[closure.reference]));
+    run.run_for(TOTALITY_MS);
+    let [closure, reply] = Vec::from_iter(run.iter_deliveries(1)).try_into().unwrap();
+    assert!(reply.header.links().eq([closure.header.reference()]));
+}
+
+#[test]
+fn stranded_thread_of_two_senders_spreads_and_blocks_neither() {
+    let mut script = Script::new(30);
+    let mut expected = vec![script.add_publication(0, 0, &[])];
+    for number in 1..5 {
+        expected.push(script.add_publication(1000 * number, number as usize % 2, &[number as u32 - 1]));
+    }
+    expected.extend([0, 1].map(|sender| script.add_publication(30_000, sender, &[])));
+    let mut run = script.start_run();
+    run.apply_operations(&[Partition], &Vec::from_iter(2..10));
+    run.run_until(7000);
+    run.apply_operations(&[Kill], &Vec::from_iter(10..30));
+    (10..30).for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
+    run.apply_operations(&[Heal], &[]);
+    run.run_until(150_000);
+    assert!(run.get_publication(2, 0).header.slot().seq.roster_version() > 1, "precondition: the thread is stranded");
+    let mut publications = run.list_publications(2);
+    publications.sort_unstable();
+    assert_eq!(publications, expected);
+}
+
+#[test]
+#[should_panic(expected = "known issue R19")]
+fn known_issue_r19_saved_reply_to_a_revoked_sender_does_not_spread() {
+    let mut script = Script::new(15);
+    let expected = [script.add_publication(0, 14, &[]), script.add_publication(1000, 0, &[0])];
+    let mut run = strand_first_updates(&script);
+    run.run_until(60_000);
+    assert_eq!(run.list_publications(0), expected, "precondition: both updates are saved");
+    assert_eq!(run.list_publications(1), expected, "known issue R19");
+}

@@ -29,12 +29,13 @@ impl Engine {
     pub fn publish_written_at(
         &mut self,
         now: Now,
-        content: Content,
+        mut content: Content,
         timestamp_micros: u64,
     ) -> Result<Published, PublishError> {
         self.set_time(now);
         content.check_limits()?;
         self.check_outbox();
+        self.publisher.update_links(self.durability.log(), self.broadcast.frontier(), &mut content.links);
         if let Some(published) = self.find_same_update(&content)? {
             return Ok(published);
         }

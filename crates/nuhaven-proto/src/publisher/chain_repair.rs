@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::outbox::Pending;
-use super::stranded::StrandedSlots;
+use super::stranded::{StrandedSlots, find_later_alias};
 use super::{
     Context, Publisher, STALL_TIMEOUT, VOTE_TIMEOUT, find_replacement, get_delivered_id, has_stalled, record_unsaved,
 };
@@ -43,6 +43,12 @@ impl Publisher {
                 ));
             }
         }
+        // An incarnation is a random step above the clock, so a later one can have the lower number.
+        let chains = broadcast.frontier().chains_of(self.member_id);
+        let unknown_chains = chains.filter(|chain| !self.recovered_chains.contains(&chain.last.chain()));
+        let max_floor = unknown_chains.map(|chain| context.log.storage.get_retention_floor(chain.last)).max();
+        self.restore_failure =
+            max_floor.map(|floor| if floor > 0 { FailureCause::UnknownOutcome } else { FailureCause::Overtaken });
         let delivered = broadcast.frontier().chains_of(self.member_id).next_back().map(|chain| chain.last.seq);
         self.last_recovered_seq = self.outbox.range(..).next_back().map(|last| last.header.slot().seq).max(delivered);
     }
@@ -205,7 +211,8 @@ impl Publisher {
         stranded: &StrandedSlots,
     ) -> Result<Option<Published>, FailureCause> {
         let (header, broadcast) = (&orphan.header, context.broadcast);
-        let content = read_content(context, orphan, new_references, stranded);
+        let saved_copy = self.find_saved_copy(context.log, header);
+        let content = read_content(context, orphan, new_references, stranded, saved_copy.is_some());
         if !orphan.is_from_client {
             let copy = content.ok().and_then(|content| self.find_same_update(context.log, &content).ok()?);
             return Ok(copy.filter(|copy| copy.state != PublishState::Restored));
@@ -214,10 +221,13 @@ impl Publisher {
         if let Some(copy) = self.outbox.find_by_key(header.key_hash()).filter(|copy| copy.is_from_client) {
             return Ok(Some(copy.to_published()));
         }
-        if let Some(saved) = self.find_saved_copy(context.log, header) {
+        if let Some(saved) = saved_copy {
             // If the new chain does not descend from the saved message, only a copy keeps the order of the updates.
             let slot = saved.reference.slot;
             let needs_copy = stranded.is_above_fork(slot) || (slot < header.slot() && broadcast.is_superseded(slot));
+            if needs_copy && let Err(cause) = &content {
+                tracing::error!(id = %saved.reference.id, %cause, "cannot sign a saved update again; members may lack it");
+            }
             let content =
                 content.ok().filter(|_| needs_copy && slot.index() >= context.log.storage.get_retention_floor(slot));
             return Ok(Some(content.map_or(saved, |content| self.sign_copy(context, content, orphan))));
@@ -231,8 +241,11 @@ impl Publisher {
         // Clients must not read an update from a backup after the newer ones that the member has sent since.
         let is_log_outdated =
             self.last_recovered_incarnation.is_some_and(|last| broadcast.is_superseded(last.max(header.slot())));
-        if orphan.is_from_earlier_process() && !orphan.is_displaced && is_log_outdated {
-            return Err(FailureCause::Overtaken);
+        if orphan.is_from_earlier_process()
+            && !orphan.is_displaced
+            && let Some(cause) = self.restore_failure.or(is_log_outdated.then_some(FailureCause::Overtaken))
+        {
+            return Err(cause);
         }
         let content = content?;
         let restored = self.find_same_update(context.log, &content).ok().flatten();
@@ -261,6 +274,9 @@ impl Publisher {
         }
         if broadcast.is_decided(header.reference()) {
             return true;
+        }
+        if self.restore_failure.is_some() && pending.is_from_client && pending.is_from_earlier_process() {
+            return false;
         }
         // `publish` has checked the ids that a client's message cites.
         let mut is_link_usable = |link: MessageRef| match broadcast.frontier().contains(link.slot) {
@@ -294,12 +310,18 @@ fn read_content(
     orphan: &Pending,
     new_references: &BTreeMap<MessageId, MessageRef>,
     stranded: &StrandedSlots,
+    is_saved: bool,
 ) -> Result<Content, FailureCause> {
     let (sender, message) =
         (orphan.header.slot().sender, context.log.storage.read_message(orphan.get_stored_reference()));
     let mut content = message.ok_or(FailureCause::Damaged)?.to_content();
     for link in &mut content.links {
         let lost_link = FailureCause::LostLink(link.id);
+        if link.slot.sender != sender && stranded.contains(link.slot) {
+            let awaited_link = (is_saved && stranded.may_get_copy(context, *link)).then_some(*link);
+            *link = find_later_alias(context, *link).or(awaited_link).ok_or(lost_link)?;
+            continue;
+        }
         while stranded.contains(link.slot)
             || (link.slot.sender == sender && !context.broadcast.frontier().contains(link.slot))
             || new_references.contains_key(&link.id)

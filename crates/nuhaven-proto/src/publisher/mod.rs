@@ -86,6 +86,10 @@ pub struct Publisher {
     signer: Signer,
     /// The last incarnation that an earlier process has opened, with any key.
     last_recovered_incarnation: Option<Slot>,
+    /// This member's chains that the log named at start-up.
+    recovered_chains: BTreeSet<Slot>,
+    /// Set if the recovery has delivered from another chain, so that the log's pending updates must fail.
+    restore_failure: Option<FailureCause>,
     /// The messages that an earlier process has marked with [`Origin::Retired`].
     retired_ids: BTreeSet<MessageId>,
     outbox: Outbox,
@@ -121,6 +125,11 @@ impl Publisher {
                 reference.slot.sender == member_id && Some(reference.slot.chain().seq) <= recovered.last_incarnation
             }
         };
+        let recovered_slots = (recovered.frontier.chains_of(member_id).map(|chain| chain.last))
+            .chain(recovered.messages.iter().map(Header::slot))
+            .chain(recovered.votes.iter().map(|(reference, _)| reference.slot))
+            .chain(recovered.origins.keys().chain(&recovered.unread_messages).map(|reference| reference.slot))
+            .chain(recovered.last_incarnation.map(|seq| Slot { sender: member_id, seq }));
         let retired = recovered.origins.iter().filter(|&(_, &origin)| origin == Origin::Retired);
         let mut publisher = Self {
             public_keys: key.public_keys(),
@@ -128,6 +137,11 @@ impl Publisher {
             member_id,
             signer: Signer::new(now.unix_micros),
             last_recovered_incarnation: recovered.last_incarnation.map(|seq| Slot { sender: member_id, seq }),
+            recovered_chains: recovered_slots
+                .filter(|slot| slot.sender == member_id)
+                .map(|slot| slot.chain())
+                .collect(),
+            restore_failure: None,
             retired_ids: retired.map(|(reference, _)| reference.id).collect(),
             outbox: Outbox::default(),
             window: SendWindow::default(),
@@ -367,6 +381,7 @@ impl Publisher {
         if self.outbox.len() == 0
             && self.signer.fork_prev.is_none()
             && let Some(saved) = saved_tip::find_further_tip(context, sender)
+                .filter(|tip| !self.dependency_check.bypassed_chains.contains(&tip.slot.chain()))
                 .or(self.signer.last_saved.take_if(|saved| is_bypassed(saved)))
         {
             self.signer.prepare_fork(Some(saved));

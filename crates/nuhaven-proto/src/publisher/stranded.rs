@@ -11,13 +11,14 @@ use super::{
 };
 use crate::flow::Timer;
 use crate::params::Thresholds;
+use crate::storage::derive_alias_key;
 use crate::types::{MemberId, MessageRef, Slot, Votes};
 use crate::wire::Answer;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// A pruned message cannot be copied, so bypassing it reorders the updates if its holders return. The sender waits this
-/// long for them.
-const PRUNED_TIMEOUT: Duration = Duration::from_mins(10);
+/// long for them, and for another sender to copy a stranded message that a saved update cites.
+const HOLDER_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Asks the sample for the dependencies of one message.
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub struct DependencyCheck {
     timer: Timer,
     /// The last incarnation that this process has opened to bypass stranded messages.
     pub forked_chain: Option<Slot>,
+    /// This node's chains whose last message is stranded.
+    pub bypassed_chains: BTreeSet<Slot>,
 }
 
 /// A member's answers for one slot since it has been voting.
@@ -45,6 +48,8 @@ pub struct StrandedSlots {
     first_slots: Vec<Slot>,
     /// This node's next message descends from none of its delivered slots above this.
     fork_slot: Option<Slot>,
+    /// Whether the queries have lasted [`HOLDER_TIMEOUT`].
+    is_overdue: bool,
 }
 
 impl StrandedSlots {
@@ -52,9 +57,23 @@ impl StrandedSlots {
         self.first_slots.iter().any(|first| first.chain() == slot.chain() && *first <= slot)
     }
 
+    /// Returns whether the sender of the stranded `link` may still sign it again.
+    pub fn may_get_copy(&self, context: &Context<'_>, link: MessageRef) -> bool {
+        !self.is_overdue && context.rosters.current().roster().get_active(link.slot.sender).is_some()
+    }
+
     pub fn is_above_fork(&self, own_slot: Slot) -> bool {
         self.contains(own_slot) || self.fork_slot.is_some_and(|fork_slot| fork_slot < own_slot)
     }
+}
+
+/// Returns a delivered copy of `link` that was signed after it.
+pub fn find_later_alias(context: &mut Context<'_>, link: MessageRef) -> Option<MessageRef> {
+    let storage = &mut context.log.storage;
+    let first_id = storage.find_duplicate_of(link).unwrap_or(link.id);
+    let mut versions = (link.slot.seq.roster_version()..=context.rosters.current_version()).rev();
+    let alias = versions.find_map(|version| storage.find_by_key(link.slot.sender, derive_alias_key(first_id, version)));
+    alias.filter(|alias| alias.slot.chain() > link.slot)
 }
 
 impl DependencyCheck {
@@ -71,10 +90,12 @@ impl DependencyCheck {
             ends.sort_unstable();
             let first = slot.with_index(*ends.get(usize::from(min_count) - 1)?);
             let may_spread = ends.len() + usize::from(feedback_threshold) <= thresholds.sample_size.into();
-            let must_wait = may_spread && is_pruned(first) && list_ends(PRUNED_TIMEOUT).len() < min_count.into();
+            let must_wait = may_spread && is_pruned(first) && list_ends(HOLDER_TIMEOUT).len() < min_count.into();
             (!must_wait).then_some(first)
         });
-        StrandedSlots { first_slots: first_slots.collect(), fork_slot: None }
+        let is_overdue = (self.reports.values().flat_map(BTreeMap::values))
+            .any(|report| report.last_at >= report.first_at + HOLDER_TIMEOUT);
+        StrandedSlots { first_slots: first_slots.collect(), fork_slot: None, is_overdue }
     }
 }
 
@@ -104,14 +125,16 @@ impl Publisher {
             first.sender == self.member_id
                 && first.index().saturating_sub(1) < context.log.storage.get_retention_floor(first)
         });
-        if !stranded.first_slots.is_empty() {
-            check.reports.clear();
+        let is_due = !check.reports.is_empty() && check.timer.try_fire(context.now.monotonic, QUERY_INTERVAL);
+        if !stranded.first_slots.is_empty() && !self.is_copy_awaited(context, prev, &stranded) {
+            self.dependency_check.reports.clear();
             self.bypass_stranded(context, prev, stranded);
             return Vec::new();
         }
-        if check.reports.is_empty() || !check.timer.try_fire(context.now.monotonic, QUERY_INTERVAL) {
+        if !is_due {
             return Vec::new();
         }
+        let check = &mut self.dependency_check;
         let mut queries = Vec::new();
         check.reports.retain(|&slot, reports| {
             let has_slot = |member: &MemberId| {
@@ -124,6 +147,16 @@ impl Publisher {
             is_unconfirmed
         });
         queries
+    }
+
+    /// Returns whether the first pending message repeats a saved reply, and waits for a copy of what it cites.
+    fn is_copy_awaited(&self, context: &mut Context<'_>, prev: Option<MessageRef>, stranded: &StrandedSlots) -> bool {
+        let Some(Pending { header, .. }) = self.outbox.range(..).next() else { return false };
+        let mut links =
+            header.links().filter(|link| link.slot.sender != self.member_id && stranded.contains(link.slot));
+        prev.is_none_or(|prev| !stranded.contains(prev.slot))
+            && links.any(|link| stranded.may_get_copy(context, link) && find_later_alias(context, link).is_none())
+            && self.find_saved_copy(context.log, header).is_some()
     }
 
     /// Returns the slot, `prev` and links of a first pending message that lacks echoes. Without a pending message, it
@@ -158,6 +191,7 @@ impl Publisher {
         let mut orphans = Vec::new();
         while let Some(saved) = prev.take_if(|saved| stranded.contains(saved.slot)) {
             stranded.fork_slot = Some(saved.slot);
+            self.dependency_check.bypassed_chains.insert(saved.slot.chain());
             let has_room = message_count < 2 * MAX_OUTBOX_MESSAGES && byte_count < 2 * MAX_OUTBOX_BYTES;
             let Some(message) = context.log.storage.read_message(saved).filter(|_| has_room) else { break };
             let header = message.header();

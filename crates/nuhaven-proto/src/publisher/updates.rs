@@ -4,6 +4,7 @@ use super::Publisher;
 use super::outbox::Pending;
 use crate::durability::Log;
 use crate::engine::{PublishError, PublishState, Published};
+use crate::frontier::Frontier;
 use crate::message::{Content, Header, UpdateDigest};
 use crate::storage::{Record, SavedKey, derive_content_key, derive_replacement_key};
 use crate::types::{KeyHash, MessageId, MessageRef};
@@ -38,6 +39,19 @@ impl Publisher {
             None if pending.is_none() && self.failed_updates.contains_key(&content.key_hash) => Ok(None),
             None if first_content_key.is_none() => Err(PublishError::Damaged(first.reference.id)),
             None => Err(PublishError::KeyReused(first.reference.id)),
+        }
+    }
+
+    /// Makes `links` cite the copies of the messages that were signed again after the caller had resolved them.
+    pub fn update_links(&self, log: &mut Log, frontier: &Frontier, links: &mut [MessageRef]) {
+        for link in links.iter_mut().filter(|link| link.slot.sender == self.member_id) {
+            while !frontier.contains(link.slot)
+                && self.outbox.find_by_id(link.id).is_none()
+                && let Some(new) =
+                    find_replacement(log, link.id).filter(|new| new.slot > link.slot || frontier.contains(new.slot))
+            {
+                *link = new;
+            }
         }
     }
 

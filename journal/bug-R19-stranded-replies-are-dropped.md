@@ -1,0 +1,16 @@
+# R19: saved replies in stranded history never spread
+
+**Found by** a tester of the roster fixes (model-labelled), on real processes. It is a regression of the fixes of R1 and [R7](bug-R7-stranded-history.md).
+
+**Symptom.** Two founders had answered each other, and enrolled ten members under an earlier release. After the upgrade, the new members got the first message but no reply.
+
+**Cause.** Signing again mapped only own links to their copies, and dropped a saved update that cited another sender's stranded message.
+
+**Fix.** A copy cites the delivered alias of a stranded link. A saved update waits up to 10 minutes for that alias while the link's sender is an active member.
+
+**Open.** A stranded message of a revoked or absent sender does not spread, and neither do saved replies to it; the node logs an error for each reply. Nor does a message that an earlier release
+delivered under a key that has since been replaced, because that log does not show whether a client or a thief published it.
+
+**Test.** `stranded_thread_of_two_senders_spreads_and_blocks_neither`; `known_issue_r19_saved_reply_to_a_revoked_sender_does_not_spread` for the open part.
+
+**Cost.** Each step of a thread takes a round of queries, up to 15 s, and its senders' new updates wait behind it.
