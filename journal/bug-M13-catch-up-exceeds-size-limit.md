@@ -22,3 +22,4 @@ Pruned history, which only its last message can confirm, is then fetched as head
 ## Cost
 
 With a small limit, a catch-up waits for a confirmation after each quarter of it, and pruned history beyond that is transferred twice.
+With 1 MiB that made the schedule of seed 807416 5.5 s late, so a limit under 8 MiB counts as 8 MiB, and a catch-up can exceed it.

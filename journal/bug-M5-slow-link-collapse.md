@@ -16,6 +16,7 @@ The pull window counted messages, with a minimum of 48. Requests timed out while
 - The window is in bytes: what has arrived in two request cycles, in total and per peer, plus an initial part. Overdue requests and long response times reduce that part.
 - A peer is silent only if the transport has no partial response from it. Otherwise its timeout is twice the median response time, including queues.
 - At the end of a backlog, the requests of the slowest peers are repeated elsewhere.
+- Without a backlog, only recent response times can raise a timeout. Old ones kept a pull open for 6 s after a slow link had recovered (seed 807622).
 
 This removes `LONG_PATH_*`, `MAX_PATH_EXCESS`, `REFUSAL_WEIGHT`, `WINDOW_TIME` and `MIN_WINDOW`.
 
@@ -32,6 +33,8 @@ Single simulated runs. The satellite test's limit is 17.4 s; each row includes t
 | Byte window with equal shares for the faster half of the peers | About 19 s: slow sessions timed out, and silent peers were asked again |
 | Each peer's share follows what it has served | 17.6 s, of which one slow session took the last 2.5 s |
 | Repeat the last requests, and one time sample per peer and batch | About 16 s |
+
+With the seeds 1 to 8, seven runs of that scenario ended 0.8 to 2 s within their limit, and seed 7 was 0.4 s late.
 
 A node that is configured for 200 Mbit/s, on a link of 0.5 Mbit/s with a queue of 2 s, delivers 92 of 100 large messages in 1.5 times their link time. Its first 1 MiB of
 responses overflows the queue, so most peers look silent. Serving the rest of the backlog before any retry gave 96, and was not kept. This case is open.

@@ -8,6 +8,8 @@ use crate::types::Slot;
 /// fetch more, since the others may wait for them. Pulls in flight and later, pushed messages each take the second too.
 const FETCHED_DIVISOR: u64 = 4;
 const RESERVE_DIVISOR: u64 = 8;
+/// A smaller limit counts as this, whose reserve holds the initial pull window.
+const MIN_RETENTION_BYTES: u64 = 8 << 20;
 
 pub struct BacklogSize {
     retention_bytes: u64,
@@ -46,7 +48,7 @@ impl BacklogSize {
 
 impl Broadcast {
     pub fn set_retention_bytes(&mut self, retention_bytes: u64) {
-        self.backlog_size.retention_bytes = retention_bytes;
+        self.backlog_size.retention_bytes = retention_bytes.max(MIN_RETENTION_BYTES);
     }
 
     pub fn backlog_size(&self) -> &BacklogSize {

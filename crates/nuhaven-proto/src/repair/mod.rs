@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `requester` | Pulls messages, for live repair and for catch-up |
-//! | `window` | Bounds the bytes that pulls have in flight |
+//! | `window`, `response_times` | The bytes that pulls have in flight, and their timeouts |
 //! | `responder` | Serves pulls in fair order |
 //! | `queries` | Asks for explicit ids in stalled chains, and finds pruned history |
 //! | `search` | Finds the holders of pruned history, and decides what may become a gap |
@@ -13,6 +13,7 @@ mod damage;
 mod queries;
 mod requester;
 mod responder;
+mod response_times;
 mod search;
 mod window;
 

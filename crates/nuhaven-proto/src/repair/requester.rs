@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::response_times::ResponseTimes;
 use super::window::{INITIAL_WINDOW, PullWindow};
 use crate::broadcast::Certainty;
-use crate::flow::{Bucket, Median, Rate};
+use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
+use crate::message::MAX_MESSAGE_SIZE;
 use crate::topology::mix;
 use crate::types::{MemberId, SendQueues, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
@@ -137,9 +139,9 @@ pub struct Requester {
     pushers: BTreeMap<MemberId, (Duration, f64)>,
     are_most_pushers_late: bool,
     pushed_at: Duration,
-    response_times: Median,
+    response_times: ResponseTimes,
     /// Of all responses, including their time in queues.
-    queued_response_times: Median,
+    queued_response_times: ResponseTimes,
     queued_response_time: Duration,
     timeout: Duration,
     busy_timeout: Duration,
@@ -209,7 +211,7 @@ impl Requester {
         let searched = std::mem::take(&mut self.searched);
         self.queues[Certainty::Committed as usize].extend(searched.into_iter().map(|slot| (Duration::ZERO, slot)));
         self.sources.values_mut().for_each(|source| source.response_time = None);
-        self.response_times = Median::default();
+        self.response_times = ResponseTimes::default();
     }
 
     /// Returns whether `peer` was asked for the message.
@@ -220,7 +222,7 @@ impl Requester {
         let Some(sent_at) = self.finish_request(now, peer, slot, false) else { return false };
         // One sample per peer and batch, so that one peer's burst cannot determine the median.
         if previous_response_at <= self.polled_at {
-            self.queued_response_times.record(now - sent_at);
+            self.queued_response_times.record_sample(now, now - sent_at);
         }
         if self.is_searching(slot) || self.pulls.get(&slot).is_some_and(|pull| pull.refusal_count > 0) {
             self.holder = Some(peer);
@@ -228,7 +230,7 @@ impl Requester {
         // A later response has waited for the earlier ones, and says nothing about how long a peer may be silent.
         let source = self.sources.entry(peer).or_default();
         if previous_response_at <= sent_at && self.pulls.contains_key(&slot) {
-            self.response_times.record(now - sent_at);
+            self.response_times.record_sample(now, now - sent_at);
         }
         source.record_time(now - sent_at);
         true
@@ -293,7 +295,7 @@ impl Requester {
                 source.overdue_bytes = 0;
             } else if !is_silent && expired.len() > expired_count {
                 // The response takes at least this long. If most do, the timeout doubles before any has arrived.
-                self.queued_response_times.record(timeout);
+                self.queued_response_times.record_sample(now, timeout);
             }
             overdue_bytes += source.overdue_bytes;
         }
@@ -368,9 +370,14 @@ impl Requester {
         self.polled_at = now;
         let mut overdue_bytes = 0;
         if !self.pulls.is_empty() || self.in_flight_count > 0 || self.timeout.is_zero() {
-            let response_time = self.response_times.compute().unwrap_or(limits.round_trip_time);
+            let outstanding_bytes: usize =
+                self.sources.values().map(|source| source.requested_bytes + source.overdue_bytes).sum();
+            let is_link_loaded =
+                outstanding_bytes >= if self.queued_committed.is_empty() { INITIAL_WINDOW } else { MAX_MESSAGE_SIZE };
+            let response_time = self.response_times.compute_median(now, limits.round_trip_time, is_link_loaded);
             self.timeout = (response_time.mul_f64(TIMEOUT_FACTOR) + TIMEOUT_MARGIN).min(MAX_TIMEOUT);
-            self.queued_response_time = self.queued_response_times.compute().unwrap_or_default();
+            self.queued_response_time =
+                self.queued_response_times.compute_median(now, limits.round_trip_time, is_link_loaded);
             self.busy_timeout = BUSY_TIMEOUT_FACTOR * self.timeout.max(self.queued_response_time);
             overdue_bytes = self.expire_requests(now, queues);
         }
