@@ -17,6 +17,7 @@ schedule 36, in which the quorum stops for longer than the retention, showed tha
 **Open.** Each has an expected-failure test.
 - A copy that reaches a node only after it has pruned the first is a record there. That node cannot know which digests to keep. A sender with its disk no longer sends such a copy after a restart.
   The log also remembers at most 256 pruned aliases and 256 digests per sender.
+- A retry gets 422 `key_reused` if it cites a pruned message by an id other than that of its first copy. The saved digest has only that first id. A promise check found it too late for a fix.
 - A checkpoint that covers both copies does not show which one its client got, so a node with the opposite order cites the other. A fix needs ids in checkpoints, which then grow with every alias.
 
 **Tests.** `copies_are_aliases_only_if_their_links_name_the_same_updates`, `retry_after_the_size_limit_has_pruned_its_message_returns_that_message`, `pruned_alias_is_neither_cited_nor_missed`,

@@ -11,7 +11,7 @@ it fails with an unknown outcome. Marking a copy `late` instead would need a new
 
 The first fix looked only for a higher incarnation. It passed once by chance: the later incarnation has the lower number half of the time. The recovery now checks for any chain that the log did not name.
 
-**Test.** `pending_update_of_a_backup_is_not_sent_after_newer_ones`.
+**Test.** `pending_update_of_a_backup_is_not_sent_after_newer_ones` and `update_of_a_backup_is_not_sent_after_a_newer_one_with_a_lower_incarnation`.
 
 **Cost.** A thief's incarnation looks the same, so updates that were pending at a stopped node while a thief published must be published again. Their keys still work for that.
 

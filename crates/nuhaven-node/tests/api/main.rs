@@ -16,6 +16,7 @@ mod outbox_states;
 mod own_updates;
 mod publish;
 mod requests;
+mod restored_updates;
 mod stalls;
 mod upgrade;
 mod verification;
