@@ -48,7 +48,7 @@ def create_parser() -> argparse.ArgumentParser:
     sign.add_argument("--member", required=True)
     for command in (record, local):
         command.add_argument("--duration", type=float, default=130, help="seconds of publishing")
-        command.add_argument("--rate", type=float, default=200, help="messages per second, over all nodes")
+        command.add_argument("--rate", type=float, default=300, help="messages per second, over all nodes")
         command.add_argument("--seed", type=int, default=1)
     prepare.add_argument("--hosts", nargs="+", required=True, help="host names or IPv4 addresses")
     prepare.add_argument("--nodes-per-host", type=int, default=3)

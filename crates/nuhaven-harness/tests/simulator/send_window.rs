@@ -60,3 +60,12 @@ fn known_issue_p1_quiet_sender_misses_the_latency_target_when_nodes_lack_cpu() {
     let p99_ms = Simulation::new(scenario, options).unwrap().finish().latencies.quiet_sender_p99_ms.unwrap();
     assert!(p99_ms < 2000.0, "known issue P1: quiet_sender_p99_ms {p99_ms}");
 }
+
+#[test]
+#[should_panic(expected = "known issue M10")]
+fn known_issue_m10_cpu_overload_of_all_nodes_exceeds_the_totality_limit() {
+    let scenario = parse_scenario("--nodes 10 --duration 3 --payload-size 4096 --rate 1000");
+    let report = Simulation::new(scenario, Options { cpu_share: 0.005, ..Options::default() }).unwrap().finish();
+    assert_ne!(report.latencies.delivered_everywhere, 0);
+    assert!(report.max_totality_ms <= 5000.0, "known issue M10: max_totality_ms is {}", report.max_totality_ms);
+}

@@ -1,0 +1,59 @@
+# M10: fault schedules violate totality and repeat updates
+
+**Found by** the simulator's random fault schedules, and traced by a developer (model-labelled). **Partly fixed.**
+
+Each seed was traced at the commit where it failed, in a build that logs every delivery, every received control packet, and each chain's state at every
+stall check. Logging does not change a run. Every test below failed with its fix disabled.
+
+## Fixed
+
+| Seed, commit | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| 711498, c2e6028 | Most nodes delivered 0.3 s late | Byzantine commits let five nodes deliver. The others needed the commit of a recovering node. Its slow link had just recovered, and it fixed its phase 3 deadline from a response time of 2.96 s, which was 0.36 s a second later. Liars kept that phase busy | The deadlines follow the current response time | `hint_deadlines_follow_a_falling_response_time` |
+| 800072, 801038, 031c258 | Clients read an update twice | A sender resumed after its pending messages had been delivered and pruned elsewhere. It adopted a new roster and signed them again 40 ms later, before any report arrived | After an outage, a sender signs again only once a quorum's streams are current and it has the own deliveries that they report | `sender_that_returns_to_a_new_roster_does_not_repeat_updates_that_the_others_have_pruned` |
+| 802044, d035e21 | The same, without pruning | The first copy was damaged on disk, so the second could not be compared with it | The delivery waits for the repair, or until every member lacks the message | `copy_of_a_damaged_message_is_an_alias` |
+| 801144, 802031, 802124, 803650, 805096 | Up to 60 s late, with all members honest and online | A search waited for the reports of any holder of fetched messages, even if the holders were too few, had not delivered them, or had pruned them since | Holders count per fetched run, only if they can report it, and are asked again | `holder_whose_report_cannot_decide_its_messages_does_not_delay_later_ones`, `fetched_run_is_awaited_only_while_enough_of_its_own_holders_may_report_it` |
+| 803071, fe9b961 | 15 s late under `flood-excess` | Nodes that lacked the chain's tip counted too few readies. By reading: a pull that waits for the budget counted as a fetch in progress, which suppresses the chain's queries | A committed head is queried while only uncommitted successors are missing | `committed_head_is_queried_while_an_uncommitted_successor_is_fetched` |
+| 805839, before 0d98c19 | A message was neither delivered nor in a gap | Restarted members did not announce a pruned tip beside a fork, since a floor would name it. A node that fetched the fork from one holder asked for no floor | Every tip is announced | `tip_beside_a_fork_is_fetched_after_the_members_that_have_pruned_it_restart` |
+| Scripted | A damaged pending message blocked its sender for 6 s | The request to peers started only after the stall timeout | It starts when the damage is found | `damaged_pending_message_does_not_block_its_sender` |
+
+The first fix of the search counted all holders above the head. Seeds 803650 and 805096 showed that holders of a later run, and other searching nodes, still caused the wait.
+
+**Cost.** No format changes, and nothing was measured. After an outage, signing again waits about one more round trip. A sender that repeats the key of a damaged message
+waits at that node until the repair. A restarted node's first frames list its pruned tips, as a running node's do. Messages that too few holders can confirm become a gap at once
+instead of after 60 s.
+
+## Seed 710377
+
+At c2e6028 a wiped node, after a power loss of all nodes, got a message 0.8 s late. Only one member retained it. Pulls from one member after another reached that holder after 4.6 s,
+and the query that confirmed the id then waited 1.2 s for its backoff. The search of all members (bug M1) has replaced the first part. The backoff, of at most 1.6 s, remains.
+
+## Open
+
+| Kind | Seeds | Cause | Expected-failure test |
+|---|---|---|---|
+| An update is repeated, reordered or marked `late` | 803347, 803651, 805052, 805423, 805624, 805648, 805841, 805976 | A roster change makes a sender sign again, and both copies are decided. A node has pruned or skipped the first when the second arrives | `known_issue_u7_copy_that_arrives_after_its_original_is_pruned_is_a_record` |
+| About 55 s late | 802048, 812098 | A vote covers its ancestors, so a node that waits 60 s for a silent member cannot vote in that chain. Its vote is needed if about 30% are absent | `known_issue_m10_searching_node_does_not_vote_for_the_sender_whose_history_it_lacks` |
+| Late while all nodes lack CPU | | See `bug-T-weakened-checks.md` | `known_issue_m10_cpu_overload_of_all_nodes_exceeds_the_totality_limit` |
+| 2 s late after a slow link recovers | 807622 at 00157bc | By reading: a peer that keeps sending gets twice the median response time, which is stale | None |
+| Other late deliveries, mostly with pruning | 807416, 812190, 812268, and the last series | Not traced | None |
+
+Also not traced: seeds 10119, 10436, 11238, 11732 and 12889 at 33fa6cb, and the catch-up with 12,470 violations and the restart of 90 s, whose commands were not recorded.
+
+## Series
+
+No schedule reached its timeout of at least 400 s. The slowest took 358 s on an overloaded machine, so the earlier ones that exceeded 60 or 120 s were
+probably only slow. Their seeds are unknown.
+
+| Engine | First seed | Finished | With a violation |
+|---|---|---|---|
+| 893bd5f, with the earlier checker | 800001 | 150 | 5 |
+| aba64c7 | 801001 | 314 | 11 |
+| Just before 0d98c19 | 805001 | 1,192 | 12 |
+| Just before 092e0fe | 807001 | 856 | 8 |
+| 2d3ab5d | 820001 | 1,389 | 15 |
+
+Each series was stopped with up to ten schedules still running. The last reached seed 821396. Its violations, none traced:
+- Totality: 820353, 820395, 820487, 820503, 820762, 820877, 821109, 821127, 821142, 821161, 821253.
+- Order or repeats: 820061, 820823.
+- Others: 820382, 821047. In 820382 a client's cursor was pruned, in a schedule with a flipped bit.
