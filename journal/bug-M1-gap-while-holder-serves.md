@@ -32,3 +32,4 @@ Rejected by reasoning, not built:
 
 `history_that_a_slow_holder_serves_is_not_a_gap`, `search_soon_after_another_waits_for_a_paused_holder`, `history_before_a_gap_is_delivered_if_enough_holders_report_it`,
 `last_of_3000_members_is_asked_for_each_of_3000_chains`, `false_claim_delays_the_gap_by_one_timeout_and_hides_no_holder`.
+Only the first fails without the fix. The others guard the new search.

@@ -29,6 +29,14 @@ fn costs_under_a_larger_budget_do_not_count_against_a_smaller_one() {
     simulation.run_until_ms(5000);
     let roster = simulation.roster().create_successor(authority_seed, |draft| draft.budget = Budget::DEFAULT).unwrap();
     simulation.get_engine(0).apply_roster(Default::default(), roster).unwrap();
+    let count_pushes = |simulation: &mut Simulation| -> u64 {
+        (0..4).map(|node| simulation.get_engine(node).get_counters().pushed_messages).sum()
+    };
+    let earlier_count = count_pushes(&mut simulation);
     simulation.run_until_ms(9000);
+    let published_count =
+        simulation.scenario().publications.iter().filter(|item| item.at.as_secs() >= 5).count() as u64;
+    let push_count = count_pushes(&mut simulation) - earlier_count;
+    assert!(push_count > 2 * published_count, "push_count {push_count}, published_count {published_count}");
     assert!((0..4).all(|node| simulation.get_engine(node).get_status().outbox_messages == 0));
 }
