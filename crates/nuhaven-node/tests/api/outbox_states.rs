@@ -5,10 +5,11 @@ use std::{ffi::OsString, fs, path::Path};
 
 use nuhaven_client::types::{MessageState, Receipt};
 use nuhaven_node::files::read_roster;
+use nuhaven_proto::{storage::Record, types::Votes};
 use nuhaven_store::MemoryFileSystem;
 use reqwest::{Method, blocking::RequestBuilder};
 
-use crate::history::{Incarnation, get_id, write_deliveries};
+use crate::history::{Incarnation, append_records, get_id, write_deliveries};
 use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts, read_texts, start_recovering_node};
 
@@ -156,6 +157,23 @@ fn queued_update_is_sent_after_a_restart_of_a_node_with_saved_updates() {
     network.nodes[0].stop();
     network.start_stopped_nodes();
     assert_eq!(wait_for_outcome(&network.nodes[0], &id), None);
+}
+
+#[test]
+fn ready_node_does_not_deny_a_message_that_a_member_has_committed() {
+    // Node 0 may have delivered the message before it lost its disk. Only the stopped node 6 could supply its link.
+    let mut network = Network::create(7, |_| {});
+    let cited = Incarnation::new(&network, 6, 1).sign_text("closed");
+    let message = Incarnation::new(&network, 6, 2).sign_reply("detour", &[&cited]);
+    let votes = Record::Votes(message.header().reference(), Votes::READY | Votes::COMMIT);
+    network.nodes[1..4].iter().for_each(|node| {
+        append_records(node, [Record::Message(&message), Record::Votes(message.header().reference(), Votes::ECHO)])
+    });
+    append_records(&network.nodes[1], [votes]);
+    network.nodes[..6].iter_mut().for_each(Node::start);
+    let (node, path) = (&network.nodes[0], format!("/v1/messages/{}", get_id(&message)));
+    node.wait_for_status("/readyz", 200);
+    node.wait_for_status(&path, 503);
 }
 
 #[test]

@@ -332,11 +332,12 @@ impl Broadcast {
         None
     }
 
-    /// Returns whether `id` is undelivered here, and a member of the sample reports it as delivered.
+    /// Returns whether `id` is undelivered here, and a member of the sample reports it as delivered or has committed it.
     pub fn has_delivery_report(&self, id: MessageId) -> bool {
         let chains = self.chains.values().flatten();
         let mut versions =
             chains.flat_map(|chain| chain.versions.iter().take(if chain.is_compacted { 1 } else { usize::MAX }));
-        versions.any(|version| version.id == id && (version.is_decided || version.tally.get_counts(0).reports > 0))
+        let has_votes = |counts: super::rules::Counts| counts.reports > 0 || counts.commits > 0;
+        versions.any(|version| version.id == id && (version.is_decided || has_votes(version.tally.get_counts(0))))
     }
 }

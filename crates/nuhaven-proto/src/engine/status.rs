@@ -27,7 +27,7 @@ impl Engine {
         self.durability.last_durable()
     }
 
-    /// Returns whether a member reports the undelivered message `id` as delivered. An earlier process of this node may
+    /// Returns whether a member has committed or delivered the undelivered message `id`. An earlier process of this node may
     /// then have delivered it too, so "not found" would be a wrong answer.
     pub fn is_reported_as_delivered(&self, id: MessageId) -> bool {
         self.broadcast.has_delivery_report(id) || self.find_unsynced_delivery(id).is_some()
