@@ -12,3 +12,7 @@
 `outbox_crashes.rs`, which follows every reported id across each fault. The race on links is shown only by a script with slowed reads.
 
 **Cost.** A link that is unknown costs one index search on the engine thread.
+
+**Open.** A tester of these fixes (model-labelled) still got `key_reused` for a retry whose link is an earlier message id of a pruned update, or an
+outbox id beyond the age limit. `resolve_link` should return the replacement's reference. No fix was attempted:
+`known_issue_u8_retry_is_refused_after_the_replacement_of_its_link_is_pruned`.

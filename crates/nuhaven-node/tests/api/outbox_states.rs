@@ -295,3 +295,42 @@ fn only_the_owner_can_read_queued_updates() {
     node.wait_for_status("/livez", 200);
     assert_eq!(get_mode(&directory), 0o700);
 }
+
+#[test]
+#[should_panic(expected = "known issue U14")]
+fn known_issue_u14_updates_that_differ_only_in_links_share_an_outbox_id() {
+    let network = save_and_lose_update("acknowledged");
+    let node = &network.nodes[0];
+    let saved_id = queue_update(node, "acknowledged");
+    create_delete_request(node, &saved_id).expect_status(202);
+    let other: Receipt = create_request(node, "acknowledged", &format!("link={}", "1".repeat(64))).expect_json(202);
+    assert_ne!(other.outbox_id, saved_id, "known issue U14");
+}
+
+#[test]
+#[should_panic(expected = "known issue U15")]
+fn known_issue_u15_node_with_a_queued_update_cannot_start_on_a_full_disk() {
+    let mut network = start_recovering_node();
+    let node = &mut network.nodes[0];
+    queue_update(node, "closed");
+    node.stop();
+    let outbox_hook: nuhaven_node::OperationHook = std::sync::Arc::new(|| Err(std::io::ErrorKind::StorageFull.into()));
+    node.start_with_hooks(|| nuhaven_node::Hooks { outbox_hook: Some(outbox_hook), ..Default::default() });
+    node.try_stop().expect("known issue U15");
+}
+
+#[test]
+#[should_panic(expected = "known issue U8")]
+fn known_issue_u8_retry_is_refused_after_the_replacement_of_its_link_is_pruned() {
+    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 1);
+    let message = Incarnation::new(&network, 0, 1).sign_text("closed");
+    append_records(&network.nodes[0], [Record::Displaced(&message)]);
+    network.start_stopped_nodes();
+    let (node, old_id) = (&network.nodes[0], get_id(&message));
+    let query = format!("timeout_ms=50000&link={old_id}");
+    create_request(node, "detour", &query).expect_status(201);
+    while node.get(&format!("/v1/messages/{old_id}")).send().unwrap().status() == 200 {
+        node.publish([1; 65_536]);
+    }
+    assert_eq!(create_request(node, "detour", &query).send().unwrap().status(), 201, "known issue U8");
+}
