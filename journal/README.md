@@ -3,6 +3,12 @@
 Each entry records one design decision: the problem, the options with their measurements, and what failed. Figures belong to the commit
 that an entry names. [The manual](../README.md#documentation) describes the present product.
 
+## Bugs
+
+Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
+M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
+[cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
+
 ## Current decisions
 
 ### Protocol

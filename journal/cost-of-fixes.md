@@ -1,0 +1,27 @@
+# What the fixes of 0.3.0 cost
+
+## The message path
+
+`nuhaven-harness run --nodes 50 --rate 2000 --network wan --byzantine 0.2 --behavior mixed`, release builds, alternately, on an otherwise idle host with 32 AMD EPYC cores.
+Every run delivered all 19,983 messages everywhere without a violation.
+
+| Commit | CPU per delivery, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| c2e6028 (0.2.0) | 86.8, 81.3, 82.8 | 697, 737, 747 | 1,633, 2,174, 2,238 |
+| 82ef52f | 79.5, 82.6, 84.2 | 719, 701, 702 | 1,934, 1,706, 1,727 |
+
+Each new median lies within the old range, so three runs show neither a cost nor a gain.
+
+## A roster change
+
+A tester of the roster fixes (model-labelled) ran 20 processes of 2f87f10 on loopback, on a heavily loaded host: 502 updates/s of 1 KB with replies, 20 changes
+(add, revoke, replace, rotate, quota), five kills and five partitions. None of the confirmed updates of continuing members was lost, repeated, reordered or blocked, in 59,063.
+17 replies were refused, which was R16. A change made the senders sign about 160 messages again, and left 11 to 86 aliases, typically 44.
+
+| Period | p50, s | p99, s |
+|---|---|---|
+| No change | 0.18 to 0.23 | 0.34 to 0.46 |
+| 2 s around a change without a fault | 0.19 to 0.30 | 0.43 to 1.64 |
+| Whole run | 0.24 | 2.24 |
+
+In other runs, additions had outliers of 3 to 7.6 s, which were not separated from the host's load.
