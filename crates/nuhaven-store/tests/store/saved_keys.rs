@@ -157,3 +157,13 @@ fn verify_reports_a_missing_key_file_but_no_merged_or_expired_one() {
         assert_eq!(verify(disk.clone()).unwrap().problems, []);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue N15")]
+fn known_issue_n15_key_files_exceed_the_size_limit() {
+    let disk = MemoryFileSystem::default();
+    let mut store = open_store(&disk, 1);
+    store.commit_records(&Vec::from_iter((0..40_000).map(create_key).map(Record::SavedKey)));
+    store.advance_minutes(120).unwrap();
+    assert!(disk.get_used_bytes() <= MAX_BYTES, "known issue N15: used_bytes {}", disk.get_used_bytes());
+}
