@@ -70,3 +70,27 @@ fn node_without_a_quorum_of_votes_delivers_from_reports_once_its_roster_is_confi
     run.run_for(TOTALITY_MS);
     assert_eq!(run.list_publications(0), [update]);
 }
+
+#[test]
+#[should_panic(expected = "known issue M20")]
+fn known_issue_m20_catch_up_takes_a_round_trip_per_restart_of_a_sender() {
+    const RESTART_COUNT: u64 = 15;
+    let mut script = Script::new(5);
+    script.arguments.satellite = 0.2;
+    let reader = script.start_run().simulation.scenario().roles.iter().position(|role| role.is_satellite).unwrap();
+    let sender = (reader + 1) % 5;
+    (0..RESTART_COUNT).for_each(|index| _ = script.add_publication(index * 3000 + 1500, sender, &[]));
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[reader]);
+    for _ in 0..RESTART_COUNT {
+        run.run_for(3000);
+        run.apply_operations(&[Kill, Restart], &[sender]);
+    }
+    run.run_for(TOTALITY_MS);
+    run.apply_operations(&[Restart], &[reader]);
+    run.run_for(TOTALITY_MS);
+    let timely_count = run.list_publications(reader).len() as u64;
+    run.run_for(10 * TOTALITY_MS);
+    assert_eq!(run.list_publications(reader).len() as u64, RESTART_COUNT);
+    assert_eq!(timely_count, RESTART_COUNT, "known issue M20");
+}
