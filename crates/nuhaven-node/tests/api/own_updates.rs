@@ -1,13 +1,14 @@
 //! Which of its own messages a node signs again, and how long it recognizes their copies.
 
 use nuhaven_client::types::{Checkpoint, Receipt};
+use nuhaven_client::{Event, Subscription, SubscriptionOptions};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::storage::{Origin, Record};
 use nuhaven_proto::types::Votes;
 
 use crate::aliases::{create_copy, create_plain};
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
-use crate::network::{Network, Node, RequestExt};
+use crate::network::{Network, Node, RequestExt, run_async};
 
 fn create_small_network(node_count: usize) -> Network {
     Network::create(node_count, |node| node.config.retention.max_size_mib = 1)
@@ -117,10 +118,25 @@ fn known_issue_u7_checkpoint_that_covers_both_copies_gets_the_other_id() {
     let mut network = Network::create(4, |_| {});
     let [received, omitted] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
     let reply = Incarnation::new(&network, 3, 1).sign_reply("confirmed", &[&received]);
-    let (node, mut checkpoint) = (&mut network.nodes[0], Checkpoint::default());
-    write_deliveries(node, &[create_plain(&omitted), create_copy(&received, &omitted), create_plain(&reply)]);
-    node.start();
-    [&received, &omitted].iter().for_each(|copy| checkpoint.advance(2, copy.header().slot().seq.0));
-    let record = node.resume(&checkpoint, "").read_deliveries().next().unwrap();
+    let log = [create_plain(&omitted), create_copy(&received, &omitted), create_plain(&reply)];
+    write_deliveries(&network.nodes[0], &log);
+    write_deliveries(&network.nodes[1], &[create_plain(&received), create_copy(&omitted, &received)]);
+    network.nodes[1].start();
+    let (ids, checkpoint) = run_async(async {
+        let clients = vec![network.nodes[1].create_client()];
+        let mut subscription = Subscription::new(clients, Checkpoint::default(), SubscriptionOptions::default());
+        let mut ids = Vec::new();
+        while !subscription.checkpoint().contains(2, omitted.header().slot().seq.0) {
+            if let Event::Delivery(delivery) = subscription.next_event().await.unwrap() {
+                ids.push(delivery.id);
+            }
+        }
+        (ids, subscription.checkpoint().clone())
+    });
+    assert_eq!(ids, [get_id(&received)], "precondition: the client's records from node 1");
+    network.nodes[1].stop();
+    network.nodes[0].start();
+    let record = network.nodes[0].resume(&checkpoint, "").read_deliveries().next().unwrap();
+    assert!(record.links == [get_id(&received)] || record.links == [get_id(&omitted)], "{record:?}");
     assert_eq!(record.links, [get_id(&received)], "known issue U7");
 }
