@@ -257,3 +257,17 @@ async fn not_found_response_of_a_proxy_is_retried() {
     collect_seqs(&mut create_subscription(&[&node], TEST_TIMEOUT), 1).await.unwrap_err();
     assert_eq!(collect_seqs(&mut create_subscription(&[&node], TEST_TIMEOUT), 2).await.unwrap(), [1, 2]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue Q6")]
+async fn known_issue_q6_gap_is_not_accepted_after_one_503_of_a_node_that_retains_the_messages() {
+    let pruned = MockNode::start(vec![create_refusal(410), create_refusal(410)]).await;
+    let retaining = MockNode::start(vec![create_refusal(503), Reply::Stall(format_deliveries(&[1, 2]))]).await;
+    let mut checkpoint = Checkpoint::default();
+    checkpoint.advance(0, 0);
+    let options = SubscriptionOptions { accept_gap: true, silence_timeout: TEST_TIMEOUT, ..Default::default() };
+    let mut subscription = Subscription::new(vec![pruned.client.clone(), retaining.client], checkpoint, options);
+    assert_eq!(collect_seqs(&mut subscription, 2).await.unwrap(), [1, 2]);
+    let requests = pruned.get_requests();
+    assert!(!requests.iter().any(|request| request.contains("accept_gap=true")), "known issue Q6: {requests:?}");
+}

@@ -9,7 +9,7 @@ use nuhaven_client::{Client, Event, Start, StreamOptions, Subscription, Subscrip
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record};
 use nuhaven_proto::types::{MemberId, Seq, Slot};
 
-use crate::history::{Incarnation, append_records, write_deliveries};
+use crate::history::{Incarnation, append_records, get_id, write_deliveries};
 use crate::network::{Network, RequestExt, run_async};
 
 #[test]
@@ -118,4 +118,42 @@ fn subscription_accepts_only_the_smallest_gap() {
         })
     });
     assert!(first_indexes[0] > first_indexes[1] && first_indexes[2] == 0, "{first_indexes:?}");
+}
+
+/// Starts only node 0, whose log lacks a message that all other nodes have delivered. Returns that message's id too.
+fn start_recovering_node() -> (Network, String) {
+    let mut network = Network::create(4, |_| {});
+    let message = Incarnation::new(&network, 2, 1).sign_text("old");
+    network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[(&message, DeliveryNotes::default())]));
+    network.nodes[0].start();
+    assert_eq!(network.nodes[0].get("/v1/status").expect_json::<serde_json::Value>(200)["state"], "recovering");
+    (network, get_id(&message))
+}
+
+#[test]
+#[should_panic(expected = "known issue Q8")]
+fn known_issue_q8_checkpoint_of_a_recovering_node_is_refused_or_covers_old_messages() {
+    let (mut network, old_id) = start_recovering_node();
+    let response = network.nodes[0].get("/v1/checkpoint").send().unwrap();
+    if response.status() != 503 {
+        let LogEnd { checkpoint, .. } = response.error_for_status().unwrap().json().unwrap();
+        network.start_stopped_nodes();
+        assert!(!network.nodes[1].resume(&checkpoint, "").read_ids().contains(&old_id), "known issue Q8");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue Q8")]
+fn known_issue_q8_last_0_at_a_recovering_node_is_refused_or_omits_old_messages() {
+    let (mut network, old_id) = start_recovering_node();
+    let response = network.nodes[0].get("/v1/deliveries?last=0&follow=true&limit=1").send().unwrap();
+    if response.status() != 503 {
+        assert_eq!(response.status(), 200);
+        network.start_stopped_nodes();
+        network.nodes[0].wait_for_delivery(&old_id);
+        let new_id = network.nodes[0].publish("new");
+        let body = response.text().unwrap();
+        assert!(body.contains(&old_id) || body.contains(&new_id), "{body}");
+        assert!(!body.contains(&old_id), "known issue Q8: {body}");
+    }
 }

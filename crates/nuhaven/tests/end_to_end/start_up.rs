@@ -1,6 +1,6 @@
 //! What a start does with an edited configuration file and with other files in the data directory.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use crate::support::{Process, Testnet, select_node, wait_until};
 
@@ -46,4 +46,39 @@ fn warning_does_not_abort_a_command_whose_standard_error_fails() {
     fs::write(testnet.nodes[0].config.with_file_name("node.key"), unlisted_key.to_file_text()).unwrap();
     assert!(testnet.spawn_client(0, "config check").expect_success().read_stderr().contains("warning"));
     testnet.spawn_script(&format!("nuhaven config check {} 2>/dev/full", select_node(0))).expect_success();
+}
+
+/// Removes every token section, and returns whether a restarted node accepts the token that the file had listed.
+fn is_removed_token_accepted(edit_data_directory: impl FnOnce(&Path)) -> bool {
+    let testnet = Testnet::start(1);
+    testnet.kill_node(0);
+    let files = &testnet.nodes[0];
+    let text = fs::read_to_string(&files.config).unwrap();
+    fs::write(&files.config, text.split_once("\n[[api.tokens]]").unwrap().0).unwrap();
+    fs::write(files.config.with_file_name("client.toml"), text).unwrap();
+    edit_data_directory(&files.data_directory);
+    let (mut node, mut is_accepted) = (testnet.spawn_client(0, "run"), false);
+    wait_until("the node answers or exits", || {
+        let mut status = testnet.spawn_command("status --config testnet/node-0000/client.toml");
+        is_accepted = status.wait_for_exit().success();
+        is_accepted || status.read_stderr().contains("HTTP 401") || !node.is_running()
+    });
+    if !node.is_running() {
+        node.expect_failure("api.tokens");
+    }
+    is_accepted
+}
+
+#[test]
+#[should_panic(expected = "known issue N8")]
+fn known_issue_n8_token_removed_before_the_upgrade_is_refused() {
+    // Releases up to 0.2.0 do not write this file.
+    let remove_marker = |directory: &Path| fs::remove_file(directory.join("explicit-tokens.marker")).unwrap();
+    assert!(!is_removed_token_accepted(remove_marker), "known issue N8");
+}
+
+#[test]
+#[should_panic(expected = "known issue N8")]
+fn known_issue_n8_token_removed_with_the_data_directory_is_refused() {
+    assert!(!is_removed_token_accepted(|directory| fs::remove_dir_all(directory).unwrap()), "known issue N8");
 }
