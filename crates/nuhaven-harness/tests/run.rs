@@ -94,8 +94,7 @@ fn merges_hosts_and_reports_missing_one() {
     let directory = tempfile::tempdir().unwrap();
     let first_address = 0x7f80_0000 | (std::process::id() % (1 << 20)) << 2;
     let hosts = [0, 1, 2].map(|index| Ipv4Addr::from_bits(first_address + index).to_string()).join(",");
-    // With `--start-at`, hosts do not wait until their nodes are ready. This is the default `--startup-timeout`.
-    let start_at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
+    let start_at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
     let children = [0, 1, 2].map(|index| {
         let mut command = create_command(&format!(
             "run --json --nodes 10 --rate 30 --duration 2 --byzantine 0.2 --drain-timeout 5 --hosts {hosts} \
