@@ -201,6 +201,15 @@ fn check_catch_up_times(max_age_ms: u64) {
 
 #[test]
 fn long_pruned_chain_is_one_gap_after_one_timeout() {
+    assert_long_pruned_chain_is_one_gap(&[6]);
+}
+
+#[test]
+fn long_pruned_chain_is_one_gap_if_every_member_answers() {
+    assert_long_pruned_chain_is_one_gap(&[]);
+}
+
+fn assert_long_pruned_chain_is_one_gap(offline_nodes: &[usize]) {
     let mut script = Script::new(7).with_retention(5000, &[]);
     for index in 0..9000 {
         script.add_publication(1000 + 2 * index, 1, &[]);
@@ -208,6 +217,7 @@ fn long_pruned_chain_is_one_gap_after_one_timeout() {
     let mut run = script.start_run();
     run.apply_operations(&[Kill], &[RETURNING]);
     run.run_until(40_000);
+    run.apply_operations(&[Kill], offline_nodes);
     run.apply_operations(&[Restart], &[RETURNING]);
     run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
     assert_eq!(Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last.end())), [9000]);

@@ -133,7 +133,9 @@ fn history_before_a_gap_is_delivered_if_enough_holders_report_it() {
 #[test]
 #[should_panic(expected = "known issue M15")]
 fn known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it() {
-    assert_eq!(fetch_prefix_from(&[HOLDER]), Vec::from_iter(0..50), "known issue M15");
+    let delivered = fetch_prefix_from(&[HOLDER]);
+    assert!(delivered.is_empty() || delivered == Vec::from_iter(0..50), "delivered {delivered:?}");
+    assert_eq!(delivered, Vec::from_iter(0..50), "known issue M15");
 }
 
 #[test]

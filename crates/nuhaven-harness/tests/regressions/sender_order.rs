@@ -29,6 +29,14 @@ fn format_rotated_deliveries(run: &Run, node: usize) -> Vec<String> {
     deliveries
 }
 
+/// Update 0 is saved before the rotation, and update 3, if any, is published after it.
+#[track_caller]
+fn assert_only_pending_updates_have_aliases(run: &Run, node: usize) {
+    let deliveries = format_deliveries(run, node);
+    let has_alias = deliveries.iter().any(|delivery| ["0 alias", "3 alias"].contains(&delivery.as_str()));
+    assert!(!has_alias, "node {node}: {deliveries:?}");
+}
+
 fn rotate_key(run: &mut Run) {
     run.simulation.apply_action(&Action::RotateKey { node: SENDER });
     run.simulation.apply_action(&Action::SpreadRoster);
@@ -50,6 +58,7 @@ fn key_rotation_during_a_vote_delivers_each_update_once_and_in_order() {
         run.run_until(8000 + TOTALITY_MS);
         for node in run.list_honest_nodes() {
             assert_eq!(format_rotated_deliveries(&run, node), expected, "node {node}, rotation_ms {rotation_ms}");
+            assert_only_pending_updates_have_aliases(&run, node);
         }
     }
 }
@@ -88,6 +97,7 @@ fn key_rotation_delivers_pending_updates_without_a_further_publication() {
     run.run_for(2 * TOTALITY_MS);
     for node in run.list_honest_nodes() {
         assert_eq!(format_rotated_deliveries(&run, node), expected, "node {node}");
+        assert_only_pending_updates_have_aliases(&run, node);
     }
 }
 
@@ -114,7 +124,7 @@ fn pending_updates_of_a_depleted_roster_are_delivered_once() {
     run.apply_operations(&[Restart], &[RETURNING]);
     run.run_for(2 * TOTALITY_MS);
     for node in 0..=RETURNING {
-        assert_eq!(format_rotated_deliveries(&run, node), ["0", "1"], "node {node}");
+        assert_eq!(format_deliveries(&run, node), ["0", "1"], "node {node}");
     }
 }
 

@@ -133,8 +133,8 @@ fn restart_behind_backlog(message_count: u64, downlink: u64) -> Simulation {
     simulation
 }
 
-/// Returns how many messages are delivered after 0.75 and after 1.5 times their transfer time.
-fn count_catch_up_deliveries(message_count: u64, downlink: u64) -> [u64; 2] {
+/// Returns how many messages are delivered after each of `N` intervals of 0.75 times their transfer time.
+fn count_catch_up_deliveries<const N: usize>(message_count: u64, downlink: u64) -> [u64; N] {
     let mut simulation = restart_behind_backlog(message_count, downlink);
     let link_time = Duration::from_millis(message_count * 65_536_000 / downlink);
     std::array::from_fn(|_| {
@@ -146,7 +146,7 @@ fn count_catch_up_deliveries(message_count: u64, downlink: u64) -> [u64; 2] {
 #[test]
 fn backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first() {
     for (message_count, downlink) in [(400, 1_250_000), (100, 250_000)] {
-        let counts = count_catch_up_deliveries(message_count, downlink);
+        let counts: [u64; 2] = count_catch_up_deliveries(message_count, downlink);
         assert!(counts[0] >= message_count / 4 && counts[1] == message_count, "downlink {downlink}: counts {counts:?}");
     }
 }
@@ -155,5 +155,8 @@ fn backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first() {
 #[test]
 #[should_panic(expected = "known issue M5")]
 fn known_issue_m5_first_pulls_overload_a_link_far_below_its_configured_speed() {
-    assert_eq!(count_catch_up_deliveries(25, 62_500)[1], 25, "known issue M5");
+    // The last count is taken after 7.5 times the transfer time.
+    let counts: [u64; 10] = count_catch_up_deliveries(25, 62_500);
+    assert_eq!(counts[9], 25, "the catch-up has stalled: counts {counts:?}");
+    assert_eq!(counts[1], 25, "known issue M5: counts {counts:?}");
 }

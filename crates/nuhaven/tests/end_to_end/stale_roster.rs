@@ -1,6 +1,7 @@
 //! Nodes that lack roster versions, and versions that would leave members without the history.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use nuhaven_node::atomic_file::replace_file;
 use serde_json::Value;
@@ -104,7 +105,10 @@ fn known_issue_r3_offline_member_returns_after_all_others_were_replaced() {
     for file in ["latest.v2", "latest.v1"] {
         testnet.spawn_command(&format!("roster apply {file} --config new-2/nuhaven.toml")).wait_for_exit();
     }
-    let status = wait_for_status(&testnet, "new-2", |status| is_ready(status) || has_problem(status, "key_mismatch"));
+    wait_for_status(&testnet, "new-2", |status| is_ready(status) || has_problem(status, "key_mismatch"));
+    // A transient `key_mismatch` is correct.
+    let deadline = Instant::now() + Duration::from_secs(10);
+    let status = wait_for_status(&testnet, "new-2", |status| is_ready(status) || Instant::now() >= deadline);
     assert!(is_ready(&status), "known issue R3: node 0 rejects the only member that could send it the roster");
 }
 

@@ -79,6 +79,7 @@ fn higher_version_replaces_a_branch_of_any_length_and_survives_a_restart() {
         let mut nodes = [create_node(&branch), create_node(&chain)];
         let [first, second] = exchange_packets(&mut nodes);
         assert_eq!(first.map(|fork| fork.held_hash), branch.last().map(SignedRoster::hash), "it discarded a branch");
+        assert!(second.is_some(), "branch_length {branch_length}: node 1 has seen both branches");
         assert_eq!(nodes[1].sync.get_fork(Duration::from_secs(5), &nodes[1].history, || false), None, "{second:?}");
         nodes.iter().for_each(|node| assert_chain(&node.history, &chain));
         for configured in branch.iter().chain(&chain) {
