@@ -34,7 +34,7 @@ with seeds 1 to 5, of 5 s. Every engine change draws a new value, so the test fa
 before any send window closes. That is open, with an expected-failure test, and this test is unchanged.
 
 **`merges_hosts_and_reports_missing_one`** started its workload 4 s after the spawn, whether or not the nodes were ready. At niceness 19 beside a busy loop it failed with no start-up time
-recorded. It now allows 30 s, like the tests on one host. Its workload, drain timeout and assertions are unchanged, and it still needs enough CPU for those.
+recorded. A delay of 30 s avoided that, but could hide a slower start, so it stays at 4 s, and the test needs a host that is not starved.
 
 **`replays_after_pruning_are_not_delivered`** is deterministic too, and failed at 7167ded and 2d3ab5d. With its retention of 100 ms, a node without an outage recorded a gap for one message,
 which the report counts as a liveness violation. Why that node's pull was so late was not traced. It passed at 82ef52f, which shows no fix.

@@ -47,3 +47,9 @@ All 13 expect a panic with their own label, so a failed precondition fails the t
 | U7 (checkpoint) | **No fix would make it fail**: a client that received the other copy has the same constructed checkpoint. |
 | M5, M15 | **Too broad**: a permanent stall, or any wrong list of deliveries, also passes. |
 | R3 | **Doubtful**: a transient `key_mismatch` after a fix would still pass. |
+
+## Corrections
+
+The three weaker tests, the start delay and the four doubtful tests of known issues were corrected as the checker proposed, and `docs/promises.md` states the limits.
+The replacements for M7, U3, U4 and two U7 cases show their bugs at c2e6028. Those for U6, U8 and three U7 cases are invalid there, since that release does not sign again at a
+roster change. The R5 replacement stays weaker. Three API tests that expect 503 for an unsaved update at a recovering node changed after e81ed66, and had no second reader.

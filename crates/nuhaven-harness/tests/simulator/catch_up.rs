@@ -160,3 +160,12 @@ fn known_issue_m5_first_pulls_overload_a_link_far_below_its_configured_speed() {
     assert_eq!(counts[9], 25, "the catch-up has stalled: counts {counts:?}");
     assert_eq!(counts[1], 25, "known issue M5: counts {counts:?}");
 }
+
+/// The payloads take 4.4 s on the link.
+#[test]
+#[should_panic(expected = "known issue M12")]
+fn known_issue_m12_backlog_that_fits_the_link_in_five_seconds_takes_longer() {
+    let mut simulation = restart_behind_backlog(168, 2_500_000);
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(simulation.get_engine(0).get_counters().delivered_messages, 168, "known issue M12");
+}
