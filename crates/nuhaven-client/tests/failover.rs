@@ -261,7 +261,10 @@ async fn not_found_response_of_a_proxy_is_retried() {
 #[tokio::test]
 #[should_panic(expected = "known issue Q6")]
 async fn known_issue_q6_gap_is_not_accepted_after_one_503_of_a_node_that_retains_the_messages() {
-    let pruned = MockNode::start(vec![create_refusal(410), create_refusal(410)]).await;
+    // Before it accepts a gap, the client downloads the node's oldest checkpoint.
+    let oldest = nuhaven_client::types::LogEnd { cursor: String::new(), checkpoint: Checkpoint::default() };
+    let oldest = Reply::Close(200, serde_json::to_string(&oldest).unwrap());
+    let pruned = MockNode::start(vec![create_refusal(410), oldest, create_refusal(410)]).await;
     let retaining = MockNode::start(vec![create_refusal(503), Reply::Stall(format_deliveries(&[1, 2]))]).await;
     let mut checkpoint = Checkpoint::default();
     checkpoint.advance(0, 0);

@@ -76,9 +76,15 @@ fn request_without_a_cursor_is_not_refused_during_pruning() {
     // without one, the record would become a gap.
     let _offline_node = network.nodes.pop();
     for file_system in network.nodes.iter().map(|node| &node.file_system) {
-        let log = file_system.read_range(FileId::Segment(0), 0..65_536).unwrap();
-        let payload_offset = log.windows(64).position(|bytes| bytes == [1; 64]).unwrap();
-        file_system.flip_bit(FileId::Segment(0), payload_offset as u64 + 1000, 0).unwrap();
+        // A log can hold several copies of the payload, and its delivery may refer to any of them.
+        for (file, size) in
+            file_system.list_files().unwrap().into_iter().filter(|(file, _)| matches!(file, FileId::Segment(_)))
+        {
+            let log = file_system.read_range(file, 0..size).unwrap();
+            for (index, _) in log.chunks(4096).enumerate().filter(|(_, sector)| **sector == [1; 4096]) {
+                file_system.flip_bit(file, index as u64 * 4096, 0).unwrap();
+            }
+        }
     }
     network.start_stopped_nodes();
     let (node, path) = (&network.nodes[0], format!("/v1/messages/{}", ids[0]));
