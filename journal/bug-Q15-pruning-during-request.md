@@ -10,5 +10,6 @@
 
 **Test.** `request_without_a_cursor_is_not_refused_during_pruning`. Its first version failed once under load. It blocked a stream at a damaged record of a
 one-member network, but a record that every member lacks becomes a gap, which raced with pruning. Now an offline member holds the only intact copy.
+The second version still read the record in 1 of 48 runs. It had damaged only the first copy of the payload in each log, and now damages all of them.
 
 **Cost.** None.
