@@ -25,3 +25,8 @@ A second tester (model-labelled) showed the same at a node whose key is revoked 
 ## Cost
 
 One optional field in the response, and in the Rust client's `Roster`.
+
+## Still open
+
+A third tester (model-labelled) applied version 3 at a member that an unapplied version 2 enrols. It succeeded and never spread, because `may_be_unknown_to_peers` is checked only
+for a roster that the node already has. This case has no test.
