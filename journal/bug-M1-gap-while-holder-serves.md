@@ -33,3 +33,6 @@ Rejected by reasoning, not built:
 `history_that_a_slow_holder_serves_is_not_a_gap`, `search_soon_after_another_waits_for_a_paused_holder`, `history_before_a_gap_is_delivered_if_enough_holders_report_it`,
 `last_of_3000_members_is_asked_for_each_of_3000_chains`, `false_claim_delays_the_gap_by_one_timeout_and_hides_no_holder`.
 Only the first fails without the fix. The others guard the new search.
+
+**Still open.** A tester of this fix (model-labelled) blocked a returning node's fsync for 111 s under traffic, and it recorded a gap over 20 messages that their holder served.
+By reading, payloads are dropped while the disk is backlogged, but the holder's timeout keeps running. This case has no test.

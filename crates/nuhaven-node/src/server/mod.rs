@@ -252,5 +252,14 @@ async fn serve_connection(
         }
     }
     // Closing with unread input resets the connection, and a client that is still uploading would lose the response.
-    let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    // One with a valid token may take as long for that as it may stay idle.
+    let drain_timeout = if state.is_authenticated() { HEADER_TIMEOUT } else { CLOSE_TIMEOUT };
+    let drain = async {
+        let _ = tokio::io::AsyncWriteExt::shutdown(&mut stream).await;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    tokio::select! {
+        _ = timeout(drain_timeout, drain) => {}
+        () = shutdown.wait() => {}
+    }
 }
