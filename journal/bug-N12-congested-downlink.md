@@ -13,7 +13,7 @@ The round trip of probes would also work in an idle network, but a few liars in 
 
 **Cost.** A lag can be reported for 4 s after it has ended. After an idle period, the delay shows only when the first frames arrive.
 
-## Open: a queue that precedes the start
+## A queue that precedes the start
 
 **Found by** a tester of the clients (model-labelled), after the first fix.
 
@@ -21,8 +21,9 @@ The round trip of probes would also work in an idle network, but a few liars in 
 
 **Cause.** `TransitDelays` cannot distinguish a constant delay from a clock offset.
 
-**Fix.** None was attempted: it changes the engine's timing, and there was no time to test that. It needs the round-trip times of enough voters to include an honest one.
+**Fix.** The age of the probe in each voter's last reply counts as lag, if it is 2 s or more for three quarters of the voters and for enough to include an honest one.
+That is the timeout beyond which a reply never counted as a path's round trip. Only the reported lag uses it, so the engine's timing is unchanged.
 
-**Test.** `known_issue_n12_queueing_delay_that_precedes_the_start_is_reported_as_lag` is expected to fail.
+**Test.** `queueing_delay_that_precedes_the_start_is_reported_as_lag`.
 
-**Cost.** Subscribers do not leave such a node.
+**Cost.** A congested uplink counts too. By calculation, the lag can outlast the queue by a quarter of a round of probes, 250 ms per voter. An earlier queue below 2 s stays unreported.

@@ -74,8 +74,7 @@ fn queueing_delay_of_the_downlink_is_reported_as_lag() {
 }
 
 #[test]
-#[should_panic(expected = "known issue N12")]
-fn known_issue_n12_queueing_delay_that_precedes_the_start_is_reported_as_lag() {
+fn queueing_delay_that_precedes_the_start_is_reported_as_lag() {
     let mut script = Script::new(7);
     (0..120).for_each(|index| _ = script.add_publication(1000 * index, 2, &[]));
     let mut run = script.start_run();
@@ -86,10 +85,7 @@ fn known_issue_n12_queueing_delay_that_precedes_the_start_is_reported_as_lag() {
         |_| 6000,
         |run, at_ms| {
             let lag = run.simulation.get_engine(0).get_status().lag;
-            assert!(
-                at_ms < 60_000 || !run.is_ready(0) || lag.as_secs() >= 5,
-                "known issue N12: lag {lag:?} at {at_ms} ms"
-            );
+            assert!(at_ms < 60_000 || !run.is_ready(0) || lag.as_secs() >= 5, "lag {lag:?} at {at_ms} ms");
         },
     );
 }

@@ -97,6 +97,8 @@ impl Engine {
         // No backlog shows the messages whose votes still wait in a link's queue.
         let honest_count = self.get_min_honest_count();
         let transit_delay = self.transit_delays.compute_reported_delay(now, honest_count.into());
+        let transit_delay =
+            transit_delay.max(self.liveness.compute_queue_delay(self.broadcast.samples(), honest_count.into()));
         (if transit_delay > self.limits.stall_timeout { lag.max(transit_delay) } else { lag }, count)
     }
 

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::transit::select_common_delay;
 use crate::flow::{Median, Timer};
 use crate::member_table::MemberTable;
 use crate::sample::{Samples, Voter};
@@ -41,6 +42,8 @@ struct Peer {
     unanswered_count: u8,
     has_replied: bool,
     round_trip_time: Option<Duration>,
+    /// The age of the probe in the last reply. Unlike `round_trip_time`, it includes the longest delays.
+    reply_delay: Option<Duration>,
     is_following: bool,
     stream: Option<u32>,
 }
@@ -140,6 +143,15 @@ impl Liveness {
         self.median_round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME)
     }
 
+    /// Returns the delay of most voters' last replies, if it is too long for a path and so shows a queue. Frames cannot
+    /// show a queue that precedes the first of them, because it looks like a clock offset.
+    pub fn compute_queue_delay(&self, samples: &Samples, min_count: usize) -> Duration {
+        let delays = samples.voters().iter().filter_map(|voter| self.peers[voter.member].reply_delay);
+        Some(select_common_delay(delays.collect(), min_count))
+            .filter(|&delay| delay >= RESPONSE_TIMEOUT)
+            .unwrap_or_default()
+    }
+
     pub fn record_frame(&mut self, now: Duration, member: MemberId) {
         let peer = &mut self.peers[member];
         (peer.heard_at, peer.is_following) = (Some(now), false);
@@ -154,8 +166,9 @@ impl Liveness {
     /// Returns `None` if no probe is unanswered, and otherwise whether the member was unresponsive.
     pub fn record_reply(&mut self, now: Duration, member: MemberId, nonce: u32, is_voting: bool) -> Option<bool> {
         let was_unresponsive = !self.is_responsive(now, member);
-        let peer = Some(&mut self.peers[member]).filter(|peer| peer.unanswered_count > 0)?;
         let elapsed = Duration::from_micros((now.as_micros() as u32).wrapping_sub(nonce).into());
+        self.peers[member].reply_delay = Some(elapsed);
+        let peer = Some(&mut self.peers[member]).filter(|peer| peer.unanswered_count > 0)?;
         if elapsed <= now.saturating_sub(peer.unanswered_since) + Duration::from_micros(1) && elapsed < RESPONSE_TIMEOUT
         {
             let elapsed = elapsed.max(now.saturating_sub(peer.probed_at));

@@ -65,10 +65,14 @@ impl TransitDelays {
 
     fn select_delay(&self, now: Duration, min_count: usize, sample_lifetime: Duration) -> Duration {
         let recent = self.paths.iter().flatten().filter(|path| now < path.received_at + sample_lifetime);
-        let mut delays: Vec<_> = recent.map(|path| path.delay_ms).collect();
-        let rank = delays.len().checked_sub(min_count.max(1)).map(|rank| rank.min(delays.len() / 4));
-        Duration::from_millis(rank.map_or(0, |rank| (*delays.select_nth_unstable(rank).1).into()))
+        select_common_delay(recent.map(|path| Duration::from_millis(path.delay_ms.into())).collect(), min_count)
     }
+}
+
+/// Returns the delay that three quarters of `delays` reach, and at least `min_count` of them.
+pub(super) fn select_common_delay(mut delays: Vec<Duration>, min_count: usize) -> Duration {
+    let rank = delays.len().checked_sub(min_count.max(1)).map(|rank| rank.min(delays.len() / 4));
+    rank.map_or(Duration::ZERO, |rank| *delays.select_nth_unstable(rank).1)
 }
 
 #[cfg(test)]
