@@ -21,8 +21,15 @@
 **Cause.** The file alone cannot show whether sections were removed or never existed.
 
 **Fix.** The first fix is undone. A start with token sections creates `explicit-tokens.marker` in the data directory. With that file, `run` and `config check` refuse
-a configuration without sections. If the last section is removed before the first start of this release, or together with the data directory, the defaults apply.
+a configuration without sections.
 
 **Test.** `default_tokens_apply_only_to_a_node_that_has_never_listed_tokens`.
 
 **Cost.** One empty file.
+
+## The marker was lost with the data directory
+
+A second marker now lies beside that directory, like the roster's backup: `token_removed_with_the_data_directory_is_refused`.
+
+**Open.** A file whose last section was removed under 0.2.0 equals a released file that never had one, and that release accepted the same tokens. Refusing both was tried
+(above) and stopped upgraded nodes. `known_issue_n8_token_removed_before_the_upgrade_is_refused` shows it.

@@ -12,7 +12,7 @@ use nuhaven_proto::roster::SignedRoster;
 use crate::Config;
 
 pub const CONFIG_FILE_NAME: &str = "nuhaven.toml";
-/// An empty file in the data directory, which shows that the node has run with `[[api.tokens]]` sections.
+/// An empty file that shows that the node has run with `[[api.tokens]]` sections.
 const TOKEN_MARKER_FILE_NAME: &str = "explicit-tokens.marker";
 const TOKEN_LENGTH: RangeInclusive<usize> = 16..=512;
 
@@ -69,24 +69,38 @@ pub fn read_token(path: &Path) -> Result<String> {
     Ok(token)
 }
 
+/// Returns the marker in the data directory, and the one beside it, which outlasts a loss or restore of that directory.
+fn list_token_markers(config: &Config) -> [PathBuf; 2] {
+    [
+        config.data_directory.join(TOKEN_MARKER_FILE_NAME),
+        config.data_directory.with_added_extension(TOKEN_MARKER_FILE_NAME),
+    ]
+}
+
 /// Fails if the last `[[api.tokens]]` section was removed, because the default tokens may be revoked ones.
 pub(crate) fn check_token_marker(config: &Config) -> Result<()> {
-    let path = config.data_directory.join(TOKEN_MARKER_FILE_NAME);
-    ensure!(
-        !config.api.has_implicit_tokens || !path.try_exists().with_context(|| format!("cannot access {path:?}"))?,
-        "api.tokens is empty, and the default tokens do not apply to a node that has listed its tokens before; add an \
+    for path in list_token_markers(config) {
+        ensure!(
+            !config.api.has_implicit_tokens || !path.try_exists().with_context(|| format!("cannot access {path:?}"))?,
+            "api.tokens is empty, and the default tokens do not apply to a node that has listed its tokens before; add an \
          [[api.tokens]] section with file and scopes"
-    );
+        );
+    }
     Ok(())
 }
 
 pub(crate) fn write_token_marker(config: &Config) -> Result<()> {
-    let path = config.data_directory.join(TOKEN_MARKER_FILE_NAME);
-    if config.api.has_implicit_tokens || path.try_exists()? {
+    if config.api.has_implicit_tokens {
         return Ok(());
     }
     fs::create_dir_all(&config.data_directory)?;
-    crate::atomic_file::replace_file(&path, b"")
+    let [inside, beside] = list_token_markers(config)
+        .map(|path| if path.try_exists()? { Ok(()) } else { crate::atomic_file::replace_file(&path, b"") });
+    // As for the roster's backup, a read-only parent of the data directory does not prevent the start.
+    if let Err(error) = beside {
+        tracing::warn!("cannot record the use of api.tokens beside the data directory: {error:#}");
+    }
+    inside
 }
 
 pub fn read_roster(path: &Path) -> Result<SignedRoster> {

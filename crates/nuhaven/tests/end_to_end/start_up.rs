@@ -13,6 +13,12 @@ fn start_node(testnet: &Testnet) -> Process {
     node
 }
 
+/// Releases up to 0.2.0 do not write these files.
+fn remove_token_markers(data_directory: &Path) {
+    fs::remove_file(data_directory.join("explicit-tokens.marker")).unwrap();
+    fs::remove_file(data_directory.with_added_extension("explicit-tokens.marker")).unwrap();
+}
+
 #[test]
 fn default_tokens_apply_only_to_a_node_that_has_never_listed_tokens() {
     let testnet = Testnet::start(1);
@@ -24,8 +30,7 @@ fn default_tokens_apply_only_to_a_node_that_has_never_listed_tokens() {
         testnet.spawn_client(0, "config check").expect_failure("api.tokens is empty");
         testnet.spawn_client(0, "run").expect_failure("api.tokens is empty");
     }
-    // Releases up to 0.2.0 do not write this file.
-    fs::remove_file(node.data_directory.join("explicit-tokens.marker")).unwrap();
+    remove_token_markers(&node.data_directory);
     (0..2).for_each(|_| drop(start_node(&testnet)));
 }
 
@@ -72,13 +77,10 @@ fn is_removed_token_accepted(edit_data_directory: impl FnOnce(&Path)) -> bool {
 #[test]
 #[should_panic(expected = "known issue N8")]
 fn known_issue_n8_token_removed_before_the_upgrade_is_refused() {
-    // Releases up to 0.2.0 do not write this file.
-    let remove_marker = |directory: &Path| fs::remove_file(directory.join("explicit-tokens.marker")).unwrap();
-    assert!(!is_removed_token_accepted(remove_marker), "known issue N8");
+    assert!(!is_removed_token_accepted(remove_token_markers), "known issue N8");
 }
 
 #[test]
-#[should_panic(expected = "known issue N8")]
-fn known_issue_n8_token_removed_with_the_data_directory_is_refused() {
-    assert!(!is_removed_token_accepted(|directory| fs::remove_dir_all(directory).unwrap()), "known issue N8");
+fn token_removed_with_the_data_directory_is_refused() {
+    assert!(!is_removed_token_accepted(|directory| fs::remove_dir_all(directory).unwrap()));
 }
