@@ -61,9 +61,15 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
             print(f"{api_url}: {error!r}", file=sys.stderr)
             if isinstance(error, HTTPError) and error.code == 410:
                 pruned_urls.add(api_url)
-            elif isinstance(error, HTTPError) and error.code in (408, 429):
-                pruned_urls.clear()  # A busy node may retain the messages.
+            elif isinstance(error, HTTPError) and is_deferred(error):
+                pruned_urls.clear()  # That node may retain the messages.
         time.sleep(0.5)
+
+
+def is_deferred(error: HTTPError) -> bool:
+    """Return whether the node is reachable but cannot serve the request yet. A proxy sends no problem document."""
+    is_from_node = error.headers.get_content_type() == "application/problem+json"
+    return error.code in (408, 429) or (error.code >= 500 and is_from_node)
 
 
 def decode_payload(record: dict[str, Any]) -> str | bytes:

@@ -12,3 +12,8 @@ would break working proxies, and older nodes refuse an unknown query parameter.
 **Test.** `history_fails_if_its_response_is_truncated_between_records`.
 
 **Cost.** One optional header and one byte.
+
+## A proxy that drops unknown headers
+
+A second tester (model-labelled) got the same result behind a proxy that forwards no `Nuhaven-*` header. The request and the announcement now also travel as a parameter of the
+media type, in `Accept` and `Content-Type`. The test above runs with either header dropped. The Rust client still sends both, because 0.3.0 knows only the first.

@@ -26,3 +26,14 @@ and takes the smallest gap. It does not wait for an unreachable node, which migh
 **Test.** `gap_is_not_accepted_after_one_failure_of_a_node_that_retains_the_messages`.
 
 **Cost.** No gap is accepted while a listed node keeps answering 429 or keeps losing its streams.
+
+## One 503 accepted the gap
+
+**Cause.** Every 503 counted as an unreachable node. The comparison of gaps also passed over a node that refused one request, and took the next larger gap.
+
+**Fix.** A 5xx response with a problem code comes from the node itself, and counts like a 429, in both places and in the Python example. One without a code comes from a proxy.
+
+**Tests.** `gap_is_not_accepted_after_one_503_of_a_node_that_retains_the_messages`, whose mock now sends a code as every node does;
+`larger_gap_is_not_accepted_after_one_503_of_the_node_with_the_smallest`; `gap_is_accepted_while_the_proxy_of_another_node_answers_503`.
+
+**Cost.** No gap is accepted while a listed node keeps answering 503.

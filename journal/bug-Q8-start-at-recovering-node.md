@@ -7,7 +7,6 @@
 **Cause.** Both took the end of the log from the first node that answered.
 
 **Fix.** They prefer a healthy node. If all are recovering, `--last` waits, and `--no-follow` prints what the log holds and exits with 1.
-`GET /v1/checkpoint` still answers while recovering: it names a position of that log correctly, and a node without peers must stay readable.
 
 **Test.** `end_of_a_recovering_log_is_not_the_present`.
 
@@ -26,3 +25,14 @@
 **Test.** `end_of_a_recovering_log_is_not_the_present`.
 
 **Cost.** `--last N --no-follow` prints nothing at a recovering node.
+
+## The HTTP API had the same fault
+
+**Symptom.** A recovering node's `/v1/checkpoint` and `last=0&follow=true` started before messages that other nodes had long delivered.
+
+**Fix.** Both get 503 during a recovery. The console and `--no-follow` need a position in the log as it is, and ask with `provisional=true`. Holding the request
+until the recovery ends was rejected: it would silently skip what is published meanwhile.
+
+**Tests.** `checkpoint_of_a_recovering_node_is_refused_or_covers_old_messages` and `last_0_at_a_recovering_node_is_refused_or_omits_old_messages`.
+
+**Cost.** These requests fail for the length of a recovery, after every restart. Four tests that read a position at a node without peers now send `provisional=true`.

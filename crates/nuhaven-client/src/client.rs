@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, CONNECTION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::stream::limit_duration;
 use crate::types::{Deletion, Delivery, EvidenceList, LogEnd, Outbox, OutboxEntry, PeerList, Problem, Roster, Status};
@@ -57,13 +57,24 @@ impl Client {
     }
 
     /// Returns the cursor and the checkpoint `record_count` records before the end of the log, or at its start.
+    ///
+    /// A recovering node refuses with the code `recovering`, unless `record_count` is `u64::MAX`.
     pub async fn get_checkpoint(&self, record_count: u64) -> Result<LogEnd> {
-        self.download_checkpoint(record_count, RESPONSE_TIMEOUT).await
+        self.download_checkpoint(("last", record_count), RESPONSE_TIMEOUT).await
+    }
+
+    /// Returns the end of the log even while the node is recovering, when old messages may still follow it.
+    pub async fn get_provisional_checkpoint(&self) -> Result<LogEnd> {
+        self.download_checkpoint(("provisional", true), RESPONSE_TIMEOUT).await
     }
 
     /// A checkpoint can take minutes on a slow link, so only the time without progress is limited.
-    pub(crate) async fn download_checkpoint(&self, record_count: u64, silence_timeout: Duration) -> Result<LogEnd> {
-        let request = self.create_request(Method::GET, "/v1/checkpoint").query(&[("last", record_count)]);
+    pub(crate) async fn download_checkpoint(
+        &self,
+        parameter: (&str, impl Serialize),
+        silence_timeout: Duration,
+    ) -> Result<LogEnd> {
+        let request = self.create_request(Method::GET, "/v1/checkpoint").query(&[parameter]);
         let (mut response, mut body) = (limit_duration(silence_timeout, send_request(request)).await?, Vec::new());
         while let Some(chunk) = limit_duration(silence_timeout, async { Ok(response.chunk().await?) }).await? {
             body.extend_from_slice(&chunk);

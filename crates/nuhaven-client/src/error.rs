@@ -55,6 +55,14 @@ impl Error {
         self.problem().is_some_and(|problem| problem.status == 404 && problem.code.is_empty())
     }
 
+    /// Whether the node is reachable but cannot serve the request yet. A 502 or 504, or a 503 without a problem
+    /// document, is from a proxy whose node may be gone.
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.problem().is_some_and(|problem| {
+            matches!(problem.status, 408 | 429) || problem.status >= 500 && !problem.code.is_empty()
+        })
+    }
+
     /// Whether the same request to the same node may succeed later without an operator's action.
     pub fn is_transient(&self) -> bool {
         match self {

@@ -3,11 +3,14 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{Body, Method, RequestBuilder, Response};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{check_id, send_request};
-use crate::types::{BLOCKED_TIMEOUT, Checkpoint, Delivery, END_LINE_HEADER, MAX_UPLOAD_TIME_PER_BYTE, StreamLine};
+use crate::types::{
+    BLOCKED_TIMEOUT, Checkpoint, Delivery, END_LINE_HEADER, END_LINE_MEDIA_TYPE, MAX_UPLOAD_TIME_PER_BYTE, StreamLine,
+};
 use crate::{Client, Error, Result};
 
 /// A delivery record with the largest payload and the most links has about 100 KB.
@@ -119,7 +122,7 @@ impl Client {
 async fn open_stream(client: &Client, request: RequestBuilder, options: &StreamOptions) -> Result<DeliveryStream> {
     let &StreamOptions { payload, header, limit, silence_timeout, .. } = options;
     let request = request.query(&[("payload", payload), ("header", header)]).query(&[("limit", limit)]);
-    let (http, request) = request.header(END_LINE_HEADER, "true").build_split();
+    let (http, request) = request.header(END_LINE_HEADER, "true").header(ACCEPT, END_LINE_MEDIA_TYPE).build_split();
     let request = request?;
     let body_size = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
     let response = tokio::select! {
@@ -127,7 +130,11 @@ async fn open_stream(client: &Client, request: RequestBuilder, options: &StreamO
         response = send_request(RequestBuilder::from_parts(http, request)) => response?,
         error = wait_for_upload_timeout(client, body_size, silence_timeout) => return Err(error),
     };
-    let is_end_line_pending = response.headers().contains_key(END_LINE_HEADER);
+    let is_end_line_pending = response.headers().contains_key(END_LINE_HEADER)
+        || response
+            .headers()
+            .get(CONTENT_TYPE)
+            .is_some_and(|value| value.as_bytes().starts_with(END_LINE_MEDIA_TYPE.as_bytes()));
     Ok(DeliveryStream {
         response,
         is_end_line_pending,

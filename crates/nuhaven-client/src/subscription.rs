@@ -142,7 +142,7 @@ impl Subscription {
         let is_error_line = was_open && error.problem().is_some();
         let is_acceptable_gap = self.options.accept_gap && error.problem().is_some_and(|problem| problem.status == 410);
         // A node that has lost a connection or is busy may still retain the messages.
-        if error.problem().map_or(was_open, |problem| matches!(problem.status, 408 | 429)) {
+        if error.is_deferred() || was_open && !is_error_line {
             self.pruned_indexes.clear();
         }
         let is_transient = error.is_transient()
@@ -254,7 +254,7 @@ impl Connection {
             sleep(delay).await;
             let is_first_stream = checkpoint == Checkpoint::default();
             if is_first_stream {
-                checkpoint = client.download_checkpoint(u64::MAX, options.silence_timeout).await?.checkpoint;
+                checkpoint = client.download_checkpoint(("last", u64::MAX), options.silence_timeout).await?.checkpoint;
             }
             // The node may prune its oldest segment between the two requests.
             let stream = resume_stream(&client, &checkpoint, &options, is_first_stream).await?;
@@ -274,7 +274,7 @@ async fn resume_stream(
     client.stream_deliveries(&Start::Checkpoint(checkpoint.clone()), options).await
 }
 
-/// Accepts a gap at the first of `clients` that answers, in ascending order of the unseen messages that they have pruned.
+/// Accepts a gap at the first of `clients` that is reachable, in ascending order of the unseen messages that they have pruned.
 async fn open_with_smallest_gap(
     clients: Vec<(usize, Client)>,
     checkpoint: Checkpoint,
@@ -286,16 +286,18 @@ async fn open_with_smallest_gap(
     };
     let (mut candidates, mut last_error) = (BTreeMap::new(), Error::StreamClosed);
     for (index, client) in clients {
-        match client.download_checkpoint(u64::MAX, options.silence_timeout).await {
+        match client.download_checkpoint(("last", u64::MAX), options.silence_timeout).await {
             Ok(pruned) => {
                 _ = candidates.insert((pruned.checkpoint.entries().map(count_unseen).sum::<u64>(), index), client)
             }
+            Err(error) if error.is_deferred() => return Err(error),
             Err(error) => last_error = error,
         }
     }
     for ((_, index), client) in candidates {
         match resume_stream(&client, &checkpoint, &options, true).await {
             Ok(stream) => return Ok((index, checkpoint, stream)),
+            Err(error) if error.is_deferred() => return Err(error),
             Err(error) => last_error = error,
         }
     }

@@ -21,6 +21,8 @@ pub const CURSOR_HEADER: &str = "nuhaven-cursor";
 pub const END_CURSOR_HEADER: &str = "nuhaven-end-cursor";
 /// In a request for a stream, asks for an empty line at its end. In the response, announces that line.
 pub const END_LINE_HEADER: &str = "nuhaven-end-line";
+/// Has the same meaning in `Accept` and `Content-Type`, which even a proxy that drops unknown headers forwards.
+pub const END_LINE_MEDIA_TYPE: &str = "application/x-ndjson; end-line=true";
 /// How long a stream without `follow` waits for a repair, or for the messages of its checkpoint. It sends no heartbeats.
 pub const BLOCKED_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -258,19 +258,56 @@ async fn not_found_response_of_a_proxy_is_retried() {
     assert_eq!(collect_seqs(&mut create_subscription(&[&node], TEST_TIMEOUT), 2).await.unwrap(), [1, 2]);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue Q6")]
-async fn known_issue_q6_gap_is_not_accepted_after_one_503_of_a_node_that_retains_the_messages() {
-    // Before it accepts a gap, the client downloads the node's oldest checkpoint.
-    let oldest = nuhaven_client::types::LogEnd { cursor: String::new(), checkpoint: Checkpoint::default() };
-    let oldest = Reply::Close(200, serde_json::to_string(&oldest).unwrap());
-    let pruned = MockNode::start(vec![create_refusal(410), oldest, create_refusal(410)]).await;
-    let retaining = MockNode::start(vec![create_refusal(503), Reply::Stall(format_deliveries(&[1, 2]))]).await;
+/// The response to the request that precedes the acceptance of a gap: the node has pruned `0..=pruned_seq`.
+fn create_oldest_checkpoint(pruned_seq: u64) -> Reply {
+    let mut oldest = nuhaven_client::types::LogEnd { cursor: String::new(), checkpoint: Checkpoint::default() };
+    oldest.checkpoint.advance(0, pruned_seq);
+    Reply::Close(200, serde_json::to_string(&oldest).unwrap())
+}
+
+/// Unlike a proxy, a node gives every refusal a code.
+fn create_node_unavailable() -> Reply {
+    let problem = Problem { status: 503, code: "recovering".into(), ..Problem::default() };
+    Reply::Close(503, serde_json::to_string(&problem).unwrap())
+}
+
+fn subscribe_accepting_gaps(nodes: [&MockNode; 2]) -> Subscription {
     let mut checkpoint = Checkpoint::default();
     checkpoint.advance(0, 0);
     let options = SubscriptionOptions { accept_gap: true, silence_timeout: TEST_TIMEOUT, ..Default::default() };
-    let mut subscription = Subscription::new(vec![pruned.client.clone(), retaining.client], checkpoint, options);
+    Subscription::new(nodes.map(|node| node.client.clone()).into(), checkpoint, options)
+}
+
+#[tokio::test]
+async fn larger_gap_is_not_accepted_after_one_503_of_the_node_with_the_smallest() {
+    for before_failure in [vec![], vec![create_oldest_checkpoint(1)]] {
+        let create_round = |pruned_seq| vec![create_refusal(410), create_oldest_checkpoint(pruned_seq)];
+        let shorter = MockNode::start((0..3).flat_map(|_| create_round(9)).collect()).await;
+        let mut replies = vec![create_refusal(410)];
+        replies.extend(before_failure.into_iter().chain([create_node_unavailable()]).chain(create_round(1)));
+        replies.push(Reply::Stall(format_deliveries(&[2])));
+        let longer = MockNode::start(replies).await;
+        assert_eq!(collect_seqs(&mut subscribe_accepting_gaps([&shorter, &longer]), 1).await.unwrap(), [2]);
+        let requests = shorter.get_requests();
+        assert!(!requests.iter().any(|request| request.contains("accept_gap=true")), "{requests:?}");
+    }
+}
+
+#[tokio::test]
+async fn gap_is_accepted_while_the_proxy_of_another_node_answers_503() {
+    let replies = vec![create_refusal(410), create_oldest_checkpoint(1), Reply::Stall(format_deliveries(&[2]))];
+    let pruned = MockNode::start(replies).await;
+    let proxy = MockNode::start(vec![Reply::Close(503, "no server is available".into())]).await;
+    assert_eq!(collect_seqs(&mut subscribe_accepting_gaps([&pruned, &proxy]), 1).await.unwrap(), [2]);
+    assert!(pruned.get_requests()[2].contains("accept_gap=true"));
+}
+
+#[tokio::test]
+async fn gap_is_not_accepted_after_one_503_of_a_node_that_retains_the_messages() {
+    let pruned = MockNode::start(vec![create_refusal(410), create_oldest_checkpoint(1), create_refusal(410)]).await;
+    let retaining = MockNode::start(vec![create_node_unavailable(), Reply::Stall(format_deliveries(&[1, 2]))]).await;
+    let mut subscription = subscribe_accepting_gaps([&pruned, &retaining]);
     assert_eq!(collect_seqs(&mut subscription, 2).await.unwrap(), [1, 2]);
     let requests = pruned.get_requests();
-    assert!(!requests.iter().any(|request| request.contains("accept_gap=true")), "known issue Q6: {requests:?}");
+    assert!(!requests.iter().any(|request| request.contains("accept_gap=true")), "{requests:?}");
 }

@@ -153,7 +153,8 @@ fn api_failover_between_opposite_copy_orders_yields_one_payload() {
     start_with_deliveries(&mut network.nodes[1], &list_with_alias(&second, &first));
     // The client has read none, one or both of the records of node 0.
     let payload_counts = [2, 1, 0].map(|unread_count| {
-        let position: LogEnd = network.nodes[0].get(&format!("/v1/checkpoint?last={unread_count}")).expect_json(200);
+        let position: LogEnd =
+            network.nodes[0].get(&format!("/v1/checkpoint?provisional=true&last={unread_count}")).expect_json(200);
         count_payloads(network.nodes[1].resume(&position.checkpoint, ""))
     });
     assert_eq!(payload_counts, [1, 0, 0]);

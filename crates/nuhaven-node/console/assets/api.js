@@ -5,6 +5,8 @@
 export const TOKEN_STORAGE_KEY = "nuhaven-token";
 /** Time without a byte of the response after which the node counts as unreachable. */
 const IDLE_TIMEOUT_MS = 8000;
+/** A complete stream of this type ends with an empty line. */
+const END_LINE_MEDIA_TYPE = "application/x-ndjson; end-line=true";
 
 export class ApiError extends Error {
   /** @param {Problem} problem */
@@ -23,7 +25,7 @@ export class ApiError extends Error {
 export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS) {
   const headers = new Headers(options?.headers);
   headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}`);
-  headers.set("Nuhaven-End-Line", "true");
+  headers.set("Accept", `${END_LINE_MEDIA_TYPE}, */*`);
   const controller = new AbortController();
   const startTimer = () => setTimeout(() => controller.abort(), idleTimeoutMs);
   let timer = startTimer();
@@ -37,7 +39,8 @@ export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS
       text += chunk;
     }
     if (!response.ok) throw new ApiError(JSON.parse(text));
-    if (response.headers.has("Nuhaven-End-Line") && text !== "\n" && !text.endsWith("\n\n")) {
+    const hasEndLine = response.headers.get("Content-Type")?.startsWith(END_LINE_MEDIA_TYPE);
+    if (hasEndLine && text !== "\n" && !text.endsWith("\n\n")) {
       throw new TypeError("the response is truncated");
     }
     return { text, status: response.status, headers: response.headers };

@@ -28,7 +28,7 @@ export class Checkpoint {
    */
   async trackRead(readToEnd) {
     const isRefreshDue = performance.now() - this.#refreshTime >= REFRESH_INTERVAL_MS;
-    const logEnd = isRefreshDue && (await getJson("v1/checkpoint").catch(ignoreUnavailable));
+    const logEnd = isRefreshDue && (await getJson("v1/checkpoint?provisional=true").catch(ignoreUnavailable));
     const page = await readToEnd();
     if (logEnd) {
       this.#federation = logEnd.checkpoint.federation;

@@ -41,6 +41,7 @@ const CHECKPOINT_ENTRY_SIZE: usize = 96;
         (status = 409, description = "The cursor is from another node or from lost history"),
         (status = 410, description = "Records after the cursor are pruned"),
         (status = 429, description = "Too many open streams"),
+        (status = 503, description = "The request has `last` and `follow`, and the node is recovering"),
     ),
 )]
 pub async fn list_deliveries(
@@ -62,6 +63,9 @@ pub async fn list_deliveries(
     }
     let page_size = (before.is_some() && after.is_none() && options.limit < u64::MAX).then_some(options.limit);
     let last = last.or(page_size).filter(|_| get_last_event_id(&headers).is_none());
+    if last.is_some() && options.follow {
+        check_end_is_present(&api)?;
+    }
     let reader = &api.reader;
     let mut start = parse_start(reader, &headers, after, &mut options)?;
     let end = match before.as_deref() {
@@ -174,17 +178,36 @@ pub async fn resume_deliveries(
 
 /// Get the checkpoint of a position in the log
 #[utoipa::path(get, path = "/v1/checkpoint",
-    params(("last" = Option<u64>, Query, description = "Leave out this many of the newest records; default 0")),
-    responses((status = 200, body = LogEnd, description = "A cursor and the equivalent checkpoint")),
+    params(
+        ("last" = Option<u64>, Query, description = "Leave out this many of the newest records; default 0"),
+        ("provisional" = Option<bool>, Query, description = "Answer even while the node is recovering; default false"),
+    ),
+    responses(
+        (status = 200, body = LogEnd, description = "A cursor and the equivalent checkpoint"),
+        (status = 503, description = "The node is recovering, so its log may end in the past"),
+    ),
 )]
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Json<LogEnd>> {
     let record_count = query.take_one("last")?.unwrap_or(0);
+    let is_provisional = query.take_one("provisional")?.unwrap_or(false);
     query.reject_unknown()?;
+    // `u64::MAX` names the oldest position however long the log becomes.
+    if !is_provisional && record_count < u64::MAX {
+        check_end_is_present(&api)?;
+    }
     let (cursor, slots) = compute_frontier(&api.reader, record_count).await?;
     let mut checkpoint = Checkpoint::default();
     checkpoint.federation = Some(const_hex::encode(api.handle.get_roster().federation.0));
     slots.iter().for_each(|slot| checkpoint.advance(slot.sender.0, slot.seq.0));
     Ok(Json(LogEnd { cursor: cursor.to_string(), checkpoint }))
+}
+
+/// A client that starts at the end of a recovering node's log would get old messages as new ones.
+fn check_end_is_present(api: &Api) -> ApiResult<()> {
+    if api.is_recovering() {
+        return Err(ApiError::new(503, "recovering", "the node is recovering, so its log may end in the past"));
+    }
+    Ok(())
 }
 
 fn take_stream_options(api: &Api, query: &mut Query, headers: &HeaderMap) -> ApiResult<StreamOptions> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, header};
 use nuhaven_client::parse_unix_micros;
+use nuhaven_client::types::{END_LINE_HEADER, END_LINE_MEDIA_TYPE};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::Filter;
@@ -39,9 +40,12 @@ impl FormatParameters {
 
     /// Returns the options of a stream without a filter that does not follow the log.
     pub fn into_options(self, headers: &HeaderMap) -> StreamOptions {
-        let mut accepted = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
+        let is_accepted = |media_type: &str| {
+            let mut values = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
+            values.any(|value| value.to_ascii_lowercase().contains(media_type))
+        };
         let format = Format {
-            is_sse: accepted.any(|value| value.to_ascii_lowercase().contains("text/event-stream")),
+            is_sse: is_accepted("text/event-stream"),
             with_payload: self.payload.unwrap_or(true),
             with_header: self.header.unwrap_or(false),
             with_aliases: self.aliases.unwrap_or(false),
@@ -51,7 +55,11 @@ impl FormatParameters {
             filter: None,
             limit: self.limit.unwrap_or(u64::MAX),
             follow: false,
-            with_end_line: headers.contains_key(nuhaven_client::types::END_LINE_HEADER),
+            with_end_line: headers.contains_key(END_LINE_HEADER) || is_accepted(END_LINE_MEDIA_TYPE),
+            media_type: ["text/event-stream", END_LINE_MEDIA_TYPE]
+                .into_iter()
+                .find(|name| is_accepted(name))
+                .unwrap_or("application/x-ndjson"),
             is_start_movable: false,
         }
     }

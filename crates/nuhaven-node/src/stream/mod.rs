@@ -75,6 +75,7 @@ pub struct StreamOptions {
     pub is_start_movable: bool,
     /// Whether an empty line ends the body. Over HTTP/1.0, nothing else distinguishes its end from a crash.
     pub with_end_line: bool,
+    pub media_type: &'static str,
 }
 
 pub struct DeliveryStream {
@@ -85,6 +86,7 @@ pub struct DeliveryStream {
     cursor: Cursor,
     is_start_movable: bool,
     with_end_line: bool,
+    media_type: &'static str,
     remaining_count: u64,
     /// `None` if the stream follows the log.
     end: Option<Cursor>,
@@ -135,6 +137,7 @@ impl DeliveryStream {
             cursor: range.start,
             is_start_movable: options.is_start_movable,
             with_end_line: options.with_end_line,
+            media_type: options.media_type,
             remaining_count: options.limit,
             end: (!options.follow).then_some(range.end),
             seen: None,
@@ -446,7 +449,7 @@ impl DeliveryStream {
 
 impl IntoResponse for DeliveryStream {
     fn into_response(self) -> Response {
-        let content_type = if self.format.is_sse { "text/event-stream" } else { "application/x-ndjson" };
+        let content_type = self.media_type;
         let cursor = self.cursor.to_string();
         let end_header = self.end.map(|end| [(END_CURSOR_HEADER, end.to_string())]);
         let end_line_header = self.with_end_line.then_some([(END_LINE_HEADER, "true")]);

@@ -19,7 +19,7 @@ fn node_accepts_its_own_checkpoint_above_8_mib() {
     let gaps = (1..=220_000).map(|number| Gap { first_index: 0, last: create_slot(number), last_id: None });
     append_records(&network.nodes[0], gaps.map(Record::Gap));
     network.nodes[0].start();
-    let LogEnd { checkpoint, .. } = network.nodes[0].get("/v1/checkpoint").expect_json(200);
+    let LogEnd { checkpoint, .. } = network.nodes[0].get("/v1/checkpoint?provisional=true").expect_json(200);
     assert!(serde_json::to_vec(&checkpoint).unwrap().len() > 8 << 20);
     assert_eq!(network.nodes[0].resume(&checkpoint, "").read_lines().count(), 0);
 
@@ -42,7 +42,7 @@ fn known_issue_q4_checkpoint_size_does_not_depend_on_past_incarnations() {
         let node = &mut network.nodes[0];
         write_deliveries(node, &messages.iter().map(|message| (message, DeliveryNotes::default())).collect::<Vec<_>>());
         node.start();
-        node.get("/v1/checkpoint").expect_status(200).bytes().unwrap().len()
+        node.get("/v1/checkpoint?provisional=true").expect_status(200).bytes().unwrap().len()
     });
     assert!(old_size < 2 * young_size, "known issue Q4: the checkpoint grew from {young_size} to {old_size} bytes");
 }
@@ -131,20 +131,18 @@ fn start_recovering_node() -> (Network, String) {
 }
 
 #[test]
-#[should_panic(expected = "known issue Q8")]
-fn known_issue_q8_checkpoint_of_a_recovering_node_is_refused_or_covers_old_messages() {
+fn checkpoint_of_a_recovering_node_is_refused_or_covers_old_messages() {
     let (mut network, old_id) = start_recovering_node();
     let response = network.nodes[0].get("/v1/checkpoint").send().unwrap();
     if response.status() != 503 {
         let LogEnd { checkpoint, .. } = response.error_for_status().unwrap().json().unwrap();
         network.start_stopped_nodes();
-        assert!(!network.nodes[1].resume(&checkpoint, "").read_ids().contains(&old_id), "known issue Q8");
+        assert!(!network.nodes[1].resume(&checkpoint, "").read_ids().contains(&old_id));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue Q8")]
-fn known_issue_q8_last_0_at_a_recovering_node_is_refused_or_omits_old_messages() {
+fn last_0_at_a_recovering_node_is_refused_or_omits_old_messages() {
     let (mut network, old_id) = start_recovering_node();
     let response = network.nodes[0].get("/v1/deliveries?last=0&follow=true&limit=1").send().unwrap();
     if response.status() != 503 {
@@ -154,6 +152,6 @@ fn known_issue_q8_last_0_at_a_recovering_node_is_refused_or_omits_old_messages()
         let new_id = network.nodes[0].publish("new");
         let body = response.text().unwrap();
         assert!(body.contains(&old_id) || body.contains(&new_id), "{body}");
-        assert!(!body.contains(&old_id), "known issue Q8: {body}");
+        assert!(!body.contains(&old_id), "{body}");
     }
 }

@@ -65,7 +65,7 @@ fn pages_in_both_directions_equal_the_filtered_log() {
 fn filtered_stream_reports_the_cursor_that_it_has_reached() {
     let network = start_node_with_history();
     let node = &network.nodes[0];
-    let end: LogEnd = node.get("/v1/checkpoint").expect_json(200);
+    let end: LogEnd = node.get("/v1/checkpoint?provisional=true").expect_json(200);
     assert_eq!(node.get("/v1/deliveries?sender=node-0000").expect_status(200).headers()[END_CURSOR_HEADER], end.cursor);
     let filter = Filter { senders: vec!["node-0003".into()], ..Filter::default() };
     run_async(async {

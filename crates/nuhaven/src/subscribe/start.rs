@@ -46,8 +46,17 @@ pub async fn get_start_checkpoint(
 
 /// Returns the state of a node and the checkpoint of its whole log. It prefers the first healthy one of `clients`.
 pub async fn get_end_checkpoint(clients: &[Client]) -> Result<(NodeState, Checkpoint)> {
-    let read_node =
-        async |client: &Client| Ok((client.get_status().await?, client.get_checkpoint(0).await?.checkpoint));
+    let read_node = async |client: &Client| {
+        let mut status = client.get_status().await?;
+        let end = match client.get_checkpoint(0).await {
+            Err(error) if error.problem().is_some_and(|problem| problem.code == "recovering") => {
+                status.state = NodeState::Recovering;
+                client.get_provisional_checkpoint().await
+            }
+            result => result,
+        };
+        Ok((status, end?.checkpoint))
+    };
     let responses: FuturesOrdered<_> = clients.iter().map(&read_node).collect();
     select_response(responses).await.inspect(|&(state, _)| print_incomplete_warning(state))
 }
