@@ -1,6 +1,6 @@
 //! Filters, paging backwards and replies.
 
-use nuhaven_client::types::{Checkpoint, Delivery, END_CURSOR_HEADER, LogEnd, Receipt, StreamLine};
+use nuhaven_client::types::{CURSOR_HEADER, Checkpoint, Delivery, END_CURSOR_HEADER, LogEnd, Receipt, StreamLine};
 use nuhaven_client::{Event, Filter, Start, StreamOptions, Subscription, SubscriptionOptions};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::storage::DeliveryNotes;
@@ -68,9 +68,11 @@ fn filtered_stream_reports_the_cursor_that_it_has_reached() {
     let end: LogEnd = node.get("/v1/checkpoint?provisional=true").expect_json(200);
     assert_eq!(node.get("/v1/deliveries?sender=node-0000").expect_status(200).headers()[END_CURSOR_HEADER], end.cursor);
     let filter = Filter { senders: vec!["node-0003".into()], ..Filter::default() };
+    let last_page = node.get("/v1/deliveries?sender=node-0003&last=1").expect_status(200);
+    let start = Start::After(last_page.headers()[CURSOR_HEADER].to_str().unwrap().to_owned());
     run_async(async {
         let options = StreamOptions { filter, ..StreamOptions::default() };
-        let mut stream = node.create_client().stream_deliveries(&Start::Last(1), options).await.unwrap();
+        let mut stream = node.create_client().stream_deliveries(&start, options).await.unwrap();
         assert!(matches!(stream.next_event().await, Ok(Some(StreamLine::Delivery(record))) if record.sender_id == 3));
         assert!(matches!(stream.next_event().await, Ok(Some(StreamLine::Progress(line))) if line.cursor == end.cursor));
     });
