@@ -29,15 +29,23 @@ OPENER = build_opener(ProxyHandler({}))  # A proxy from the environment would re
 def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     """Yield delivery, gap and alias records from `nodes`, a list of API URLs with their tokens."""
     last_seen: dict[tuple[int, int], dict[str, Any]] = {}
+    federation: str | None = None
     max_lag_ms = MAX_LAG_MS
     pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried without progress.
     for api_url, token in itertools.cycle(nodes):
-        checkpoint = json.dumps({"last_seen": list(last_seen.values())}).encode()
+        # With `federation`, a node of another one refuses the checkpoint. An empty one starts at the oldest record.
+        checkpoint = {"federation": federation if last_seen else None, "last_seen": list(last_seen.values())}
         url = f"{api_url}/v1/deliveries?follow=true&aliases=true"
         if api_url in pruned_urls:
             url += "&accept_gap=true"
-        request = Request(url, checkpoint, {"Authorization": f"Bearer {token}"})
+        headers = {"Authorization": f"Bearer {token}"}
+        request = Request(url, json.dumps(checkpoint).encode(), headers)
         try:
+            if not last_seen:
+                with OPENER.open(
+                    Request(f"{api_url}/v1/status", None, headers), timeout=SILENCE_TIMEOUT_SECONDS
+                ) as status:
+                    federation = json.load(status)["federation"]
             with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
                 for line in map(json.loads, response):
                     if "error" in line:

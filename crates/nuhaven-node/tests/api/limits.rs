@@ -148,3 +148,15 @@ fn request_head_is_limited_to_64_kib() {
         network.nodes[0].get("/v1/token").header("padding", "x".repeat(size)).expect_status(expected_status);
     }
 }
+
+#[test]
+fn oversized_upload_gets_its_response_after_a_pause() {
+    let network = Network::start(1, |_| {});
+    let chunk = vec![0; 1 << 20];
+    let mut socket = send_request_head(&network.nodes[0], 0, "POST /v1/messages", 16 * chunk.len());
+    socket.write_all(&chunk).unwrap();
+    // An unauthenticated connection is closed 2 s after its response.
+    std::thread::sleep(Duration::from_secs(3));
+    (1..16).for_each(|_| socket.write_all(&chunk).unwrap());
+    assert_eq!(read_status(&socket), 413);
+}

@@ -66,3 +66,20 @@ fn examples_ignore_proxy_variables() {
         });
     }
 }
+
+#[test]
+fn python_subscriber_does_not_fail_over_to_another_federation() {
+    let testnets = [Testnet::start(1), Testnet::start(1)];
+    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
+    for (testnet, payload) in testnets.iter().zip([b"incident", b"exercise"]) {
+        testnet.publish_message(0, payload);
+        command.arg(&testnet.nodes[0].api).arg(testnet.nodes[0].config.with_file_name("read.token"));
+    }
+    let subscriber = Process::spawn(&mut command, b"");
+    wait_until("subscribe.py prints", || !subscriber.read_stdout().is_empty());
+    testnets[0].kill_node(0);
+    wait_until("subscribe.py has tried the second node", || {
+        subscriber.read_stderr().contains("HTTPError 409") || subscriber.read_stdout().contains("exercise")
+    });
+    assert_eq!(subscriber.read_stdout(), "'node-0000': 'incident'\n");
+}
