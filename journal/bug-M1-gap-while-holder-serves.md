@@ -34,5 +34,22 @@ Rejected by reasoning, not built:
 `last_of_3000_members_is_asked_for_each_of_3000_chains`, `false_claim_delays_the_gap_by_one_timeout_and_hides_no_holder`.
 Only the first fails without the fix. The others guard the new search.
 
-**Still open.** A tester of this fix (model-labelled) blocked a returning node's fsync for 111 s under traffic, and it recorded a gap over 20 messages that their holder served.
-By reading, payloads are dropped while the disk is backlogged, but the holder's timeout keeps running. This case has no test.
+## The node's own failures
+
+A tester of that fix (model-labelled) blocked a returning node's fsync for 111 s under traffic, and it recorded a gap over 20 messages that their holder served.
+The timeouts ran in real time, apart from two kinds of outage. A developer (model-labelled) found the other rows by reading. Each test failed without its fix.
+
+| The node | Fix | Test |
+|---|---|---|
+| Dropped responses while its disk was backlogged | Such a response restarts its holder's timeout | `holder_is_awaited_while_the_disk_of_the_searching_node_blocks` |
+| Dropped responses of a roster version that it had yet to fetch | The same | `holder_is_awaited_while_the_searching_node_lacks_the_roster_of_its_messages` |
+| Asked nobody while its roster was unconfirmed | Any time without an update of the searches is excluded, whatever its cause | `time_without_updates_counts_toward_no_timeout` |
+| Repeated a lost request only after 60 s, because of its own rate limit | A request's timeout counts its repetitions | `lost_request_is_repeated_before_its_timeout_however_long_the_rate_limit_delays_it` |
+| Added an outage to the time of an arrival within it, and then asked no holder for that long | No time moves beyond the present | `arrival_during_an_outage_does_not_suspend_later_trial_pulls` |
+
+On seven processes with an fsync that blocked for 115 s, 0.3.0 skipped all 20 messages, and the fix delivered them; one run each.
+
+Rejected: stopping all timeouts while the disk is backlogged. A disk that blocks in cycles can still drop every response, and a silent member would then be awaited without need.
+Left as they are: a banned member has sent a forgery, so it counts as failed. A congested disk and a full backlog stop only ordinary pulls; trial pulls go on and are accepted.
+
+**Cost.** A dropped response is unverified, so a hostile member can delay a gap for as long as the node's disk is backlogged or it lacks that roster version.

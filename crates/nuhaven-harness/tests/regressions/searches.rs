@@ -1,9 +1,12 @@
 //! The search for pruned history waits for every member that may hold it, and for nothing else.
 
+use std::time::Duration;
+
 use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume, Wipe};
-use nuhaven_harness::simulator::{Action, Throttle};
+use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
 use nuhaven_proto::message::{Content, Draft};
-use nuhaven_proto::types::{Seq, Slot};
+use nuhaven_proto::types::{Class, Seq, Slot};
+use nuhaven_proto::wire;
 
 use crate::gaps::GAP_TIMEOUT_MS;
 use crate::script::{Run, Script, TOTALITY_MS};
@@ -185,4 +188,45 @@ fn tip_beside_a_fork_is_fetched_after_the_members_that_have_pruned_it_restart() 
     run.apply_operations(&[Kill, Restart], &run.list_honest_nodes());
     run.run_for(TOTALITY_MS);
     assert_eq!([first, tip, fork].map(|message| run.find_delivery(RETURNING, message.id).is_some()), [true; 3]);
+}
+
+#[test]
+fn holder_is_awaited_while_the_disk_of_the_searching_node_blocks() {
+    const MESSAGE_COUNT: u64 = 20 + 2 * GAP_TIMEOUT_MS / 50;
+    let mut script = create_script(20, &[HOLDER]);
+    (20..MESSAGE_COUNT).for_each(|index| _ = script.add_publication(RESTART_MS + 50 * index, 2, &[]));
+    let mut run = run_until_pruned(&script);
+    // The holder's first response arrives after the unsynced writes have reached their limit.
+    run.simulation
+        .set_packet_filter(Some(Box::new(|packet| packet.class != Class::Pull || packet.sender.index() != HOLDER)));
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(TOTALITY_MS);
+    let speed = DiskSpeed { fsync_time: Duration::from_secs(3600), bytes_per_second: None };
+    run.simulation.apply_action(&Action::SetThrottle(vec![RETURNING], Some(Throttle::Disk(speed))));
+    run.run_for(GAP_TIMEOUT_MS - 2 * TOTALITY_MS);
+    run.simulation.set_packet_filter(None);
+    run.run_for(2 * GAP_TIMEOUT_MS);
+    run.simulation.apply_action(&Action::SetThrottle(vec![RETURNING], None));
+    run.run_for(2 * TOTALITY_MS);
+    let delivered_count = run.list_publications(RETURNING).len() as u64;
+    assert_eq!((run.list_gaps(RETURNING), delivered_count), (Vec::new(), MESSAGE_COUNT));
+}
+
+#[test]
+fn holder_is_awaited_while_the_searching_node_lacks_the_roster_of_its_messages() {
+    let mut run = create_script(20, &[HOLDER]).start_run();
+    run.run_until(5000);
+    run.simulation.apply_action(&Action::RotateKey { node: RETURNING });
+    run.simulation.apply_action(&Action::SpreadRoster);
+    run.run_until(RESTART_MS);
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        let control = wire::Packet::decode(&packet.bytes).filter(|_| packet.class == Class::Control);
+        !matches!(control, Some(wire::Packet::Roster(_)))
+    })));
+    run.apply_operations(&[Wipe, Restart], &[RETURNING]);
+    run.run_for(2 * GAP_TIMEOUT_MS);
+    assert!(run.list_publications(RETURNING).is_empty(), "precondition: roster version 1 is missing");
+    run.simulation.set_packet_filter(None);
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..20)));
 }

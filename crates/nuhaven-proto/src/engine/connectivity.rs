@@ -135,7 +135,6 @@ impl Engine {
         self.subscriptions.reset_timeouts();
         self.requester.reset();
         self.queries.reset();
-        self.searches.handle_outage_end(self.now.monotonic);
     }
 
     /// Returns how many voters have sent their whole state: of the committee in any stream, and of the sample with

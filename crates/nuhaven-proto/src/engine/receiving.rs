@@ -36,6 +36,13 @@ impl Engine {
             return;
         };
         let (header, reference) = (routed.message.header(), routed.message.header().reference());
+        let lacks_roster = || self.rosters.get(reference.slot.seq.roster_version()).is_none();
+        if class == Class::Pull
+            && (self.durability.is_backlogged() || lacks_roster())
+            && !self.payloads.is_banned(now, peer)
+        {
+            self.searches.record_dropped_response(now, peer, reference.slot);
+        }
         let push_action = match class {
             _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,
             Class::Pull if self.requester.handle_response(now, peer, reference.slot) => PushAction::Receive,

@@ -2,7 +2,8 @@
 //!
 //! Every member is asked which slots of a pruned range it holds. A slot may become a gap once each member has answered
 //! that it lacks the slot, or has failed: for [`GAP_TIMEOUT`] it has answered no search, or has served nothing of what
-//! it claims. A holder that serves is waited for, however slow it is.
+//! it claims. A holder that serves is waited for, however slow it is. The timeouts run only while this node asks, and
+//! can accept the responses.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -66,6 +67,9 @@ struct Request {
     due_at: Duration,
     /// The end of the first pass.
     asked_at: Option<Duration>,
+    /// The sum of the retry intervals before the completed passes. It omits the delays of the rate limit.
+    retried_time: Duration,
+    retry_interval: Duration,
 }
 
 #[derive(Default)]
@@ -106,13 +110,18 @@ impl Searches {
         Self { last_nonce: nonce, ..Self::default() }
     }
 
-    /// Excludes the time since the last update from every timeout.
-    pub fn handle_outage_end(&mut self, now: Duration) {
-        let outage_time = now - std::mem::replace(&mut self.updated_at, now);
+    /// Excludes from every timeout the time in which this node has repeated no request, whatever kept it from updating.
+    fn exclude_outage(&mut self, now: Duration) {
+        let outage_time = (now - std::mem::replace(&mut self.updated_at, now)).saturating_sub(MIN_RETRY_INTERVAL);
+        if outage_time.is_zero() {
+            return;
+        }
         let peer_times = self.peers.values_mut().flat_map(|peer| [&mut peer.silent_since, &mut peer.pulled_since]);
         let request_times = self.requests.values_mut().map(|request| &mut request.asked_at);
         let search_times = self.searches.values_mut().map(|search| &mut search.progressed_at);
-        peer_times.chain(request_times).flatten().chain(search_times).for_each(|time| *time += outage_time);
+        // A response can arrive during an outage.
+        let times = peer_times.chain(request_times).flatten().chain(search_times);
+        times.for_each(|time| *time = now.min(*time + outage_time));
     }
 
     fn reset(&mut self) {
@@ -139,7 +148,8 @@ impl Searches {
         if members.iter().any(|member| self.members.binary_search(member).is_err()) {
             self.reset();
         }
-        (self.members, self.update_count, self.updated_at) = (members, self.update_count + 1, now);
+        (self.members, self.update_count) = (members, self.update_count + 1);
+        self.exclude_outage(now);
         self.searches.retain(|first, search| !is_delivered(first.with_index(search.end - 1)));
         self.requests.retain(|&nonce, request| {
             request.first_slots.retain(|first| self.searches.contains_key(first));
@@ -202,6 +212,7 @@ impl Searches {
                 request.member_index += 1;
             }
             (request.member_index, request.due_at) = (0, get_retry_time(now, *request.asked_at.get_or_insert(now)));
+            request.retried_time += std::mem::replace(&mut request.retry_interval, request.due_at - now);
         }
         packets
     }
@@ -222,12 +233,25 @@ impl Searches {
 
     /// Records that `member` has served a new message.
     pub fn record_arrival(&mut self, now: Duration, member: MemberId, slot: Slot) {
-        let search = self.searches.range_mut(slot.chain()..=slot).next_back();
-        if let Some((_, search)) = search.filter(|(_, search)| slot.index() < search.end) {
-            let peer = &mut self.peers[member];
-            (peer.has_served, peer.pulled_since, peer.trial_due_at) = (true, None, now + MAX_RETRY_INTERVAL);
+        if let Some(search) = self.restart_pull_timeout(now, member, slot) {
             search.progressed_at = now;
+            self.peers[member].has_served = true;
         }
+    }
+
+    /// Records a response of `member` that this node could not verify or store for a reason of its own.
+    pub fn record_dropped_response(&mut self, now: Duration, member: MemberId, slot: Slot) {
+        self.restart_pull_timeout(now, member, slot);
+    }
+
+    /// Restarts the timeout of `member` if a search covers `slot`, and returns that search.
+    fn restart_pull_timeout(&mut self, now: Duration, member: MemberId, slot: Slot) -> Option<&mut Search> {
+        let (_, search) = self.searches.range_mut(slot.chain()..=slot).next_back()?;
+        (slot.index() < search.end).then(|| {
+            let peer = &mut self.peers[member];
+            (peer.pulled_since, peer.trial_due_at) = (None, now + MAX_RETRY_INTERVAL);
+            search
+        })
     }
 
     /// Returns single pulls for the holders in searches without progress. They bypass the queue of other pulls, so that a
@@ -291,14 +315,16 @@ impl Searches {
         holders.map(|(&member, _)| member).filter(|&member| self.is_source(now, member)).collect()
     }
 
-    /// Returns whether every member has been asked, and has answered or has been silent for [`GAP_TIMEOUT`].
+    /// Returns whether every member has been asked, and has answered or has been silent for [`GAP_TIMEOUT`]: to all
+    /// requests, or to the repetitions of this one.
     fn is_complete(&self, now: Duration, request: &Request) -> bool {
         let Some(asked_at) = request.asked_at else { return false };
-        self.members.iter().all(|&member| {
-            let silent_since = self.peers[member].silent_since.map_or(asked_at, |since| since.min(asked_at));
-            request.answered.contains(member.index())
-                || now >= (silent_since + GAP_TIMEOUT).max(asked_at + MIN_RETRY_INTERVAL)
-        })
+        let is_silent = |member: MemberId| {
+            let silent_since = self.peers[member].silent_since;
+            silent_since.is_some_and(|since| now >= (since + GAP_TIMEOUT).max(asked_at + MIN_RETRY_INTERVAL))
+        };
+        request.retried_time >= GAP_TIMEOUT
+            || self.members.iter().all(|&member| request.answered.contains(member.index()) || is_silent(member))
     }
 
     /// Returns the end of the slots from `head` for which no member is awaited, and whether none of their messages has
@@ -398,6 +424,46 @@ mod tests {
             assert!(heads.all(|head| searches.find_unserved_end(now, head, 1, |_| true).is_none()), "now {now:?}");
         }
         assert_eq!(searches.searches.values().filter(|search| search.holdings.contains_key(&holder)).count(), 3000);
+    }
+
+    #[test]
+    fn time_without_updates_counts_toward_no_timeout() {
+        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+        let head = histories[0].range.first;
+        for now in [Duration::ZERO, STEP, 2 * GAP_TIMEOUT] {
+            run_step(&mut searches, now, &histories, 2, |_| Some(0));
+            searches.poll_trial_pulls(now);
+            assert_eq!(searches.find_unserved_end(now, head, 1, |_| true), None, "now {now:?}");
+        }
+    }
+
+    #[test]
+    fn arrival_during_an_outage_does_not_suspend_later_trial_pulls() {
+        let (mut searches, histories) = (Searches::default(), [create_history(1, 100)]);
+        run_step(&mut searches, Duration::ZERO, &histories, 2, |_| Some(0));
+        searches.record_arrival(GAP_TIMEOUT, MemberId(1), histories[0].range.first);
+        run_step(&mut searches, GAP_TIMEOUT, &histories, 2, |_| Some(0));
+        assert_eq!(searches.poll_trial_pulls(GAP_TIMEOUT + MAX_RETRY_INTERVAL).len(), 1);
+    }
+
+    #[test]
+    fn lost_request_is_repeated_before_its_timeout_however_long_the_rate_limit_delays_it() {
+        let (mut searches, holder) = (Searches::default(), MemberId(1));
+        let mut limits = create_limits(4);
+        limits.uplink_rate = 125_000.0;
+        let histories = Vec::from_iter((0..3000).map(|sender| create_history(sender, 2)));
+        let (head, mut is_lost) = (histories[0].range.first, true);
+        for now in (0..1000).map(|step| MIN_RETRY_INTERVAL * step) {
+            searches.update_searches(now, &histories, || (1..100).map(MemberId).collect(), |_| false);
+            for (member, mut request) in searches.poll_requests(now, &limits) {
+                request.ranges.retain(|_| member == holder);
+                if member != holder || !std::mem::take(&mut is_lost) {
+                    searches.handle_holdings(member, &request);
+                }
+            }
+            assert_eq!(searches.find_unserved_end(now, head, 1, |_| true), None, "now {now:?}");
+        }
+        assert!(searches.searches[&head].holdings.contains_key(&holder));
     }
 
     #[test]
