@@ -88,6 +88,16 @@ impl Reader {
         }
     }
 
+    /// Returns a retained delivery without its payload, or `None` if it is unrepairable and therefore reads as a gap.
+    pub fn read_header_by_id(&self, id: MessageId) -> Result<Option<Delivery>, ReadError> {
+        match self.read_by_id(id, false) {
+            Err(ReadError::Damaged(reference)) if self.shared.damage.lock().unrepairable.contains(&reference) => {
+                Ok(None)
+            }
+            result => Ok(result?.map(|(_, delivery)| delivery)),
+        }
+    }
+
     /// Succeeds for a damaged message too.
     pub fn find_by_id(&self, id: MessageId) -> Result<Option<MessageRef>, ReadError> {
         Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.reference))

@@ -280,7 +280,7 @@ async fn find_unfiltered_page_start(
             let reader = reader.clone();
             let count_aliases = move || {
                 for id in reader.list_alias_ids(&mut unread)? {
-                    let Some((_, delivery)) = reader.read_by_id(id, false)? else { continue };
+                    let Some(delivery) = reader.read_header_by_id(id)? else { continue };
                     record_count += u64::from(find_original(&reader, &EntryBody::Delivery(delivery))?.is_some());
                 }
                 Ok::<_, ReadError>((unread, record_count))

@@ -49,10 +49,7 @@ impl AliasResolver {
             return Ok(id);
         }
         // An alias names another alias if the first copy was pruned before its delivery.
-        while reader.find_duplicate_of(id)?.is_some()
-            && let Some((_, delivery)) = reader.read_by_id(id, false)?
-            && let Some(original) = find_original(reader, &EntryBody::Delivery(delivery))?
-        {
+        while let Some(original) = find_original_by_id(reader, id)? {
             id = original;
         }
         Ok(reader.find_pruned_duplicate_of(cited).unwrap_or(id))
@@ -69,7 +66,7 @@ impl AliasResolver {
 pub fn find_original(reader: &Reader, body: &EntryBody) -> Result<Option<MessageId>, ReadError> {
     let EntryBody::Delivery(delivery) = body else { return Ok(None) };
     let Some(id) = delivery.notes.duplicate_of else { return Ok(None) };
-    let Some((_, original)) = reader.read_by_id(id, false)? else {
+    let Some(original) = reader.read_header_by_id(id)? else {
         // Log format 1 compared only the key, and format 2 ignored links to the sender's own messages.
         let header = &delivery.header;
         let min_version = if header.links().any(|link| link.slot.sender == header.slot().sender) { 3 } else { 2 };
@@ -78,12 +75,18 @@ pub fn find_original(reader: &Reader, body: &EntryBody) -> Result<Option<Message
     Ok(is_same_update(reader, &original.header, &delivery.header)?.then_some(id))
 }
 
+/// Like [`find_original`]. For an unrepairable message, only the log's mark remains to decide.
+fn find_original_by_id(reader: &Reader, id: MessageId) -> Result<Option<MessageId>, ReadError> {
+    let Some(marked_id) = reader.find_duplicate_of(id)? else { return Ok(None) };
+    match reader.read_header_by_id(id)? {
+        Some(delivery) => find_original(reader, &EntryBody::Delivery(delivery)),
+        None => Ok(Some(marked_id)),
+    }
+}
+
 /// Returns the ids of all copies of the update that the retained delivery `id` carries.
 pub fn list_copy_ids(reader: &Reader, id: MessageId) -> Result<Vec<MessageId>, ReadError> {
-    let find_first_id = |id| match reader.read_by_id(id, false)? {
-        Some((_, delivery)) => Ok::<_, ReadError>(find_original(reader, &EntryBody::Delivery(delivery))?.unwrap_or(id)),
-        None => Ok(id),
-    };
+    let find_first_id = |id| find_original_by_id(reader, id).map(|original| original.unwrap_or(id));
     let (first_id, mut copy_ids) = (find_first_id(id)?, vec![id]);
     for other_id in reader.list_copy_ids(id)?.into_iter().filter(|&other_id| other_id != id) {
         copy_ids.extend((find_first_id(other_id)? == first_id).then_some(other_id));

@@ -170,10 +170,12 @@ impl SeenSet {
 
     fn check_copies(&self, reader: &Reader, id: MessageId) -> Result<Action, ReadError> {
         for copy_id in reader.list_copy_ids(id)?.into_iter().filter(|copy_id| *copy_id != id) {
-            if let Some((_, copy)) = reader.read_by_id(copy_id, false)?
-                && self.find_unseen(copy.header.slot().into()).is_none()
-                && let Some((_, original)) = reader.read_by_id(id, false)?
-                && is_same_update(reader, &original.header, &copy.header)?
+            if let Some(copy) = reader.find_by_id(copy_id)?
+                && self.find_unseen(copy.slot.into()).is_none()
+                && let Some(original) = reader.read_header_by_id(id)?
+                && reader
+                    .read_header_by_id(copy_id)?
+                    .map_or(Ok(true), |copy| is_same_update(reader, &original.header, &copy.header))?
             {
                 return Ok(Action::SendAlias(original.header, copy_id));
             }

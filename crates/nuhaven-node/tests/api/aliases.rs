@@ -3,6 +3,7 @@
 use nuhaven_client::types::{Checkpoint, Delivery, StreamLine};
 use nuhaven_proto::message::{Content, Message};
 use nuhaven_proto::storage::DeliveryNotes;
+use nuhaven_store::FileSystem;
 use reqwest::blocking::RequestBuilder;
 
 use crate::history::{Incarnation, get_id, write_deliveries};
@@ -146,4 +147,46 @@ fn unverified_link_is_neither_a_link_nor_a_reply() {
     record.check_header().unwrap();
     assert_eq!((record.links, record.unverified_links), (vec![get_id(&checked)], vec![get_id(&claimed)]));
     assert!(node.get(&format!("/v1/messages/{}/replies", get_id(&claimed))).read_ids().is_empty());
+}
+
+#[test]
+fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
+    for damaged_index in [0, 1] {
+        let mut network = Network::create(1, |_| {});
+        let mut senders = [1, 2].map(|number| Incarnation::new(&network, 0, number));
+        let copies = senders.each_mut().map(|sender| sender.sign_text("closed"));
+        let reply = senders[1].sign_reply("detour", &[&copies[1]]);
+        let node = &mut network.nodes[0];
+        write_deliveries(node, &[create_plain(&copies[0]), create_copy(&copies[1], &copies[0]), create_plain(&reply)]);
+        // The second start finds the segment indexed, so that only a read notices the damage.
+        node.start();
+        node.stop();
+        let signature = copies[damaged_index].header().signature();
+        for (file, size) in node.file_system.list_files().unwrap() {
+            let bytes = node.file_system.read_range(file, 0..size).unwrap();
+            for (offset, _) in bytes.windows(signature.len()).enumerate().filter(|(_, window)| *window == signature) {
+                node.file_system.flip_bit(file, offset as u64, 0).unwrap();
+            }
+        }
+        node.start();
+
+        let format_line = |line| match line {
+            StreamLine::Delivery(record) => format!("{} {:?}", record.id, record.links),
+            StreamLine::Alias(alias) => format!("alias of {}", alias.duplicate_of),
+            StreamLine::Gap(gap) => format!("gap {}", gap.last_seq),
+            line => panic!("expected a record, found {line:?}"),
+        };
+        let first_id = get_id(&copies[0]);
+        let mut expected =
+            [format!("{first_id} []"), format!("alias of {first_id}"), format!("{} {:?}", get_id(&reply), [&first_id])];
+        expected[damaged_index] = format!("gap {}", { copies[damaged_index].header().slot().seq.0 });
+        let read_lines = |request: RequestBuilder| Vec::from_iter(request.read_lines().map(format_line));
+        assert_eq!(read_lines(node.get("/v1/deliveries?aliases=true")), expected);
+        assert_eq!(read_lines(node.get("/v1/deliveries?last=2")).last(), expected.last());
+        let intact_id = get_id(&copies[1 - damaged_index]);
+        assert_eq!(node.get(&format!("/v1/messages/{intact_id}/replies")).read_ids(), [get_id(&reply)]);
+        // A client that got the second copy at another node does not get the first as a record.
+        let lines = read_lines(node.resume(&create_checkpoint(&copies[1]), "aliases=true"));
+        assert!(!lines.contains(&format!("{first_id} []")), "{lines:?}");
+    }
 }
