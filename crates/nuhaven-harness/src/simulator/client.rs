@@ -153,6 +153,10 @@ impl Client {
         }
     }
 
+    pub fn is_cursor_pruned(&self, reader: &Reader) -> bool {
+        self.cursor.is_some_and(|cursor| cursor.position() < reader.get_oldest_cursor().position())
+    }
+
     /// Reads the delivery log from the last cursor to its end, or to a message that waits for a repair.
     pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
         let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;

@@ -7,7 +7,7 @@ use nuhaven_proto::message::Header;
 use nuhaven_proto::storage::{Record, Recovered, Storage};
 use nuhaven_proto::types::{Class, MemberId, MessageId, MessageRef, Slot, Transmit, Votes};
 use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamPosition, TagKey, TagSize};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::network::Packet;
 use crate::checker::{Promise, Violations};
@@ -22,6 +22,8 @@ struct LogContent {
     votes: BTreeMap<MessageRef, Votes>,
     /// Versions whose echo vote the log may omit.
     discarded: Vec<MessageRef>,
+    /// By chain, the arguments with which [`Monitor::check_branch`] has succeeded since the chain's frontier last moved.
+    checked_branches: FxHashMap<Slot, FxHashSet<(MessageRef, [u32; 4])>>,
 }
 
 enum Change {
@@ -39,6 +41,7 @@ impl LogContent {
             Change::Discard(reference) => self.discarded.push(*reference),
             Change::Frontier(slot, id) => {
                 self.frontier.advance(*slot, None, None);
+                self.checked_branches.remove(&slot.chain());
                 self.delivered_ids.insert(*slot, id.unwrap_or_default());
             }
         }
@@ -314,6 +317,8 @@ impl Monitor {
     /// Checks the votes that `ends` states for `tip` and its ancestors, down to the first delivered slot.
     fn check_branch(&mut self, tip: MessageRef, ends: [u32; 4]) {
         let mut id = Some(tip.id);
+        let to_branch = |reference: MessageRef| (reference, ends.map(|end| end.min(reference.slot.end())));
+        let mut has_all_ids = true;
         for slot in (0..tip.slot.end()).rev().map(|index| tip.slot.with_index(index)) {
             let kinds = Votes::KINDS.into_iter().zip(ends).filter(|&(_, end)| end > slot.index());
             let votes = kinds.fold(Votes::NONE, |votes, (kind, _)| votes | kind);
@@ -321,9 +326,13 @@ impl Monitor {
             let delivered_id = log.delivered_ids.get(&slot).filter(|&&id| id != MessageId::default());
             let is_other_delivered = delivered_id.zip(id).is_some_and(|(delivered_id, id)| *delivered_id != id);
             self.checked_vote_count += u64::from(votes.0.count_ones());
-            if log.frontier.contains(slot) && !is_other_delivered {
-                return;
+            let checked = log.checked_branches.get(&slot.chain()).zip(reference);
+            if (log.frontier.contains(slot) && !is_other_delivered)
+                || checked.is_some_and(|(branches, reference)| branches.contains(&to_branch(reference)))
+            {
+                break;
             }
+            has_all_ids &= id.is_some();
             let is_durable = reference.map_or_else(
                 || log.has_slot_votes(slot, votes),
                 |reference| {
@@ -341,6 +350,10 @@ impl Monitor {
                     .add_violation(promise, format_args!("sent {votes:?} for {slot:?} with id {id:?} {problem}"));
             }
             id = reference.and_then(|reference| Some(self.appended.headers.get(&reference)?.prev()?.id));
+        }
+        // A header that is appended later can supply a missing id, which makes the check stricter.
+        if has_all_ids {
+            self.durable.checked_branches.entry(tip.slot.chain()).or_default().insert(to_branch(tip));
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuhaven_net::Endpoint;
 use nuhaven_proto::engine::{Engine, Protocol, Settings, Setup};
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::roster::{RosterHistory, SignedRoster};
+use nuhaven_proto::roster::{RosterError, RosterHistory, SignedRoster};
 use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::{Config, MemoryFileSystem};
 use rand::{RngExt, SeedableRng};
@@ -118,6 +118,8 @@ impl Node {
             segment_size: options.segment_size.unwrap_or(defaults.segment_size),
             ..defaults
         };
+        let unpruned_log =
+            scenario.arguments.retention_bytes.map(|_| (self.file_system.take_snapshot(), config.clone()));
         let (disk, storage, recovered) = Disk::open(
             &self.file_system,
             config,
@@ -125,6 +127,15 @@ impl Node {
             environment.string_pool.clone(),
             self.meter.clone(),
         )?;
+        // A start enforces `max_bytes` and can prune the entries of the interrupted write, which no client has read.
+        // The 410 is then correct. The client reads them from a copy, so that the checker gets the whole log.
+        if let Some(client) = self.client.as_mut().filter(|client| client.is_cursor_pruned(&disk.reader))
+            && let Some((file_system, config)) = unpruned_log
+        {
+            let (_writer, _flusher, reader, _) =
+                nuhaven_store::open(file_system, Config { max_bytes: defaults.max_bytes, ..config })?;
+            client.read_log(environment.to_schedule_time(time), environment, &reader, &mut self.violations);
+        }
         self.monitor.iter().for_each(|monitor| monitor.lock().handle_start(&recovered));
         let rosters = match recovered.rosters.is_empty() && self.configured_roster.roster().version == 1 {
             true => environment.first_rosters.clone(),
@@ -214,8 +225,16 @@ impl Node {
         let now = process.read_clocks(time, self.clock_offset_micros);
         let engine = process.protocol.engine();
         for roster in &rosters[engine.rosters().current_version().into()..] {
-            if let Err(error) = engine.apply_roster(now, roster.clone()) {
-                self.violations.add(Promise::Liveness, format_args!("node {} refused a roster: {error}", self.member));
+            let is_revoked = engine.rosters().current().roster().get_active(self.member).is_none();
+            let (member, result) = (self.member, engine.apply_roster(now, roster.clone()));
+            match (result, is_revoked) {
+                (Ok(_), false) => {}
+                // No member accepts a revoked key, so its node cannot spread a roster.
+                (Err(RosterError::UnknownToPeers { .. }), true) => break,
+                (result, _) => self.violations.add(
+                    Promise::Liveness,
+                    format_args!("node {member} with is_revoked {is_revoked} answered a roster with {result:?}"),
+                ),
             }
         }
         process.state.request_iteration(time);
