@@ -19,6 +19,7 @@
 //! # }
 //! ```
 
+mod aliases;
 mod client;
 mod error;
 mod publish;

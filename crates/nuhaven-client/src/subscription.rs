@@ -11,6 +11,7 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::sleep;
 
+use crate::aliases::SeenAliases;
 use crate::publish::compute_retry_delay;
 use crate::stream::limit_duration;
 use crate::types::{
@@ -70,6 +71,7 @@ pub enum Event {
 pub struct Subscription {
     clients: Vec<Client>,
     checkpoint: Checkpoint,
+    aliases: SeenAliases,
     options: SubscriptionOptions,
     /// Index in `clients` of the node that `connection` belongs to.
     client_index: usize,
@@ -109,6 +111,7 @@ impl Subscription {
         Self {
             clients,
             checkpoint,
+            aliases: SeenAliases::default(),
             options,
             client_index: 0,
             connection,
@@ -187,7 +190,7 @@ impl Subscription {
 
     fn handle_line(&mut self, line: StreamLine) -> Option<Event> {
         (self.failure_count, self.refusal_count) = (0, 0);
-        let (sender_id, seq, event) = match line {
+        let (sender_id, seq, mut event) = match line {
             StreamLine::Delivery(delivery) => (delivery.sender_id, delivery.seq, Event::Delivery(delivery)),
             StreamLine::Gap(gap) => (gap.sender_id, gap.last_seq, Event::Gap(gap)),
             StreamLine::Alias(alias) => (alias.sender_id, alias.seq, Event::Alias(alias)),
@@ -206,6 +209,11 @@ impl Subscription {
         }
         self.checkpoint.advance(sender_id, seq);
         self.pruned_indexes.clear();
+        match &mut event {
+            Event::Delivery(delivery) => self.aliases.resolve_citations(delivery),
+            Event::Alias(alias) => self.aliases.add_alias(alias),
+            _ => {}
+        }
         Some(event)
     }
 

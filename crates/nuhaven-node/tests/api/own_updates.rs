@@ -112,9 +112,8 @@ fn replies_to_another_update_with_the_same_key_are_not_listed() {
     assert_eq!(replies, [vec![], vec![get_id(&reply)]]);
 }
 
-#[test]
-#[should_panic(expected = "known issue U7")]
-fn known_issue_u7_checkpoint_that_covers_both_copies_gets_the_other_id() {
+/// Node 1 is running and returns one copy. Node 0 has the opposite order, and a reply. Also returns the ids of both copies.
+fn create_opposite_orders() -> (Network, [String; 2]) {
     let mut network = Network::create(4, |_| {});
     let [received, omitted] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
     let reply = Incarnation::new(&network, 3, 1).sign_reply("confirmed", &[&received]);
@@ -122,21 +121,52 @@ fn known_issue_u7_checkpoint_that_covers_both_copies_gets_the_other_id() {
     write_deliveries(&network.nodes[0], &log);
     write_deliveries(&network.nodes[1], &[create_plain(&received), create_copy(&omitted, &received)]);
     network.nodes[1].start();
+    (network, [get_id(&received), get_id(&omitted)])
+}
+
+/// Returns the ids of the records before the next alias.
+async fn read_until_alias(subscription: &mut Subscription) -> Vec<String> {
+    let mut ids = Vec::new();
+    loop {
+        match subscription.next_event().await.unwrap() {
+            Event::Delivery(delivery) => ids.push(delivery.id),
+            Event::Alias(_) => return ids,
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn subscription_cites_the_copy_that_it_has_returned_after_a_failover() {
+    let (mut network, [received_id, _]) = create_opposite_orders();
+    let clients = [1, 0].map(|index| network.nodes[index].create_client());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut subscription = Subscription::new(clients.into(), Checkpoint::default(), SubscriptionOptions::default());
+    let ids = runtime.block_on(read_until_alias(&mut subscription));
+    assert_eq!(ids, [received_id], "precondition: the client's records from node 1");
+    network.nodes[1].stop();
+    network.nodes[0].start();
+    let record = loop {
+        if let Event::Delivery(record) = runtime.block_on(subscription.next_event()).unwrap() {
+            break record;
+        }
+    };
+    assert_eq!(record.links, ids);
+}
+
+#[test]
+#[should_panic(expected = "known issue U7")]
+fn known_issue_u7_checkpoint_that_covers_both_copies_gets_the_other_id() {
+    let (mut network, [received_id, omitted_id]) = create_opposite_orders();
     let (ids, checkpoint) = run_async(async {
         let clients = vec![network.nodes[1].create_client()];
         let mut subscription = Subscription::new(clients, Checkpoint::default(), SubscriptionOptions::default());
-        let mut ids = Vec::new();
-        while !subscription.checkpoint().contains(2, omitted.header().slot().seq.0) {
-            if let Event::Delivery(delivery) = subscription.next_event().await.unwrap() {
-                ids.push(delivery.id);
-            }
-        }
-        (ids, subscription.checkpoint().clone())
+        (read_until_alias(&mut subscription).await, subscription.checkpoint().clone())
     });
-    assert_eq!(ids, [get_id(&received)], "precondition: the client's records from node 1");
+    assert_eq!(ids, [received_id], "precondition: the client's records from node 1");
     network.nodes[1].stop();
     network.nodes[0].start();
     let record = network.nodes[0].resume(&checkpoint, "").read_deliveries().next().unwrap();
-    assert!(record.links == [get_id(&received)] || record.links == [get_id(&omitted)], "{record:?}");
-    assert_eq!(record.links, [get_id(&received)], "known issue U7");
+    assert!(record.links == ids || record.links == [omitted_id], "{record:?}");
+    assert_eq!(record.links, ids, "known issue U7");
 }
