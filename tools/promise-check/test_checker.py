@@ -159,6 +159,20 @@ class CheckerTest(unittest.TestCase):
             self.history.faults = [Fault("rotate", 108, 109, ("a",))]
             self.assert_violations(*expected)
 
+    def test_accepts_original_after_a_newer_copy_only_if_that_copy_repeats_an_older_update(self) -> None:
+        third = replace(SECOND, time=111.5, cursor="cursor-5", id="third", seq=12, prev="second", key="key-5")
+        newer = replace(COPY, time=111, cursor="cursor-6", id="newer", seq=100, prev="copy", key="key-6")
+        for log, expected in (
+            ([FIRST, COPY, ALIAS, third], []),
+            ([FIRST, COPY, ALIAS, replace(third, late=True)], ["sender_order"]),
+            ([FIRST, COPY, ALIAS, replace(third, prev="first")], ["sender_order"]),
+            ([FIRST, COPY, ALIAS, newer, third], ["sender_order"]),
+        ):
+            self.set_log([*log, REPLY])
+            self.history.faults = [Fault("rotate", 108, 109, ("a",))]
+            self.history.probes = [Probe("a", 108, 109, None)]
+            self.assert_violations(*expected)
+
     def test_rejects_late_message_that_was_saved_before_disk_loss(self) -> None:
         self.set_forked_log(LATE)
         self.history.publishes[2].status = 201

@@ -13,6 +13,30 @@ def get_log_fields(record: Delivery) -> tuple[object, ...]:
     return (record.cursor, record.id, record.delivered_at, record.late, record.duplicate_of, record.unverified_links)
 
 
+class UpdateRanks:
+    """Ranks each update of one sender by the lowest `seq` of its copies so far in one log.
+
+    A node may deliver originals and their copies alternately, so `seq` alone does not show the order of the updates.
+    """
+
+    def __init__(self) -> None:
+        self.ranks: dict[tuple[str, str], int] = {}
+        self.max_rank = 0
+
+    def get_rank(self, record: Delivery) -> int:
+        return self.ranks.get((record.key, record.digest), record.seq)
+
+    def add_rank(self, content: tuple[str, str], seq: int, is_new_update: bool) -> None:
+        if is_new_update or content not in self.ranks:
+            self.ranks[content], self.max_rank = seq, max(self.max_rank, seq)
+        elif seq < self.ranks[content]:
+            self.ranks[content] = seq
+            self.max_rank = max(self.ranks.values())
+
+    def add_record(self, record: Delivery, is_new_update: bool) -> None:
+        self.add_rank((record.key, record.digest), record.seq, is_new_update)
+
+
 class StreamChecker:
     def __init__(self, index: HistoryIndex, verdict: Verdict) -> None:
         self.index = index
@@ -39,20 +63,26 @@ class StreamChecker:
 
     def check_seq_order(self, log: Stream) -> None:
         """`late` must be exact, and only a disk loss before confirmation permits it."""
-        max_seqs: dict[str, int] = defaultdict(int)
+        ranks: dict[str, UpdateRanks] = defaultdict(UpdateRanks)
         for entry in log.entries:
-            max_seq = max_seqs[entry.sender]
-            max_seqs[entry.sender] = max(max_seq, entry.seq if isinstance(entry, Delivery) else entry.last_seq)
-            if isinstance(entry, Gap) or entry.is_alias:
+            sender_ranks = ranks[entry.sender]
+            if isinstance(entry, Gap):
+                skipped = [self.index.messages[message_id] for message_id in self.index.list_ids(entry)]
+                for record in skipped:
+                    sender_ranks.add_record(record, is_new_update=False)
+                if all(record.seq != entry.last_seq for record in skipped):
+                    sender_ranks.add_rank(("", str(entry.last_seq)), entry.last_seq, is_new_update=True)
                 continue
-            is_late = entry.seq < max_seq
-            is_valid = entry.late == is_late and (not is_late or self.index.was_unconfirmed_at_disk_loss(entry))
-            self.check_condition("sender_order", is_valid, "late={0.late}, reordered={1}: {0}", entry, is_late)
-            if not is_late:
-                prev = self.index.messages.get(entry.prev or "")
-                is_valid = (prev.seq if prev else 0) == max_seq
-                is_valid = is_valid or self.history.has_lost_disk(entry.sender, 0, entry.time)
-                self.check_condition("sender_order", is_valid, "fork without a disk loss at {}", entry)
+            if not entry.is_alias:
+                is_late = entry.seq < sender_ranks.max_rank
+                is_valid = entry.late == is_late and (not is_late or self.index.was_unconfirmed_at_disk_loss(entry))
+                self.check_condition("sender_order", is_valid, "late={0.late}, reordered={1}: {0}", entry, is_late)
+                if not is_late:
+                    prev = self.index.messages.get(entry.prev or "")
+                    is_valid = (sender_ranks.get_rank(prev) if prev else 0) == sender_ranks.max_rank
+                    is_valid = is_valid or self.history.has_lost_disk(entry.sender, 0, entry.time)
+                    self.check_condition("sender_order", is_valid, "fork without a disk loss at {}", entry)
+            sender_ranks.add_record(entry, is_new_update=not entry.is_alias)
 
     def check_acceptance_order(self, stream: Stream) -> None:
         """An update that was accepted before another was first sent must arrive first, whatever their `seq` values."""
