@@ -7,6 +7,12 @@
 **Cause.** A checkpoint names slots. A node that never delivers the originals cannot know which updates they carried.
 
 **Not fixed.** Only reasoned, not built: skipping the wait when the checkpoint also names a later, delivered chain would repeat updates at ordinary roster changes, where the client may have read more originals than copies.
-A fix needs copies that name their originals, which is a new message format.
+Copies that name their originals were worked through as a new message format, and rejected:
+
+- Released verifiers refuse a header of another version, and read every byte after the links as the content type. No signed field is free.
+- The node that needs the claim has never seen the original, so it cannot check it. A hostile sender could name a slot with other content, and so hide an update from the clients of some nodes.
+
+Skipping the wait once the checkpoint covers as many messages of the later chain as it has undelivered originals is exact for copies at a roster change. It is not for a retry after a disk loss,
+which can have any index, so it would trade the wait for a repeat. What is left: the node could fetch the signed headers of the checkpoint's undelivered slots from their sender, and compare them.
 
 **Test.** `known_issue_r18_failover_repeats_an_update_whose_original_never_spreads`.

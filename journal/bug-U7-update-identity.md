@@ -18,7 +18,10 @@ schedule 36, in which the quorum stops for longer than the retention, showed tha
 - A copy that reaches a node only after it has pruned the first is a record there. That node cannot know which digests to keep. A sender with its disk no longer sends such a copy after a restart.
   The log also remembers at most 256 pruned aliases and 256 digests per sender.
 - A retry gets 422 `key_reused` if it cites a pruned message by an id other than that of its first copy. The saved digest has only that first id. A promise check found it too late for a fix.
-- A checkpoint that covers both copies does not show which one its client got, so a node with the opposite order cites the other. A fix needs ids in checkpoints, which then grow with every alias.
+- A checkpoint that covers both copies does not show which one its client got, so a node with the opposite order cites the other. A running `Subscription` now remembers its aliases and
+  corrects that, in up to 10 MB (`subscription_cites_the_copy_that_it_has_returned_after_a_failover`). A new process with a stored checkpoint cannot. Two designs for it were rejected on paper.
+  Ids in checkpoints grow with every alias, and released nodes refuse an unknown field. Citing the lower incarnation whenever both are covered is wrong for a client that got the higher one
+  and whose checkpoint covers the other through an alias line or a filter, even at its own node.
 
 **Tests.** `copies_are_aliases_only_if_their_links_name_the_same_updates`, `retry_after_the_size_limit_has_pruned_its_message_returns_that_message`, `pruned_alias_is_neither_cited_nor_missed`,
 `stored_copy_is_an_alias_after_its_original_is_pruned`, and `saved_keys.rs` in the store.
