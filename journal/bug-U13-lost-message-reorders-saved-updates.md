@@ -6,12 +6,16 @@
 
 **Cause.** A new incarnation took the delivered message with the highest `seq` as its `prev`, so nothing ordered it after "closed".
 
-**Fix.** If the last update that this process has saved is a tip below another chain, the next incarnation continues from it.
+**Fix.** If the last update that this log has saved is a tip below another chain, the next incarnation continues from it. Release 0.3.0 did that only within one process,
+because after a restart the log looks like a restored backup, where the higher chain is the right one. The log now [records](outdated-updates.md) which incarnations preceded the process that
+found the other chain, so it can tell the two apart.
 
-**Open.** If the node restarts between the two updates, the order is still lost. Its log then looks like a restored backup whose member has since used another disk, where the higher chain is the right one.
-Only a message with two predecessors would be right in both cases. A link would change the client's update, and copies of the lower chain would repeat updates at nodes that have pruned them.
+**Open.** The order is still lost if the lost message first reaches the node after a restart, or if the node loses its disk again before its next update.
+Only a message with two predecessors would be right in every case. A link would change the client's update, and copies of the lower chain would repeat updates at nodes that have pruned them.
+Continuing from a saved tip after every restart would be wrong for a backup whose member has since continued from the higher chain.
 "Closed" is also marked `late` at a node that delivers the lost message first.
 
-**Tests.** `lost_message_with_a_higher_incarnation_does_not_separate_saved_updates`, and `known_issue_u13_lost_message_separates_saved_updates_across_a_restart` for the open part.
+**Tests.** `lost_message_with_a_higher_incarnation_does_not_separate_saved_updates`, `lost_message_does_not_separate_saved_updates_across_a_restart`, and
+`known_issue_u13_lost_message_that_arrives_while_its_sender_is_stopped_separates_saved_updates` for the open part.
 
 **Cost.** The lost message stays a tip of its sender's history.

@@ -1,9 +1,14 @@
-# U17: A restored snapshot sends a deleted update after a newer one
+# U17: a restored snapshot sent a deleted update after a newer one
 
-A tester of recorded histories found it (model-labelled). **It is open**, and has neither an attempted fix nor a test.
+**Found by** a tester of recorded histories (model-labelled).
 
-A cut-off node has a pending update, restarts, and queues "closed". After a volume snapshot, "closed" is deleted, the data directory is emptied, and "open" is saved. With the
-snapshot restored, peers deliver "closed" after "open" if that has the lower incarnation, as in 5 of 12 set-ups.
+**Symptom.** A cut-off node has a pending update, restarts, and queues "closed". After a volume snapshot, "closed" is deleted, the data directory is emptied, and "open" is saved. With the
+snapshot restored, peers delivered "closed" after "open" if that had the lower incarnation.
 
-By reading, `Baseline::is_outdated` compares only the highest `seq`, which is the pending update's on both sides. It should also use the publisher's `restore_failure`, and
-store the known chains so that it survives an interrupted recovery.
+**Cause.** The outbox compared only the highest `seq`, which was the pending update's before and after the recovery.
+
+**Fix.** Any own message that the log has not signed makes the queue [outdated](outdated-updates.md), whatever its number.
+
+**Tests.** `queued_update_of_a_snapshot_is_not_sent_after_a_newer_one_with_a_lower_incarnation`. On four processes, release 0.3.0 sent "closed" in 4 of 8 runs, and the fix in 0 of 8.
+
+**Cost.** Log format 4.

@@ -9,7 +9,7 @@ retry ignored an idempotency key of release 0.1.0.
 
 **Fix.** A start first removes the files whose message the log has. A file from an earlier process is signed only if the recovery has found no own
 message above the log's last one, and if the file has the creation time that is recorded in it. Otherwise it fails with `outcome_unknown`. The log's last
-`seq` is written to `outbox/baseline` before the recovery changes it. Files carry the bare key hash.
+`seq` is written to `outbox/baseline` before the recovery changes it; a [log record](outdated-updates.md) has since replaced that file. Files carry the bare key hash.
 
 **Tried and rejected.** Failing only after a gap in the own history misses a deleted update. Comparing timestamps trusts the clock. The log's last
 incarnation cannot mark a finished comparison, because the engine may sign pending updates again before the signer has recorded the failures.
@@ -22,7 +22,8 @@ history. The scripts passed. The test with a fault at each write found it.
 
 **Open.** After the restore of a file system snapshot with no own message since, the node and all peers are in the same state as after a restart. A
 deleted update is then sent: `known_issue_u4_volume_snapshot_revives_a_deleted_update_if_nothing_was_published_since`. Only failing all queued updates
-at every restart would prevent it. Files of release 0.2.0, and file systems without creation times, have this limit for copied backups too.
+at every restart would prevent it. The test's snapshot changes the file's `ctime`, but a real one does not, so checking that would only pass the test. A trace at the peers
+would need a message that clients do not see, and could not cover a node that stays cut off from the deletion to the restore. Files of release 0.2.0, and file systems without creation times, have this limit for copied backups too.
 
 **Cost.** Outbox format 2. Queued updates that were never sent also fail after a restore, after a move to another file system, and after a second
 restart during the recovery from a disk loss. A client must publish them again.

@@ -15,6 +15,7 @@ The first fix looked only for a higher incarnation. It passed once by chance: th
 
 **Cost.** A thief's incarnation looks the same, so updates that were pending at a stopped node while a thief published must be published again. Their keys still work for that.
 
-**Open.** If the restored node stops after it has delivered a later incarnation with a lower number, and before its failures are durable, the next start sends the remaining updates.
-Its log then names that chain. A SIGKILL at that point left 638 of 1,901 updates failed, and the others were sent. `known_issue_u9_interrupted_restore_sends_an_overtaken_update` shows it.
-Writing the failures before that delivery record should fix it; that was not tried.
+**A bug in that fix.** If the restored node stopped after it had delivered a later incarnation with a lower number, and before its failures were durable, the next start sent the remaining updates,
+because its log then named that chain. The log now [records the conclusion](outdated-updates.md) before that chain's first message. The tests are
+`restore_that_is_interrupted_at_any_log_operation_sends_no_overtaken_update` and, for a log without that record, `interrupted_restore_sends_no_overtaken_update`.
+With a SIGKILL at the end of the recovery, release 0.3.0 sent 1,000 old updates in 6 of 8 runs, and the fix in 0 of 8.

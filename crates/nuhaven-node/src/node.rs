@@ -144,8 +144,8 @@ pub fn run_until(
         verifier: Box::new(BatchVerifier::new(rand::random())),
         seed: rand::random(),
     };
-    let engine = Engine::new(clock.now(), setup)?;
-    let stored_outbox = StoredOutbox::open(&config.data_directory, engine.get_last_recovered_seq(), hooks.outbox_hook)
+    let mut engine = Engine::new(clock.now(), setup)?;
+    let stored_outbox = StoredOutbox::open(&config.data_directory, &mut engine, hooks.outbox_hook)
         .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
     let member_id = engine.member_id();
     let endpoint = Endpoint::new(socket, &key, member_id, roster.clone(), config.to_transport_config())?;

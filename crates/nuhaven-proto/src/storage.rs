@@ -197,6 +197,17 @@ pub enum Record<'a> {
     Unsaved(MessageRef, Option<UnsavedUpdate>),
     /// Kept for the age limit, whatever the size limit prunes.
     SavedKey(SavedKey),
+    /// The last one is kept forever.
+    Outdated(OutdatedUpdates),
+}
+
+/// The unsaved updates that were accepted before the log got a message that its member signed with another data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutdatedUpdates {
+    /// Covers the signed updates of this incarnation and of lower ones.
+    pub last_incarnation: Option<Seq>,
+    /// Covers the queued updates with a lower number.
+    pub queue_end: u64,
 }
 
 /// What the log knows about a client's undelivered message even if every copy of that message is damaged.
@@ -350,6 +361,7 @@ pub struct Recovered {
     /// In append order.
     pub rosters: Vec<Bytes>,
     pub last_incarnation: Option<Seq>,
+    pub outdated_updates: Option<OutdatedUpdates>,
 }
 
 impl Recovered {

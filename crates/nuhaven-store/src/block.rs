@@ -21,7 +21,7 @@
 //! | 45 | 4 + 1 | CRC-32 of the preceding fields and of [`BlockFile::tag`]; `0xff` |
 //!
 //! Format 1 has no sample hashes and no tag, and its field at offset 33 counts the zero units of the whole block.
-//! Format 3 has the layout of format 2, and more kinds of metadata.
+//! Formats 3 and 4 have the layout of format 2, and more kinds of metadata.
 
 use std::ops::Range;
 
@@ -34,7 +34,7 @@ use crate::{FileId, FileSystem, StoreError};
 
 pub const FRAME_SIZE: u64 = 50;
 const FORMAT_1_FRAME_SIZE: u64 = 42;
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 pub const MAGIC: &[u8; 4] = b"NUHL";
 /// Lets one system call read both copies of a block's metadata and the next block's frame.
 const READ_AHEAD_SIZE: u64 = 16 << 10;

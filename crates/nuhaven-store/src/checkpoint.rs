@@ -1,10 +1,11 @@
 //! Writes and reads the first block of a segment.
 //!
 //! Its metadata is the frontier, the open versions that differ from the [`Snapshot`], the serialized fields of
-//! [`Checkpoint`], its [`Extension`], the versions of the snapshot that a discard has changed, and its [`Updates`].
-//! Format 1 lacks the last three, and format 2 the last one.
+//! [`Checkpoint`], its [`Extension`], the versions of the snapshot that a discard has changed, its [`Updates`], and its
+//! [`OutdatedUpdates`]. Format 1 lacks the last four, format 2 the last two, and format 3 the last one.
 
 use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::storage::OutdatedUpdates;
 use nuhaven_proto::types::MessageRef;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,8 @@ pub fn write_checkpoint(
     log: &Checkpoint,
 ) -> Result<u64, StoreError> {
     let (versions, discards) = log.open_versions.list_changes(log.extension.snapshot);
-    let metadata = encode_metadata(&(&log.frontier, versions, log, &log.extension, discards, &log.updates));
+    let format_3 = (&log.frontier, versions, log, &log.extension, discards, &log.updates);
+    let metadata = encode_metadata(&(format_3, log.outdated_updates));
     let target = BlockFile { file: FileId::Temporary(0), ..file.into() };
     let size = target.write_block(file_system, 0, salt, metadata, [])?;
     file_system.rename_file(target.file, file)?;
@@ -48,13 +50,16 @@ pub fn write_checkpoint(
 pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Checkpoint, StoreError> {
     type Format1 = (Frontier, Vec<StoredVersion>, Checkpoint);
     type Format2 = (Format1, Extension, Vec<MessageRef>);
-    let (((frontier, versions, mut log), extension, discards), updates): (Format2, Updates) = match block.version() {
-        1 => ((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default()),
-        2 => (block.decode_metadata()?, Updates::default()),
+    type Format3 = (Format2, Updates);
+    let (format_3, outdated_updates): (Format3, Option<OutdatedUpdates>) = match block.version() {
+        1 => (((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default()), None),
+        2 => ((block.decode_metadata()?, Updates::default()), None),
+        3 => (block.decode_metadata()?, None),
         _ => block.decode_metadata()?,
     };
+    let (((frontier, versions, mut log), extension, discards), updates) = format_3;
     let snapshot = extension.snapshot;
-    (log.frontier, log.extension, log.updates) = (frontier, extension, updates);
+    (log.frontier, log.extension, log.updates, log.outdated_updates) = (frontier, extension, updates, outdated_updates);
     if !log.is_valid() {
         return Err(block.to_error());
     }

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message, UpdateDigest};
-use nuhaven_proto::storage::{DeliveryNotes, Gap, SavedKey, UnsavedUpdate};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, OutdatedUpdates, SavedKey, UnsavedUpdate};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,8 @@ pub enum LogRecord {
     KeyFiles(Vec<KeyFile>, Option<KeyFile>),
     /// The new value, if the next [`Self::Prune`] changes it.
     PrunedCopies(PrunedCopies),
+    /// Format 3 lacks this variant and the following ones.
+    Outdated(OutdatedUpdates),
 }
 
 /// Votes for a version that is already open: sender, `seq`, the first two bytes of the id, and the votes.

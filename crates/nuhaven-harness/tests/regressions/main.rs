@@ -7,6 +7,7 @@ mod duplicates;
 mod gaps;
 mod health;
 mod links;
+mod lost_history;
 #[expect(dead_code, reason = "the node's API tests use the other functions")]
 #[path = "../../../nuhaven-node/tests/api/network.rs"]
 mod network;

@@ -329,9 +329,8 @@ fn lost_message_with_a_higher_incarnation_does_not_separate_saved_updates() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U13")]
-fn known_issue_u13_lost_message_separates_saved_updates_across_a_restart() {
-    assert!(follows_saved_update(&[Kill, Restart]), "known issue U13");
+fn lost_message_does_not_separate_saved_updates_across_a_restart() {
+    assert!(follows_saved_update(&[Kill, Restart]));
 }
 
 #[test]

@@ -1,15 +1,11 @@
-//! Detects queued updates that are older than this member's history, as after a restore.
+//! The file in which release 0.3.0 kept the log's last own `seq` from the start of a recovery to its end.
 //!
-//! No publish overtakes a queued update. If the recovery finds an own message above the last one that the log had, another
-//! copy of the data directory has therefore signed, failed or deleted the updates that were queued at the start.
-//!
-//! The recovery adds those messages to the log, and a crash can interrupt it. A file keeps the log's earlier state until
-//! the queue has been compared with the result.
+//! If the log has a later own message, that recovery was interrupted after it had found another data directory's messages.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use nuhaven_proto::types::Seq;
-use parking_lot::Mutex;
 
 use super::directory::Directory;
 
@@ -17,31 +13,21 @@ pub const FILE_NAME: &str = "baseline";
 
 pub struct Baseline {
     directory: Directory,
-    /// The log's last own message before the recovery. `None` if no comparison is due.
-    last_seq: Mutex<Option<Seq>>,
+    has_file: AtomicBool,
+    /// Whether the updates that were queued at the start are outdated.
+    pub is_outdated: bool,
 }
 
 impl Baseline {
     /// `log_seq` is the log's last own message, or `None` if no update is waiting.
     pub fn open(directory: Directory, log_seq: Option<Seq>) -> io::Result<Self> {
         let has_file = directory.list_names()?.iter().any(|name| name == FILE_NAME);
-        let last_seq = match (log_seq, has_file) {
-            (None, false) => None,
-            (None, true) => directory.remove_files(&[FILE_NAME.to_owned()]).map(|()| None)?,
-            (Some(seq), false) => directory.write_file(FILE_NAME, |_| seq).map(|()| log_seq)?,
-            // If the file is unreadable, every own message counts as newer than the queue.
-            (Some(_), true) => Some(directory.read_file(FILE_NAME).unwrap_or_default()),
-        };
-        Ok(Self { directory, last_seq: Mutex::new(last_seq) })
-    }
-
-    /// `recovered_seq` is this member's last message at the end of the recovery.
-    pub fn is_outdated(&self, recovered_seq: Option<Seq>) -> bool {
-        self.last_seq.lock().is_some_and(|last_seq| Some(last_seq) < recovered_seq)
+        // If the file is unreadable, every own message counts as newer than the queue.
+        let is_outdated = has_file && Some(directory.read_file::<Seq>(FILE_NAME).unwrap_or_default()) < log_seq;
+        Ok(Self { directory, has_file: has_file.into(), is_outdated })
     }
 
     pub fn remove_file(&self) -> io::Result<()> {
-        let has_file = self.last_seq.lock().take().is_some();
-        if has_file { self.directory.remove_files(&[FILE_NAME.to_owned()]) } else { Ok(()) }
+        if self.has_file.swap(false, SeqCst) { self.directory.remove_files(&[FILE_NAME.to_owned()]) } else { Ok(()) }
     }
 }

@@ -22,7 +22,7 @@ pub use id::get_outbox_id;
 use id::{create_key_only_id, create_outbox_id, is_matching_id, parse_outbox_id};
 pub use lookup::{find_failed, get_failed_outbox_id};
 use nuhaven_client::types::{Deletion, MessageState};
-use nuhaven_proto::engine::{self, PublishError};
+use nuhaven_proto::engine::{self, Engine, PublishError};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 use nuhaven_store::{ReadError, Reader};
@@ -69,22 +69,34 @@ pub fn create_unresolved_link(id: MessageId) -> MessageRef {
 }
 
 /// The content of an outbox directory.
-pub struct StoredOutbox(Queue, Replacements, Baseline);
+pub struct StoredOutbox {
+    queue: Queue,
+    replacements: Replacements,
+    baseline: Baseline,
+    /// It is a storage failure, and does not prevent the start.
+    write_error: Option<io::Error>,
+}
 
 impl StoredOutbox {
-    /// `last_own_seq` is this member's last message in the log.
-    pub fn open(data_directory: &Path, last_own_seq: Option<Seq>, hook: Option<OperationHook>) -> io::Result<Self> {
+    /// `engine` must not have run yet.
+    pub fn open(data_directory: &Path, engine: &mut Engine, hook: Option<OperationHook>) -> io::Result<Self> {
         let directory = Directory::new(data_directory, hook);
-        directory.recover_directory()?;
-        let queue = Queue::open(directory.clone())?;
-        let log_seq = queue.has_waiting_update().then(|| last_own_seq.unwrap_or_default());
-        Ok(Self(queue, Replacements::open(directory.clone()), Baseline::open(directory, log_seq)?))
+        let recovery_result = directory.recover_directory();
+        let mut queue = Queue::open(directory.clone())?;
+        queue.min_new_number = engine.restore_queue_end(queue.get_end_number());
+        let log_seq = engine.get_last_recovered_seq().filter(|_| queue.has_waiting_update());
+        let baseline = Baseline::open(directory.clone(), log_seq)?;
+        let result = recovery_result.and_then(|()| if baseline.is_outdated { Ok(()) } else { baseline.remove_file() });
+        Ok(Self { queue, replacements: Replacements::open(directory), baseline, write_error: result.err() })
     }
 }
 
 impl Outbox {
-    pub fn new(StoredOutbox(queue, replacements, baseline): StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
-        Arc::new(Self { handle, reader, queue, replacements, baseline, queue_lock: Mutex::new(()) })
+    pub fn new(stored: StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
+        let StoredOutbox { queue, replacements, baseline, write_error } = stored;
+        let outbox = Self { handle, reader, queue, replacements, baseline, queue_lock: Mutex::new(()) };
+        write_error.iter().for_each(|error| outbox.report_write_error(error));
+        Arc::new(outbox)
     }
 
     pub async fn publish(self: &Arc<Self>, request: PublishRequest) -> ApiResult<Accepted> {
@@ -256,9 +268,13 @@ impl Outbox {
         check_storage(&self.handle)?;
         let outbox = self.clone();
         run_blocking(move || change(&outbox)).await.or_else(|error| {
-            self.handle.report_storage_failure(format!("cannot write to the outbox directory: {error}"));
+            self.report_write_error(&error);
             check_storage(&self.handle)
         })
+    }
+
+    fn report_write_error(&self, error: &io::Error) {
+        self.handle.report_storage_failure(format!("cannot write to the outbox directory: {error}"));
     }
 
     /// Keeps most reads of the log off the engine thread.

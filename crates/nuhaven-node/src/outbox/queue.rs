@@ -66,6 +66,8 @@ struct UpdateFile {
 pub struct Queue {
     directory: Directory,
     index: Mutex<Index>,
+    /// The log marks updates as outdated by their number, so a process reuses none of an earlier one.
+    pub min_new_number: u64,
 }
 
 #[derive(Default)]
@@ -78,7 +80,7 @@ struct Index {
 impl Queue {
     /// An unreadable file becomes a failed update, and does not prevent the start.
     pub fn open(directory: Directory) -> io::Result<Self> {
-        let queue = Self { directory, index: Mutex::default() };
+        let queue = Self { directory, index: Mutex::default(), min_new_number: 0 };
         let mut files: Vec<_> = queue.directory.list_names()?.iter().filter_map(|name| parse_file_name(name)).collect();
         files.sort_by_key(|update| update.number);
         files.into_iter().try_for_each(|update| queue.load_update(update))?;
@@ -129,7 +131,13 @@ impl Queue {
             );
             return Err(ApiError::new(429, "outbox_full", detail));
         }
-        Ok(index.updates.last_key_value().map_or(0, |((number, _), _)| number + 1))
+        drop(index);
+        Ok(self.get_end_number().max(self.min_new_number))
+    }
+
+    /// Returns one more than the highest number of an update, or 0 if the queue is empty.
+    pub fn get_end_number(&self) -> u64 {
+        self.index.lock().updates.last_key_value().map_or(0, |((number, _), _)| number + 1)
     }
 
     pub fn read_payload(&self, update: &QueuedUpdate) -> io::Result<Bytes> {

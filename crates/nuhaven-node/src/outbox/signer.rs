@@ -15,13 +15,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the time of one job on the engine thread.
 const MAX_UPDATES_PER_JOB: usize = 64;
 
-/// The result of comparing the queue with this member's history.
+/// Until the recovery ends, the engine may not know that a queued update is outdated.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum History {
     Unchecked,
-    Unchanged,
-    /// The recovery has found messages that this data directory did not sign.
-    Advanced,
+    Checked,
 }
 
 /// The result of one job on the engine thread.
@@ -55,18 +53,11 @@ impl Outbox {
         }
         check_storage(&self.handle)?;
         self.change_queue(async |outbox| {
-            let recovered_seq = outbox.handle.call(|event_loop| match event_loop.engine().state() {
-                NodeState::Recovering => Err(PublishError::Recovering),
-                _ => Ok(event_loop.engine().get_last_recovered_seq()),
-            });
-            let history = if outbox.baseline.is_outdated(recovered_seq.await??) {
-                History::Advanced
-            } else {
-                outbox.change_files(|outbox| outbox.baseline.remove_file()).await?;
-                History::Unchanged
-            };
+            if outbox.handle.call(|event_loop| event_loop.engine().state()).await? == NodeState::Recovering {
+                return Err(PublishError::Recovering.into());
+            }
             while outbox.queue.has_waiting_update() {
-                outbox.sign_updates(history).await?;
+                outbox.sign_updates(History::Checked).await?;
             }
             outbox.change_files(|outbox| outbox.baseline.remove_file()).await
         })
@@ -154,7 +145,11 @@ impl Outbox {
         let engine = event_loop.engine();
         let is_outcome_unknown = match update.source {
             Source::Request => false,
-            Source::OriginalFile => history == History::Advanced || find_failed(engine, update.outbox_id).is_some(),
+            Source::OriginalFile => {
+                engine.is_queue_number_outdated(update.number)
+                    || self.baseline.is_outdated
+                    || find_failed(engine, update.outbox_id).is_some()
+            }
             Source::CopiedFile | Source::DamagedFile => true,
         };
         let result = match self.find_signed_copy(engine, update, content)?? {

@@ -7,6 +7,7 @@ mod deliveries;
 mod faults;
 mod filters;
 mod history;
+mod interrupted_recovery;
 mod limits;
 mod network;
 mod operations;

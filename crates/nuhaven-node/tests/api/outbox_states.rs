@@ -192,7 +192,8 @@ fn deleted_update_is_not_sent_from_a_copied_backup() {
 }
 
 /// Returns the outcome of an update that is deleted after a snapshot and before `later_texts`, once the snapshot is restored.
-fn restore_deleted_update(later_texts: &[&str]) -> Option<String> {
+/// With `has_baseline`, release 0.3.0 has started on that snapshot, and has stopped when its log had the later messages.
+fn restore_deleted_update(later_texts: &[&str], has_baseline: bool) -> Option<String> {
     let mut network = start_recovering_node();
     let id = queue_update(&network.nodes[0], "closed");
     let restore_snapshot = take_volume_snapshot(&mut network.nodes[0]);
@@ -202,27 +203,33 @@ fn restore_deleted_update(later_texts: &[&str]) -> Option<String> {
     later_texts.iter().for_each(|&text| network.nodes[1].wait_for_delivery(&network.nodes[0].publish(text)));
     network.nodes.iter_mut().for_each(Node::stop);
 
-    // The first recovery is interrupted when the log has the later messages.
     let node = &mut network.nodes[0];
     let recovered_log = node.file_system.take_snapshot();
     restore_snapshot(node);
-    node.start();
-    node.wait_for_status("/livez", 200);
-    node.stop();
-    node.file_system.restore_snapshot(&recovered_log);
+    if has_baseline {
+        node.file_system.restore_snapshot(&recovered_log);
+        let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.3.0/baseline");
+        fs::copy(fixture, node.config.data_directory.join("outbox/baseline")).unwrap();
+    }
     network.start_stopped_nodes();
     wait_for_outcome(&network.nodes[0], &id)
 }
 
 #[test]
 fn overtaken_update_is_not_sent_from_a_volume_snapshot() {
-    assert_eq!(restore_deleted_update(&["open again"]).as_deref(), Some("outcome_unknown"));
+    assert_eq!(restore_deleted_update(&["open again"], false).as_deref(), Some("outcome_unknown"));
+}
+
+#[test]
+fn baseline_of_release_0_3_0_fails_a_queued_update_only_if_the_log_has_a_later_message() {
+    assert_eq!(restore_deleted_update(&["open again"], true).as_deref(), Some("outcome_unknown"));
+    assert_eq!(restore_deleted_update(&[], true), None);
 }
 
 #[test]
 #[should_panic(expected = "known issue U4")]
 fn known_issue_u4_volume_snapshot_revives_a_deleted_update_if_nothing_was_published_since() {
-    assert!(restore_deleted_update(&[]).is_some(), "known issue U4: the deleted update is saved");
+    assert!(restore_deleted_update(&[], false).is_some(), "known issue U4: the deleted update is saved");
 }
 
 #[test]
@@ -308,15 +315,23 @@ fn known_issue_u14_updates_that_differ_only_in_links_share_an_outbox_id() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U15")]
-fn known_issue_u15_node_with_a_queued_update_cannot_start_on_a_full_disk() {
+fn node_with_a_queued_update_starts_on_a_full_disk() {
     let mut network = start_recovering_node();
     let node = &mut network.nodes[0];
     queue_update(node, "closed");
     node.stop();
     let outbox_hook: nuhaven_node::OperationHook = std::sync::Arc::new(|| Err(std::io::ErrorKind::StorageFull.into()));
     node.start_with_hooks(|| nuhaven_node::Hooks { outbox_hook: Some(outbox_hook), ..Default::default() });
-    node.try_stop().expect("known issue U15");
+    let is_answering = || node.get("/livez").timeout(std::time::Duration::from_millis(200)).send().is_ok();
+    wait_until("the end of the start", || !node.is_running() || is_answering());
+    if node.is_running() {
+        node.get("/readyz").expect_problem(503, "storage_failed");
+        assert_eq!(list_receipts(node).len(), 1);
+    }
+    node.try_stop().unwrap();
+    network.start_stopped_nodes();
+    network.nodes[0].publish("open again");
+    assert_eq!(read_texts(&network.nodes[0]), ["closed", "open again"]);
 }
 
 #[test]

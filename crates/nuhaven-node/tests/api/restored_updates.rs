@@ -26,9 +26,8 @@ fn update_of_a_backup_is_not_sent_after_a_newer_one_with_a_lower_incarnation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U9")]
-fn known_issue_u9_interrupted_restore_sends_an_overtaken_update() {
-    assert!(!sends_overtaken_update(3, 0), "known issue U9");
+fn interrupted_restore_sends_no_overtaken_update() {
+    assert!(!sends_overtaken_update(3, 0));
 }
 
 #[test]

@@ -83,9 +83,21 @@ impl Engine {
         self.publisher.find_pending(id).map_or(0, |pending| pending.batch)
     }
 
-    /// Returns the highest `seq` that this member had signed before this process, as far as the recovery has found.
+    /// Returns the highest `seq` of this member in the log at start-up.
     pub fn get_last_recovered_seq(&self) -> Option<Seq> {
         self.publisher.last_recovered_seq
+    }
+
+    /// A driver that queues unsigned updates calls this before any input, with a `queue_end` above their numbers.
+    /// Returns the lowest number that it may give to a new update.
+    pub fn restore_queue_end(&mut self, queue_end: u64) -> u64 {
+        self.publisher.restore_queue_end(queue_end)
+    }
+
+    /// Returns whether another data directory of this member may have sent or deleted the queued update with `number`.
+    /// A recovering node may not know that yet.
+    pub fn is_queue_number_outdated(&self, number: u64) -> bool {
+        self.publisher.is_queue_number_outdated(number)
     }
 
     /// The undelivered messages of this node's clients, in order.

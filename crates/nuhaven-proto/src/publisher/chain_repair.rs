@@ -43,14 +43,6 @@ impl Publisher {
                 ));
             }
         }
-        // An incarnation is a random step above the clock, so a later one can have the lower number.
-        let chains = broadcast.frontier().chains_of(self.member_id);
-        let unknown_chains = chains.filter(|chain| !self.recovered_chains.contains(&chain.last.chain()));
-        let max_floor = unknown_chains.map(|chain| context.log.storage.get_retention_floor(chain.last)).max();
-        self.restore_failure =
-            max_floor.map(|floor| if floor > 0 { FailureCause::UnknownOutcome } else { FailureCause::Overtaken });
-        let delivered = broadcast.frontier().chains_of(self.member_id).next_back().map(|chain| chain.last.seq);
-        self.last_recovered_seq = self.outbox.range(..).next_back().map(|last| last.header.slot().seq).max(delivered);
     }
 
     /// Runs [`Self::repair_outbox`] if the first pending message cannot be echoed.
@@ -179,10 +171,13 @@ impl Publisher {
         }
     }
 
-    /// Returns the chain that ends at the last pending message, if it can be echoed and is needed.
+    /// Returns the chain that ends at the last pending message, if it can be echoed and is needed. An outdated update
+    /// stays only if it is decided, or is an ancestor of a message that stays.
     fn list_kept_messages(&self, context: &mut Context<'_>) -> BTreeSet<Seq> {
         let get_prev = |pending: &&Pending| self.outbox.find_by_id(pending.header.prev()?.id);
-        let chain: Vec<_> = std::iter::successors(self.outbox.range(..).next_back(), get_prev).collect();
+        let last = (self.outbox.range(..))
+            .rfind(|pending| !self.is_outdated(pending) || context.broadcast.is_decided(pending.header.reference()));
+        let chain: Vec<_> = std::iter::successors(last, get_prev).collect();
         if !chain.iter().all(|pending| self.is_echoable(context, pending))
             || chain.last().is_some_and(|first| self.is_redundant(context, first))
         {
@@ -238,17 +233,8 @@ impl Publisher {
         if later_chains.any(|chain| context.log.storage.get_retention_floor(chain.last) > 0) {
             return Err(FailureCause::UnknownOutcome);
         }
-        // Clients must not read an update from a backup after the newer ones that the member has sent since.
-        let is_log_outdated =
-            self.last_recovered_incarnation.is_some_and(|last| broadcast.is_superseded(last.max(header.slot())));
-        if orphan.is_from_earlier_process()
-            && !orphan.is_displaced
-            && let Some(cause) = self.restore_failure.or(is_log_outdated.then_some(FailureCause::Overtaken))
-        {
-            return Err(cause);
-        }
-        let content = content?;
-        let restored = self.find_same_update(context.log, &content).ok().flatten();
+        let restored = content.as_ref().ok().and_then(|content| self.find_same_update(context.log, content).ok()?);
+        let is_outdated = self.is_outdated(orphan);
         Ok(Some(match restored.and_then(|copy| self.outbox.get_mut(copy.reference.slot.seq)) {
             // A restored message with the same content takes over.
             Some(restored) => {
@@ -257,7 +243,8 @@ impl Publisher {
                 (restored.is_from_client, restored.batch) = (true, context.log.request_sync());
                 restored.to_published()
             }
-            None => self.sign_copy(context, content, orphan),
+            None if is_outdated => return Err(FailureCause::Overtaken),
+            None => self.sign_copy(context, content?, orphan),
         }))
     }
 
@@ -274,9 +261,6 @@ impl Publisher {
         }
         if broadcast.is_decided(header.reference()) {
             return true;
-        }
-        if self.restore_failure.is_some() && pending.is_from_client && pending.is_from_earlier_process() {
-            return false;
         }
         // `publish` has checked the ids that a client's message cites.
         let mut is_link_usable = |link: MessageRef| match broadcast.frontier().contains(link.slot) {

@@ -9,11 +9,13 @@
 //! | `updates` | Finds the message that carries an update |
 //! | `saved_tip` | Finds the `prev` that keeps the order of updates that were signed several times |
 //! | `failures` | The updates that it has stopped sending |
+//! | `outdated` | Detects the updates of a restored data directory that newer ones may have overtaken |
 //! | `stranded` | Detects a `prev` or link that is delivered here and that the others cannot deliver |
 
 mod chain_repair;
 mod failures;
 mod outbox;
+mod outdated;
 mod saved_tip;
 mod send_window;
 mod signer;
@@ -39,7 +41,7 @@ use crate::flow::{Bucket, Rate, Timer};
 use crate::keys::{NodeKey, PublicKeys};
 use crate::message::{Content, Draft, Header, Message, UpdateDigest};
 use crate::roster::{Quota, RosterHistory};
-use crate::storage::{DeliveryNotes, FailureCause, Origin, Record, Recovered, UnsavedUpdate};
+use crate::storage::{DeliveryNotes, FailureCause, Origin, OutdatedUpdates, Record, Recovered, UnsavedUpdate};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
 const MAX_OUTBOX_MESSAGES: usize = 16_384;
@@ -86,10 +88,9 @@ pub struct Publisher {
     signer: Signer,
     /// The last incarnation that an earlier process has opened, with any key.
     last_recovered_incarnation: Option<Slot>,
-    /// This member's chains that the log named at start-up.
-    recovered_chains: BTreeSet<Slot>,
-    /// Set if the recovery has delivered from another chain, so that the log's pending updates must fail.
-    restore_failure: Option<FailureCause>,
+    /// The updates that earlier processes have accepted.
+    earlier_updates: OutdatedUpdates,
+    outdated_updates: OutdatedUpdates,
     /// The messages that an earlier process has marked with [`Origin::Retired`].
     retired_ids: BTreeSet<MessageId>,
     outbox: Outbox,
@@ -110,7 +111,7 @@ pub struct Publisher {
     closed_client_ids: VecDeque<(u64, MessageId)>,
     /// The messages below this have a second copy.
     next_mirror_seq: Seq,
-    /// The highest `seq` of this member in the log at start-up, and then at the end of the recovery.
+    /// The highest `seq` of this member in the log at start-up.
     pub last_recovered_seq: Option<Seq>,
     pub events: Vec<Event>,
     pub signed_count: u64,
@@ -125,11 +126,7 @@ impl Publisher {
                 reference.slot.sender == member_id && Some(reference.slot.chain().seq) <= recovered.last_incarnation
             }
         };
-        let recovered_slots = (recovered.frontier.chains_of(member_id).map(|chain| chain.last))
-            .chain(recovered.messages.iter().map(Header::slot))
-            .chain(recovered.votes.iter().map(|(reference, _)| reference.slot))
-            .chain(recovered.origins.keys().chain(&recovered.unread_messages).map(|reference| reference.slot))
-            .chain(recovered.last_incarnation.map(|seq| Slot { sender: member_id, seq }));
+        let outdated_updates = outdated::restore_outdated_updates(member_id, recovered);
         let retired = recovered.origins.iter().filter(|&(_, &origin)| origin == Origin::Retired);
         let mut publisher = Self {
             public_keys: key.public_keys(),
@@ -137,11 +134,8 @@ impl Publisher {
             member_id,
             signer: Signer::new(now.unix_micros),
             last_recovered_incarnation: recovered.last_incarnation.map(|seq| Slot { sender: member_id, seq }),
-            recovered_chains: recovered_slots
-                .filter(|slot| slot.sender == member_id)
-                .map(|slot| slot.chain())
-                .collect(),
-            restore_failure: None,
+            earlier_updates: OutdatedUpdates { last_incarnation: recovered.last_incarnation, ..outdated_updates },
+            outdated_updates,
             retired_ids: retired.map(|(reference, _)| reference.id).collect(),
             outbox: Outbox::default(),
             window: SendWindow::default(),
@@ -183,6 +177,10 @@ impl Publisher {
         let unreadable = publisher.damaged_messages.values().map(|&(slot, _)| slot);
         publisher.last_recovered_seq = delivered.chain(readable).chain(unreadable).map(|slot| slot.seq).max();
         publisher.restore_unsaved_updates(recovered);
+        let mut saved_chains = recovered.frontier.chains_of(member_id).rev();
+        publisher.signer.last_saved = saved_chains
+            .find(|chain| Some(chain.last.chain().seq) <= recovered.last_incarnation)
+            .and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
         publisher
     }
 
@@ -370,9 +368,11 @@ impl Publisher {
     fn open_incarnation(&mut self, context: &mut Context<'_>) -> Result<(Slot, Option<MessageRef>), PublishError> {
         let (sender, broadcast) = (self.member_id, context.broadcast);
         self.record_known_slots(context);
-        // A message that was lost with a disk can have a higher `seq` than the updates that this process has saved.
+        // A message that was lost with a disk can have a higher `seq` than the updates that this log has saved.
+        let is_outdated = self.signer.last_saved.is_some_and(|saved| self.is_chain_outdated(saved.slot));
         let is_bypassed = |saved: &MessageRef| {
-            broadcast.is_superseded(saved.slot)
+            !is_outdated
+                && broadcast.is_superseded(saved.slot)
                 && broadcast
                     .frontier()
                     .get_chain(saved.slot)
@@ -389,6 +389,8 @@ impl Publisher {
         let incarnation =
             self.signer.open_incarnation(context.now.unix_micros, context.rng).ok_or(PublishError::Equivocated)?;
         let seq = Seq::new(context.rosters.current_version(), incarnation, 0);
+        // A log without this record would be taken for one of an earlier format.
+        context.log.append(Record::Outdated(self.outdated_updates));
         context.log.append(Record::Incarnation(seq));
         let latest = broadcast.frontier().chains_of(sender).next_back();
         let latest = latest.and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
@@ -452,6 +454,10 @@ impl Publisher {
         let MessageRef { slot, id } = header.reference();
         let has_failed = self.failed_updates.get(&header.key_hash()).is_some_and(|failed| failed.reference.id == id);
         let is_from_client = has_failed || self.is_from_client(id);
+        // A message that is not superseded was checked when it was stored.
+        if notes.is_late {
+            self.check_origin(log, Some(id));
+        }
         if is_from_client {
             self.damaged_messages.remove(&id);
             self.discard_failed(log, header.key_hash());
@@ -474,6 +480,8 @@ impl Publisher {
         last: Seq,
         last_id: Option<MessageId>,
     ) {
+        let pending_id = self.outbox.get_mut(last).map(|pending| pending.header.id());
+        self.check_origin(log, last_id.or(pending_id));
         // An id covers its ancestors.
         let is_saved = last_id.is_some_and(|id| self.outbox.find_by_id(id).is_some());
         let closed = self.outbox.range(first..=last).filter(|pending| !pending.is_displaced);
@@ -501,8 +509,8 @@ impl Publisher {
         let pending = self.outbox.remove(seq).expect("the outbox has seq");
         if delivered_id == pending.header.id() {
             self.advanced_at = now;
-            let is_signed_here = pending.is_from_client && !pending.is_from_earlier_process();
-            self.signer.last_saved = self.signer.last_saved.max(is_signed_here.then(|| pending.header.reference()));
+            let saved = pending.is_from_client.then(|| pending.header.reference());
+            self.signer.last_saved = self.signer.last_saved.max(saved);
             self.closed_client_ids.extend(pending.is_from_client.then(|| (log.request_sync(), delivered_id)));
             if let Some(sending) = pending.sending() {
                 self.window.record_delivery(

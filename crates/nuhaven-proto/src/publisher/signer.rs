@@ -18,7 +18,7 @@ pub struct Signer {
     highest_incarnation: u32,
     /// The last message of the incarnation that this process has open.
     pub tail: Option<MessageRef>,
-    /// The highest delivered message that this process has signed.
+    /// The highest delivered message that this log has signed.
     pub last_saved: Option<MessageRef>,
     /// Overrides the `prev` of the next incarnation.
     pub fork_prev: Option<Option<MessageRef>>,

@@ -1,4 +1,4 @@
-//! Directories of log formats 1 and 2.
+//! Directories of log formats 1 to 3.
 //!
 //! `format-1` is [`TestStore::write_sample_log`]. `release-0.1.0` is the directory of one of four nodes of that release,
 //! which was restarted once and killed with two pending messages, and what its API had returned.
@@ -132,13 +132,25 @@ fn directory_of_format_2_opens_with_the_state_of_format_3() {
 }
 
 #[test]
+fn directory_of_format_3_opens_with_the_state_of_format_4() {
+    let (disk, mut expected) = (load_fixture("format-3"), TestStore::open(&load_fixture("format-4"), 2));
+    assert_eq!(expected.recovered.outdated_updates.take().map(|updates| updates.queue_end), Some(300));
+    for nonce in [2, 3] {
+        let store = TestStore::open(&disk, nonce);
+        assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
+        assert_eq!(store.read_all_entries().unwrap(), expected.read_all_entries().unwrap());
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
+}
+
+#[test]
 fn delivery_keeps_the_format_version_of_its_segment() {
-    for version in [1, 2] {
+    for version in [1, 2, 3] {
         let mut store = TestStore::open(&load_fixture(&format!("format-{version}")), 2);
         store.deliver_messages(&create_chain(3, 0..1, 10));
         let ids = list_ids(&store.read_all_entries().unwrap());
         let versions = ids.last_chunk::<2>().unwrap().map(|id| store.reader.find_format_version(id).unwrap());
-        assert_eq!(versions, [Some(version), Some(3)]);
+        assert_eq!(versions, [Some(version), Some(4)]);
     }
 }
 

@@ -1,0 +1,70 @@
+//! Detects that this member has signed messages with another data directory, as after a restore or a disk loss.
+//!
+//! That directory may have sent, failed or deleted the updates that earlier processes left unsaved in this one, and
+//! clients must not read them after its newer updates. A [`Record::Outdated`] says so. It precedes the first record of
+//! the other directory's message, so no crash leaves that message in the log without it.
+
+use super::outbox::Pending;
+use super::{Publisher, find_replacement};
+use crate::durability::Log;
+use crate::storage::{OutdatedUpdates, Record, Recovered};
+use crate::types::{MemberId, MessageId, Slot};
+
+/// Returns the log's last [`Record::Outdated`]. Log formats 1 to 3 have none, so their last incarnation is outdated if
+/// it does not follow every delivered one.
+pub fn restore_outdated_updates(member_id: MemberId, recovered: &Recovered) -> OutdatedUpdates {
+    let is_outdated = |opened: Slot| {
+        let first = recovered.messages.iter().find(|header| header.slot() == opened);
+        let mut delivered = recovered.frontier.chains_of(member_id).map(|chain| chain.last.chain());
+        delivered.any(|chain| {
+            // A copy that is signed at a roster change skips its original.
+            let is_skipped = chain.seq.roster_version() == opened.seq.roster_version()
+                && first.is_some_and(|first| first.prev().map(|prev| prev.slot) < Some(chain));
+            chain > opened || is_skipped
+        })
+    };
+    recovered.outdated_updates.unwrap_or_else(|| OutdatedUpdates {
+        last_incarnation: recovered.last_incarnation.filter(|&seq| is_outdated(Slot { sender: member_id, seq })),
+        queue_end: 0,
+    })
+}
+
+impl Publisher {
+    /// See [`crate::engine::Engine::restore_queue_end`].
+    pub fn restore_queue_end(&mut self, queue_end: u64) -> u64 {
+        self.earlier_updates.queue_end = self.earlier_updates.queue_end.max(queue_end);
+        self.earlier_updates.queue_end
+    }
+
+    pub fn is_queue_number_outdated(&self, number: u64) -> bool {
+        number < self.outdated_updates.queue_end
+    }
+
+    pub(super) fn is_chain_outdated(&self, slot: Slot) -> bool {
+        Some(slot.chain().seq) <= self.outdated_updates.last_incarnation
+    }
+
+    pub(super) fn is_outdated(&self, pending: &Pending) -> bool {
+        pending.is_from_client
+            && pending.is_from_earlier_process()
+            && !pending.is_displaced
+            && self.is_chain_outdated(pending.header.slot())
+    }
+
+    /// Marks the updates of earlier processes as outdated, unless this log has signed the own message `id`, which is
+    /// `None` if it is unknown. It must precede the record that stores, delivers or skips that message.
+    pub fn check_origin(&mut self, log: &mut Log, id: Option<MessageId>) {
+        if self.outdated_updates != self.earlier_updates && !id.is_some_and(|id| self.is_known_message(log, id)) {
+            tracing::info!("found a message of this member from another data directory");
+            self.outdated_updates = self.earlier_updates;
+            log.append(Record::Outdated(self.outdated_updates));
+        }
+    }
+
+    fn is_known_message(&self, log: &mut Log, id: MessageId) -> bool {
+        self.is_from_client(id)
+            || self.retired_ids.contains(&id)
+            || self.failed_updates.values().any(|update| update.reference.id == id)
+            || find_replacement(log, id).is_some()
+    }
+}
