@@ -16,6 +16,6 @@ Continuing from a saved tip after every restart would be wrong for a backup whos
 "Closed" is also marked `late` at a node that delivers the lost message first.
 
 **Tests.** `lost_message_with_a_higher_incarnation_does_not_separate_saved_updates`, `lost_message_does_not_separate_saved_updates_across_a_restart`, and
-`known_issue_u13_lost_message_that_arrives_while_its_sender_is_stopped_separates_saved_updates` for the open part.
+`known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separates_saved_updates` for the open part.
 
 **Cost.** The lost message stays a tip of its sender's history.
