@@ -25,6 +25,7 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 | [signature-verification](signature-verification.md) | The vectorized batch verifier |
 | [slow-disks](slow-disks.md) | A lookup thread for old history |
 | [stolen-key](stolen-key.md) | Which pending messages a node signs again |
+| [outdated-updates](outdated-updates.md) | One log record decides whether a restored update may be sent |
 | [roster-transfer](roster-transfer.md) | Roster format and transfer |
 | [roster-forks](roster-forks.md) | Detecting and ending a fork |
 
