@@ -1,6 +1,6 @@
 # R21: Each roster version leaves another echo window on disk
 
-A tester of the roster fixes found it (model-labelled). **It is open.**
+A tester of the roster fixes found it (model-labelled).
 
 ## How it showed
 
@@ -11,11 +11,19 @@ A sender and one peer were cut off with 100 updates of 60 kB pending, and twelve
 
 The fix of R8 gives each version its own window, and an echoed window is released only over 30 days. R8 blocked honest senders for good, so that fix stays.
 
-## What is left to try
+## Fix
 
-A node could drop a superseded message of an old version for which it has cast only an echo. Its echoes stay announced, though, so peers may pull the message again
-without end, and a late decision needs a holder. This was reasoned, not built.
+Once a sender has signed under a later version, a node discards its older messages for which it has cast no more than an echo, 30 s after the last one arrived. Echoes count no longer in an old slot, so such a
+message is decided only if members were ready for it before the change. They keep it, and a node that has discarded it pulls it again.
 
-## Test
+The fear was that announced echoes would make peers pull the message without end. The node therefore withdraws them from its merged frames, and forgets that others had voted for those slots.
+Requiring a delivery of the later version was not enough, since a hostile key can fill each window without one. Discarding the last version's window too was not needed for the bound, and
+would take from a sender with a damaged disk the copies that it pulls from peers.
 
-`known_issue_r21_echoed_messages_of_an_old_version_outlast_their_copies`.
+## Tests
+
+`echoed_messages_of_an_old_version_are_released_after_their_copies` and `old_version_keeps_its_ready_messages_and_all_of_a_sender_without_a_later_one`.
+
+## Cost
+
+A message that is decided more than 30 s after the change may need a pull. Messages with this node's ready vote still leave over 30 days.

@@ -172,6 +172,9 @@ impl Broadcast {
         for sender in senders {
             let mut chains = std::mem::take(&mut self.chains[sender]);
             let mut released_version = None;
+            let last_signed = chains.iter().rfind(|chain| chain.signing_key.is_some()).map(|chain| chain.first);
+            let last_delivered = self.frontier.get_chains(sender).last().map(|chain| chain.last);
+            let last_version = last_signed.max(last_delivered).map_or(0, |slot| slot.seq.roster_version());
             for chain in &mut chains {
                 let idle_time = self.now - chain.advanced_at;
                 if self.version_count > MAX_ACTIVE_VERSIONS
@@ -189,6 +192,9 @@ impl Broadcast {
                 if !is_superseded && !is_ineligible {
                     chain.discard_timeout_start = self.now;
                 } else if self.now >= chain.discard_timeout_start + DISCARD_TIMEOUT {
+                    if chain.first.seq.roster_version() < last_version {
+                        self.discard_echoed_messages(chain);
+                    }
                     // Each window releases from one chain at a time.
                     let version = Some(chain.first.seq.roster_version());
                     let may_release = is_superseded
@@ -208,6 +214,27 @@ impl Broadcast {
         let chains = &self.chains;
         self.waiters.retain(|(_, waiter)| chains[waiter.sender].iter().any(|chain| chain.first == waiter.chain()));
         self.limit_forked_chains();
+    }
+
+    /// Discards from the end of `chain` what has no other vote than an echo. Its sender has signed under a later roster
+    /// version, which has a window of its own. Echoes count no longer in `chain`, so only a message that had ready votes
+    /// before the change can be decided, and the members that are ready keep it.
+    fn discard_echoed_messages(&mut self, chain: &mut Chain) {
+        while let Some(version) = chain.versions.back()
+            && version.index >= chain.ends.committed
+            && Votes::ECHO.contains(version.votes)
+        {
+            let (index, position) = (version.index, chain.versions.len() - 1);
+            if !version.votes.is_empty() {
+                // Subscribers may still know the echo, so later votes must name their ids.
+                chain.is_forked = true;
+                self.unannounced_chains.push(chain.first);
+            }
+            self.changes.discarded.push(chain.get_reference(position));
+            chain.remove_version(position);
+            (chain.ends.voted, chain.scanned_end) = (chain.ends.voted.min(index), chain.scanned_end.min(index));
+            chain.voter_ends = Default::default();
+        }
     }
 
     /// Discards from the end of `chain` what has no vote. With `may_release`, one echoed message goes when it is due.

@@ -163,8 +163,7 @@ fn tag_size_and_margin_follow_the_current_roster() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R21")]
-fn known_issue_r21_echoed_messages_of_an_old_version_outlast_their_copies() {
+fn echoed_messages_of_an_old_version_are_released_after_their_copies() {
     let (mut node, originals) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 100, 0));
     node.store_headers(&originals);
     node.apply_rules();
@@ -177,5 +176,33 @@ fn known_issue_r21_echoed_messages_of_an_old_version_outlast_their_copies() {
         node.broadcast.set_time(std::time::Duration::from_mins(minutes));
         node.broadcast.release_memory();
     }
-    assert!(!node.broadcast.is_stored(originals[0].reference()), "known issue R21");
+    assert!(!node.broadcast.is_stored(originals[0].reference()));
+}
+
+/// Node 0 has echoed three messages of version 1, and is ready for the first.
+fn list_retained_originals(has_copy: bool) -> Vec<u32> {
+    let (mut node, originals) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 3, 0));
+    let voters = node.list_voters();
+    node.store_headers(&originals);
+    count_votes(&mut node, &voters, &originals[0], Votes::ECHO);
+    count_votes(&mut node, &voters[..3], &originals[2], Votes::ECHO);
+    change_roster(&mut node, |_| ());
+    node.store_headers(Vec::from_iter(has_copy.then(|| create_second_version_header(2, None))).as_slice());
+    for minutes in 0..10 {
+        node.broadcast.set_time(std::time::Duration::from_mins(minutes));
+        node.broadcast.release_memory();
+        node.apply_rules();
+    }
+    let retained = originals.iter().filter(|header| node.broadcast.is_stored(header.reference()));
+    let indexes = Vec::from_iter(retained.map(|header| header.slot().index()));
+    assert_eq!(node.broadcast.backlog().voted, indexes.len() as u64, "a released message counts as missing");
+    node.store_headers(&originals);
+    assert_eq!(count_votes(&mut node, &voters, &originals[2], Votes::DELIVERED), list_references(&originals));
+    indexes
+}
+
+#[test]
+fn old_version_keeps_its_ready_messages_and_all_of_a_sender_without_a_later_one() {
+    assert_eq!(list_retained_originals(true), [0]);
+    assert_eq!(list_retained_originals(false), [0, 1, 2]);
 }
