@@ -71,11 +71,12 @@ impl Connector {
         });
     }
 
-    pub fn replace_key(&mut self, context: &mut Context, id: MemberId, transport_key: [u8; 32]) {
+    /// Returns the previous key.
+    pub fn replace_key(&mut self, context: &mut Context, id: MemberId, transport_key: [u8; 32]) -> Option<PeerKey> {
         self.take_initiator(context);
         context.key_exchange_count += 1;
-        self.peer_key = Some(PeerKey::new(&context.identity, id, transport_key));
         (self.attempt_count, self.next_attempt_time) = (0, context.now);
+        self.peer_key.replace(PeerKey::new(&context.identity, id, transport_key)).flatten()
     }
 
     pub fn send_initiation(&mut self, context: &mut Context, id: MemberId, member: &Member) {

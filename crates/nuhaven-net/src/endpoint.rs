@@ -6,12 +6,13 @@ use std::{cmp::Reverse, net::SocketAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::prefetch::prefetch_value;
-use nuhaven_proto::roster::Roster;
+use nuhaven_proto::roster::{MAX_MEMBER_COUNT, Roster};
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmit};
 
 use crate::context::{Context, find_earliest};
 use crate::entropy::Entropy;
 use crate::handshake::Identity;
+use crate::introduction::{Introduction, parse_invitation, send_invitation};
 use crate::peer::Peer;
 use crate::queue::{Lane, LaneSet};
 use crate::reassembly::EVICTION_THRESHOLD_BYTES;
@@ -72,6 +73,8 @@ impl Endpoint {
             peers: Vec::new(),
             scheduler: Scheduler::new(config.uplink_bytes_per_second),
             timers: BTreeSet::new(),
+            accepts_invitations: false,
+            inviter: None,
         };
         Ok(Self { socket, table, plaintext: Vec::new() })
     }
@@ -80,7 +83,10 @@ impl Endpoint {
     /// packets, and close after `REVOCATION_GRACE_PERIOD`.
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         self.table.context.set_roster(&roster);
-        for (index, entry) in self.table.peers.iter_mut().enumerate() {
+        // A later version may be the first to list it.
+        let unlisted_inviter = self.table.get_inviter().filter(|&id| roster.get_active(id).is_none());
+        let entries = self.table.peers.iter_mut().enumerate();
+        for (index, entry) in entries.filter(|&(index, _)| unlisted_inviter.is_none_or(|id| id.index() != index)) {
             let member = roster.members.get(index);
             if let Some(peer) =
                 entry.take_if(|peer| !member.is_some_and(|member| peer.update_member(&mut self.table.context, member)))
@@ -93,6 +99,12 @@ impl Endpoint {
             // Schedules `close_time`.
             self.table.update_peer(id, |_, _| ());
         }
+    }
+
+    /// Sets whether a host that the roster does not list can offer a newer roster. A node needs that only while it lacks
+    /// its quorum.
+    pub fn set_accepts_invitations(&mut self, accepts_invitations: bool) {
+        self.table.accepts_invitations = accepts_invitations;
     }
 
     /// Queues a packet until the next [`Self::flush`], and opens a session if there is none.
@@ -223,6 +235,7 @@ impl Endpoint {
     /// Lists the peers that this node has recently tried to reach and cannot, in ascending order.
     pub fn list_unreachable_peers(&self, now: Duration) -> Vec<(MemberId, UnreachableCause)> {
         let find_cause = |(id, peer): (u16, &Option<Box<Peer>>)| {
+            self.table.roster.get_active(MemberId(id))?;
             Some((MemberId(id), peer.as_ref()?.find_unreachable_cause(now, &self.table.context, self.socket.as_ref())?))
         };
         (0..=u16::MAX).zip(&self.table.peers).filter_map(find_cause).collect()
@@ -259,6 +272,9 @@ struct PeerTable {
     scheduler: Scheduler,
     /// Each peer's `scheduled_deadline`.
     timers: BTreeSet<(Duration, MemberId)>,
+    accepts_invitations: bool,
+    /// The sender of the last accepted invitation. Any host can send one, so only one is in effect at a time.
+    inviter: Option<MemberId>,
 }
 
 impl PeerTable {
@@ -365,8 +381,14 @@ impl PeerTable {
                     peer.connector.handle_rejection(now, version);
                     introduction.into_iter().for_each(|introduction| peer.handle_introduction(context, introduction));
                 });
+                if introduction.is_some_and(|other| other.roster_version < self.roster.version) {
+                    send_invitation(&mut self.context, route);
+                }
+            } else if let Some((id, introduction)) = parse_invitation(datagram) {
+                self.handle_invitation(id, introduction);
             } else if accepted_count.is_none() {
-                rejection::send_rejection(&mut self.context, route, datagram, None);
+                let introduction = self.accepts_invitations.then_some(self.context.own_introduction);
+                rejection::send_rejection(&mut self.context, route, datagram, introduction);
             }
         }
         let counters = &mut self.context.counters;
@@ -376,6 +398,28 @@ impl PeerTable {
         if self.context.memory.reassembly > EVICTION_THRESHOLD_BYTES {
             self.evict_partial_packets();
         }
+    }
+
+    fn get_inviter(&self) -> Option<MemberId> {
+        self.inviter.filter(|id| self.peers[id.index()].as_ref().is_some_and(|peer| peer.has_introduced_key()))
+    }
+
+    /// Accepts the introduced key for the next initiation of `id`.
+    fn handle_invitation(&mut self, id: MemberId, introduction: Introduction) {
+        if !self.accepts_invitations
+            || self.get_inviter().is_some()
+            || introduction.roster_version <= self.roster.version
+            || id == self.context.identity.id
+            || id.index() >= MAX_MEMBER_COUNT
+        {
+            return;
+        }
+        self.peers.resize_with(self.peers.len().max(id.index() + 1), || None);
+        if self.roster.get_active(id).is_none() && self.peers[id.index()].is_none() {
+            self.peers[id.index()] = Some(Box::new(Peer::from_invitation(&mut self.context, id, introduction)));
+        }
+        self.update_peer(id, |peer, context| peer.handle_introduction(context, introduction));
+        self.inviter = Some(id);
     }
 
     /// Evicts the oldest data of the peers that hold more than an equal share.

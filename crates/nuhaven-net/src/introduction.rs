@@ -1,12 +1,17 @@
-//! Lets a node fetch the roster from a member that has replaced its key since this node's version.
+//! Lets a node fetch the roster from a member that has joined or replaced its key since this node's version.
 //!
-//! That member's rejection names its roster version and transport key. Nothing vouches for them, so a session with that
-//! key carries only requests for rosters and their responses, which the authorities' signatures authenticate.
+//! That member names its roster version and transport key: in a rejection if this node knows its address, and otherwise in
+//! an *invitation*, which answers this node's rejection. Nothing vouches for them, so a session with that key carries only
+//! requests for rosters and their responses, which the authorities' signatures authenticate.
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::roster::RosterPacket;
-use nuhaven_proto::types::Class;
+use nuhaven_proto::types::{Class, MemberId};
 use nuhaven_proto::wire::Packet;
+
+use crate::context::Context;
+use crate::socket::Route;
+use crate::wire;
 
 #[derive(Clone, Copy, Default)]
 pub struct Introduction {
@@ -28,6 +33,18 @@ impl Introduction {
     pub fn create_advertisement(&self) -> Bytes {
         Packet::Roster(RosterPacket::Advertisement { version: self.roster_version }).encode()
     }
+}
+
+pub fn send_invitation(context: &mut Context, route: Route) {
+    context.batch.push_datagram(route, |output| {
+        wire::write_header(output, wire::INVITATION, context.identity.id);
+        context.own_introduction.write_to(output);
+    });
+}
+
+pub fn parse_invitation(datagram: &[u8]) -> Option<(MemberId, Introduction)> {
+    wire::parse_type(datagram).filter(|&datagram_type| datagram_type == (wire::VERSION, wire::INVITATION))?;
+    Some((wire::parse_sender(datagram)?, Introduction::parse(datagram.get(wire::HEADER_SIZE..)?)?))
 }
 
 pub fn is_roster_request(class: Class, packet: &[u8]) -> bool {

@@ -3,13 +3,15 @@
 use std::{cmp::Reverse, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use nuhaven_proto::keys::PublicKeys;
 use nuhaven_proto::prefetch::prefetch_value;
-use nuhaven_proto::roster::Member;
+use nuhaven_proto::roster::{Member, Quota};
 use nuhaven_proto::types::{Class, MemberId, REVOCATION_GRACE_PERIOD};
 
 use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
 use crate::connector::Connector;
 use crate::context::{Context, find_earliest};
+use crate::handshake::PeerKey;
 use crate::introduction::{Introduction, is_roster_request, is_roster_response};
 use crate::liveness::PEER_TIMEOUT;
 use crate::queue::{Lane, LaneSet, PeerQueues};
@@ -50,14 +52,21 @@ pub struct Peer {
     last_received: Duration,
     /// Set once the member is revoked. Until then its existing sessions carry control packets, and no handshake runs.
     pub close_time: Option<Duration>,
-    /// The unlisted key that the sessions use instead of the member's, and when this peer is closed unless they are used.
-    introduction: Option<Box<(Introduction, Duration)>>,
+    introduced_key: Option<Box<IntroducedKey>>,
     /// The lanes under which the scheduler lists this peer.
     pub scheduled_lanes: LaneSet,
     /// The deadline of this peer's entry in the endpoint's timers.
     pub scheduled_deadline: Option<Duration>,
     /// This peer's part of the endpoint's `uplink_backlog`.
     backlog_bytes: usize,
+}
+
+/// The unlisted key that the sessions use instead of the member's.
+struct IntroducedKey {
+    introduction: Introduction,
+    /// When the peer is closed unless the sessions are used.
+    expiry: Duration,
+    listed_key: Option<PeerKey>,
 }
 
 impl Peer {
@@ -75,7 +84,7 @@ impl Peer {
             failed_since: None,
             last_received: Duration::ZERO,
             close_time: None,
-            introduction: None,
+            introduced_key: None,
             scheduled_lanes: LaneSet::default(),
             scheduled_deadline: None,
             backlog_bytes: 0,
@@ -101,18 +110,35 @@ impl Peer {
     pub fn handle_introduction(&mut self, context: &mut Context, introduction: Introduction) {
         if introduction.roster_version > context.own_introduction.roster_version
             && introduction.transport_key != self.member.keys.transport
-            && self.introduction.is_none()
+            && self.introduced_key.is_none()
             && self.connector.has_failed_repeatedly()
         {
-            self.introduction = Some(Box::new((introduction, context.now + PEER_TIMEOUT)));
-            self.queues.drop_packets(context, LaneSet::ALL, Duration::MAX);
-            self.connector.replace_key(context, self.id, introduction.transport_key);
+            self.use_introduced_key(context, introduction);
             self.extend_demand(context.now, PEER_TIMEOUT);
         }
     }
 
+    /// Creates a peer that the roster does not list as active. It has no address, so it waits for an initiation.
+    pub fn from_invitation(context: &mut Context, id: MemberId, introduction: Introduction) -> Self {
+        let keys = PublicKeys { signing: [0; 32], transport: [0; 32] };
+        let mut peer = Self::new(id, Arc::new(Member::new("", keys, Vec::new(), Quota::DEFAULT)));
+        peer.use_introduced_key(context, introduction);
+        peer
+    }
+
+    fn use_introduced_key(&mut self, context: &mut Context, introduction: Introduction) {
+        self.queues.drop_packets(context, LaneSet::ALL, Duration::MAX);
+        let listed_key = self.connector.replace_key(context, self.id, introduction.transport_key);
+        self.introduced_key =
+            Some(Box::new(IntroducedKey { introduction, expiry: context.now + PEER_TIMEOUT, listed_key }));
+    }
+
+    pub fn has_introduced_key(&self) -> bool {
+        self.introduced_key.is_some()
+    }
+
     pub fn get_expiry(&self) -> Option<Duration> {
-        self.introduction.as_ref().map(|introduction| introduction.1).or(self.close_time)
+        self.introduced_key.as_ref().map(|key| key.expiry).or(self.close_time)
     }
 
     /// Removes this peer's buffers and sessions from the totals in `context`.
@@ -193,12 +219,12 @@ impl Peer {
             context.counters.dropped_packets += 1;
             return;
         }
-        if let Some(introduction) = &mut self.introduction {
+        if let Some(key) = &mut self.introduced_key {
             if !is_roster_request(class, &packet) {
                 context.counters.dropped_packets += 1;
                 return;
             }
-            introduction.1 = context.now + PEER_TIMEOUT;
+            key.expiry = context.now + PEER_TIMEOUT;
         }
         self.extend_demand(context.now, PEER_TIMEOUT);
         let lane = Lane::from_packet(class, packet.len());
@@ -267,11 +293,19 @@ impl Peer {
         plaintext: &mut [u8],
         handler: &mut impl FnMut(Class, Bytes),
     ) -> Option<()> {
+        let handshake_count = context.counters.handshakes;
         match wire::parse_type(datagram)? {
             (wire::VERSION, wire::DATA) if datagram.len() > CIPHER_OVERHEAD => {
                 self.handle_data(context, route, datagram, plaintext, handler)?;
             }
             (_, wire::INITIATION) if self.close_time.is_none() => {
+                // An introduction is false if the listed key is in use, and must not keep its holder out.
+                if let Some(key) = &mut self.introduced_key
+                    && key.listed_key.as_ref().is_some_and(|listed| listed.verify_datagram(datagram).is_some())
+                {
+                    key.expiry = context.now;
+                    return None;
+                }
                 let datagram = datagram.try_into().ok()?;
                 self.connector.prepare_key(context, self.id, &self.member);
                 self.connector.handle_initiation(context, route, datagram)?;
@@ -284,11 +318,11 @@ impl Peer {
                     session.send_probe(context, true);
                 }
                 self.install_session(context, session);
-                self.introduction
-                    .iter()
-                    .for_each(|introduction| handler(Class::Control, introduction.0.create_advertisement()));
             }
             _ => return None,
+        }
+        if let Some(key) = self.introduced_key.as_ref().filter(|_| context.counters.handshakes > handshake_count) {
+            handler(Class::Control, key.introduction.create_advertisement());
         }
         self.last_received = context.now;
         Some(())
@@ -387,7 +421,7 @@ impl Peer {
         let session = self.sessions[index].as_mut()?;
         let handler = &mut |class, packet: Bytes| {
             if (self.close_time.is_none() || class == Class::Control)
-                && (self.introduction.is_none() || is_roster_response(class, &packet))
+                && (self.introduced_key.is_none() || is_roster_response(class, &packet))
             {
                 handler(class, packet);
             }
