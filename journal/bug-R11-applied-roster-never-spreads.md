@@ -18,15 +18,18 @@ version 1, refuses to confirm a roster that it already has.
 
 A second tester (model-labelled) showed the same at a node whose key is revoked or replaced. It now refuses further versions (`revoked_node_refuses_a_roster_that_it_cannot_spread`).
 
-## Test
+A third tester (model-labelled) applied version 3 at a member that an unapplied version 2 enrols. It succeeded and never spread, because the key was checked only for a roster that
+the node already had. One function, `check_can_spread`, now covers every case: success means that the roster is on the node's disk, and that the other members accept the node's key.
+They do if version 1 lists it, or a version with a delivered message, or if a quorum or a member with an older key has been in contact. Any answer was not enough, since two members of one
+unapplied version answer each other. A first attempt judged the peer's key at the time of the request, and refused when the previous request had rotated the only older peer's key.
 
-`apply_spreads_a_roster_that_is_already_the_roster_file`.
+Waiting until a peer holds the roster was rejected. A federation of one member has no peer, and dead members must be revocable.
+
+## Tests
+
+`apply_spreads_a_roster_that_is_already_the_roster_file` and `members_that_only_know_each_other_refuse_a_roster_that_they_cannot_spread`.
 
 ## Cost
 
 One optional field in the response, and in the Rust client's `Roster`.
-
-## Still open
-
-A third tester (model-labelled) applied version 3 at a member that an unapplied version 2 enrols. It succeeded and never spread, because `may_be_unknown_to_peers` is checked only
-for a roster that the node already has. This case has no test.
+A refusal takes 2 s, in which peers may answer. If a later member restarts without any delivery under its key and without an older peer or a quorum, it takes a new version only as its `roster_file`.

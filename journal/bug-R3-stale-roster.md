@@ -35,8 +35,17 @@ from four members' reports after it.
 A node that reaches fewer than `commit_threshold` members delivers nothing new, although it could before. After an outage, deliveries wait for one round of probes.
 There is one new file, one new roster packet, and 34 more bytes in some rejections.
 
-## Still open
+## A node whose members were all replaced
 
-- A node cannot fetch the roster if no member of its own is left with an unchanged key or address: it accepts no handshake from an unlisted member id.
-  `known_issue_r3_offline_member_returns_after_all_others_were_replaced` shows it. An introduction from an unlisted id would need a bound on unauthenticated sessions; that was not tried.
-- A node that hears only from a quorum of retired keys cannot be protected: its view equals that of a federation without the change.
+It accepted no handshake from an unlisted member id, and knew no address of a current member. Those members do try to reach it. While it is not `ready`, its rejection now names its
+roster version, and the member answers with an *invitation* that names its own version and key. The node accepts that key for the same restricted session as above.
+
+Any host can send an invitation, so only one is in effect at a time, none is accepted while the node is `ready`, and an initiation with the listed key ends a false one.
+The node sends nothing to an unlisted inviter before that has initiated a handshake. One slot for each member id would not help, because a flood can name every id.
+The datagram is new within wire version 3: release 0.3.0 ignores it. A flood of invitations can keep the node from this way of getting the roster, and `roster_file` still works then.
+
+Tests: `offline_member_returns_after_all_others_were_replaced`, and four more in `introductions.rs`.
+
+## Limit
+
+A node that hears only from a quorum of retired keys cannot be protected: its view equals that of a federation without the change.

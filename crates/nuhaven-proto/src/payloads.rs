@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::member_table::MemberTable;
 use crate::message::Header;
+use crate::roster::RosterHistory;
 use crate::types::{Class, MemberId};
 use crate::verify::Verifier;
 use crate::wire::RoutedMessage;
@@ -23,15 +24,51 @@ pub struct Payloads {
     verifier: Box<dyn Verifier>,
     arrivals: Vec<Arrival>,
     banned_until: MemberTable<Duration>,
+    /// Whether the peer has advertised this node's current roster. Until then it may be on a branch with other keys, under
+    /// which it has verified what is invalid here.
+    has_same_roster: MemberTable<bool>,
 }
 
 impl Payloads {
     pub fn new(verifier: Box<dyn Verifier>) -> Self {
-        Self { verifier, arrivals: Vec::new(), banned_until: MemberTable::default() }
+        Self {
+            verifier,
+            arrivals: Vec::new(),
+            banned_until: MemberTable::default(),
+            has_same_roster: MemberTable::default(),
+        }
     }
 
     pub fn is_banned(&self, now: Duration, peer: MemberId) -> bool {
         now < self.banned_until[peer]
+    }
+
+    /// Returns whether `peer` is banned, and [`Self::record_same_roster`] would lift its ban.
+    pub fn is_banned_provisionally(&self, now: Duration, peer: MemberId) -> bool {
+        self.is_banned(now, peer) && !self.has_same_roster[peer]
+    }
+
+    /// Records that `peer` advertises this node's current roster. Only the first call for a roster lifts its ban.
+    pub fn record_same_roster(&mut self, peer: MemberId) {
+        if !std::mem::replace(&mut self.has_same_roster[peer], true) {
+            self.banned_until[peer] = Duration::ZERO;
+        }
+    }
+
+    /// Lifts all bans, because this node's keys may have been those of a discarded branch.
+    pub fn lift_bans(&mut self) {
+        (self.banned_until, self.has_same_roster) = Default::default();
+    }
+
+    pub fn clear_arrivals(&mut self) {
+        self.arrivals.clear();
+    }
+
+    /// Returns whether `header`, which this node has verified earlier, is still valid under `rosters`.
+    pub fn verify_stored_header(&mut self, rosters: &RosterHistory, header: &Header) -> bool {
+        !rosters.has_replaced_version(header.slot().seq.roster_version())
+            || (rosters.get_signing_key(header.slot()))
+                .is_some_and(|signing_key| self.verifier.verify_signatures(&[(signing_key, header)])[0])
     }
 
     pub fn is_empty(&self) -> bool {

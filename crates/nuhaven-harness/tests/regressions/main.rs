@@ -13,6 +13,7 @@ mod lost_history;
 mod network;
 mod pending;
 mod prepared_log;
+mod roster_forks;
 mod script;
 mod searches;
 mod sender_order;

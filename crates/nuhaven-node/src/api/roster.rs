@@ -80,17 +80,19 @@ pub async fn apply_roster(
     Ok(Json(types::Roster { missing_version, ..describe_roster(&roster) }))
 }
 
-/// Applies the rules for a new version, if `signed` is the successor of the current one.
+/// Checks that this node can spread `signed`, and applies the rules for a new version if it follows the current one.
 async fn check_step(api: &Api, signed: SignedRoster) -> ApiResult<()> {
     let run_check = async || {
-        let state = api
-            .handle
-            .call(|event_loop| (event_loop.engine().rosters().clone(), event_loop.engine().poll_ready_members()));
-        let ((rosters, ready_members), signed) = (state.await?, signed.clone());
-        run_blocking(move || ApiResult::Ok(rosters.check_step(&signed, &ready_members))).await
+        let signed = signed.clone();
+        let state = api.handle.call(move |event_loop| {
+            let engine = event_loop.engine();
+            (engine.rosters().clone(), engine.poll_ready_members(), engine.check_can_spread(&signed), signed)
+        });
+        let (rosters, ready_members, can_spread, signed) = state.await?;
+        run_blocking(move || ApiResult::Ok(rosters.check_step(&signed, &ready_members).and(can_spread))).await
     };
     let mut result = run_check().await?;
-    if matches!(result, Err(RosterError::UnreadyMembers { .. })) {
+    if matches!(result, Err(RosterError::UnreadyMembers { .. } | RosterError::UnknownToPeers { .. })) {
         tokio::time::sleep(PROBE_TIMEOUT).await;
         result = run_check().await?;
     }

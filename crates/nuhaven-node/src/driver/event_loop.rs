@@ -268,6 +268,7 @@ impl EventLoop {
 
     fn refresh_heartbeat(&mut self) {
         let (state, previous) = (self.get_state(), self.shared.health.lock().snapshot.heartbeat.state);
+        self.endpoint.set_accepts_invitations(state != NodeState::Ready);
         match state {
             _ if state == previous && self.now.monotonic < self.next_heartbeat_refresh => return,
             _ if state == previous => {}

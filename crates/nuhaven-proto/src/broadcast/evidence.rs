@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use crate::message::Evidence;
+use crate::roster::RosterHistory;
 use crate::topology::mix;
 use crate::types::Slot;
 
@@ -18,6 +19,15 @@ impl EvidenceSet {
         self.slots.insert(evidence.first.slot());
         if self.by_key.insert(key, evidence).is_none() {
             self.digest ^= mix(u64::from_le_bytes(std::array::from_fn(|index| key[index])));
+        }
+    }
+
+    /// Keeps the evidence whose key `rosters` lists for its slot. The end of a fork can replace that key.
+    pub(super) fn retain_listed_keys(&mut self, rosters: &RosterHistory) {
+        for (key, evidence) in std::mem::take(self).by_key {
+            if rosters.get_signing_key(evidence.first.slot()) == Some(key) {
+                self.insert(key, evidence);
+            }
         }
     }
 

@@ -217,6 +217,7 @@ impl Broadcast {
     pub fn handle_rosters(&mut self, rosters: &RosterHistory) -> Vec<Voter> {
         self.roster = rosters.current().roster().clone();
         self.max_window_message_count = Window::compute_max_message_count(&self.roster);
+        self.evidence.retain_listed_keys(rosters);
         let mut removed_voters = self.samples.set_roster(&self.roster);
         removed_voters.retain(|voter| voter.member != self.member_id);
         let mut removed_bitmap = vec![0; self.samples.word_count()];

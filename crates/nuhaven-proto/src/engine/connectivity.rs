@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::membership::is_in_history;
 use super::{Engine, NodeState};
 use crate::broadcast::{Broadcast, Permission};
 use crate::flow::Allowances;
@@ -44,7 +43,7 @@ impl Engine {
     }
 
     pub(super) fn handle_probe_reply(&mut self, peer: MemberId, received_at: Duration, reply: ProbeReply) {
-        let (now, roster) = (self.now.monotonic, self.get_roster_summary());
+        let now = self.now.monotonic;
         self.handle_roster_summary(peer, reply.roster);
         let elapsed = Duration::from_micros((received_at.as_micros() as u32).wrapping_sub(reply.nonce).into());
         let probed_at = received_at.saturating_sub(elapsed);
@@ -53,7 +52,7 @@ impl Engine {
             self.transit_delays.record_probe_reply(voter, probed_at);
         }
         // A member on another branch of the roster is not part of this node's network.
-        if reply.roster.version <= roster.version && !is_in_history(&self.rosters, reply.roster) {
+        if self.is_other_branch(reply.roster) {
             return;
         }
         let Some(has_returned) = self.liveness.record_reply(received_at, peer, reply.nonce, reply.is_voting) else {

@@ -1,15 +1,15 @@
 //! Applies and spreads roster versions. A newly revoked member may fetch the roster that revokes it, and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use super::{Engine, Event, VoterInput};
+use super::{Engine, Event, NodeState, VoterInput};
 use crate::config::Limits;
 use crate::flow::Allowances;
 use crate::roster::{RosterError, RosterFork, RosterHistory, RosterPacket, SignedRoster};
-use crate::storage::Record;
+use crate::storage::{Record, Recovered};
 use crate::sync::RosterConfirmation;
 use crate::types::{Class, MemberId, Now, REVOCATION_GRACE_PERIOD};
 use crate::wire::{Frame, Packet, ProbeReply, RosterSummary};
@@ -28,26 +28,43 @@ impl Engine {
         let mut rosters = self.rosters.clone();
         if rosters.insert(roster.clone())? {
             self.rosters.check_deliveries(std::slice::from_ref(&roster), self.broadcast.frontier())?;
-            let own_entry = self.rosters.current().roster().get_active(self.member_id);
-            if roster.roster().previous_hash == self.rosters.current().hash()
-                && own_entry.is_none_or(|member| member.keys.signing != self.publisher.signing_key())
-            {
-                return Err(RosterError::UnknownToPeers { version: roster.roster().version });
-            }
             self.rosters = rosters;
             self.handle_new_roster(&roster);
-        } else if self.may_be_unknown_to_peers() {
-            return Err(RosterError::UnknownToPeers { version: roster.roster().version });
         }
         Ok(self.durability.log().request_sync())
     }
 
-    /// Returns whether a later version than the first has introduced this node's key, and no peer has answered it.
-    fn may_be_unknown_to_peers(&self) -> bool {
-        let get_keys = |version| Some(self.rosters.get(version)?.get_active(self.member_id)?.keys);
-        get_keys(1) != get_keys(self.rosters.current_version())
-            && !self.confirmation.is_confirmed()
-            && !self.sample().iter().any(|&member| self.liveness.has_replied(member))
+    /// Checks that the other members accept this node's key, and so can fetch `signed` from it. That applies to the
+    /// current version and its successor. Peers hold any other version that [`Self::apply_roster`] accepts, or need it
+    /// only to reach the current one.
+    pub fn check_can_spread(&self, signed: &SignedRoster) -> Result<(), RosterError> {
+        let (rosters, version) = (&self.rosters, signed.roster().version);
+        if ![signed.hash(), signed.roster().previous_hash].contains(&rosters.current().hash()) {
+            return Ok(());
+        }
+        let is_key_active = self.has_own_key(rosters.current_version()) || self.has_own_key(version - 1);
+        let is_key_known = self.is_key_known
+            || self.has_own_key(1)
+            || self.confirmation.is_confirmed()
+            || self.broadcast.frontier().chains().any(|chain| self.has_own_key(chain.last.seq.roster_version()));
+        if is_key_active && is_key_known { Ok(()) } else { Err(RosterError::UnknownToPeers { version }) }
+    }
+
+    fn get_member_key(&self, version: u16, member: MemberId) -> Option<[u8; 32]> {
+        Some(self.rosters.get(version)?.get_active(member)?.keys.signing)
+    }
+
+    fn has_own_key(&self, version: u16) -> bool {
+        self.get_member_key(version, self.member_id) == Some(self.publisher.signing_key())
+    }
+
+    /// Returns whether the key of `peer` was listed before this node's. A peer with a newer key accepts this node's even
+    /// if nobody has applied the version that lists it.
+    fn has_older_key(&self, peer: MemberId) -> bool {
+        let versions = self.rosters.iter().map(|signed| signed.roster().version);
+        versions.take_while(|&version| !self.has_own_key(version)).last().is_some_and(|version| {
+            self.get_member_key(version, peer) == self.get_member_key(self.rosters.current_version(), peer)
+        })
     }
 
     /// Returns the members of the sample that have caught up, and asks the others again.
@@ -73,8 +90,33 @@ impl Engine {
         RosterSummary { version: self.rosters.current_version(), digest: self.rosters.current().digest() }
     }
 
-    pub(super) fn handle_roster_summary(&mut self, peer: MemberId, RosterSummary { version, digest }: RosterSummary) {
-        self.roster_sync.handle_digest(self.now.monotonic, peer, version, digest, &self.rosters);
+    pub(super) fn handle_roster_summary(&mut self, peer: MemberId, roster: RosterSummary) {
+        self.is_key_known = self.is_key_known || self.confirmation.is_confirmed() || self.has_older_key(peer);
+        if roster == self.get_roster_summary() {
+            self.payloads.record_same_roster(peer);
+        }
+        self.roster_sync.handle_digest(self.now.monotonic, peer, roster.version, roster.digest, &self.rosters);
+    }
+
+    /// Returns whether a member with this roster is on another branch. Only a fork shows that for a higher version.
+    pub(super) fn is_other_branch(&self, roster: RosterSummary) -> bool {
+        match roster.version > self.rosters.current_version() {
+            true => self.find_roster_fork().is_some(),
+            false => !is_in_history(&self.rosters, roster),
+        }
+    }
+
+    /// Removes from `recovered` what a key of a discarded branch has signed, and releases those messages from the log.
+    pub(super) fn discard_replaced_signatures(&mut self, recovered: &mut Recovered) {
+        let (payloads, rosters, log) = (&mut self.payloads, &self.rosters, self.durability.log());
+        recovered.evidence.retain(|evidence| payloads.verify_stored_header(rosters, &evidence.first));
+        let invalid = recovered.messages.extract_if(.., |header| !payloads.verify_stored_header(rosters, header));
+        let references = BTreeSet::from_iter(invalid.map(|header| header.reference()));
+        recovered.votes.retain(|(reference, _)| !references.contains(reference));
+        for reference in references {
+            self.publisher.handle_discard(log, reference);
+            log.append(Record::Discard(reference));
+        }
     }
 
     pub(super) fn handle_roster_packet(&mut self, peer: MemberId, packet: RosterPacket) {
@@ -134,6 +176,12 @@ impl Engine {
         self.durability.log().request_sync();
         let (previous, roster) = (self.broadcast.roster().clone(), self.rosters.current().roster().clone());
         let removed_voters = self.broadcast.handle_rosters(&self.rosters);
+        self.payloads.lift_bans();
+        if self.rosters.has_replaced_version(signed.roster().version) {
+            // These messages carry the keys of the discarded branch. Retries and pulls supply the valid ones again.
+            self.payloads.clear_arrivals();
+            self.relay.clear_queue();
+        }
         self.binder.remove_voters(&removed_voters);
         self.subscriptions.remove_voters(&removed_voters, self.broadcast.samples().tag_size());
         self.voter_inputs.retain(|(peer, _)| !removed_voters.iter().any(|voter| voter.member == *peer));
@@ -171,6 +219,18 @@ impl Engine {
         self.liveness.request_probes(voters.map(|voter| voter.member));
     }
 
+    /// A node without a quorum fetches rosters from a peer that it does not list, since its own members may all be gone.
+    pub(super) fn handle_inviter_packet(&mut self, peer: MemberId, class: Class, bytes: &[u8]) {
+        if self.state() != NodeState::Ready
+            && class == Class::Control
+            && let Some(Packet::Roster(packet)) = Packet::decode(bytes)
+            && !matches!(packet, RosterPacket::GetManifest { .. } | RosterPacket::GetChunk { .. })
+            && self.try_charge(peer, Allowances::PACKET_COST + bytes.len())
+        {
+            self.handle_roster_packet(peer, packet);
+        }
+    }
+
     pub(super) fn handle_revoked_packet(&mut self, peer: MemberId, class: Class, bytes: &[u8]) {
         let Some(&(revoking, expires_at)) = self.revocations.get(&peer) else { return };
         if self.now.monotonic >= expires_at
@@ -197,6 +257,6 @@ impl Engine {
 }
 
 /// Returns whether the roster is the current version or an earlier one of its branch, as far as that is known.
-pub(super) fn is_in_history(rosters: &RosterHistory, RosterSummary { version, digest }: RosterSummary) -> bool {
+fn is_in_history(rosters: &RosterHistory, RosterSummary { version, digest }: RosterSummary) -> bool {
     rosters.get_signed(version).map_or(version < rosters.current_version(), |held| held.digest() == digest)
 }

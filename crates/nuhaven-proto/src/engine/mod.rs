@@ -131,6 +131,8 @@ pub struct Engine {
     rosters: RosterHistory,
     roster_sync: RosterSync,
     confirmation: RosterConfirmation,
+    /// Whether a quorum, or a member with an older key, has accepted this node's key since the start.
+    is_key_known: bool,
     revocations: membership::Revocations,
     durability: Durability<HeldOutputs>,
     lookups: Lookups,
@@ -172,7 +174,9 @@ impl Engine {
         rosters.check_stored_branch(&recovered.rosters, &recovered.frontier).map_err(StartError::OtherBranch)?;
         let (mut rng, limits, samples) =
             (ChaCha12Rng::from_seed(seed), Limits::new(&settings, &roster), Samples::new(&key, &roster));
-        recovered.load_omitted_headers(storage.as_mut(), |reference| reference.slot.sender == member_id);
+        recovered.load_omitted_headers(storage.as_mut(), |reference| {
+            reference.slot.sender == member_id || rosters.has_replaced_version(reference.slot.seq.roster_version())
+        });
         let stream = rng.random();
         let mut engine = Self {
             settings,
@@ -193,6 +197,7 @@ impl Engine {
             rosters,
             roster_sync: RosterSync::default(),
             confirmation: RosterConfirmation::new(now.monotonic),
+            is_key_known: false,
             revocations: Default::default(),
             durability: Durability::new(storage),
             lookups: Lookups::default(),
@@ -230,7 +235,8 @@ impl Engine {
         self.broadcast.set_lookahead(self.limits.lookahead_count);
     }
 
-    fn restore_state(&mut self, recovered: Recovered) {
+    fn restore_state(&mut self, mut recovered: Recovered) {
+        self.discard_replaced_signatures(&mut recovered);
         let (broadcast, log) = (&mut self.broadcast, self.durability.log());
         broadcast.set_time(self.now.monotonic);
         for evidence in recovered.evidence {
@@ -430,6 +436,7 @@ impl Protocol for Engine {
         // A voter is active, which saves a cache miss in the roster.
         let is_voter = self.broadcast.samples().get_voter(peer).is_some();
         if !is_voter && self.rosters.current().roster().get_active(peer).is_none() {
+            self.handle_inviter_packet(peer, class, &bytes);
             return self.handle_revoked_packet(peer, class, &bytes);
         }
         self.liveness.record_packet(now.monotonic, peer);
@@ -437,7 +444,12 @@ impl Protocol for Engine {
             _ if peer == self.member_id => {}
             Class::Vote => self.handle_frame(peer, bytes),
             Class::Control => self.handle_control(peer, &bytes),
-            Class::Inject | Class::Push | Class::Pull => self.handle_message(peer, class, bytes),
+            Class::Inject | Class::Push | Class::Pull => {
+                // No other probe shows the roster of a peer outside the sample.
+                let needs_probe = self.payloads.is_banned_provisionally(self.now.monotonic, peer);
+                self.liveness.request_probes(needs_probe.then_some(peer));
+                self.handle_message(peer, class, bytes)
+            }
         }
     }
 

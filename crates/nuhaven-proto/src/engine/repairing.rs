@@ -303,8 +303,10 @@ impl Engine {
                 slots.chunks(MAX_QUERY_SLOTS).for_each(|slots| self.send_packet(peer, &Packet::Query(slots.to_vec())));
             }
         }
-        // A node without a quorum cannot reach every holder, and one with a stale roster does not know them.
-        if !self.liveness.is_disconnected() && self.confirmation.is_confirmed() {
+        // A node without a quorum cannot reach every holder, and one with a stale roster does not know them. One with
+        // a version of a discarded branch takes them for forgers.
+        if !self.liveness.is_disconnected() && self.confirmation.is_confirmed() && !self.rosters.has_discarded_version()
+        {
             self.search_history();
         }
     }

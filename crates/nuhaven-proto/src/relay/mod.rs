@@ -126,6 +126,10 @@ impl Relay {
         (self.queue, self.intake_buckets, self.budget_bucket) = Default::default();
     }
 
+    pub fn clear_queue(&mut self) {
+        self.queue = FairQueue::default();
+    }
+
     pub fn is_parent(&self, member: MemberId) -> bool {
         self.parents.iter_members().any(|parent| parent == member)
     }

@@ -4,7 +4,8 @@
 //! accepts it on the signatures of its current authority, fetches its branch back to a held version, and switches to
 //! that branch unless it contradicts the sender or key of a delivered message.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -18,6 +19,8 @@ const MAX_FORK_HASH_COUNT: usize = 16;
 pub struct RosterHistory {
     versions: Arc<BTreeMap<u16, SignedRoster>>,
     missing_version: Option<u16>,
+    /// The versions for which this node, in any process, has held another roster.
+    replaced_versions: BTreeSet<u16>,
     /// Other rosters with the current version number and authority, which peers hold.
     fork_hashes: Vec<RosterHash>,
     /// The fetched part of a higher branch, in descending order from the next version.
@@ -34,7 +37,13 @@ impl RosterHistory {
         configured.verify()?;
         let configured_version = configured.roster().version;
         let versions = Arc::new([(configured_version, configured.clone())].into());
-        let mut history = Self { versions, missing_version: None, fork_hashes: Vec::new(), branch: Vec::new() };
+        let mut history = Self {
+            versions,
+            missing_version: None,
+            replaced_versions: BTreeSet::new(),
+            fork_hashes: Vec::new(),
+            branch: Vec::new(),
+        };
         let mut is_configured_stored = false;
         for bytes in stored {
             let roster = SignedRoster::decode(bytes.clone())?;
@@ -85,6 +94,16 @@ impl RosterHistory {
     /// Returns the highest version below the current one that is not held, or that its successor contradicts.
     pub fn find_missing_version(&self) -> Option<u16> {
         self.missing_version
+    }
+
+    /// Returns whether the log may hold headers that were verified with the keys of another roster with this `version`.
+    pub fn has_replaced_version(&self, version: u16) -> bool {
+        self.replaced_versions.contains(&version)
+    }
+
+    /// Returns whether the next version to fetch is one that this node holds, and that its successor contradicts.
+    pub fn has_discarded_version(&self) -> bool {
+        self.missing_version.is_some_and(|version| self.versions.contains_key(&version))
     }
 
     /// Verifies and adds a roster from the operator: the successor of the current version, or a missing version.
@@ -272,7 +291,9 @@ impl RosterHistory {
             roster.check_successor_of(previous)?;
         }
         roster.share_members(next.or(previous).unwrap_or(self.current()).roster());
-        Arc::make_mut(&mut self.versions).insert(version, roster);
+        let hash = roster.hash();
+        let replaced = Arc::make_mut(&mut self.versions).insert(version, roster);
+        self.replaced_versions.extend(replaced.filter(|replaced| replaced.hash() != hash).map(|_| version));
         Ok(())
     }
 }

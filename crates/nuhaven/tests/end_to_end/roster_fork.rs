@@ -16,8 +16,34 @@ fn forked_node_accepts_the_roster_of_its_peers() {
     check_fork_ends(|testnet| drop(testnet.spawn_client(0, "roster apply majority").expect_success()));
 }
 
-/// Gives node 0 a version 2 with an extra member, and the other nodes one with another budget.
-fn check_fork_ends(end_fork: impl FnOnce(&Testnet)) {
+/// Node 0 is paused only briefly, so it still counts the votes of the other branch, and pulls from each of its peers.
+#[test]
+fn forked_node_delivers_the_messages_of_a_key_that_the_other_branch_has_rotated() {
+    let testnet = start_testnet();
+    let key = testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
+    sign_edit(&testnet, "minority", "budget --messages-per-second 2000");
+    sign_edit(&testnet, "majority", &format!("rotate --name node-0004 --public-key {key}"));
+    testnet.kill_node(4);
+    fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("testnet/node-0004/node.key")).unwrap();
+    // All nodes share the roster file, so node 4 gets the roster with its new key as its backup.
+    fs::copy(testnet.resolve_path("majority"), testnet.nodes[4].data_directory.with_added_extension("roster")).unwrap();
+    testnet.signal_node(0, Signal::STOP);
+    testnet.spawn_client(1, "roster apply majority").expect_success();
+    (1..4).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
+    (1..4).for_each(|index| testnet.signal_node(index, Signal::STOP));
+    testnet.signal_node(0, Signal::CONT);
+    testnet.spawn_client(0, "roster apply minority").expect_success();
+    (1..4).for_each(|index| testnet.signal_node(index, Signal::CONT));
+    let rotated_node = testnet.spawn_client(4, "run");
+    wait_for_status(&testnet, 4, |text| text.contains("ready"));
+    let ids = Vec::from_iter((0..10).map(|number| testnet.publish_message(4, &[number])));
+    wait_for_status(&testnet, 0, |text| text.contains("roster_fork: ") && text.contains("cut_off"));
+    drop(rotated_node);
+    apply_edit(&testnet, 1, "majority", "budget --messages-per-second 3000");
+    assert_eq!(testnet.wait_for_deliveries(0, ids.len()).read_fields("id"), ids);
+}
+
+fn start_testnet() -> Testnet {
     let testnet = Testnet::start(5);
     // Each branch has its own copy of the key, so `roster sign` has no record of the other.
     for file in ["minority", "majority"] {
@@ -25,6 +51,12 @@ fn check_fork_ends(end_fork: impl FnOnce(&Testnet)) {
         fs::copy(testnet.resolve_path("testnet/testnet-authority.key"), testnet.resolve_path(&format!("{file}.key")))
             .unwrap();
     }
+    testnet
+}
+
+/// Gives node 0 a version 2 with an extra member, and the other nodes one with another budget.
+fn check_fork_ends(end_fork: impl FnOnce(&Testnet)) {
+    let testnet = start_testnet();
     let key = testnet.spawn_command("init --json --dir extra").expect_success().read_fields("public_key").remove(0);
     (1..5).for_each(|index| testnet.signal_node(index, Signal::STOP));
     apply_edit(
@@ -56,9 +88,13 @@ fn check_fork_ends(end_fork: impl FnOnce(&Testnet)) {
     testnet.spawn_client(0, &format!("verify {}", ids.join(" "))).expect_success();
 }
 
-fn apply_edit(testnet: &Testnet, index: usize, file: &str, edit: &str) {
+fn sign_edit(testnet: &Testnet, file: &str, edit: &str) {
     testnet.spawn_command(&format!("roster {edit} {file}")).expect_success();
     testnet.spawn_command(&format!("roster sign {file} --key {file}.key")).expect_success();
+}
+
+fn apply_edit(testnet: &Testnet, index: usize, file: &str, edit: &str) {
+    sign_edit(testnet, file, edit);
     testnet.spawn_client(index, &format!("roster apply {file}")).expect_success();
 }
 

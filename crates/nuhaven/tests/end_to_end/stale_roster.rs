@@ -93,8 +93,7 @@ fn offline_member_returns_after_all_others_have_rotated_their_keys() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R3")]
-fn known_issue_r3_offline_member_returns_after_all_others_were_replaced() {
+fn offline_member_returns_after_all_others_were_replaced() {
     let testnet = start_testnet(2);
     testnet.kill_node(0);
     sign_edit(&testnet, &format_addition(&testnet, 2));
@@ -109,7 +108,7 @@ fn known_issue_r3_offline_member_returns_after_all_others_were_replaced() {
     // A transient `key_mismatch` is correct.
     let deadline = Instant::now() + Duration::from_secs(10);
     let status = wait_for_status(&testnet, "new-2", |status| is_ready(status) || Instant::now() >= deadline);
-    assert!(is_ready(&status), "known issue R3: node 0 rejects the only member that could send it the roster");
+    assert!(is_ready(&status), "node 0 rejects the only member that could send it the roster");
 }
 
 #[test]
@@ -129,6 +128,28 @@ fn apply_spreads_a_roster_that_is_already_the_roster_file() {
     let _node = testnet.spawn_client(0, "run");
     wait_for_status(&testnet, "testnet/node-0000", |_| true);
     testnet.spawn_client(0, "roster apply latest").expect_success();
+    wait_for_status(&testnet, "testnet/node-0001", |status| status["roster_version"] == 3);
+}
+
+#[test]
+fn members_that_only_know_each_other_refuse_a_roster_that_they_cannot_spread() {
+    let testnet = start_testnet(4);
+    for index in [4, 5] {
+        testnet.spawn_command(&format!("roster {} latest", format_addition(&testnet, index))).expect_success();
+    }
+    testnet.spawn_command("roster sign latest --key testnet/testnet-authority.key").expect_success();
+    let _new_nodes = [4, 5].map(|index| start_new_node(&testnet, index));
+    wait_for_status(&testnet, "new-4", |status| {
+        has_problem(status, "key_mismatch") && status["sample"]["responsive"] == 2
+    });
+    sign_edit(&testnet, "budget --messages-per-second 3000");
+    let spawn_apply = |file| testnet.spawn_command(&format!("roster apply {file} --config new-4/nuhaven.toml"));
+    ["latest", "latest.v2"].into_iter().for_each(|file| spawn_apply(file).expect_failure("apply it at another member"));
+    assert_eq!(wait_for_status(&testnet, "new-4", |_| true)["roster_version"], 2);
+
+    testnet.spawn_client(0, "roster apply latest.v2").expect_success();
+    wait_for_status(&testnet, "new-4", is_ready);
+    spawn_apply("latest").expect_success();
     wait_for_status(&testnet, "testnet/node-0001", |status| status["roster_version"] == 3);
 }
 

@@ -223,6 +223,13 @@ impl Testnet {
     pub fn signal_node(&self, index: usize, signal: Signal) {
         let pid = self.supervisor.read_json_lines()[0]["nodes"][index]["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+        // The other threads run until the one that takes the signal is scheduled.
+        let is_stopped = |task: std::io::Result<fs::DirEntry>| {
+            fs::read_to_string(task.unwrap().path().join("stat")).map_or(true, |stat| stat.contains(") T "))
+        };
+        wait_until("all threads of the node have stopped", || {
+            signal != Signal::STOP || fs::read_dir(format!("/proc/{pid}/task")).unwrap().all(is_stopped)
+        });
     }
 
     pub fn kill_node(&self, index: usize) {
