@@ -28,6 +28,7 @@ M for gaps and stalls, N for the node and its tools, Q for subscribers and the A
 | [outdated-updates](outdated-updates.md) | One log record decides whether a restored update may be sent |
 | [roster-transfer](roster-transfer.md) | Roster format and transfer |
 | [roster-forks](roster-forks.md) | Detecting and ending a fork |
+| [cross-roster-bounds](cross-roster-bounds.md) | A second calculation of the bounds across rosters |
 
 ### Transport and storage
 
