@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
-use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::message::{Content, Draft, Header};
 use nuhaven_proto::types::{Class, Seq, Slot};
 use nuhaven_proto::wire;
 
@@ -229,4 +229,23 @@ fn holder_is_awaited_while_the_searching_node_lacks_the_roster_of_its_messages()
     run.simulation.set_packet_filter(None);
     run.run_for(2 * TOTALITY_MS);
     assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..20)));
+}
+
+#[test]
+fn member_with_the_same_fragments_of_pruned_history_does_not_delay_a_gap() {
+    let (mut script, lossy_nodes) = (create_script(200, &[]), [RETURNING, HOLDER]);
+    // The other members prune the history after 10 s.
+    let later = script.add_publication(15_000, 1, &[]);
+    let mut run = script.start_run();
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let is_odd = |header: Header| header.slot().index() % 2 == 1;
+        packet.class <= Class::Control
+            || !lossy_nodes.contains(&packet.receiver.index())
+            || !Header::decode(packet.bytes.clone()).is_ok_and(is_odd)
+    })));
+    run.run_until(15_000 + TOTALITY_MS);
+    for node in lossy_nodes {
+        assert_eq!(run.list_publications(node).last(), Some(&later), "node {node}");
+        assert!(run.list_gaps(node).iter().any(|gap| gap.last.index() == 199), "precondition: a gap at node {node}");
+    }
 }

@@ -56,6 +56,23 @@ impl Search {
     }
 }
 
+/// Returns the ranges to send to `member`, which cover all of `searches`. A responder merges its runs beyond
+/// [`MAX_HELD_RUNS`] per range, and so claims slots that it lacks. After such an answer, each missing run ends a range,
+/// as far as the packet has room.
+fn list_request_ranges(searches: &[(Slot, &Search)], member: MemberId) -> Vec<SlotRange> {
+    let (mut ranges, mut spare_count) = (Vec::new(), MAX_SEARCH_RANGES - searches.len());
+    for &(mut first, search) in searches {
+        let may_be_merged = search.holdings.get(&member).is_some_and(|runs| runs.len() >= MAX_HELD_RUNS);
+        let ends = search.missing.iter().map(|run| run.end).filter(|&end| end < search.end);
+        for end in ends.take(if may_be_merged { spare_count } else { 0 }) {
+            ranges.push(SlotRange { first, end });
+            (first, spare_count) = (first.with_index(end), spare_count - 1);
+        }
+        ranges.push(SlotRange { first, end: search.end });
+    }
+    ranges
+}
+
 /// One request for several searches, which goes to every member.
 #[derive(Default)]
 struct Request {
@@ -196,18 +213,18 @@ impl Searches {
         let mut packets = Vec::new();
         for (&nonce, request) in due {
             let searches: Vec<_> = request.first_slots.iter().map(|&first| (first, &self.searches[&first])).collect();
-            let ranges: Vec<_> = searches.iter().map(|&(first, search)| SlotRange { first, end: search.end }).collect();
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
                 let is_serving = peer.has_served && peer.pulled_since.is_none() && now < peer.trial_due_at;
                 if !request.answered.contains(member.index())
                     || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
                 {
+                    let ranges = list_request_ranges(&searches, member);
                     if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
                         return packets;
                     }
                     peer.silent_since.get_or_insert(now);
-                    packets.push((member, SlotRanges { nonce, ranges: ranges.clone() }));
+                    packets.push((member, SlotRanges { nonce, ranges }));
                 }
                 request.member_index += 1;
             }
@@ -224,8 +241,14 @@ impl Searches {
         for first in &request.first_slots {
             let search = self.searches.get_mut(first).expect("a search leaves its request when it ends");
             let slots = *first..=first.with_index(search.end - 1);
-            let held = ranges.iter().filter(|range| slots.contains(&range.first)).take(MAX_HELD_RUNS);
-            let runs: SmallVec<_> = held.map(|range| range.first.index()..range.end.min(search.end)).collect();
+            let held = ranges.iter().filter(|range| slots.contains(&range.first));
+            let mut held = held.map(|range| range.first.index()..range.end.min(search.end));
+            let max_run_count = (MAX_HELD_RUNS + search.missing.len()).min(MAX_SEARCH_RANGES);
+            let mut runs: SmallVec<[Range<u32>; 2]> = held.by_ref().take(max_run_count).collect();
+            // Further runs are merged into the last. A later answer resolves them once the head has advanced.
+            if let Some((last, further)) = runs.last_mut().zip(held.next_back()) {
+                last.end = last.end.max(further.end);
+            }
             search.holdings.remove(&member);
             search.holdings.extend((!runs.is_empty()).then_some((member, runs)));
         }
@@ -500,5 +523,18 @@ mod tests {
                 "now {now:?}"
             );
         }
+    }
+
+    #[test]
+    fn runs_beyond_the_stored_count_stay_claimed() {
+        let (mut searches, holder) = (Searches::default(), MemberId(1));
+        let histories = [create_history(1, 1000)];
+        run_step(&mut searches, Duration::ZERO, &histories, 2, |_| None);
+        let head = histories[0].range.first;
+        let ranges = (0..500).map(|index| SlotRange { first: head.with_index(2 * index), end: 2 * index + 1 });
+        searches.handle_holdings(holder, &SlotRanges { nonce: searches.last_nonce, ranges: ranges.collect() });
+        let runs = &searches.searches[&head].holdings[&holder];
+        assert!(runs.len() <= MAX_SEARCH_RANGES);
+        assert!((0..500).all(|index| runs.iter().any(|run| run.contains(&(2 * index)))));
     }
 }
