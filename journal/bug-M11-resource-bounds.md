@@ -20,8 +20,11 @@ let this node's own pulls use up an honest peer's probes.
 **Open.**
 
 - One vote for the tip of a chain that still advances allocates a tally of 512 bytes for each of its versions: by calculation 830 MB for a fifth of
-  3,000 members with full windows. It needs tallies that runs of versions share, in the vote counting itself
-  (`known_issue_m11_one_voter_allocates_a_tally_for_every_version_of_an_advancing_chain`).
+  3,000 members with full windows (`known_issue_m11_one_voter_allocates_a_tally_for_every_version_of_an_advancing_chain`).
+  Three local changes were worked out, and none was built, because each would pass that test without giving the bound. If the cleanup frees the tallies, the next vote allocates them again.
+  If versions beyond every honest vote get none, the sender shows its chain to 177 members of the sample. If equal tallies are shared, 100 hostile voters with 8 bitmaps each still
+  make 800 of a window's 2,166 differ. It needs one end per voter and chain in place of a bitmap per version, which replaces the vote counting.
 - The log stores each roster version whole, and a start reads all of them: 1.6 GB of disk and 531 MB of memory for 1,000 versions of 3,000 members.
-  Only the authorities can cause it. It needs a record of differences in the log
+  Only the authorities can cause it. It needs a record of differences in the log. That changes a released format without
+  fixing a loss or a wrong answer, and one damaged record would take every later version with it
   (`known_issue_m11_each_roster_version_stores_its_unchanged_members_again`).

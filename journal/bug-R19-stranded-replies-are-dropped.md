@@ -6,10 +6,13 @@
 
 **Cause.** Signing again mapped only own links to their copies, and dropped a saved update that cited another sender's stranded message.
 
-**Fix.** A copy cites the delivered alias of a stranded link. A saved update waits up to 10 minutes for that alias while the link's sender is an active member.
+**Fix.** A copy cites the delivered alias of a stranded link. A saved update waits up to 10 minutes for that alias while the link's sender is an active member, and longer while it delays no other update.
 
 **Open.** A stranded message of a revoked or absent sender does not spread, and neither do saved replies to it; the node logs an error for each reply. Nor does a message that an earlier release
 delivered under a key that has since been replaced, because that log does not show whether a client or a thief published it.
+
+The holder cannot spread it instead. To the others, a question that only the replying member holds looks like one that a liar and a revoked key have invented, and accepting it would let a revoked key publish.
+Sending the reply without its link would make it a second update at its holders. [R23](bug-R23-stranded-reply-delays-sender.md) has the attempts to send it later.
 
 **Test.** `stranded_thread_of_two_senders_spreads_and_blocks_neither`; `known_issue_r19_saved_reply_to_a_revoked_sender_does_not_spread` for the open part.
 

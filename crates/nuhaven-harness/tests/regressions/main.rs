@@ -18,3 +18,4 @@ mod script;
 mod searches;
 mod sender_order;
 mod signing_again;
+mod stranded_replies;

@@ -48,7 +48,7 @@ pub struct StrandedSlots {
     first_slots: Vec<Slot>,
     /// This node's next message descends from none of its delivered slots above this.
     fork_slot: Option<Slot>,
-    /// Whether the queries have lasted [`HOLDER_TIMEOUT`].
+    /// Whether the queries have lasted [`HOLDER_TIMEOUT`], and an update that cites no stranded slot is pending.
     is_overdue: bool,
 }
 
@@ -121,10 +121,12 @@ impl Publisher {
         if std::mem::replace(&mut check.subject, subject) != subject {
             check.reports = prev.iter().chain(&links).map(|cited| (cited.slot, BTreeMap::new())).collect();
         }
-        let stranded = check.find_stranded(sample.thresholds, |first| {
+        let mut stranded = check.find_stranded(sample.thresholds, |first| {
             first.sender == self.member_id
                 && first.index().saturating_sub(1) < context.log.storage.get_retention_floor(first)
         });
+        stranded.is_overdue = stranded.is_overdue
+            && self.outbox.range(..).any(|pending| !pending.header.links().any(|link| stranded.contains(link.slot)));
         let is_due = !check.reports.is_empty() && check.timer.try_fire(context.now.monotonic, QUERY_INTERVAL);
         if !stranded.first_slots.is_empty() && !self.is_copy_awaited(context, prev, &stranded) {
             self.dependency_check.reports.clear();
