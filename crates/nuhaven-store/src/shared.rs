@@ -386,11 +386,14 @@ impl Shared {
         let state = self.state.read();
         let is_retained = position >= state.positions().start;
         let mut damage = self.damage.lock();
-        if is_retained && damage.unreported.len() < MAX_DAMAGED_MESSAGE_COUNT {
+        // Only a message in `messages` can be marked as unrepairable, and then it no longer takes the room of another.
+        let has_room = damage.messages.len() < MAX_DAMAGED_MESSAGE_COUNT + damage.unrepairable.len();
+        if is_retained
+            && (has_room || damage.messages.contains_key(&reference))
+            && !damage.unrepairable.contains(&reference)
+        {
             damage.unreported.insert(reference);
-            if damage.messages.len() < MAX_DAMAGED_MESSAGE_COUNT
-                && damage.messages.insert(reference, position).is_none()
-            {
+            if damage.messages.insert(reference, position).is_none() {
                 tracing::warn!(id = %reference.id, "a delivered message is damaged and will be fetched from peers");
             }
         }

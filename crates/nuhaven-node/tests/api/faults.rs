@@ -3,11 +3,11 @@
 use nuhaven_client::types::{Checkpoint, EvidenceList, LogEnd, Receipt, Status, StreamLine};
 use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_proto::message::{Content, Draft, Evidence};
-use nuhaven_proto::storage::{Origin, Record};
+use nuhaven_proto::storage::{DeliveryNotes, Origin, Record};
 use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem};
 
-use crate::history::append_records;
+use crate::history::{Incarnation, append_records, write_deliveries};
 use crate::network::{Network, RequestExt, UNKNOWN_ID};
 
 #[test]
@@ -170,4 +170,37 @@ fn count_skipped_and_delivered(lines: impl Iterator<Item = StreamLine>) -> u64 {
     assert!(ranges.windows(2).all(|pair| pair[0].end == pair[1].start), "{ranges:?}");
     assert!(ranges.iter().any(|range| range.end - range.start > 1), "{ranges:?}");
     ranges.iter().map(|range| range.end - range.start).sum()
+}
+
+#[test]
+fn any_number_of_unrepairable_messages_become_gaps() {
+    // More than the store or the engine repairs at one time.
+    const DAMAGED_COUNT: usize = 17_000;
+    const DAMAGED_PAYLOAD: &str = "a payload that will be damaged";
+    let mut network = Network::create(1, |_| {});
+    let mut sender = Incarnation::new(&network, 0, 1);
+    let mut sign_update = |index: usize| {
+        let payload = if index < DAMAGED_COUNT { DAMAGED_PAYLOAD } else { "intact" }.into();
+        sender.sign_content(Content {
+            payload,
+            key_hash: KeyHash::from_key(&index.to_le_bytes()),
+            ..Content::default()
+        })
+    };
+    let messages = Vec::from_iter((0..=DAMAGED_COUNT).map(&mut sign_update));
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &Vec::from_iter(messages.iter().map(|message| (message, DeliveryNotes::default()))));
+    node.start();
+    node.stop();
+    for (file, size) in node.file_system.list_files().unwrap() {
+        let bytes = node.file_system.read_range(file, 0..size).unwrap();
+        let windows = bytes.windows(DAMAGED_PAYLOAD.len()).enumerate();
+        for (offset, _) in windows.filter(|(_, window)| *window == DAMAGED_PAYLOAD.as_bytes()) {
+            node.file_system.flip_bit(file, offset as u64, 0).unwrap();
+        }
+    }
+    node.start();
+    let lines = Vec::from_iter(node.get("/v1/deliveries").read_lines());
+    assert_eq!(lines.iter().filter(|line| matches!(line, StreamLine::Gap(_))).count(), DAMAGED_COUNT);
+    assert!(matches!(lines[DAMAGED_COUNT..], [StreamLine::Delivery(_)]), "{:?}", lines.last());
 }

@@ -327,6 +327,9 @@ impl Engine {
                 self.lookups.unrepairable.insert(reference);
             }
         }
+        self.requester.add_searched(self.damaged.start_retries(|slot| {
+            !storage.list_dropped_indexes(slot).iter().any(|indexes| indexes.contains(&slot.index()))
+        }));
         let mut pulls = self.requester.search_members(now, list_members, |slot| {
             find_target(&self.broadcast, &self.damaged, slot).filter(|_| !self.broadcast.is_below_floor(slot))
         });

@@ -1,31 +1,35 @@
 //! The delivered messages whose log record must be repaired, and the members that have answered that they lack each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use fixedbitset::FixedBitSet;
 
 use crate::types::{MemberId, MessageId, MessageRef, Slot};
-use crate::wire::Target;
+use crate::wire::{MAX_PULL_TARGETS, Target};
 
 /// Damage beyond this is found again by the next read.
 const MAX_DAMAGED_MESSAGES: usize = 16_384;
 
 struct Damage {
     id: MessageId,
-    /// The members that have refused a pull. `None` once all have.
-    refusers: Option<FixedBitSet>,
+    /// The members that have refused a pull.
+    refusers: FixedBitSet,
+    /// All members have refused it before.
+    is_retry: bool,
 }
 
 #[derive(Default)]
 pub struct DamagedMessages {
     messages: BTreeMap<Slot, Damage>,
+    /// A member may get these back, as from a backup. They are retried in turn while no other damage waits.
+    unrepairable: VecDeque<MessageRef>,
 }
 
 impl DamagedMessages {
     /// Returns whether `reference` is new and within [`MAX_DAMAGED_MESSAGES`].
     pub fn insert(&mut self, MessageRef { slot, id }: MessageRef) -> bool {
         let is_new = self.messages.len() < MAX_DAMAGED_MESSAGES && !self.messages.contains_key(&slot);
-        self.messages.extend(is_new.then(|| (slot, Damage { id, refusers: Some(FixedBitSet::new()) })));
+        self.messages.extend(is_new.then(|| (slot, Damage { id, refusers: FixedBitSet::new(), is_retry: false })));
         is_new
     }
 
@@ -47,19 +51,35 @@ impl DamagedMessages {
     }
 
     pub fn record_refusal(&mut self, member: MemberId, slot: Slot) {
-        if let Some(Damage { refusers: Some(refusers), .. }) = self.messages.get_mut(&slot) {
-            refusers.grow_and_insert(member.index());
+        if let Some(damage) = self.messages.get_mut(&slot) {
+            damage.refusers.grow_and_insert(member.index());
         }
     }
 
     /// Returns, once each, the messages that all of `members` have refused. No timeout replaces a member's answer.
     pub fn take_unrepairable(&mut self, members: &[MemberId]) -> Vec<MessageRef> {
-        let has_all_members = |refusers: &mut FixedBitSet| {
+        let has_all_members = |refusers: &FixedBitSet| {
             refusers.count_ones(..) >= members.len() && members.iter().all(|member| refusers.contains(member.index()))
         };
-        let take_reference = |(&slot, damage): (&Slot, &mut Damage)| {
-            damage.refusers.take_if(has_all_members).map(|_| MessageRef { slot, id: damage.id })
-        };
-        self.messages.iter_mut().filter_map(take_reference).collect()
+        let mut references = Vec::new();
+        for (slot, Damage { id, is_retry, .. }) in
+            self.messages.extract_if(.., |_, damage| has_all_members(&damage.refusers))
+        {
+            self.unrepairable.push_back(MessageRef { slot, id });
+            references.extend((!is_retry).then_some(MessageRef { slot, id }));
+        }
+        references
+    }
+
+    /// Returns the slots of the next unrepairable messages to ask all members for, unless other damage waits.
+    pub fn start_retries(&mut self, mut is_retained: impl FnMut(Slot) -> bool) -> Vec<Slot> {
+        if !self.messages.is_empty() {
+            return Vec::new();
+        }
+        let references = self.unrepairable.drain(..self.unrepairable.len().min(MAX_PULL_TARGETS));
+        for MessageRef { slot, id } in references.filter(|reference| is_retained(reference.slot)) {
+            self.messages.insert(slot, Damage { id, refusers: FixedBitSet::new(), is_retry: true });
+        }
+        self.messages.keys().copied().collect()
     }
 }

@@ -155,6 +155,11 @@ impl Requester {
         }
     }
 
+    /// Asks all members for `slots`, without trying the usual peers first.
+    pub fn add_searched(&mut self, slots: Vec<Slot>) {
+        self.searched.extend(slots);
+    }
+
     /// Replaces the waiting holes. Each comes with the time since which it is known, and `push_slack` extends its delay.
     pub fn set_holes(&mut self, now: Duration, push_slack: Duration, holes: Vec<(Duration, Slot)>) {
         let holes = holes
