@@ -100,10 +100,10 @@ impl Outbox {
     }
 
     pub async fn publish(self: &Arc<Self>, request: PublishRequest) -> ApiResult<Accepted> {
-        let PublishRequest { mut content, bare_key_hash, timeout, may_queue } = request;
+        let PublishRequest { content, bare_key_hash, timeout, may_queue } = request;
         content.check_limits()?;
         let queue_error = self.sign_queue().await.err();
-        self.resolve_delivered_links(&mut content)?;
+        let mut content = self.resolve_delivered_links(content).await?;
         let (outbox, queue_content) = (self.clone(), content.clone());
 
         let is_behind_queue = queue_error.is_some();
@@ -278,11 +278,18 @@ impl Outbox {
     }
 
     /// Keeps most reads of the log off the engine thread.
-    fn resolve_delivered_links(&self, content: &mut Content) -> Result<(), ReadError> {
-        for link in &mut content.links {
-            *link = self.reader.find_by_id(link.id)?.unwrap_or(*link);
+    async fn resolve_delivered_links(&self, mut content: Content) -> Result<Content, ReadError> {
+        if content.links.is_empty() {
+            return Ok(content);
         }
-        Ok(())
+        let reader = self.reader.clone();
+        run_blocking(move || {
+            for link in &mut content.links {
+                *link = reader.find_by_id(link.id)?.unwrap_or(*link);
+            }
+            Ok(content)
+        })
+        .await
     }
 }
 

@@ -76,8 +76,7 @@ impl Outbox {
         for (payload, update) in payloads {
             match payload {
                 Ok(payload) => {
-                    let mut content = update.to_content(payload);
-                    self.resolve_delivered_links(&mut content)?;
+                    let content = self.resolve_delivered_links(update.to_content(payload)).await?;
                     requests.push((update, content));
                 }
                 Err(error) => {

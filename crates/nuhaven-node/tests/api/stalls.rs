@@ -68,6 +68,25 @@ fn blocked_sync_is_reported_until_it_ends() {
 }
 
 #[test]
+fn reply_that_waits_for_a_blocked_read_does_not_block_the_server() {
+    let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    let id = node.publish("Route 9 is closed");
+    // The indexes of the newest segments are in memory.
+    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    std::thread::scope(|scope| {
+        let read_guard = node.file_system.block_reads();
+        let reply = scope.spawn(|| node.post(&format!("/v1/messages?link={id}")).body("Detour").expect_status(201));
+        for _ in 0..10 {
+            std::thread::sleep(Duration::from_millis(100));
+            node.get("/v1/status").timeout(Duration::from_secs(10)).expect_status(200);
+        }
+        assert!(!reply.is_finished(), "precondition: the link needs a read");
+        drop(read_guard);
+    });
+}
+
+#[test]
 fn blocked_engine_thread_is_reported_until_it_continues() {
     let (mut network, lock) = (Network::create(4, |_| {}), Arc::new(Mutex::new(())));
     let engine_lock = lock.clone();

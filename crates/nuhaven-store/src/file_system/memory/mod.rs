@@ -32,6 +32,7 @@ pub struct MemoryFileSystem {
     read_time: Duration,
     read_count: Arc<AtomicU32>,
     sync_lock: Arc<Mutex<()>>,
+    read_lock: Arc<Mutex<()>>,
 }
 
 impl MemoryFileSystem {
@@ -71,6 +72,11 @@ impl MemoryFileSystem {
     /// Blocks each file sync until the guard is dropped.
     pub fn block_syncs(&self) -> MutexGuard<'_, ()> {
         self.sync_lock.lock()
+    }
+
+    /// Blocks each read until the guard is dropped.
+    pub fn block_reads(&self) -> MutexGuard<'_, ()> {
+        self.read_lock.lock()
     }
 
     /// Drops or tears unsynced writes and directory operations. Drop the store first.
@@ -166,6 +172,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
         self.read_count.fetch_add(1, Relaxed);
+        drop(self.read_lock.lock());
         let mut disk = self.disk.lock();
         let Inode { content, failure_counts, .. } = disk.get_inode(file)?;
         let sectors = range.start / self.get_sector_size()..range.end.div_ceil(self.get_sector_size());
