@@ -8,12 +8,15 @@ use std::{io::Write, ops::RangeInclusive};
 use anyhow::{Context, Result, ensure};
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::SignedRoster;
+use nuhaven_proto::types::MemberId;
 
 use crate::Config;
 
 pub const CONFIG_FILE_NAME: &str = "nuhaven.toml";
 /// An empty file that shows that the node has run with `[[api.tokens]]` sections.
 const TOKEN_MARKER_FILE_NAME: &str = "explicit-tokens.marker";
+/// A file in the data directory with the id of its member, in decimal.
+const OWNER_FILE_NAME: &str = "member-id";
 const TOKEN_LENGTH: RangeInclusive<usize> = 16..=512;
 
 /// The result of [`init_node`].
@@ -101,6 +104,24 @@ pub(crate) fn write_token_marker(config: &Config) -> Result<()> {
         tracing::warn!("cannot record the use of api.tokens beside the data directory: {error:#}");
     }
     inside
+}
+
+/// Fails if another member has used `data_directory`, because its log holds that member's votes, keys and updates.
+pub(crate) fn claim_data_directory(data_directory: &Path, MemberId(member_id): MemberId) -> Result<()> {
+    let path = data_directory.join(OWNER_FILE_NAME);
+    if path.try_exists()? {
+        let owner_id: u16 = (read_text(&path).and_then(|text| Ok(text.trim().parse()?)))
+            .with_context(|| format!("cannot read {path:?}; delete it if the directory is this member's"))?;
+        ensure!(
+            owner_id == member_id,
+            "data_directory {data_directory:?} belongs to member id {owner_id}, and key_file to member id {member_id}; \
+             restore this member's own backup, or start with an empty directory"
+        );
+    } else if let Err(error) = crate::atomic_file::replace_file(&path, format!("{member_id}\n").as_bytes()) {
+        // A node with a full disk still serves reads.
+        tracing::warn!("{error:#}");
+    }
+    Ok(())
 }
 
 pub fn read_roster(path: &Path) -> Result<SignedRoster> {

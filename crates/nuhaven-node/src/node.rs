@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::api::{self, Tokens};
 use crate::config::Config;
 use crate::driver::{self, Clock};
-use crate::files::{check_token_marker, read_key, read_roster, write_token_marker};
+use crate::files::{check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker};
 use crate::logger::{flush_logger, install_logger};
 use crate::outbox::{OperationHook, Outbox, StoredOutbox};
 use crate::roster_backup::RosterBackup;
@@ -145,6 +145,7 @@ pub fn run_until(
         seed: rand::random(),
     };
     let mut engine = Engine::new(clock.now(), setup)?;
+    claim_data_directory(&config.data_directory, engine.member_id())?;
     let stored_outbox = StoredOutbox::open(&config.data_directory, &mut engine, hooks.outbox_hook)
         .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
     let member_id = engine.member_id();

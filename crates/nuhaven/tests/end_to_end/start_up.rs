@@ -84,3 +84,17 @@ fn known_issue_n8_token_removed_before_the_upgrade_is_refused() {
 fn token_removed_with_the_data_directory_is_refused() {
     assert!(!is_removed_token_accepted(|directory| fs::remove_dir_all(directory).unwrap()));
 }
+
+#[test]
+fn data_directory_of_another_member_is_refused_and_kept() {
+    let testnet = Testnet::start(2);
+    let id = testnet.publish_message(0, b"Shelter is full");
+    (0..2).for_each(|node| testnet.kill_node(node));
+    let [first, second] = [0, 1].map(|node| &testnet.nodes[node].data_directory);
+    fs::remove_dir_all(second).unwrap();
+    fs::rename(first, second).unwrap();
+    testnet.spawn_client(1, "run").expect_failure("belongs to member id 0");
+    fs::rename(second, first).unwrap();
+    let _node = start_node(&testnet);
+    assert_eq!(testnet.spawn_client(0, "history --json").expect_success().read_fields("id"), [id]);
+}
