@@ -95,6 +95,8 @@ pub struct DeliveryStream {
     seen_copies: SeenCopies,
     /// The pruned ranges that the checkpoint lacks, which precede the records after `cursor`.
     pruned_gaps: Option<(VecDeque<SlotRange>, Option<Lease>)>,
+    /// The pruned aliases that the checkpoint lacks. No other line covers their slots.
+    pruned_alias_report: Option<FrontierReport>,
     /// Set if the stream has both a checkpoint and a filter.
     frontier_report: Option<FrontierReport>,
     /// The client's checkpoint covers the segments before the one that holds this position.
@@ -143,6 +145,7 @@ impl DeliveryStream {
             seen: None,
             seen_copies: SeenCopies::default(),
             pruned_gaps: None,
+            pruned_alias_report: None,
             frontier_report: None,
             reported_position: range.start.position(),
             segment_report_lease: None,
@@ -184,6 +187,12 @@ impl DeliveryStream {
         let frontier_report =
             options.filter.as_ref().map(|_| FrontierReport::new(&api, &caller, Some(&seen))).transpose()?;
         let end = frontier_report.as_ref().map_or_else(|| reader.get_end_cursor(), |report| report.cursor);
+        // A filtered stream reports them with its frontier, and one without `follow` has no heartbeats.
+        let pruned_alias_report = (options.follow && options.filter.is_none()).then(|| {
+            let slots =
+                pruned_frontier.iter().copied().filter(|&last| reader.skip_trailing_aliases(last) != Some(last));
+            FrontierReport::from_frontier(&api, &caller, Some(&seen), (start, slots.collect()))
+        });
         seen.remove_pruned_entries(&pruned_frontier);
         seen.remove_passed_entries(reader, start);
         let seen_lease = api.memory.reserve_bytes(&caller, seen.get_memory_size())?;
@@ -191,6 +200,7 @@ impl DeliveryStream {
         Ok(Self {
             seen: (!seen.is_empty()).then_some((seen, seen_lease)),
             pruned_gaps: (!gaps.is_empty()).then_some((gaps, gap_lease)),
+            pruned_alias_report: pruned_alias_report.transpose()?,
             frontier_report,
             ..Self::new(api, caller, options, start..end)?
         })
@@ -209,7 +219,8 @@ impl DeliveryStream {
             if let Some(output) = self.encode_pruned_gaps() {
                 return Ok(Some(output));
             }
-            if let Some(last_seen) = self.frontier_report.as_mut().and_then(|report| report.take_entries(position)) {
+            let report = self.frontier_report.as_mut().or(self.pruned_alias_report.as_mut());
+            if let Some(last_seen) = report.and_then(|report| report.take_entries(position)) {
                 return Ok(Some(self.encode_heartbeat(last_seen)));
             }
             if self.end.is_some_and(|end| position >= end.position()) {
@@ -269,9 +280,10 @@ impl DeliveryStream {
         if let Some(blocked) = &self.blocked {
             heartbeat.lag_ms = heartbeat.lag_ms.max(blocked.start.elapsed().as_millis() as u64);
         }
-        let line = match self.filter {
-            Some(_) => StreamLine::Progress(Progress { heartbeat, cursor: self.cursor.to_string(), last_seen }),
-            None => StreamLine::Heartbeat(heartbeat),
+        let line = if self.filter.is_some() || !last_seen.is_empty() {
+            StreamLine::Progress(Progress { heartbeat, cursor: self.cursor.to_string(), last_seen })
+        } else {
+            StreamLine::Heartbeat(heartbeat)
         };
         self.format.encode_line(self.cursor, &line)
     }

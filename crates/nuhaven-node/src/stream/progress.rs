@@ -25,7 +25,16 @@ pub struct FrontierReport {
 impl FrontierReport {
     /// Takes the frontier at the end of the log, without the entries in `seen`.
     pub fn new(api: &Api, caller: &Caller, seen: Option<&SeenSet>) -> ApiResult<Self> {
-        let (cursor, mut slots) = api.reader.get_end_frontier();
+        Self::from_frontier(api, caller, seen, api.reader.get_end_frontier())
+    }
+
+    pub fn from_frontier(
+        api: &Api,
+        caller: &Caller,
+        seen: Option<&SeenSet>,
+        frontier: (Cursor, Vec<Slot>),
+    ) -> ApiResult<Self> {
+        let (cursor, mut slots) = frontier;
         slots.retain(|&slot| seen.is_none_or(|seen| seen.find_unseen(slot.into()).is_some()));
         slots.shrink_to_fit();
         let lease = api.memory.reserve_bytes(caller, size_of_val(&slots[..]))?;

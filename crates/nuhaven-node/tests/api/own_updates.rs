@@ -98,6 +98,25 @@ fn pruned_alias_is_neither_cited_nor_missed() {
 }
 
 #[test]
+fn subscription_reaches_the_end_checkpoint_past_a_pruned_alias() {
+    let mut network = create_small_network(2);
+    let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 1, number).sign_text("closed"));
+    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&first), create_copy(&second, &first)]));
+    network.start_stopped_nodes();
+    let (node, mut checkpoint) = (&network.nodes[0], Checkpoint::default());
+    prune_message(node, &get_id(&second));
+    checkpoint.advance(1, first.header().slot().seq.0);
+    let options = SubscriptionOptions { accept_gap: true, ..SubscriptionOptions::default() };
+    let mut subscription = Subscription::new(vec![node.create_client()], checkpoint, options);
+    let last_id = node.publish("open");
+    run_async(async {
+        while !matches!(subscription.next_event().await.unwrap(), Event::Delivery(record) if record.id == last_id) {}
+        let end = node.create_client().get_checkpoint(0).await.unwrap().checkpoint;
+        assert_eq!(Vec::from_iter(subscription.checkpoint().entries()), Vec::from_iter(end.entries()));
+    });
+}
+
+#[test]
 fn replies_to_another_update_with_the_same_key_are_not_listed() {
     let mut network = Network::create(4, |_| {});
     let mut sender = Incarnation::new(&network, 2, 1);
@@ -140,7 +159,7 @@ async fn read_until_alias(subscription: &mut Subscription) -> Vec<String> {
 fn subscription_cites_the_copy_that_it_has_returned_after_a_failover() {
     let (mut network, [received_id, _]) = create_opposite_orders();
     let clients = [1, 0].map(|index| network.nodes[index].create_client());
-    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let mut subscription = Subscription::new(clients.into(), Checkpoint::default(), SubscriptionOptions::default());
     let ids = runtime.block_on(read_until_alias(&mut subscription));
     assert_eq!(ids, [received_id], "precondition: the client's records from node 1");
