@@ -13,10 +13,12 @@ import { updateTitle } from "./title.js";
 /** Bounds the displayed rows, and separately the buffered rows. */
 const MAX_ROW_COUNT = 1000;
 const PAGE_RECORD_COUNT = 100;
-/** Records per request when polling or searching. */
+/** Records per request when polling. */
 const BATCH_RECORD_COUNT = 500;
 /** A search asks before it continues beyond this many response characters. */
 const MAX_SEARCH_LENGTH = 16 * 1024 * 1024;
+/** The characters of a record with the largest payload and the most links. */
+const MAX_RECORD_LENGTH = 100_000;
 const MAX_QUOTE_COUNT = 3;
 /** The feed polls, because a stream per tab would exhaust the browser's six connections per host. */
 const POLL_INTERVAL_MS = 250;
@@ -133,7 +135,8 @@ export class Feed {
     if (wasHeld) markNewRows();
     this.#flushBuffer();
     const oldestRow = this.#rows.at(-1);
-    if (wasEmpty && this.filter.has("search") && oldestRow && isOmission(oldestRow)) this.#loadOmission(oldestRow);
+    if (wasEmpty && this.filter.has("search") && oldestRow && isOmission(oldestRow))
+      this.#loadOmission(oldestRow, 0, page.responseLength);
   }
 
   #showNewRows() {
@@ -160,10 +163,14 @@ export class Feed {
    */
   async #loadOmission(omission, matchCount = 0, searchedLength = 0) {
     const isSearch = this.filter.has("search");
+    const recordCount = isSearch
+      ? Math.floor((MAX_SEARCH_LENGTH - searchedLength) / MAX_RECORD_LENGTH)
+      : PAGE_RECORD_COUNT;
+    if (recordCount < PAGE_RECORD_COUNT) return;
     const item = this.#getItem(omission);
     item.replaceChildren(isSearch ? "Searching…" : "Loading…");
     try {
-      const page = await readPage(this.filter, omission, isSearch ? BATCH_RECORD_COUNT : PAGE_RECORD_COUNT);
+      const page = await readPage(this.filter, omission, recordCount);
       const index = this.#rows.indexOf(omission);
       if (this.#isStopped || index < 0) return;
       const loadedRows = this.#removeDuplicates(page.rows);
@@ -177,7 +184,7 @@ export class Feed {
       matchCount += countRecords(loadedRows);
       searchedLength += page.responseLength;
       const remainder = page.rows.find(isOmission);
-      if (remainder && matchCount < PAGE_RECORD_COUNT && searchedLength < MAX_SEARCH_LENGTH) {
+      if (remainder && matchCount < PAGE_RECORD_COUNT) {
         this.#loadOmission(remainder, matchCount, searchedLength);
       }
     } catch (error) {

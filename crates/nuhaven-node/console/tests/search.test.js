@@ -108,3 +108,22 @@ testPage("publishes an attached alert.xml as a CAP alert, and other XML as XML",
   const expected = [createAlert("Séisme, attached", "ISO-8859-1"), createAlert("Wildfire, attached")];
   assert.deepEqual(await page.locator("#feed .payload").allTextContents(), expected);
 });
+
+testPage("asks before a search downloads more than 16 MiB", async (page) => {
+  const publishMap = () => localNode.publishMessage(Buffer.alloc(65536, "a"));
+  for (let batchCount = 0; batchCount < 30; batchCount++) await Promise.all(Array.from({ length: 10 }, publishMap));
+  await page.locator(`#message-${await localNode.publishMessage("End of the maps")}`).waitFor();
+  let totalSize = 0;
+  await page.route("**/v1/deliveries?*", async (route) => {
+    const response = await route.fetch();
+    const body = await response.body();
+    totalSize += body.length;
+    await route.fulfill({ response, body });
+  });
+  await page.locator("#search").fill("absent");
+  await page.keyboard.press("Enter");
+  await page.locator(".chip").getByText("absent", { exact: true }).waitFor();
+  await getButton(page, "Search older messages").or(page.getByText("no matching messages")).first().waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  assert.ok(totalSize > 65536 && totalSize <= 16 * 1024 * 1024, `total size ${totalSize}`);
+});
