@@ -20,6 +20,9 @@ The fear was that announced echoes would make peers pull the message without end
 Requiring a delivery of the later version was not enough, since a hostile key can fill each window without one. Discarding the last version's window too was not needed for the bound, and
 would take from a sender with a damaged disk the copies that it pulls from peers.
 
+The first version looked only at the node's own votes. A recovering node then discarded the ready votes of others, which they do not repeat
+(`recovering_node_keeps_an_old_message_that_an_honest_member_is_ready_for`).
+
 ## Tests
 
 `echoed_messages_of_an_old_version_are_released_after_their_copies` and `old_version_keeps_its_ready_messages_and_all_of_a_sender_without_a_later_one`.

@@ -216,13 +216,16 @@ impl Broadcast {
         self.limit_forked_chains();
     }
 
-    /// Discards from the end of `chain` what has no other vote than an echo. Its sender has signed under a later roster
+    /// Discards from the end of `chain` what no honest member is known to be ready for. Its sender has signed under a later roster
     /// version, which has a window of its own. Echoes count no longer in `chain`, so only a message that had ready votes
     /// before the change can be decided, and the members that are ready keep it.
     fn discard_echoed_messages(&mut self, chain: &mut Chain) {
+        let honest_count = self.samples.current().thresholds.feedback_threshold;
         while let Some(version) = chain.versions.back()
             && version.index >= chain.ends.committed
             && Votes::ECHO.contains(version.votes)
+            && chain.versions[chain.get_tally_position(chain.versions.len() - 1)].tally.get_counts(0).readies
+                < honest_count
         {
             let (index, position) = (version.index, chain.versions.len() - 1);
             if !version.votes.is_empty() {
