@@ -46,6 +46,11 @@ The datagram is new within wire version 3: release 0.3.0 ignores it. A flood of 
 
 Tests: `offline_member_returns_after_all_others_were_replaced`, and four more in `introductions.rs`.
 
+## A damaged backup
+
+An unreadable `DATA_DIRECTORY.roster` prevented the start, although the log had the same roster. If the log has a roster, the node now starts and writes the backup again.
+With an empty log it still refuses, because `roster_file` may be outdated. Test: `damaged_roster_backup_is_replaced_from_the_log`.
+
 ## Limit
 
 A node that hears only from a quorum of retired keys cannot be protected: its view equals that of a federation without the change.

@@ -154,6 +154,34 @@ fn members_that_only_know_each_other_refuse_a_roster_that_they_cannot_spread() {
 }
 
 #[test]
+fn damaged_roster_backup_is_replaced_from_the_log() {
+    let testnet = start_testnet(1);
+    let backup = testnet.nodes[0].data_directory.with_added_extension("roster");
+    sign_edit(&testnet, "budget --messages-per-second 3000");
+    testnet.spawn_client(0, "roster apply latest").expect_success();
+    let expected = fs::read(testnet.resolve_path("latest")).unwrap();
+    let wait_for_backup =
+        || wait_until("the backup is intact", || fs::read(&backup).is_ok_and(|bytes| bytes == expected));
+    wait_for_backup();
+    testnet.kill_node(0);
+    for is_roster_file_current in [false, true] {
+        if is_roster_file_current {
+            replace_file(&testnet.resolve_path("testnet/roster.bin"), &expected).unwrap();
+        }
+        fs::write(&backup, &expected[..expected.len() / 2]).unwrap();
+        let mut node = testnet.spawn_client(0, "run");
+        wait_until("the node starts or exits", || node.read_stderr().contains("node started") || !node.is_running());
+        assert!(node.is_running());
+        assert_eq!(wait_for_status(&testnet, "testnet/node-0000", is_ready)["roster_version"], 2);
+        wait_for_backup();
+    }
+    // Without the log, nothing shows whether `roster_file` is current.
+    fs::write(&backup, b"").unwrap();
+    fs::remove_dir_all(&testnet.nodes[0].data_directory).unwrap();
+    testnet.spawn_client(0, "run").expect_failure("replace it with the current signed roster");
+}
+
+#[test]
 fn apply_refuses_further_growth_until_the_added_members_are_ready() {
     let testnet = start_testnet(1);
     for index in 1..3 {
