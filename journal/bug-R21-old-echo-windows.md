@@ -27,6 +27,8 @@ The first version looked only at the node's own votes. A recovering node then di
 
 `echoed_messages_of_an_old_version_are_released_after_their_copies` and `old_version_keeps_its_ready_messages_and_all_of_a_sender_without_a_later_one`.
 
+The original case ran once on five real processes. A minute after the backlog was delivered, the peer held 700 undeliverable copies with release 0.3.0, and none with the fix.
+
 ## Cost
 
 A message that is decided more than 30 s after the change may need a pull. Messages with this node's ready vote still leave over 30 days.
