@@ -1,13 +1,18 @@
-# R14 (open): a message that was lost under a newer roster is not marked late
+# R14: a message that was lost under a newer roster was not marked late
 
-**Found by** reading, while the refusal of forks was limited to one roster version. That change causes it. It is shown only in the simulator.
+**Found by** reading, while the refusal of forks was limited to one roster version. That change caused it. It was shown only in the simulator.
 
 **Symptom.** A sender signs M under a roster version that no quorum has yet, and loses its disk and that roster before M is confirmed. It recovers under the older version and saves S.
-If a holder spreads M after the change and before the sender publishes again, M is delivered after S without the mark `late`, because its `seq` is higher.
+When the holders of M returned, M was delivered after S without the mark `late`, because its `seq` is higher.
 
-**Cause.** M skips the delivered chain of S. So does every copy that is signed at a roster change and whose original only some members have delivered. Refusing those blocked senders (R8).
+**Cause.** The sender had sent a message under a version that its next recovery could miss.
 
-**Considered.** Refuse forks across versions again, and let a sender open the incarnation of its copies a whole random step higher, as it does for deliberate forks. A copy that is then lost with a
-disk would pass the refusal within one version, which moves the same fault to a likelier case. It was not built. A blocked sender is the worse bug, so the change stays.
+**Fix.** A sender sends a message only once `commit_threshold` members of its sample have answered a probe with that roster version or a higher one. Every recovery needs as many answers with no higher
+version than its own, and two such quorums share an honest member. So S has at least the version of M, and the refusal of forks within one version applies. An unsent M is simply lost.
 
-**Test.** `sender_order::known_issue_r14_message_lost_under_a_newer_roster_is_refused_or_marked_late`.
+**Rejected.** The receivers cannot decide it. A lost M after a saved S looks like a saved M after a lost S, so a mark would be wrong for one of them.
+Refusing such forks across versions blocked senders whose original only some members had delivered (R8).
+
+**Test.** `message_that_is_lost_with_a_newer_roster_does_not_follow_a_saved_update_unmarked`. The earlier expected failure signed and sent M itself, as only the holder of a stolen key now does.
+
+**Cost.** A sender's first message after a roster change waits for a round of probes to its sample, which is repeated every 250 ms until a quorum has the version. Without that quorum it got no echo quorum before either.

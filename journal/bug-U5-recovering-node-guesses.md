@@ -17,8 +17,18 @@ clients with a closed enumeration would fail to parse the outbox.
 **Tests.** `recovering_node_does_not_claim_that_a_retried_update_is_unsent`, `pending_message_survives_a_restart_and_is_delivered_once`,
 `ready_node_does_not_deny_a_message_that_a_member_has_committed`.
 
-**Open.** With an empty disk, a clock that went back and no reachable witness, only the random step of up to 16,384 separates two incarnations:
-`known_issue_u5_seq_can_repeat_after_a_disk_loss_and_a_clock_step_back`. A fix needs a quorum to store each incarnation before its first message, so a
-node that is cut off could not sign. It was not attempted. A saved message that is marked `late` was neither reproduced nor fixed.
+**A saved update arrived `late`.** A sender saves an update on the commit votes of its sample, and can lose its disk before any other node has delivered it. The recovery asked for such messages for only 1.5 s,
+and the next update then did not follow it. The recovery now also waits for every own message with an honest commit vote, until it is delivered, or is stored while a quorum fails to decide it, or no member serves it.
+The node votes meanwhile, so a cold start cannot deadlock. The test is `saved_update_that_no_other_node_has_delivered_precedes_the_first_one_after_a_disk_loss`.
+Liars among the commit voters can still hide such a message, if most of the honest ones are unreachable and the others take over 1.5 s to supply it.
 
-**Cost.** After every restart, `/v1/messages/{id}` gives 503 instead of 202 until the recovery ends.
+**Open.** With an empty disk and no reachable witness of the last incarnation, only the clock and the random step of up to 16,384 ticks separate two incarnations. They can collide if the clock went back,
+or has advanced by less than that step, which is 68 minutes. The chance is then at most 1 in 16,384: `known_issue_u5_seq_can_repeat_after_a_disk_loss_and_a_clock_step_back`.
+
+| Option | Why not |
+|---|---|
+| Derive the step from the clock | A host that boots with the same time would collide far more often. |
+| A larger step | The refusal of forks and the 32 bits of an incarnation depend on it. |
+| A quorum stores each incarnation before its first message is sent | It would fix it, and a cut-off node could still sign. It needs a signed reservation in a new wire version and in every peer's log, and was not built. |
+
+**Cost.** After every restart, `/v1/messages/{id}` gives 503 instead of 202 until the recovery ends. After a disk loss, the recovery lasts until the committed own messages have arrived.

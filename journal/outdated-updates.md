@@ -17,6 +17,7 @@ numbers of earlier processes. A crash keeps a prefix of the log, so the message 
 | Write the failures before the delivery | An update whose copy arrives next would read `failed` and then `saved`, and the queue would need a second mechanism. |
 | Keep the set of opened incarnations, and acknowledge the others after the failures | Misses a snapshot of a running node, whose later messages are in the same incarnation. The acknowledgement must wait for the queue. |
 | Count every stored message | A peer can replay a message that was abandoned long ago, and would fail the updates at each restart. A superseded message counts only if it is delivered. |
+| Let a message in this log's own incarnation fail the pending updates too | Tried. Two tests of stolen keys lost the successors of a displaced message. Such a message now marks only the queue. |
 | Fail every outdated pending update | One that the other directory has continued from is an ancestor of newer updates, and must be sent. |
 
 A log of format 3 has no record. Its last incarnation counts as outdated if it does not follow every delivered one, and its `baseline` file is read once more.

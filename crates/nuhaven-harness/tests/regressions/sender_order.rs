@@ -2,8 +2,8 @@
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::message::{Content, Draft};
-use nuhaven_proto::types::{Class, KeyHash, MemberId, Seq, Slot};
+use nuhaven_proto::message::Content;
+use nuhaven_proto::types::{Class, KeyHash};
 
 use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
 
@@ -193,22 +193,4 @@ fn new_update_follows_all_saved_ones_after_a_copy_of_only_the_first_is_delivered
     assert_eq!(originals, [Some(None), Some(Some(first.id))], "precondition: the sender's deliveries");
     run.run_for(TOTALITY_MS);
     assert_eq!(run.get_publication(1, publication).header.prev(), Some(second));
-}
-
-#[test]
-#[should_panic(expected = "known issue R14")]
-fn known_issue_r14_message_lost_under_a_newer_roster_is_refused_or_marked_late() {
-    let mut script = Script::new(10);
-    let publication = script.add_publication(0, SENDER, &[]);
-    let mut run = script.start_run();
-    run.run_for(TOTALITY_MS);
-    let saved_incarnation = run.get_publication(0, publication).header.slot().seq.incarnation();
-    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
-    run.simulation.apply_action(&Action::SpreadRoster);
-    run.run_for(TOTALITY_MS);
-    // The sender signed this first, and lost it together with roster version 2.
-    let slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(2, saved_incarnation - 1, 0) };
-    let lost = run.inject_draft(Draft { slot, ..Draft::default() });
-    run.run_for(TOTALITY_MS);
-    assert!(run.find_delivery(0, lost.id).is_none_or(|delivery| delivery.notes.is_late), "known issue R14");
 }

@@ -276,6 +276,12 @@ impl Broadcast {
         behind.map(|chain| chain.first.with_index(chain.ends.delivered - 1))
     }
 
+    /// Lists the last undelivered slot with an honest commit vote in each chain of `sender`.
+    pub fn list_committed_tips(&self, sender: crate::types::MemberId) -> impl Iterator<Item = Slot> + '_ {
+        let behind = self.chains[sender].iter().filter(|chain| chain.ends.committed > chain.next_index);
+        behind.map(|chain| chain.first.with_index(chain.ends.committed - 1))
+    }
+
     /// Returns the longest time for which a chain has awaited a missing message with an honest commit vote.
     pub fn compute_missing_time(&self) -> Duration {
         let is_missing = |chain: &&Chain| {

@@ -241,6 +241,11 @@ impl Engine {
             let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
             match recovery.poll_hints(now, response_time, hints) {
                 Some(hints) => self.pull_hints(hints),
+                None if self.awaits_committed_messages(&mut recovery) => {
+                    if !std::mem::replace(&mut recovery.may_vote, true) {
+                        self.broadcast.mark_all_changed();
+                    }
+                }
                 None => {
                     self.run_publisher(Publisher::restore_from_peers);
                     recovery.final_batch = Some(self.durability.log().request_sync());
@@ -258,6 +263,22 @@ impl Engine {
         self.broadcast.mark_all_changed();
         // A first publish then needs no handshake.
         self.liveness.request_probes(self.relay.list_usual_roots());
+    }
+
+    /// Returns whether an own message with an honest commit vote is missing from the outbox, and may still be delivered
+    /// or fetched. Another data directory may have confirmed it as saved, so the next update must follow it.
+    fn awaits_committed_messages(&self, recovery: &mut crate::sync::Recovery) -> bool {
+        let (broadcast, frontier) = (&self.broadcast, self.broadcast.frontier());
+        let tips = recovery.committed_tips.get_or_insert_with(|| {
+            let is_pending = |tip| self.publisher.iter_sendable_headers().any(|header| header.slot() == tip);
+            broadcast.list_committed_tips(self.member_id).filter(|&tip| !is_pending(tip)).collect()
+        });
+        tips.iter().any(|&tip| {
+            let mut slots = (frontier.get_next_index(tip)..tip.end()).map(|index| tip.with_index(index));
+            is_delivery_awaited(broadcast, &self.queries, self.member_id, tip)
+                || (slots.any(|slot| broadcast.find_target(slot).is_some())
+                    && !broadcast.awaits_unavailable_message(tip))
+        })
     }
 
     /// Returns whether a quorum has sent its reports since the last outage, and this node has delivered the own messages

@@ -156,13 +156,24 @@ impl Engine {
         }
     }
 
-    pub(super) fn maintain_confirmation(&mut self) {
-        self.try_confirm_roster();
-        let (now, samples) = (self.now.monotonic, self.broadcast.samples());
-        let mut members = self.confirmation.poll_probes(now, samples.current());
+    /// Finds out whether a quorum holds the current roster version.
+    pub(super) fn update_quorum_version(&mut self) {
+        let (sample, version) = (self.broadcast.samples().current(), self.rosters.current_version());
+        let members = self.confirmation.poll_quorum_version(self.now.monotonic, self.member_id, sample, version);
+        self.request_roster_summaries(members);
+    }
+
+    fn request_roster_summaries(&mut self, mut members: Vec<MemberId>) {
         // `liveness` repeats an unanswered probe by itself.
         members.retain(|&member| member != self.member_id && !self.liveness.is_awaiting_reply(member));
         self.liveness.request_probes(members);
+    }
+
+    pub(super) fn maintain_confirmation(&mut self) {
+        self.try_confirm_roster();
+        let members = self.confirmation.poll_probes(self.now.monotonic, self.broadcast.samples().current());
+        self.request_roster_summaries(members);
+        let (now, samples) = (self.now.monotonic, self.broadcast.samples());
         while let Some((_, peer, input)) = self.unconfirmed_inputs.pop_front_if(|(deadline, ..)| *deadline <= now) {
             // A discarded frame counts as lost. The other inputs answer requests, which are repeated.
             if let (Some(voter), VoterInput::Frame(bytes)) = (samples.get_voter(peer), input) {

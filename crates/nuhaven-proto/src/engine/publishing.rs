@@ -69,13 +69,14 @@ impl Engine {
 
     /// Returns this node's own message with this id, unless its delivery is durable.
     pub fn find_pending(&self, id: MessageId) -> Option<(MessageRef, PublishState)> {
-        // A recovering node delivers again what it confirmed as saved before it lost its disk.
         let find_unsynced = || {
-            self.find_unsynced_delivery(id)
-                .filter(|reference| reference.slot.sender == self.member_id && self.recovery.is_none())
+            let reference = self.find_unsynced_delivery(id).filter(|reference| reference.slot.sender == self.member_id);
+            // A recovering node delivers again what it confirmed as saved before it lost its disk.
+            reference
+                .map(|reference| (reference, self.publisher.get_closed_state(id)))
+                .filter(|&(_, state)| self.recovery.is_none() || state == PublishState::Pending)
         };
-        let pending = self.publisher.find_pending(id).map(|published| (published.reference, published.state));
-        pending.or_else(|| find_unsynced().map(|reference| (reference, self.publisher.get_closed_state(id))))
+        self.publisher.find_pending(id).map(|published| (published.reference, published.state)).or_else(find_unsynced)
     }
 
     /// Returns the batch that makes the pending message `id` durable, or 0 if it is not pending.
@@ -140,6 +141,7 @@ impl Engine {
             is_overloaded: self.is_overloaded(),
             is_disconnected: self.liveness.is_disconnected(),
             may_lack_own_deliveries: self.confirmation.may_lack_own_deliveries,
+            quorum_version: self.confirmation.quorum_version,
             idle_latency: estimate_idle_latency(
                 self.liveness.median_round_trip_time(),
                 self.durability.min_sync_time(),
@@ -179,6 +181,9 @@ impl Engine {
     }
 
     pub(super) fn send_own_messages(&mut self, queues: &dyn SendQueues) {
+        if self.publisher.get_outbox_size().0 > 0 {
+            self.update_quorum_version();
+        }
         let (durable_batch, mut room) = (self.durability.last_durable(), self.get_uplink_room(queues));
         while room > 0
             && self.recovery.is_none()

@@ -184,7 +184,7 @@ impl Engine {
                 if slot.sender == self.member_id && !self.publisher.is_from_client(reference.id) {
                     // Any peer can replay an abandoned message. A superseded one is checked if it is delivered.
                     if !self.broadcast.is_superseded(slot) {
-                        self.publisher.check_origin(log, Some(reference.id));
+                        self.publisher.check_origin(log, slot, Some(reference.id));
                     }
                     log.append(Record::Origin(reference, Origin::Peer));
                 }

@@ -79,6 +79,8 @@ pub struct Context<'a> {
     pub is_disconnected: bool,
     /// Set from an outage until this node knows which of its pending messages the others have delivered.
     pub may_lack_own_deliveries: bool,
+    /// The highest roster version that a quorum is known to hold.
+    pub quorum_version: u16,
 }
 
 pub struct Publisher {
@@ -413,7 +415,7 @@ impl Publisher {
         }
     }
 
-    /// Returns the next message that is durable and fits the windows.
+    /// Returns the next message that is durable, has a roster version that a quorum holds, and fits the windows.
     pub fn poll_sendable(&mut self, context: &mut Context<'_>, durable_batch: u64) -> Option<Message> {
         while self.closed_client_ids.pop_front_if(|(batch, _)| *batch <= durable_batch).is_some() {}
         self.window.has_spare_capacity = !context.is_overloaded;
@@ -422,7 +424,7 @@ impl Publisher {
             self.limited_until = context.now.monotonic + OVERLOAD_MEMORY;
         }
         let pending = self.outbox.first_unsent().filter(|pending| pending.batch <= durable_batch)?;
-        let seq = pending.header.slot().seq;
+        let seq = Some(pending.header.slot().seq).filter(|seq| seq.roster_version() <= context.quorum_version)?;
         let echo_window = context.broadcast.get_window(self.member_id);
         let has_room = self.outbox.in_flight_cost < self.get_window_size(context)
             && echo_window.has_room(self.outbox.in_flight, self.outbox.count_other_chains(seq), WINDOW_DIVISOR);
@@ -456,7 +458,7 @@ impl Publisher {
         let is_from_client = has_failed || self.is_from_client(id);
         // A message that is not superseded was checked when it was stored.
         if notes.is_late {
-            self.check_origin(log, Some(id));
+            self.check_origin(log, slot, Some(id));
         }
         if is_from_client {
             self.damaged_messages.remove(&id);
@@ -481,7 +483,7 @@ impl Publisher {
         last_id: Option<MessageId>,
     ) {
         let pending_id = self.outbox.get_mut(last).map(|pending| pending.header.id());
-        self.check_origin(log, last_id.or(pending_id));
+        self.check_origin(log, Slot { sender: self.member_id, seq: last }, last_id.or(pending_id));
         // An id covers its ancestors.
         let is_saved = last_id.is_some_and(|id| self.outbox.find_by_id(id).is_some());
         let closed = self.outbox.range(first..=last).filter(|pending| !pending.is_displaced);

@@ -51,13 +51,20 @@ impl Publisher {
             && self.is_chain_outdated(pending.header.slot())
     }
 
-    /// Marks the updates of earlier processes as outdated, unless this log has signed the own message `id`, which is
-    /// `None` if it is unknown. It must precede the record that stores, delivers or skips that message.
-    pub fn check_origin(&mut self, log: &mut Log, id: Option<MessageId>) {
-        if self.outdated_updates != self.earlier_updates && !id.is_some_and(|id| self.is_known_message(log, id)) {
-            tracing::info!("found a message of this member from another data directory");
-            self.outdated_updates = self.earlier_updates;
-            log.append(Record::Outdated(self.outdated_updates));
+    /// Marks the updates of earlier processes as outdated, unless this log has signed the own message in `slot`, whose
+    /// `id` may be unknown. It must precede the record that stores, delivers or skips that message.
+    pub fn check_origin(&mut self, log: &mut Log, slot: Slot, id: Option<MessageId>) {
+        let mut updates = self.earlier_updates;
+        // A message in an incarnation of this log overtakes no signed update: it follows them, or its key is stolen.
+        let first_pending = self.outbox.range(slot.chain().seq..).next().filter(|pending| pending.is_from_client);
+        let own_slots = [self.last_recovered_incarnation, first_pending.map(|pending| pending.header.slot())];
+        if own_slots.into_iter().flatten().any(|own| own.chain() == slot.chain()) {
+            updates.last_incarnation = self.outdated_updates.last_incarnation;
+        }
+        if updates != self.outdated_updates && !id.is_some_and(|id| self.is_known_message(log, id)) {
+            tracing::info!(?slot, "found a message of this member that this data directory has not signed");
+            self.outdated_updates = updates;
+            log.append(Record::Outdated(updates));
         }
     }
 

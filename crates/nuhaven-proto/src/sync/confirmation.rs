@@ -2,6 +2,9 @@
 //!
 //! The node may have missed versions meanwhile, and retired keys can be more than a fifth of its roster. So it counts no
 //! vote or report until `commit_threshold` members of its sample have answered with its version or a lower one.
+//!
+//! Conversely, it sends a message of a version only once as many have answered with that version or a higher one. After
+//! a disk loss it then learns the version of every message that it has sent, before it signs another.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +22,8 @@ pub struct RosterConfirmation {
     /// Each member's last answer since the confirmation started.
     answers: BTreeMap<MemberId, RosterSummary>,
     retry_timer: Timer,
+    /// The highest version that a quorum is known to hold.
+    pub quorum_version: u16,
     /// Other members may have delivered this node's pending messages during the outage, without its knowledge.
     pub may_lack_own_deliveries: bool,
 }
@@ -32,6 +37,7 @@ impl RosterConfirmation {
             started_at: Some(now),
             answers: BTreeMap::new(),
             retry_timer: Timer::default(),
+            quorum_version: 0,
             may_lack_own_deliveries: true,
         }
     }
@@ -47,7 +53,7 @@ impl RosterConfirmation {
     /// Probes of an unfinished confirmation stay valid, or a process that is paused in every round trip would never
     /// finish one.
     pub fn restart_count(&mut self, now: Duration) {
-        *self = Self::new(self.started_at.unwrap_or(now));
+        *self = Self { quorum_version: self.quorum_version, ..Self::new(self.started_at.unwrap_or(now)) };
     }
 
     /// Records the answer to a probe that was sent at `probed_at`.
@@ -67,10 +73,28 @@ impl RosterConfirmation {
 
     /// Returns true when the confirmation finishes. `is_held` says whether this node holds a roster.
     pub fn try_finish(&mut self, own_id: MemberId, sample: &Sample, is_held: impl Fn(RosterSummary) -> bool) -> bool {
-        let required_count = usize::from(sample.thresholds.commit_threshold) - usize::from(sample.contains(own_id));
-        !self.is_confirmed()
-            && self.count_answers(sample, is_held) >= required_count
-            && self.started_at.take().is_some()
+        !self.is_confirmed() && self.has_quorum(own_id, sample, is_held) && self.started_at.take().is_some()
+    }
+
+    /// Raises `quorum_version` to `version`, which this node holds, or else returns the members to ask now.
+    pub fn poll_quorum_version(
+        &mut self,
+        now: Duration,
+        own_id: MemberId,
+        sample: &Sample,
+        version: u16,
+    ) -> Vec<MemberId> {
+        let has_version = |roster: RosterSummary| roster.version >= version;
+        if self.quorum_version >= version || self.has_quorum(own_id, sample, has_version) {
+            self.quorum_version = version;
+            return Vec::new();
+        }
+        if self.is_confirmed() { self.list_due_members(now, sample, has_version) } else { Vec::new() }
+    }
+
+    fn has_quorum(&self, own_id: MemberId, sample: &Sample, is_counted: impl Fn(RosterSummary) -> bool) -> bool {
+        let answer_count = self.count_answers(sample, is_counted) + usize::from(sample.contains(own_id));
+        answer_count >= sample.thresholds.commit_threshold.into()
     }
 
     pub fn count_answers(&self, sample: &Sample, is_counted: impl Fn(RosterSummary) -> bool) -> usize {
@@ -79,9 +103,23 @@ impl RosterConfirmation {
 
     /// Returns the members to ask now.
     pub fn poll_probes(&mut self, now: Duration, sample: &Sample) -> Vec<MemberId> {
-        if self.is_confirmed() || !self.retry_timer.try_fire(now, RETRY_INTERVAL) {
+        if self.is_confirmed() { Vec::new() } else { self.list_due_members(now, sample, |_| true) }
+    }
+
+    fn list_due_members(
+        &mut self,
+        now: Duration,
+        sample: &Sample,
+        is_final: impl Fn(RosterSummary) -> bool,
+    ) -> Vec<MemberId> {
+        if !self.retry_timer.try_fire(now, RETRY_INTERVAL) {
             return Vec::new();
         }
-        sample.members().iter().copied().filter(|member| !self.answers.contains_key(member)).collect()
+        sample
+            .members()
+            .iter()
+            .copied()
+            .filter(|member| !self.answers.get(member).copied().is_some_and(&is_final))
+            .collect()
     }
 }

@@ -4,7 +4,9 @@
 //! 2. It delivers what an honest member reported as delivered.
 //! 3. It asks once more for what single members reported or voted for, and for its own messages that they hold. One of
 //!    those may have been confirmed as saved, and a fork would reorder it.
-//! 4. The result is on disk, and so readable by clients.
+//! 4. It gets the own messages that an honest member has committed, however long that takes. A saved one is among them.
+//!    It votes meanwhile, because they may need its vote.
+//! 5. The result is on disk, and so readable by clients.
 //!
 //! If phase 2 waits only for pruned history, the process already votes for the senders whose history it has delivered.
 
@@ -32,8 +34,10 @@ pub struct Recovery {
     own_tips: BTreeMap<Slot, (Slot, MemberId)>,
     /// The unbound votes at the start of phase 3. An earlier process of this node has voted for no later message.
     pub claimed_tips: Option<Vec<(MemberId, Slot)>>,
+    /// The slots of phase 4.
+    pub committed_tips: Option<Vec<Slot>>,
     pub final_batch: Option<u64>,
-    /// Set once every pending target of phase 2 waits for pruned history.
+    /// Set once every pending target of phase 2 waits for pruned history, or phase 4 waits.
     pub may_vote: bool,
 }
 
