@@ -2,9 +2,17 @@
 
 **Found by** a tester of the fix for U1 (model-labelled), of which it is a regression.
 
-**Symptom.** A recovering node queues an update with the key and payload of a saved one, and other links. It fails with `key_reused`. The outbox id of
+**Symptom.** A node that has lost its disk queues an update with the token, key, payload and content type of a saved one, and other links. It fails with `key_reused`. The outbox id of
 the saved update then reads `failed` and cannot be cited, and DELETE gives 204. After that DELETE the id reads `saved` for both clients.
 
-**Cause.** The id binds no links, and the queue entry takes precedence. No fix was attempted. The fix for U1 stays, because U1 covered every payload.
+**Cause.** The id binds no links, and the queue entry takes precedence. An outbox id must be computable from the request at a node without history, and from every signed copy.
+The links have no form that both have: a request may cite an outbox id, and signing again replaces message ids.
+
+| Option | Result |
+|---|---|
+| Bind the link ids | Built. It fixes this case, but a queued reply to a queued update then gets 404 once it is saved: `queued_updates_survive_a_restart_and_are_signed_in_order` failed. |
+| Bind the number of links | Not built. It would pass the test and leave the likely case, one text in reply to two messages. |
+| Give each queued update its own id, and keep a table from it to the message | Not built. The table is lost with the disk, so a saved reply could read 404, and a plain retry would get a second outbox id. Both need no misuse of a key. |
+| Let the saved message take precedence | That is U1: the update that is never sent reads `saved` at once. |
 
 **Test.** `known_issue_u14_updates_that_differ_only_in_links_share_an_outbox_id`.
