@@ -121,6 +121,7 @@ impl Engine {
     }
 
     pub(super) fn handle_refusals(&mut self, peer: MemberId, slots: Vec<Slot>) {
+        self.searches.record_refusal(self.now.monotonic, peer);
         for slot in slots {
             self.requester.handle_refusal(self.now.monotonic, peer, slot);
             self.damaged.record_refusal(peer, slot);

@@ -267,6 +267,14 @@ impl Searches {
         self.restart_pull_timeout(now, member, slot);
     }
 
+    /// Records that `member` has refused a pull. It may have pruned more since its answer, so it is asked again, and its
+    /// other claims are tried without the backoff for silence.
+    pub fn record_refusal(&mut self, now: Duration, member: MemberId) {
+        if !self.is_idle() {
+            self.peers[member].trial_due_at = now;
+        }
+    }
+
     /// Restarts the timeout of `member` if a search covers `slot`, and returns that search.
     fn restart_pull_timeout(&mut self, now: Duration, member: MemberId, slot: Slot) -> Option<&mut Search> {
         let (_, search) = self.searches.range_mut(slot.chain()..=slot).next_back()?;
@@ -522,6 +530,18 @@ mod tests {
                 (now >= MIN_RETRY_INTERVAL + GAP_TIMEOUT).then_some((50, true)),
                 "now {now:?}"
             );
+        }
+    }
+
+    #[test]
+    fn holder_that_refuses_one_claim_is_asked_for_another_without_a_backoff() {
+        let (mut searches, histories) = (Searches::default(), [create_history(1, 100), create_history(2, 100)]);
+        for now in (0..=600).map(|step| STEP * step) {
+            run_step(&mut searches, now, &histories, 2, |_| Some(0));
+            assert_eq!(searches.poll_trial_pulls(now).len(), 1, "now {now:?}");
+            searches.record_refusal(now, MemberId(1));
+            let is_awaited = searches.find_unserved_end(now, histories[0].range.first, 1, |_| true).is_none();
+            assert_eq!(is_awaited, now < GAP_TIMEOUT, "now {now:?}");
         }
     }
 
