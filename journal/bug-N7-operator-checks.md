@@ -21,3 +21,5 @@ Each check left out that input. The CSV reader continues a quoted cell to the ne
 ## Cost
 
 A note of several lines cannot hold a public key after its first line.
+
+A later tester (model-labelled) merged two rows with an unclosed quote in a name, because the check skipped a cell's first line. It now refuses a public key anywhere in a cell of several lines.

@@ -56,11 +56,12 @@ pub struct FieldArguments {
 
 fn parse_time(text: &str) -> Result<TimeBound, &'static str> {
     let now = Timestamp::now().to_zoned_datetime(TimeZone::UTC);
-    let time = match text.parse::<Span>() {
-        Ok(age) => {
+    // As a `Span`, the time of day `23:59:59` is an age.
+    let time = match text.parse::<Span>().ok().filter(|_| !text.contains(':')) {
+        Some(age) => {
             now.checked_sub(age.abs()).ok().map(|time| TimeBound { time: time.timestamp().to_string(), is_age: true })
         }
-        Err(_) => parse_unix_micros(text).map(|_| TimeBound { time: text.to_owned(), is_age: false }),
+        None => parse_unix_micros(text).map(|_| TimeBound { time: text.to_owned(), is_age: false }),
     };
     time.ok_or("expected a time with a UTC offset, such as 2027-01-31T14:00:00Z, or an age such as 2h")
 }

@@ -344,6 +344,8 @@ fn import_refuses_an_unclosed_quote_and_accepts_a_note_of_several_lines() {
         write_members(r#""call first"#, name);
         workspace.assert_refused("roster import list members.csv", "line 2: a quoted cell");
     }
+    workspace.write_file("members.csv", format!("name,public_key,address\n\"a,{first},a:1\n\"b\",{second},b:1\n"));
+    workspace.assert_refused("roster import list members.csv", "line 2: a quoted cell");
     write_members("\"call\nfirst\"", "c");
     assert_eq!(workspace.run_json("roster import list members.csv")["active_member_count"], 3);
 }

@@ -109,10 +109,10 @@ fn find_header(text: &str) -> Result<(Header, impl Iterator<Item = csv::Result<S
 
 /// The CSV reader continues a cell with an unclosed quote to the next quote or the end of the file.
 fn check_quotes(row: &StringRecord) -> Result<()> {
-    let mut continued_lines = row.iter().flat_map(|cell| cell.lines().skip(1));
+    let mut multiline_cells = row.iter().filter(|cell| cell.trim().contains(['\n', '\r']));
     ensure!(
-        !continued_lines.any(|line| line.to_lowercase().contains("nuhaven-node-")),
-        "a quoted cell contains the public key of a later line; close its quote"
+        !multiline_cells.any(|cell| cell.to_lowercase().contains("nuhaven-node-")),
+        "a quoted cell of several lines contains a public key; close its quote"
     );
     Ok(())
 }

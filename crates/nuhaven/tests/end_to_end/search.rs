@@ -33,6 +33,7 @@ fn filters_pages_and_replies_select_exactly_the_matching_records() {
         }
         testnet.spawn_client(2, &format!("{command} --sender unknown")).expect_failure("HTTP 400");
         testnet.spawn_client(2, &format!("{command} --since 2027-01-31")).expect_failure("UTC offset");
+        testnet.spawn_client(2, &format!("{command} --until 23:59:59")).expect_failure("UTC offset");
     }
 
     assert_selection(2, "subscribe --no-follow --content-type image/png --last 9", &[0, 3, 6, 9]);
