@@ -86,7 +86,7 @@ def decode_payload(record: dict[str, Any]) -> str | bytes:
     charset = re.search(r';\s*charset="?([\w.:-]+)', record["content_type"], re.IGNORECASE)
     try:
         return payload.decode(charset[1] if charset else "utf-8")
-    except (LookupError, ValueError):
+    except (LookupError, RuntimeError, ValueError):  # The sender chooses the codec.
         return payload
 
 

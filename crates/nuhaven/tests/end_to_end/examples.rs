@@ -40,12 +40,17 @@ fn python_subscriber_prints_messages_with_any_content_type_and_characters() {
     let testnet = Testnet::start(1);
     fs::write(testnet.resolve_path("note"), "東").unwrap();
     testnet.spawn_client(0, "publish note --content-type text/plain;charset*=a;charset*0=b").expect_success();
+    // Python's decoder raises `RuntimeError` for these bytes.
+    fs::write(testnet.resolve_path("note"), b"\x1b.J\x1bNA").unwrap();
+    testnet.spawn_client(0, "publish note --content-type text/plain;charset=iso-2022-jp-2").expect_success();
     let node = &testnet.nodes[0];
     let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
     command.arg(&node.api).arg(node.config.with_file_name("read.token")).env("PYTHONIOENCODING", "ascii");
     let mut subscriber = Process::spawn(&mut command, b"");
-    wait_until("subscribe.py prints or exits", || !subscriber.read_stdout().is_empty() || !subscriber.is_running());
-    assert_eq!(subscriber.read_stdout(), "'node-0000': '\\u6771'\n");
+    wait_until("subscribe.py prints or exits", || {
+        subscriber.read_stdout().lines().count() >= 2 || !subscriber.is_running()
+    });
+    assert_eq!(subscriber.read_stdout(), "'node-0000': '\\u6771'\n'node-0000': b'\\x1b.J\\x1bNA'\n");
 }
 
 #[test]
