@@ -98,7 +98,7 @@ impl Client {
         read_json(send_request(request.timeout(ROSTER_TIMEOUT)).await?).await
     }
 
-    /// Returns a delivery record with its payload, or [`Error::Pending`] for an undelivered message of this node.
+    /// Returns a delivery record with its payload, or [`Error::Pending`] or [`Error::Failed`] for an undelivered message of this node.
     pub async fn get_message(&self, id: &str) -> Result<Delivery> {
         read_json(self.get_message_resource(id, "?header=true").await?).await
     }
@@ -167,7 +167,13 @@ impl Client {
 
     async fn get_message_resource(&self, id: &str, suffix: &str) -> Result<Response> {
         let response = self.get_response(&format!("/v1/messages/{}{suffix}", check_id(id)?)).await?;
-        if response.status() == StatusCode::ACCEPTED { Err(Error::Pending(id.to_owned())) } else { Ok(response) }
+        if response.status() != StatusCode::ACCEPTED {
+            return Ok(response);
+        }
+        Err(match read_json::<crate::types::Receipt>(response).await?.error {
+            Some(problem) => Error::Failed { id: id.to_owned(), problem: Box::new(problem) },
+            None => Error::Pending(id.to_owned()),
+        })
     }
 }
 

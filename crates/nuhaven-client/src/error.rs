@@ -26,6 +26,9 @@ pub enum Error {
     StreamClosed,
     #[error("message {0} is pending: it is in this node's outbox and is not delivered yet")]
     Pending(String),
+    /// The node has stopped sending this update of its own.
+    #[error("update {id} has failed: {}", problem.detail)]
+    Failed { id: String, problem: Box<Problem> },
     #[error("the response is not from a compatible Nuhaven node: {0}")]
     InvalidResponse(String),
 }
@@ -70,7 +73,7 @@ impl Error {
             Self::Transport(error) => !is_tls_error(error),
             Self::OutcomeUnknown { cause, .. } => cause.is_transient(),
             Self::Silent(_) | Self::StreamClosed | Self::Pending(_) => true,
-            Self::InvalidArgument(_) | Self::InvalidResponse(_) => false,
+            Self::InvalidArgument(_) | Self::InvalidResponse(_) | Self::Failed { .. } => false,
         }
     }
 }

@@ -124,6 +124,8 @@ fn update_that_cannot_be_sent_says_so_and_blocks_no_other() {
         let OutboxEntry { receipt, payload, .. } = get_entry(node, id);
         assert_eq!((receipt.state, receipt.error.unwrap().code.as_str()), (MessageState::Failed, "unknown_link"));
         assert!(!payload.unwrap().is_empty());
+        let error = run_async(async { node.create_client().get_message(id).await }).unwrap_err();
+        assert!(!error.is_transient() && error.to_string().contains("has failed"), "{error}");
     }
     let path = format!("/v1/outbox/{}", dependent.id);
     node.request_without_token(Method::DELETE, &path).bearer_auth(node.read_token(2)).expect_problem(403, "`publish`");
