@@ -105,6 +105,7 @@ pub struct DeliveryStream {
     segment_report_lease: Option<Lease>,
     log_end: watch::Receiver<Cursor>,
     has_reached_end: bool,
+    start_time: std::time::Instant,
     heartbeat_timer: Pin<Box<Sleep>>,
     /// Advances by [`WRITE_INTERVAL`] at each wait for new records.
     paced_until: Instant,
@@ -151,6 +152,7 @@ impl DeliveryStream {
             segment_report_lease: None,
             log_end: api.handle.watch_log_end(),
             has_reached_end: false,
+            start_time: std::time::Instant::now(),
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
             paced_until: Instant::now(),
             blocked: None,
@@ -292,7 +294,10 @@ impl DeliveryStream {
     async fn maintain_checkpoint(&mut self) {
         let cursor = self.cursor;
         self.update_seen_set(move |seen, reader| seen.remove_passed_entries(reader, cursor)).await;
-        if self.frontier_report.as_ref().is_some_and(|report| report.is_stale(&self.api.reader, cursor))
+        if self
+            .frontier_report
+            .as_ref()
+            .is_some_and(|report| report.is_stale(&self.api.reader, cursor, self.start_time))
             && let Ok(report) = FrontierReport::new(&self.api, &self.caller, None)
         {
             self.frontier_report = Some(report);

@@ -51,10 +51,14 @@ impl FrontierReport {
     }
 
     /// Whether a stream at `cursor` has passed this report, and the report is old or in the older half of the log.
-    pub fn is_stale(&self, reader: &Reader, cursor: Cursor) -> bool {
+    ///
+    /// A client may be waiting for the messages by which this node was behind at `stream_start`, so the interval
+    /// starts short and doubles.
+    pub fn is_stale(&self, reader: &Reader, cursor: Cursor, stream_start: Instant) -> bool {
+        let interval = REPORT_INTERVAL.min(self.creation_time.saturating_duration_since(stream_start));
         let middle_position = reader.get_oldest_cursor().position().midpoint(cursor.position());
         self.cursor.position() < cursor.position()
-            && (self.cursor.position() <= middle_position || self.creation_time.elapsed() >= REPORT_INTERVAL)
+            && (self.cursor.position() <= middle_position || self.creation_time.elapsed() >= interval)
     }
 }
 

@@ -149,3 +149,16 @@ fn replies_are_the_records_that_cite_a_message() {
         assert_eq!(stream.next_event().await.unwrap(), None);
     });
 }
+
+#[test]
+fn filtered_checkpoint_soon_covers_a_message_that_arrives_after_the_request() {
+    let network = Network::start(2, |_| {});
+    let node = &network.nodes[0];
+    // A report in the older half of the log is renewed in any case.
+    (0..4).for_each(|_| drop(node.publish("earlier")));
+    let mut lines = node.resume(&Default::default(), "follow=true&sender=node-0001").read_lines();
+    assert!(matches!(lines.next(), Some(StreamLine::Progress(_))));
+    node.publish("skipped");
+    let mut heartbeats = lines.take(10);
+    assert!(heartbeats.any(|line| matches!(line, StreamLine::Progress(progress) if !progress.last_seen.is_empty())));
+}
