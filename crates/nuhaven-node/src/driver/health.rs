@@ -16,6 +16,8 @@ pub struct Health {
     pub snapshot: Snapshot,
     /// `None` after a storage failure has ended the disk thread.
     pub disk_progress_time: Option<Duration>,
+    /// The start of the read that the lookup thread is running. Deliveries can wait for it.
+    pub lookup_start_time: Option<Duration>,
 }
 
 impl Health {
@@ -40,9 +42,10 @@ impl Health {
         snapshot
     }
 
-    /// Returns the time without progress of the engine thread and of the disk thread, or zero if it is not overdue.
+    /// Returns the time without progress of the engine thread and of the disk, or zero if it is not overdue.
     fn get_blocked_times(&self, now: Duration) -> [Duration; 2] {
-        [self.snapshot.uptime, self.disk_progress_time.unwrap_or(now)].map(|progress_time| {
+        let disk_time = self.disk_progress_time.into_iter().chain(self.lookup_start_time).min();
+        [self.snapshot.uptime, disk_time.unwrap_or(now)].map(|progress_time| {
             Some(now.saturating_sub(progress_time)).filter(|age| *age >= MAX_PROGRESS_INTERVAL).unwrap_or_default()
         })
     }

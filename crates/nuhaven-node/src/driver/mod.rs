@@ -173,6 +173,7 @@ pub fn start(
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
         health: parking_lot::Mutex::new(Health {
+            lookup_start_time: None,
             snapshot: Snapshot::new(protocol.engine(), &endpoint, clock.origin.elapsed()),
             disk_progress_time: Some(clock.origin.elapsed()),
         }),
@@ -183,10 +184,10 @@ pub fn start(
     let (results, result_receiver) = sync_channel(MAX_FINISHED_LOOKUPS);
     let engine =
         thread::Builder::new().name("engine".into()).spawn(|| event_loop.run(job_receiver, result_receiver))?;
-    let (waker, engine_thread) = (shared.waker.clone(), engine.thread().clone());
+    let (lookup_shared, engine_thread) = (shared.clone(), engine.thread().clone());
     let lookup = thread::Builder::new()
         .name("lookup".into())
-        .spawn(move || run_lookups(&reader, &results, &waker, &engine_thread))?;
+        .spawn(move || run_lookups(&reader, &results, &lookup_shared, &engine_thread))?;
     let (disk_shared, engine_thread) = (shared.clone(), engine.thread().clone());
     let disk = thread::Builder::new().name("disk".into()).spawn(move || {
         if let Err(error) = flush_log(flusher, &disk_shared, &engine_thread, clock) {
@@ -224,15 +225,18 @@ struct StorageFailure {
 }
 
 /// Runs until the engine thread drops the log writer. With one read at a time, a write waits behind at most one.
-fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, waker: &Waker, engine_thread: &Thread) {
+fn run_lookups(reader: &Reader, results: &SyncSender<FinishedLookup>, shared: &Shared, engine_thread: &Thread) {
     while reader.wait_for_lookup() {
+        shared.health.lock().lookup_start_time = Some(shared.clock.origin.elapsed());
+        let result = reader.run_lookup();
+        shared.health.lock().lookup_start_time = None;
         // A busy engine takes the results with its next batch, unless the disk would be idle until then.
-        if let Some(Err(TrySendError::Full(result))) = reader.run_lookup().map(|result| results.try_send(result)) {
+        if let Some(Err(TrySendError::Full(result))) = result.map(|result| results.try_send(result)) {
             engine_thread.unpark();
             // It fails only if the engine thread has exited.
             let _ = results.send(result);
         }
-        waker.wake();
+        shared.waker.wake();
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use nuhaven_client::types::{Heartbeat, NodeState, Status, StreamLine};
+use nuhaven_client::types::{Heartbeat, NodeState, Receipt, Status, StreamLine};
 use nuhaven_node::Hooks;
 use nuhaven_proto::engine::{Engine, Output, Protocol};
 use nuhaven_proto::types::{Class, MemberId, Now, SendQueues};
@@ -75,7 +75,7 @@ fn reply_that_waits_for_a_blocked_read_does_not_block_the_server() {
     // The indexes of the newest segments are in memory.
     (0..48).for_each(|_| drop(node.publish([0; 65_536])));
     std::thread::scope(|scope| {
-        let read_guard = node.file_system.block_reads();
+        let read_guard = node.file_system.block_reads(None);
         let reply = scope.spawn(|| node.post(&format!("/v1/messages?link={id}")).body("Detour").expect_status(201));
         for _ in 0..10 {
             std::thread::sleep(Duration::from_millis(100));
@@ -84,6 +84,21 @@ fn reply_that_waits_for_a_blocked_read_does_not_block_the_server() {
         assert!(!reply.is_finished(), "precondition: the link needs a read");
         drop(read_guard);
     });
+}
+
+#[test]
+fn blocked_lookup_is_reported_until_it_ends() {
+    let network = Network::start(4, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    let id = network.nodes[1].publish("Route 9 is open");
+    (0..48).for_each(|_| node.wait_for_delivery(&network.nodes[1].publish([0; 65_536])));
+    let read_guard = node.file_system.block_reads(Some("lookup"));
+    let reply: Receipt = network.nodes[1].post(&format!("/v1/messages?link={id}")).body("Closed").expect_json(201);
+    wait_for_stall_report(node, "disk_stalled");
+
+    drop(read_guard);
+    node.wait_for_delivery(&reply.id);
+    node.wait_for_status("/readyz", 200);
 }
 
 #[test]

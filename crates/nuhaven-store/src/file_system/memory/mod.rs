@@ -33,6 +33,8 @@ pub struct MemoryFileSystem {
     read_count: Arc<AtomicU32>,
     sync_lock: Arc<Mutex<()>>,
     read_lock: Arc<Mutex<()>>,
+    /// The name of the only thread that takes `read_lock`.
+    blocked_thread_name: Arc<Mutex<Option<&'static str>>>,
 }
 
 impl MemoryFileSystem {
@@ -74,8 +76,9 @@ impl MemoryFileSystem {
         self.sync_lock.lock()
     }
 
-    /// Blocks each read until the guard is dropped.
-    pub fn block_reads(&self) -> MutexGuard<'_, ()> {
+    /// Blocks each read, or each of one thread, until the guard is dropped.
+    pub fn block_reads(&self, thread_name: Option<&'static str>) -> MutexGuard<'_, ()> {
+        *self.blocked_thread_name.lock() = thread_name;
         self.read_lock.lock()
     }
 
@@ -172,7 +175,10 @@ impl FileSystem for MemoryFileSystem {
 
     fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
         self.read_count.fetch_add(1, Relaxed);
-        drop(self.read_lock.lock());
+        let thread_name = *self.blocked_thread_name.lock();
+        if thread_name.is_none() || thread_name == std::thread::current().name() {
+            drop(self.read_lock.lock());
+        }
         let mut disk = self.disk.lock();
         let Inode { content, failure_counts, .. } = disk.get_inode(file)?;
         let sectors = range.start / self.get_sector_size()..range.end.div_ceil(self.get_sector_size());
