@@ -58,7 +58,7 @@ pub struct Lookups {
     key_positions: [BTreeMap<(MemberId, KeyHash), u64>; 2],
     /// The senders whose next delivery may repeat a damaged message, and waits for its repair.
     awaiting_repair: BTreeSet<MemberId>,
-    /// The damaged messages that no member serves.
+    /// The damaged messages that no reachable member serves.
     pub unrepairable: BTreeSet<MessageRef>,
 }
 

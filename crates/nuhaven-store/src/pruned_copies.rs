@@ -40,6 +40,12 @@ impl PrunedCopies {
         self.aliases.get(&slot).filter(|alias| alias.id == id).map(|alias| alias.duplicate_of)
     }
 
+    pub fn list_copies(&self, id: MessageId) -> (MessageId, Vec<MessageId>) {
+        let original = self.aliases.values().find(|alias| alias.id == id).map_or(id, |alias| alias.duplicate_of);
+        let aliases = self.aliases.values().filter(|alias| alias.duplicate_of == original);
+        (original, aliases.map(|alias| alias.id).collect())
+    }
+
     pub fn list_alias_ids(&self) -> impl Iterator<Item = MessageId> {
         self.aliases.values().map(|alias| alias.id)
     }

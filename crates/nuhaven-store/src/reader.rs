@@ -91,9 +91,10 @@ impl Reader {
     /// Returns a retained delivery without its payload, or `None` if it is unrepairable and therefore reads as a gap.
     pub fn read_header_by_id(&self, id: MessageId) -> Result<Option<Delivery>, ReadError> {
         match self.read_by_id(id, false) {
-            Err(ReadError::Damaged(reference)) if self.shared.damage.lock().unrepairable.contains(&reference) => {
-                Ok(None)
-            }
+            Err(error @ ReadError::Damaged(reference)) => match self.shared.find_delivery(Key::Id(id))? {
+                Some((_, stored)) if !self.shared.is_lost(reference, stored.location, false) => Err(error),
+                _ => Ok(None),
+            },
             result => Ok(result?.map(|(_, delivery)| delivery)),
         }
     }
@@ -114,6 +115,11 @@ impl Reader {
     /// Returns the `duplicate_of` note of a pruned alias that a retained delivery cites.
     pub fn find_pruned_duplicate_of(&self, alias: MessageRef) -> Option<MessageId> {
         self.shared.state.read().log.updates.pruned_copies.find_duplicate_of(alias)
+    }
+
+    /// Returns the original of the copy `id`, and its pruned aliases that a retained delivery may cite.
+    pub fn list_pruned_copies(&self, id: MessageId) -> (MessageId, Vec<MessageId>) {
+        self.shared.state.read().log.updates.pruned_copies.list_copies(id)
     }
 
     /// Lists the ids that [`Self::find_pruned_duplicate_of`] knows.

@@ -230,6 +230,10 @@ impl Reader {
         let mut first_error = None;
         // The loop continues after an error, so that all damage in the range is repaired in one round trip.
         for (&position, stored_entry) in positions.iter().zip(stored_entries) {
+            let location = stored_entry.as_delivery().map(|stored| stored.location);
+            let is_lost = |reference| {
+                location.is_some_and(|location| self.shared.is_lost(reference, location, options.with_payload))
+            };
             let body = match stored_entry {
                 StoredEntry::Gap(gap) => Ok(EntryBody::Gap(gap)),
                 StoredEntry::Delivery(stored) => self
@@ -239,11 +243,20 @@ impl Reader {
             match body {
                 _ if first_error.is_some() => {}
                 Ok(body) => bodies.push(body),
-                Err(ReadError::Damaged(reference)) if self.shared.damage.lock().unrepairable.contains(&reference) => {
+                Err(ReadError::Damaged(reference)) if is_lost(reference) => {
                     let (last, last_id) = (reference.slot, Some(reference.id));
                     bodies.push(EntryBody::Gap(Gap { first_index: last.index(), last, last_id }));
                 }
                 Err(error) => first_error = Some(error),
+            }
+        }
+        let mut damage = self.shared.damage.lock();
+        if options.with_payload && !damage.messages.is_empty() {
+            // A read error has ended.
+            for body in &bodies {
+                if let EntryBody::Delivery(delivery) = body {
+                    damage.remove_message(delivery.header.reference());
+                }
             }
         }
         first_error.filter(|_| bodies.is_empty()).map_or(Ok(bodies), Err)

@@ -50,6 +50,21 @@ pub struct Shared {
     pub max_read_position: AtomicU64,
 }
 
+fn check_stored_message(
+    (reference, location): (MessageRef, Location),
+    [checksums, bytes]: StoredMessage,
+    with_payload: bool,
+) -> Option<Loaded> {
+    if !location.is_intact(&checksums, &bytes, with_payload) {
+        return None;
+    }
+    let references = [reference, to_mirror_reference(reference)];
+    decode_message(bytes, with_payload).filter(|loaded| {
+        let reference = loaded.header().reference();
+        references.contains(&reference) || references.contains(&to_displaced_reference(reference))
+    })
+}
+
 #[derive(Default)]
 pub struct Damage {
     /// Positions of the deliveries that wait for a repair.
@@ -59,6 +74,14 @@ pub struct Damage {
     /// The part of `messages` that no member serves.
     pub unrepairable: BTreeSet<MessageRef>,
     pub index_files: BTreeSet<FileId>,
+}
+
+impl Damage {
+    pub fn remove_message(&mut self, reference: MessageRef) {
+        self.messages.remove(&reference);
+        self.unrepairable.remove(&reference);
+        self.unreported.remove(&reference);
+    }
 }
 
 /// An intact stored message, or its header.
@@ -331,18 +354,24 @@ impl Shared {
         let misses: Vec<_> = (0..requests.len()).filter(|index| results[*index].is_none()).collect();
         let locations: Vec<_> = misses.iter().map(|index| requests[*index].1).collect();
         for (index, stored) in misses.into_iter().zip(self.read_stored_messages(&locations, with_payload)) {
-            let (reference, location) = requests[index];
-            if let Some([checksums, bytes]) = stored
-                && location.is_intact(&checksums, &bytes, with_payload)
-            {
-                let references = [reference, to_mirror_reference(reference)];
-                results[index] = decode_message(bytes, with_payload).filter(|loaded| {
-                    let reference = loaded.header().reference();
-                    references.contains(&reference) || references.contains(&to_displaced_reference(reference))
-                });
-            }
+            results[index] = stored.and_then(|stored| check_stored_message(requests[index], stored, with_payload));
         }
         results
+    }
+
+    /// Returns whether no member serves a delivery, and its bytes here are wrong or cut off. A failed read does not
+    /// show that, because the disk may recover.
+    pub fn is_lost(&self, reference: MessageRef, location: Location, with_payload: bool) -> bool {
+        if !self.damage.lock().unrepairable.contains(&reference) {
+            return false;
+        }
+        let Some(segment) = self.state.read().find_segment(location.offset) else { return false };
+        match self.file_system.read_ranges(segment.file(), &location.get_ranges(segment.offset, with_payload)) {
+            Ok(parts) => parts
+                .try_into()
+                .is_ok_and(|stored| check_stored_message((reference, location), stored, with_payload).is_none()),
+            Err(error) => error.kind() == std::io::ErrorKind::UnexpectedEof,
+        }
     }
 
     /// Like [`Self::load_messages`], with one result for each delivery in `entries`.

@@ -15,7 +15,7 @@ use super::messages::{Found, find_message};
 use super::request::{PathId, Query, create_parameter_error};
 use super::stream_parameters::{FilterParameters, FormatParameters};
 use super::{Api, ApiError, ApiResult, Caller, run_blocking};
-use crate::stream::alias::find_original;
+use crate::stream::alias::{find_original, list_copy_ids};
 use crate::stream::{DeliveryStream, SlotRange, StreamOptions};
 
 /// The size that a checkpoint may have on top of [`CHECKPOINT_ENTRY_SIZE`] for each incarnation that the node knows.
@@ -112,17 +112,12 @@ pub async fn list_replies(
     let mut options = FormatParameters::take_from(&mut query)?.into_options(&headers);
     query.reject_unknown()?;
     let (mut start, end) = (parse_start(&api.reader, &headers, after, &mut options)?, api.reader.get_end_cursor());
-    let select_replies = |cited_ids| Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
-    options.filter = select_replies(vec![id]);
-    match find_message(&api, id, false).await {
-        Ok(Found::Delivered(_, delivery)) => {
-            let reader = api.reader.clone();
-            let copy_ids =
-                run_blocking(move || crate::stream::alias::list_copy_ids(&reader, delivery.header.id())).await?;
-            if !copy_ids.is_empty() {
-                options.filter = select_replies(copy_ids);
-            }
-        }
+    let (found, reader) = (find_message(&api, id, false).await, api.reader.clone());
+    let message_id = if let Ok(Found::Delivered(_, delivery)) = &found { delivery.header.id() } else { id };
+    let cited_ids = run_blocking(move || list_copy_ids(&reader, message_id)).await?;
+    options.filter = Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
+    match found {
+        Ok(Found::Delivered(..)) => {}
         Ok(Found::Pending(..) | Found::Queued(..) | Found::Failed(..)) => start = end,
         // The replies to a pruned message may be retained.
         Err(error) => {

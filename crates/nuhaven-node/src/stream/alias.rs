@@ -84,13 +84,16 @@ fn find_original_by_id(reader: &Reader, id: MessageId) -> Result<Option<MessageI
     }
 }
 
-/// Returns the ids of all copies of the update that the retained delivery `id` carries.
+/// Returns the ids of all copies of the update that `id` carries, whether retained or pruned.
 pub fn list_copy_ids(reader: &Reader, id: MessageId) -> Result<Vec<MessageId>, ReadError> {
     let find_first_id = |id| find_original_by_id(reader, id).map(|original| original.unwrap_or(id));
-    let (first_id, mut copy_ids) = (find_first_id(id)?, vec![id]);
-    for other_id in reader.list_copy_ids(id)?.into_iter().filter(|&other_id| other_id != id) {
+    let (first_id, mut copy_ids) = reader.list_pruned_copies(find_first_id(id)?);
+    for other_id in reader.list_copy_ids(first_id)? {
         copy_ids.extend((find_first_id(other_id)? == first_id).then_some(other_id));
     }
+    copy_ids.extend([id, first_id]);
+    copy_ids.sort_unstable();
+    copy_ids.dedup();
     Ok(copy_ids)
 }
 

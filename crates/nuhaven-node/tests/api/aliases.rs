@@ -3,10 +3,9 @@
 use nuhaven_client::types::{Checkpoint, Delivery, StreamLine};
 use nuhaven_proto::message::{Content, Message};
 use nuhaven_proto::storage::DeliveryNotes;
-use nuhaven_store::FileSystem;
 use reqwest::blocking::RequestBuilder;
 
-use crate::history::{Incarnation, get_id, write_deliveries};
+use crate::history::{Incarnation, damage_bytes, get_id, write_deliveries};
 use crate::network::{Network, RequestExt};
 
 pub fn create_plain(message: &Message) -> (&Message, DeliveryNotes) {
@@ -162,12 +161,7 @@ fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
         node.start();
         node.stop();
         let signature = copies[damaged_index].header().signature();
-        for (file, size) in node.file_system.list_files().unwrap() {
-            let bytes = node.file_system.read_range(file, 0..size).unwrap();
-            for (offset, _) in bytes.windows(signature.len()).enumerate().filter(|(_, window)| *window == signature) {
-                node.file_system.flip_bit(file, offset as u64, 0).unwrap();
-            }
-        }
+        damage_bytes(node, &signature[..]);
         node.start();
 
         let format_line = |line| match line {

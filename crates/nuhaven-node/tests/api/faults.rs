@@ -1,5 +1,7 @@
 //! What clients see after pruning, a full disk, damaged data and equivocation.
 
+use std::time::{Duration, Instant};
+
 use nuhaven_client::types::{Checkpoint, EvidenceList, LogEnd, Receipt, Status, StreamLine};
 use nuhaven_node::files::{read_key, read_roster};
 use nuhaven_proto::message::{Content, Draft, Evidence};
@@ -7,7 +9,7 @@ use nuhaven_proto::storage::{DeliveryNotes, Origin, Record};
 use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem};
 
-use crate::history::{Incarnation, append_records, write_deliveries};
+use crate::history::{Incarnation, append_records, damage_bytes, find_bytes, get_id, write_deliveries};
 use crate::network::{Network, RequestExt, UNKNOWN_ID};
 
 #[test]
@@ -192,15 +194,60 @@ fn any_number_of_unrepairable_messages_become_gaps() {
     write_deliveries(node, &Vec::from_iter(messages.iter().map(|message| (message, DeliveryNotes::default()))));
     node.start();
     node.stop();
-    for (file, size) in node.file_system.list_files().unwrap() {
-        let bytes = node.file_system.read_range(file, 0..size).unwrap();
-        let windows = bytes.windows(DAMAGED_PAYLOAD.len()).enumerate();
-        for (offset, _) in windows.filter(|(_, window)| *window == DAMAGED_PAYLOAD.as_bytes()) {
-            node.file_system.flip_bit(file, offset as u64, 0).unwrap();
-        }
-    }
+    damage_bytes(node, DAMAGED_PAYLOAD.as_bytes());
     node.start();
     let lines = Vec::from_iter(node.get("/v1/deliveries").read_lines());
     assert_eq!(lines.iter().filter(|line| matches!(line, StreamLine::Gap(_))).count(), DAMAGED_COUNT);
     assert!(matches!(lines[DAMAGED_COUNT..], [StreamLine::Delivery(_)]), "{:?}", lines.last());
+}
+
+#[test]
+fn read_error_is_never_a_gap() {
+    let mut network = Network::create(1, |_| {});
+    let message = Incarnation::new(&network, 0, 1).sign_text(&"Route 9 is closed. ".repeat(1000));
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[(&message, DeliveryNotes::default())]);
+    node.start();
+    node.stop();
+    let locations = find_bytes(node, &message.payload());
+    node.start();
+    let set_failure_count = |failure_count| {
+        for &(file, offset) in &locations {
+            node.file_system.fail_sector(file, offset + 8192, failure_count).unwrap();
+        }
+    };
+    set_failure_count(u32::MAX);
+    let mut lines = node.get("/v1/deliveries?follow=true").read_lines();
+    // The only member has no peer to wait for, so 2 s suffice to find the message unrepairable.
+    let line = lines.next().unwrap();
+    assert!(matches!(&line, StreamLine::Heartbeat(heartbeat) if heartbeat.lag_ms > 0), "{line:?}");
+    set_failure_count(0);
+    let line = lines.find(|line| !matches!(line, StreamLine::Heartbeat(_))).unwrap();
+    assert!(matches!(&line, StreamLine::Delivery(record) if record.id == get_id(&message)), "{line:?}");
+    let metrics = node.get("/metrics").expect_status(200).text().unwrap();
+    assert!(metrics.contains("nuhaven_storage_damaged_messages 0"), "{metrics}");
+}
+
+#[test]
+fn reused_key_of_a_damaged_message_does_not_wait_forever_for_an_offline_member() {
+    let mut network = Network::create(4, |_| {});
+    let old = Incarnation::new(&network, 1, 1).sign_text("open");
+    let new = Incarnation::new(&network, 1, 2).sign_content(Content { payload: "closed".into(), ..old.to_content() });
+    network.nodes.pop();
+    network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[(&new, DeliveryNotes::default())]));
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[(&old, DeliveryNotes::default())]);
+    node.start();
+    node.stop();
+    damage_bytes(node, &old.header().signature()[..]);
+    network.nodes.iter_mut().for_each(|node| node.start());
+    let (node, start) = (&network.nodes[0], Instant::now());
+    // It waits 60 s for the member, which may hold the message that shows whether the new one is a copy.
+    while node.get(&format!("/v1/messages/{}", get_id(&new))).send().unwrap().status() != 200 {
+        assert!(start.elapsed() < Duration::from_secs(150), "the new message is not delivered");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert!(start.elapsed() >= Duration::from_secs(50), "the node has not waited for the offline member");
+    let line = node.get("/v1/deliveries?follow=true").read_lines().next();
+    assert!(matches!(line, Some(StreamLine::Heartbeat(_))), "the damaged message is no gap yet: {line:?}");
 }

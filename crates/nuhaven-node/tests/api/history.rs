@@ -5,6 +5,7 @@ use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
 use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
+use nuhaven_store::{FileId, FileSystem};
 
 use crate::network::{Network, Node};
 
@@ -70,4 +71,21 @@ pub fn append_records<'a>(node: &Node, records: impl IntoIterator<Item = Record<
     records.into_iter().for_each(|record| writer.append(record));
     writer.start_sync();
     flusher.flush_batches().unwrap();
+}
+
+/// Returns the file and offset of every occurrence of `pattern` in the log of `node`.
+pub fn find_bytes(node: &Node, pattern: &[u8]) -> Vec<(FileId, u64)> {
+    let mut locations = Vec::new();
+    for (file, size) in node.file_system.list_files().unwrap() {
+        let bytes = node.file_system.read_range(file, 0..size).unwrap();
+        let matches = bytes.windows(pattern.len()).enumerate().filter(|(_, window)| *window == pattern);
+        locations.extend(matches.map(|(offset, _)| (file, offset as u64)));
+    }
+    locations
+}
+
+pub fn damage_bytes(node: &Node, pattern: &[u8]) {
+    for (file, offset) in find_bytes(node, pattern) {
+        node.file_system.flip_bit(file, offset, 0).unwrap();
+    }
 }

@@ -117,6 +117,24 @@ fn subscription_reaches_the_end_checkpoint_past_a_pruned_alias() {
 }
 
 #[test]
+fn replies_to_both_copies_are_listed_after_the_copies_are_pruned() {
+    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 4);
+    let copies = [1, 2].map(|number| Incarnation::new(&network, 1, number).sign_text("closed"));
+    let deliveries = [create_plain(&copies[0]), create_copy(&copies[1], &copies[0])];
+    network.nodes.iter().for_each(|node| write_deliveries(node, &deliveries));
+    network.start_stopped_nodes();
+    let (node, ids) = (&network.nodes[0], copies.each_ref().map(get_id));
+    (0..16).for_each(|_| drop(node.publish([0; 65_536])));
+    let publish_reply =
+        |id| node.post(&format!("/v1/messages?link={id}")).body("detour").expect_json::<Receipt>(201).id;
+    let reply_ids = ids.each_ref().map(publish_reply);
+    prune_message(node, &ids[1]);
+    for id in &ids {
+        assert_eq!(node.get(&format!("/v1/messages/{id}/replies")).read_ids(), reply_ids);
+    }
+}
+
+#[test]
 fn replies_to_another_update_with_the_same_key_are_not_listed() {
     let mut network = Network::create(4, |_| {});
     let mut sender = Incarnation::new(&network, 2, 1);

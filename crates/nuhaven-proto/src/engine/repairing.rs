@@ -327,6 +327,8 @@ impl Engine {
                 storage.mark_unrepairable(reference);
                 self.lookups.unrepairable.insert(reference);
             }
+            // A read waits for every member, but no delivery does.
+            self.lookups.unrepairable.extend(self.damaged.take_overdue(now));
         }
         self.requester.add_searched(self.damaged.start_retries(|slot| {
             !storage.list_dropped_indexes(slot).iter().any(|indexes| indexes.contains(&slot.index()))

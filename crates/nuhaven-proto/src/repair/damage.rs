@@ -1,9 +1,11 @@
 //! The delivered messages whose log record must be repaired, and the members that have answered that they lack each.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 
+use super::search::{GAP_TIMEOUT, MIN_RETRY_INTERVAL};
 use crate::types::{MemberId, MessageId, MessageRef, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 
@@ -14,8 +16,16 @@ struct Damage {
     id: MessageId,
     /// The members that have refused a pull.
     refusers: FixedBitSet,
-    /// All members have refused it before.
+    /// It is already reported as unrepairable.
     is_retry: bool,
+    /// For how long this node has asked for it.
+    waited_time: Duration,
+}
+
+impl Damage {
+    fn new(id: MessageId, is_retry: bool) -> Self {
+        Self { id, refusers: FixedBitSet::new(), is_retry, waited_time: Duration::ZERO }
+    }
 }
 
 #[derive(Default)]
@@ -23,14 +33,20 @@ pub struct DamagedMessages {
     messages: BTreeMap<Slot, Damage>,
     /// A member may get these back, as from a backup. They are retried in turn while no other damage waits.
     unrepairable: VecDeque<MessageRef>,
+    updated_at: Duration,
 }
 
 impl DamagedMessages {
     /// Returns whether `reference` is new and within [`MAX_DAMAGED_MESSAGES`].
     pub fn insert(&mut self, MessageRef { slot, id }: MessageRef) -> bool {
-        let is_new = self.messages.len() < MAX_DAMAGED_MESSAGES && !self.messages.contains_key(&slot);
-        self.messages.extend(is_new.then(|| (slot, Damage { id, refusers: FixedBitSet::new(), is_retry: false })));
-        is_new
+        if let Some(damage) = self.messages.get_mut(&slot) {
+            // The log has read it in between, and no longer counts it as unrepairable.
+            damage.is_retry = false;
+            return false;
+        }
+        let has_room = self.messages.len() < MAX_DAMAGED_MESSAGES;
+        self.messages.extend(has_room.then(|| (slot, Damage::new(id, false))));
+        has_room
     }
 
     pub fn is_empty(&self) -> bool {
@@ -56,6 +72,18 @@ impl DamagedMessages {
         }
     }
 
+    /// Returns, once each, the messages that nobody has served for [`GAP_TIMEOUT`]. An outage of this node, in which it
+    /// makes no calls, does not count.
+    pub fn take_overdue(&mut self, now: Duration) -> Vec<MessageRef> {
+        let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(MIN_RETRY_INTERVAL);
+        let mut references = Vec::new();
+        for (&slot, damage) in self.messages.iter_mut().filter(|(_, damage)| damage.waited_time < GAP_TIMEOUT) {
+            damage.waited_time += elapsed;
+            references.extend((damage.waited_time >= GAP_TIMEOUT).then_some(MessageRef { slot, id: damage.id }));
+        }
+        references
+    }
+
     /// Returns, once each, the messages that all of `members` have refused. No timeout replaces a member's answer.
     pub fn take_unrepairable(&mut self, members: &[MemberId]) -> Vec<MessageRef> {
         let has_all_members = |refusers: &FixedBitSet| {
@@ -78,7 +106,7 @@ impl DamagedMessages {
         }
         let references = self.unrepairable.drain(..self.unrepairable.len().min(MAX_PULL_TARGETS));
         for MessageRef { slot, id } in references.filter(|reference| is_retained(reference.slot)) {
-            self.messages.insert(slot, Damage { id, refusers: FixedBitSet::new(), is_retry: true });
+            self.messages.insert(slot, Damage::new(id, true));
         }
         self.messages.keys().copied().collect()
     }

@@ -19,9 +19,9 @@ use crate::member_table::MemberTable;
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_HELD_RUNS, MAX_SEARCH_RANGES, SlotRange, SlotRanges};
 
-const GAP_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(60);
 /// An unanswered request is repeated after half of its age, within these bounds.
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Search requests take at most this share of the uplink.
 const UPLINK_SHARE: f64 = 0.25;

@@ -82,10 +82,7 @@ impl Flusher {
                 changed_files.insert(segment.file());
                 self.count_repair();
             }
-            let mut damage = self.shared.damage.lock();
-            damage.messages.remove(&reference);
-            damage.unrepairable.remove(&reference);
-            damage.unreported.remove(&reference);
+            self.shared.damage.lock().remove_message(reference);
         }
         Ok(changed_files.into_iter().try_for_each(|file| self.shared.file_system.sync_file(file))?)
     }
