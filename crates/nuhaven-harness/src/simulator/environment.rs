@@ -71,6 +71,7 @@ impl Environment {
         self.scenario.arguments.retention_bytes.is_some()
             || self.options.max_age.is_some()
             || !self.options.max_age_by_node.is_empty()
+            || !self.options.retention_bytes_by_node.is_empty()
     }
 
     /// Converts to the time since the start of the schedule, which histories use.

@@ -92,6 +92,17 @@ impl StreamState {
     }
 }
 
+/// What a node has checked itself, and what it has taken from other members while it searched for pruned history.
+#[derive(Default)]
+struct VoteGrounds {
+    deliveries: FxHashSet<MessageRef>,
+    /// Echoes that were cast after the delivery of all links.
+    checked_echoes: FxHashSet<MessageRef>,
+    unchecked_echoes: Vec<MessageRef>,
+    /// Each `prev` that lacked a vote which its successor got, with its id if the log has the successor's header.
+    skipped_prevs: BTreeMap<Slot, Option<MessageId>>,
+}
+
 #[derive(Default)]
 pub struct Monitor {
     pub violations: Violations,
@@ -107,6 +118,10 @@ pub struct Monitor {
     own_chains: Vec<Slot>,
     /// The durable votes of earlier processes. A log need not keep them once their slot is delivered.
     former_votes: FxHashMap<MessageRef, Votes>,
+    /// Of all processes.
+    grounds: VoteGrounds,
+    /// This process has sent a search for pruned history.
+    has_searched: bool,
     /// An honest subscriber's key changes with its node key, and takes effect with the next merged frame.
     requested_keys: FxHashMap<MemberId, TagKey>,
     tag_keys: FxHashMap<MemberId, TagKey>,
@@ -136,8 +151,8 @@ impl Monitor {
     pub fn handle_start(&mut self, recovered: &Recovered) {
         self.record_former_votes();
         let previous = std::mem::take(self);
-        let Self { violations, checked_vote_count, member, former_votes, .. } = previous;
-        *self = Self { violations, checked_vote_count, member, former_votes, ..Self::default() };
+        let Self { violations, checked_vote_count, member, former_votes, grounds, .. } = previous;
+        *self = Self { violations, checked_vote_count, member, former_votes, grounds, ..Self::default() };
         recovered.frontier.chains().for_each(|chain| self.add_change(Change::Frontier(chain.last, chain.last_id)));
         recovered.messages.iter().for_each(|header| self.add_change(Change::Message(header.clone())));
         recovered.votes.iter().for_each(|(reference, votes)| self.add_change(Change::Votes(*reference, *votes)));
@@ -164,12 +179,18 @@ impl Monitor {
         let change = match record {
             Record::Message(message) => Change::Message(message.header().clone()),
             Record::Votes(reference, votes) => {
+                if self.has_searched {
+                    self.record_skipped_prev(reference, votes);
+                }
                 if votes.contains(Votes::ECHO) && !self.appended.has_votes(reference, Votes::ECHO) {
                     self.check_echo(reference, storage);
                 }
                 Change::Votes(reference, votes)
             }
-            Record::Delivery(header, _) => Change::Frontier(header.slot(), Some(header.id())),
+            Record::Delivery(header, _) => {
+                self.grounds.deliveries.insert(header.reference());
+                Change::Frontier(header.slot(), Some(header.id()))
+            }
             Record::Discard(reference) => Change::Discard(reference),
             Record::Gap(gap) => Change::Frontier(gap.last, gap.last_id),
             Record::Incarnation(seq) => return self.own_chains.push(Slot { sender: self.member, seq }),
@@ -205,6 +226,7 @@ impl Monitor {
                 Some(wire::Packet::Answers(answers)) => {
                     answers.iter().for_each(|answer| self.check_explicit_votes(&answer.votes));
                 }
+                Some(wire::Packet::Search(_)) => self.has_searched = true,
                 Some(_) => {}
                 None => self.add_violation(Promise::Liveness, format_args!("sent a malformed control packet")),
             },
@@ -341,7 +363,9 @@ impl Monitor {
                         .contains(votes)
                 },
             );
-            if !is_durable {
+            if !is_durable && self.is_skipped_prev(slot, id) {
+                return;
+            } else if !is_durable {
                 let (promise, problem) = match log.has_slot_votes(slot, votes) {
                     true => (Promise::Consistency, "which it cast for another version"),
                     false => (Promise::Durability, "before its fsync"),
@@ -360,22 +384,70 @@ impl Monitor {
     fn check_echo(&mut self, reference: MessageRef, storage: &mut dyn Storage) {
         let log = &self.appended;
         let mut is_other_id = |cited: MessageRef| storage.get_delivered_id(cited.slot).is_some_and(|id| id != cited.id);
+        let lacks_link = |header: &Header| header.links().any(|link| !log.frontier.contains(link.slot));
+        let is_unchecked = self.has_searched && log.headers.get(&reference).is_some_and(lacks_link);
+        let lacks_echo =
+            |prev: MessageRef| !log.has_votes(prev, Votes::ECHO) && !self.is_skipped_prev(prev.slot, Some(prev.id));
         let (promise, problem) = match log.headers.get(&reference) {
             None => (Promise::Durability, "without the message in its log"),
             _ if log.iter_versions(reference.slot).any(|(_, votes)| votes.contains(Votes::ECHO)) => {
                 (Promise::Consistency, "after another version of that slot")
             }
-            Some(header) if header.links().any(|link| !log.frontier.contains(link.slot) || is_other_id(link)) => {
+            Some(header) if (lacks_link(header) && !is_unchecked) || header.links().any(&mut is_other_id) => {
                 (Promise::CausalOrder, "with an undelivered link")
             }
-            Some(header)
-                if header.prev().is_some_and(|prev| !log.has_votes(prev, Votes::ECHO) || is_other_id(prev)) =>
-            {
+            Some(header) if header.prev().is_some_and(|prev| lacks_echo(prev) || is_other_id(prev)) => {
                 (Promise::CausalOrder, "without an echo or delivery of its prev")
             }
-            Some(_) => return,
+            Some(_) if is_unchecked => return self.grounds.unchecked_echoes.push(reference),
+            Some(_) => return self.grounds.checked_echoes.extend([reference]),
         };
         self.add_violation(promise, format_args!("echoed {reference:?} {problem}"));
+    }
+
+    fn record_skipped_prev(&mut self, MessageRef { slot, id }: MessageRef, votes: Votes) {
+        let log = &self.appended;
+        // Only an echo depends on a `prev` in another chain.
+        let votes = if slot.index() == 0 { votes.without(Votes::READY | Votes::COMMIT) } else { votes };
+        let skipped = match log.headers.get(&MessageRef { slot, id }) {
+            Some(header) => {
+                header.prev().filter(|&prev| !log.has_votes(prev, votes)).map(|prev| (prev.slot, Some(prev.id)))
+            }
+            None => (slot.index().checked_sub(1).map(|index| slot.with_index(index)))
+                .filter(|&prev| !log.has_slot_votes(prev, votes))
+                .map(|prev| (prev, None)),
+        };
+        if let Some((slot, id)) = skipped {
+            let skipped_id = self.grounds.skipped_prevs.entry(slot).or_default();
+            *skipped_id = skipped_id.or(id);
+        }
+    }
+
+    fn is_skipped_prev(&self, slot: Slot, id: Option<MessageId>) -> bool {
+        let skipped_id = self.grounds.skipped_prevs.get(&slot);
+        skipped_id.is_some_and(|skipped_id| skipped_id.zip(id).is_none_or(|(skipped_id, id)| skipped_id == id))
+    }
+
+    /// Checks that an honest node has delivered each skipped `prev`, and has checked the links of each unchecked echo.
+    /// `monitors` are those of all honest nodes.
+    pub fn check_vote_grounds(monitors: &mut [&mut Self]) {
+        let all_grounds = Vec::from_iter(monitors.iter_mut().map(|monitor| std::mem::take(&mut monitor.grounds)));
+        let deliveries = all_grounds.iter().flat_map(|grounds| &grounds.deliveries);
+        let delivered_ids = FxHashMap::from_iter(deliveries.map(|reference| (reference.slot, reference.id)));
+        for (monitor, grounds) in monitors.iter_mut().zip(&all_grounds) {
+            for (slot, id) in &grounds.skipped_prevs {
+                if delivered_ids.get(slot).is_none_or(|delivered_id| id.is_some_and(|id| id != *delivered_id)) {
+                    let problem = format_args!("voted without a vote for the undelivered prev {id:?} in {slot:?}");
+                    monitor.add_violation(Promise::Consistency, problem);
+                }
+            }
+            for reference in &grounds.unchecked_echoes {
+                if !all_grounds.iter().any(|grounds| grounds.checked_echoes.contains(reference)) {
+                    let problem = format_args!("echoed {reference:?}, whose links no honest node has checked");
+                    monitor.add_violation(Promise::CausalOrder, problem);
+                }
+            }
+        }
     }
 
     fn add_change(&mut self, change: Change) {

@@ -112,8 +112,10 @@ impl Node {
         let Environment { scenario, options, .. } = environment;
         let defaults = Config::new(self.rng.random());
         let max_age = options.max_age_by_node.get(&self.member.index()).copied().or(options.max_age);
+        let retention_bytes =
+            options.retention_bytes_by_node.get(&self.member.index()).copied().or(scenario.arguments.retention_bytes);
         let config = Config {
-            max_bytes: scenario.arguments.retention_bytes.unwrap_or(defaults.max_bytes),
+            max_bytes: retention_bytes.unwrap_or(defaults.max_bytes),
             max_age: max_age.unwrap_or(defaults.max_age),
             segment_size: options.segment_size.unwrap_or(defaults.segment_size),
             ..defaults
@@ -153,6 +155,7 @@ impl Node {
         let setup = Setup {
             settings: Settings {
                 uplink_bytes_per_second: pacing_rate.unwrap_or(settings.uplink_bytes_per_second),
+                retention_bytes: retention_bytes.unwrap_or(settings.retention_bytes),
                 ..settings
             },
             key: self.key.clone(),

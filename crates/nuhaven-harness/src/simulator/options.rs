@@ -63,6 +63,9 @@ pub struct Options {
     /// Overrides `max_age` at these nodes.
     #[arg(skip)]
     pub max_age_by_node: BTreeMap<usize, Duration>,
+    /// Overrides the scenario's `retention_bytes` at these nodes.
+    #[arg(skip)]
+    pub retention_bytes_by_node: BTreeMap<usize, u64>,
 }
 
 impl Options {

@@ -5,6 +5,7 @@ use std::hash::Hasher;
 use rayon::prelude::*;
 
 use super::Simulation;
+use super::monitor::Monitor;
 use super::time::{MILLISECOND, to_unix_micros};
 use crate::checker::{Promise, check_history};
 use crate::history::History;
@@ -55,6 +56,9 @@ impl Simulation {
         let ready_times = honest.map(|node| node.first_ready_at).collect::<Option<Vec<_>>>();
         measurements.startup_ms = ready_times.and_then(|times| Some((times.iter().max()? / MILLISECOND) as f64));
         let outages = compute_outages(self.scenario());
+        let mut monitors = Vec::from_iter(self.nodes.iter().filter_map(|node| Some(node.monitor.as_ref()?.lock())));
+        Monitor::check_vote_grounds(&mut Vec::from_iter(monitors.iter_mut().map(|monitor| &mut **monitor)));
+        drop(monitors);
         for (node, outages) in self.nodes.iter_mut().zip(outages) {
             node.check_sample();
             node.collect_results();

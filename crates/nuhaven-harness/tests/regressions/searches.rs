@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume, Wipe};
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
 use nuhaven_proto::message::{Content, Draft, Header};
 use nuhaven_proto::types::{Class, Seq, Slot};
@@ -86,13 +86,13 @@ fn searching_node_votes_for_the_senders_whose_history_it_has() {
     let mut script = create_script(100, &[]);
     let unrelated =
         Vec::from_iter((0..100).map(|index| script.add_publication(RESTART_MS + 6000 + 50 * index, 2, &[])));
-    script.add_publication(RESTART_MS + 11_000, 1, &[]);
+    let related = script.add_publication(RESTART_MS + 11_000, 1, &[]);
     let mut run = run_until_pruned(&script);
     run.apply_operations(&[Kill], &[5, 6]);
     run.apply_operations(&[Restart], &[RETURNING]);
     run.run_for(13_000);
     assert!(!run.is_ready(RETURNING), "precondition: the search waits for the offline members");
-    assert_eq!(run.list_publications(3)[100..], unrelated);
+    assert_eq!(run.list_publications(3)[100..], [unrelated, vec![related]].concat());
     assert_eq!(run.simulation.get_engine(RETURNING).get_counters().following_starts, 0);
 }
 
@@ -159,8 +159,7 @@ fn holder_whose_report_cannot_decide_its_messages_does_not_delay_later_ones() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M10")]
-fn known_issue_m10_searching_node_does_not_vote_for_the_sender_whose_history_it_lacks() {
+fn searching_node_votes_for_the_sender_whose_history_it_lacks() {
     let mut script = create_script(100, &[]);
     let update = script.add_publication(RESTART_MS + TOTALITY_MS, 1, &[]);
     let mut run = run_until_pruned(&script);
@@ -170,7 +169,34 @@ fn known_issue_m10_searching_node_does_not_vote_for_the_sender_whose_history_it_
     let is_on_time = run.list_publications(3).contains(&update);
     run.run_for(GAP_TIMEOUT_MS);
     assert!(run.list_publications(3).contains(&update));
-    assert!(is_on_time, "known issue M10");
+    assert!(is_on_time);
+}
+
+#[test]
+fn searching_node_votes_for_restarted_senders_and_for_replies_that_it_cannot_deliver() {
+    for (leave, rejoin) in [(Kill, Restart), (Partition, Heal)] {
+        let mut script = create_script(100, &[]);
+        (script.options.monitor, script.arguments.retention_bytes) = (true, Some(64 << 20));
+        let start_ms = RESTART_MS + TOTALITY_MS;
+        let first = script.add_publication(start_ms, 1, &[]);
+        let reply = script.add_publication(start_ms + 1000, 2, &[first]);
+        script.add_publication(start_ms + 2000, 1, &[reply]);
+        (0..20).for_each(|index| _ = script.add_publication(start_ms + 6000 + 30 * index, 1, &[reply]));
+        let mut run = script.start_run();
+        run.apply_operations(&[leave], &[RETURNING]);
+        run.run_until(RESTART_MS);
+        run.apply_operations(&[Kill], &[5, 6]);
+        run.apply_operations(&[rejoin], &[RETURNING]);
+        run.run_until(start_ms + 4000);
+        run.apply_operations(&[Kill, Restart], &[1]);
+        run.run_for(2 * TOTALITY_MS);
+        assert!(run.list_publications(RETURNING).is_empty(), "precondition: the search waits for the offline members");
+        assert_eq!(run.list_publications(3), Vec::from_iter(0..123), "{leave:?}");
+        run.run_for(GAP_TIMEOUT_MS);
+        assert_eq!(run.list_publications(RETURNING).last(), Some(&122));
+        let violations = run.simulation.finish().violations;
+        assert!(violations.is_empty(), "{violations:#?}");
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::message::Message;
 
 use crate::byzantine::{Attack, is_vote_packet};
-use crate::support::Script;
+use crate::support::{Script, SimulationExt};
 
 const WIPED: usize = 0;
 const WITNESS: usize = 1;
@@ -56,4 +56,18 @@ fn second_version_that_arrives_during_the_recovery_gets_no_echo() {
         attack.drop_packets(|_| false);
         assert_no_echo(attack, &second);
     }
+}
+
+#[test]
+fn node_that_votes_during_a_search_for_pruned_history_echoes_no_second_version() {
+    let mut attack = Attack::start(Script::new().with_retention(2000).with_load(0..500, 2..3));
+    attack.simulation.run_until_ms(20_000);
+    let [first, second] = [1, 2].map(|tag| attack.sign_message(1, tag, |_| ()));
+    attack.offer_message(&first, [WIPED, WITNESS]);
+    assert_eq!(attack.count_votes(&first), [2, 0, 0]);
+    wipe_node(&mut attack);
+    attack.offer_message(&second, [WIPED]);
+    attack.wait_for_votes();
+    assert_eq!(attack.simulation.get_engine(WIPED).state(), NodeState::Recovering, "precondition: the search goes on");
+    assert_eq!(attack.count_votes(&second), [0; 3]);
 }

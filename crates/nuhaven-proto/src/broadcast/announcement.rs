@@ -3,6 +3,7 @@
 use std::task::{Poll, ready};
 
 use super::Broadcast;
+use super::chain::Version;
 use super::links::poll_delivered_id;
 use crate::history::History;
 use crate::types::{MemberId, MessageRef, Seq, Slot, Votes};
@@ -93,7 +94,10 @@ impl Broadcast {
             if length > 0 {
                 branch = Some(Branch { tip: chain.get_reference(length - 1), ends });
             }
-            explicit = chain.list_vote_tips(length, Seq::MAX_INDEX);
+            // An echo that follows a decided message without one is beyond the branch's echoes.
+            let is_omitted_echo = |version: &Version| version.index >= ends[0] && version.votes.contains(Votes::ECHO);
+            let first_position = chain.versions.iter().take(length).position(is_omitted_echo).unwrap_or(length);
+            explicit = chain.list_vote_tips(first_position, Seq::MAX_INDEX);
         }
         explicit.extend(tip.filter(|_| is_forked).map(|tip| (tip, Votes::DELIVERED)));
         Announcement { chain: first, delivered, branch, explicit, restarts_stream: self.must_restart_stream }

@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use super::Broadcast;
-use super::chain::{Chain, Details, Ends};
+use super::chain::{Chain, Details, Ends, Version};
 use super::links::poll_delivered_id;
 use super::progress::Certainty;
 use super::rules::{Facts, PrevState, Quorums, apply_rules};
@@ -15,6 +15,7 @@ use crate::types::{MessageRef, Slot, Votes};
 /// Lookups of idempotency keys that one chain starts at once.
 const MAX_PARALLEL_KEY_LOOKUPS: usize = 32;
 const DELIVERED_PREV: PrevState = PrevState { is_echoed: true, is_ready: true, is_committed: true, is_delivered: true };
+const VOTED_PREV: PrevState = PrevState { is_delivered: false, ..DELIVERED_PREV };
 
 /// The votes that this node may cast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +56,6 @@ impl Broadcast {
                 (0..chain.versions.len()).for_each(|position| chain.mark_changed(position));
             }
             let quorums = self.get_quorums(&chain);
-            let permission =
-                if self.unrecovered_senders.contains(&first.sender) { Permission::None } else { permission };
             chain.changed_indexes.sort_unstable_by_key(|&index| std::cmp::Reverse(index));
             while let Some(changed_index) = chain.changed_indexes.pop() {
                 for position in chain.find_slot(changed_index) {
@@ -116,6 +115,11 @@ impl Broadcast {
             let details = version.details.as_ref().filter(|_| version.index + 1 >= chain.awaited_end);
             self.changes.decision_times.extend(details.map(|details| self.now - details.received_at));
             chain.decide_with_ancestors(position);
+            if self.is_unrecovered(chain.first.sender) {
+                let slot = chain.get_reference(position).slot;
+                chain.mark_slot_changed(slot.end());
+                effects.push(Effect::Echoed(slot));
+            }
         }
         let allowed =
             Votes(u8::from(steps.echo && needs_echo) | u8::from(steps.ready) << 1 | u8::from(steps.commit) << 2);
@@ -142,14 +146,16 @@ impl Broadcast {
     #[inline]
     pub(super) fn collect_vote_facts(&self, chain: &Chain, position: usize) -> Facts {
         let version = &chain.versions[position];
-        let prev = match chain.find_prev(position).map(|prev| chain.versions[prev].votes) {
-            Some(votes) => PrevState {
+        let is_unrecovered = self.is_unrecovered(chain.first.sender);
+        let prev = match chain.find_prev(position).map(|prev| &chain.versions[prev]) {
+            Some(prev) if is_unrecovered && prev.is_decided => VOTED_PREV,
+            Some(&Version { votes, .. }) => PrevState {
                 is_echoed: votes.contains(Votes::ECHO),
                 is_ready: votes.contains(Votes::READY),
                 is_committed: votes.contains(Votes::COMMIT),
                 is_delivered: false,
             },
-            None if version.index == 0 => PrevState { is_echoed: false, is_delivered: false, ..DELIVERED_PREV },
+            None if version.index == 0 => PrevState { is_echoed: false, ..VOTED_PREV },
             None if chain.is_next(version) => DELIVERED_PREV,
             // After a gap without an id, a vote would cover a `prev` that this node cannot check.
             None if version.index == chain.next_index && chain.last_id.is_none() => {
@@ -165,6 +171,7 @@ impl Broadcast {
                 || (!chain.is_echoable && has_evidence()),
             prev,
             is_prev_of_decided: version.is_decided,
+            awaits_pruned_history: is_unrecovered,
             ..Facts::default()
         }
     }
@@ -213,6 +220,9 @@ impl Broadcast {
             self.waiters.insert((slot, reference.slot));
             effects.extend(version.is_decided.then_some(Effect::Require(slot)));
         }
+        if let Some(details) = chain.versions[position].details.as_ref().filter(|_| facts.awaits_pruned_history) {
+            facts.is_sender_eligible &= self.follows_all_deliveries(chain, &details.header);
+        }
     }
 
     /// For the first message of a chain. Returns the slot of `prev` if it is undelivered.
@@ -223,8 +233,11 @@ impl Broadcast {
         };
         if !self.frontier.contains(prev.slot) {
             // An echo quorum of this roster version need not intersect the one that another id in the slot of `prev` has.
-            facts.prev.is_echoed = prev.slot.seq.roster_version() == header.slot().seq.roster_version()
-                && self.get_version(prev).is_some_and(|version| version.votes.contains(Votes::ECHO));
+            let is_same_roster = prev.slot.seq.roster_version() == header.slot().seq.roster_version();
+            facts.prev.is_echoed = self.get_version(prev).is_some_and(|version| {
+                (is_same_roster && version.votes.contains(Votes::ECHO))
+                    || (facts.awaits_pruned_history && version.is_decided)
+            });
             return Some(prev.slot);
         }
         // Unlike a link, `prev` must match an id that this node holds.

@@ -89,7 +89,7 @@ pub struct Broadcast {
     /// Chains in which this node's votes may not lie on one branch.
     forked_chains: BTreeSet<Slot>,
     chains_with_holes: BTreeSet<Slot>,
-    /// Their chains get no vote, whatever the [`Permission`].
+    /// See [`Self::set_unrecovered_senders`].
     unrecovered_senders: BTreeSet<MemberId>,
     must_restart_stream: bool,
     backlog: Backlog,

@@ -91,6 +91,11 @@ impl Chain {
         Some(Target { slot, id })
     }
 
+    /// Returns the last slot that an honest member has delivered, unless this node has too.
+    pub(super) fn get_last_delivered_elsewhere(&self) -> Option<Slot> {
+        (self.ends.delivered > self.next_index).then(|| self.first.with_index(self.ends.delivered - 1))
+    }
+
     /// Other members may deliver and cite the head at any time, so it has only the last round's part of the timeout.
     fn awaits_commits(&self) -> bool {
         self.next_index < self.awaited_committed_end
@@ -272,8 +277,7 @@ impl Broadcast {
 
     /// Lists the last slot of each chain that an honest member has delivered and this node has not.
     pub fn list_delivered_elsewhere(&self) -> impl Iterator<Item = Slot> + '_ {
-        let behind = self.chains.values().flatten().filter(|chain| chain.ends.delivered > chain.next_index);
-        behind.map(|chain| chain.first.with_index(chain.ends.delivered - 1))
+        self.chains.values().flatten().filter_map(Chain::get_last_delivered_elsewhere)
     }
 
     /// Lists the last undelivered slot with an honest commit vote in each chain of `sender`.

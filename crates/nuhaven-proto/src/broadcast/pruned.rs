@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::Broadcast;
 use super::chain::{Chain, Ends};
+use crate::message::Header;
 use crate::storage::Gap;
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_HELD_RUNS, SlotRange};
@@ -106,11 +107,32 @@ impl Broadcast {
         chains.map(|chain| u64::from(chain.backlog.delivered)).sum()
     }
 
-    /// Sets the senders whose history a recovery still awaits. This node may have forgotten votes in their chains.
+    /// Sets the senders whose deliveries wait for pruned history. The others may need this node's votes for their new
+    /// messages meanwhile, so a decided `prev` counts as voted for, as it would after its delivery or a gap. Only a
+    /// successor of all their known deliveries gets an echo, since this node may have forgotten echoes before those.
     pub fn set_unrecovered_senders(&mut self, senders: BTreeSet<MemberId>) {
-        let recovered = &self.unrecovered_senders - &senders;
+        let changed = &self.unrecovered_senders ^ &senders;
         self.unrecovered_senders = senders;
-        recovered.into_iter().for_each(|sender| self.mark_sender_changed(sender));
+        changed.into_iter().for_each(|sender| self.mark_sender_changed(sender));
+    }
+
+    pub(super) fn is_unrecovered(&self, sender: MemberId) -> bool {
+        self.unrecovered_senders.contains(&sender)
+    }
+
+    /// Returns whether `header` skips no slot that is delivered only elsewhere. `chain` is its own.
+    pub(super) fn follows_all_deliveries(&self, chain: &Chain, header: &Header) -> bool {
+        let chains = self.chains[chain.first.sender].iter().chain([chain]);
+        chains.filter_map(Chain::get_last_delivered_elsewhere).max() <= header.prev().map(|prev| prev.slot)
+    }
+
+    /// Returns the lowest index in the chain of `slot` that can still get an echo of this node.
+    pub fn get_first_echoable_index(&self, slot: Slot) -> u32 {
+        if self.is_unrecovered(slot.sender) {
+            self.get_ends(slot).delivered
+        } else {
+            self.frontier.get_next_index(slot)
+        }
     }
 
     /// Lists the parts of `range` that this node can serve. `dropped` are the ascending indexes that its log has pruned or

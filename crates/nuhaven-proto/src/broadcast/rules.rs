@@ -16,6 +16,9 @@ pub struct Facts {
     pub has_false_reference: bool,
     pub prev: PrevState,
     pub is_prev_of_decided: bool,
+    /// This node cannot deliver the sender's messages until a search ends. An honest member's echo then stands for its
+    /// own check of the links.
+    pub awaits_pruned_history: bool,
 }
 
 /// Votes from the sample. A delivery report is also counted as each other vote.
@@ -65,7 +68,7 @@ pub fn apply_rules(facts: &Facts, quorums: &Quorums) -> Steps {
     let (counts, thresholds) = (facts.counts, quorums.votes);
     let echo = facts.is_stored
         && facts.is_sender_eligible
-        && facts.are_links_delivered
+        && (facts.are_links_delivered || (facts.awaits_pruned_history && counts.echoes >= quorums.report_threshold))
         && facts.prev.is_echoed
         && !facts.has_false_reference
         && !facts.has_other_version;
@@ -104,14 +107,14 @@ mod tests {
 
     /// Every combination of the flags, and of the counts on both sides of each threshold.
     fn list_all_facts() -> impl Iterator<Item = (usize, Facts)> {
-        (0..1 << 16).map(|bits: usize| {
+        (0..1 << 18).map(|bits: usize| {
             let is_set = |bit: usize| bits >> bit & 1 == 1;
             let counts = Counts {
-                echoes: 356 + u16::from(is_set(10)),
+                echoes: if is_set(17) { 176 } else { 356 } + u16::from(is_set(10)),
                 commits: 308 + u16::from(is_set(11)),
                 reports: 176 + u16::from(is_set(12)),
                 committee_reports: 67 + u16::from(is_set(13)),
-                readies: [176, 177, 343, 344][bits >> 14],
+                readies: [176, 177, 343, 344][bits >> 14 & 3],
             };
             let facts = Facts {
                 counts,
@@ -127,6 +130,7 @@ mod tests {
                     is_delivered: is_set(8),
                 },
                 is_prev_of_decided: is_set(9),
+                awaits_pruned_history: is_set(16),
             };
             (bits, facts)
         })
@@ -137,8 +141,9 @@ mod tests {
         for (bits, facts) in list_all_facts() {
             let decide = bits & 0b11_1010_0000_0000 != 0;
             let is_ready_by_echoes = facts.counts.echoes == 357 && !facts.has_other_version;
+            let are_links_vouched = facts.awaits_pruned_history && facts.counts.echoes != 176;
             let expected = Steps {
-                echo: bits & 0b11_1111 == 0b00_1111,
+                echo: bits & 0b11_1011 == 0b00_1011 && (facts.are_links_delivered || are_links_vouched),
                 ready: facts.prev.is_ready && (decide || is_ready_by_echoes || facts.counts.readies != 176),
                 commit: facts.prev.is_committed && (decide || facts.counts.readies == 344),
                 decide,

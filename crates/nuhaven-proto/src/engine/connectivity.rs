@@ -1,6 +1,6 @@
 //! Routes probes, and applies the changes of mode: recovery, following and disconnection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -12,7 +12,7 @@ use crate::message::Header;
 use crate::publisher::Publisher;
 use crate::repair::Queries;
 use crate::sample::Voter;
-use crate::sync::Progress;
+use crate::sync::{Progress, Recovery};
 use crate::types::{MemberId, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Packet, Probe, ProbeReply, StreamKind, Target};
 
@@ -74,9 +74,8 @@ impl Engine {
 
     fn handle_own_header(&mut self, peer: MemberId, header: &Header) {
         let slot = header.slot();
-        let is_new = |recovery: &crate::sync::Recovery| {
-            !recovery.list_own_tips().any(|(tip, _)| tip.chain() == slot.chain() && tip >= slot)
-        };
+        let is_new =
+            |recovery: &Recovery| !recovery.list_own_tips().any(|(tip, _)| tip.chain() == slot.chain() && tip >= slot);
         if slot.sender == self.member_id
             && self.recovery.as_ref().is_some_and(is_new)
             && self.verify_header(peer, header)
@@ -205,7 +204,8 @@ impl Engine {
 
     pub(super) fn maintain_recovery(&mut self) {
         if self.recovery.is_none() {
-            return;
+            let senders = self.find_chains_awaiting_pruned().iter().map(|chain| chain.sender).collect();
+            return self.broadcast.set_unrecovered_senders(senders);
         }
         self.load_voted_own_messages();
         let (now, (_, answer_count, has_stragglers)) = (self.now.monotonic, self.count_answers());
@@ -219,36 +219,27 @@ impl Engine {
             || broadcast.list_delivered_elsewhere().collect(),
             is_pending,
         );
-        if recovery.may_vote || !self.searches.is_idle() {
-            let pending: Vec<_> = recovery.targets().iter().copied().filter(|&target| is_pending(target)).collect();
-            let awaiting = broadcast.find_chains_awaiting_pruned();
-            if !recovery.may_vote
-                && !pending.is_empty()
-                && pending.iter().all(|target| awaiting.contains(&target.chain()))
-            {
-                recovery.may_vote = true;
-                self.broadcast.mark_all_changed();
-            }
-            self.broadcast.set_unrecovered_senders(
-                pending.iter().filter(|_| recovery.may_vote).map(|target| target.sender).collect(),
-            );
+        let pending = Vec::from_iter(recovery.targets().iter().copied().filter(|&target| is_pending(target)));
+        let awaiting = self.find_chains_awaiting_pruned();
+        if !recovery.may_vote
+            && !pending.is_empty()
+            && pending.iter().all(|target| awaiting.contains(&target.chain()))
+            && self.poll_hints(&mut recovery, false, BTreeMap::new())
+        {
+            recovery.may_vote = true;
+            self.broadcast.mark_all_changed();
         }
+        let unrecovered = pending.iter().filter(|_| recovery.may_vote).chain(&awaiting);
+        self.broadcast.set_unrecovered_senders(unrecovered.map(|slot| slot.sender).collect());
         recovery.final_batch = recovery.final_batch.filter(|_| is_complete);
         if is_complete && recovery.final_batch.is_none() {
-            let mut hints = self.list_hints(None, recovery.list_own_tips().collect());
-            let claimed_tips = recovery.claimed_tips.get_or_insert_with(|| self.list_claimed_tips());
-            self.add_vote_hints(claimed_tips, &mut hints);
-            let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
-            match recovery.poll_hints(now, response_time, hints) {
-                Some(hints) => self.pull_hints(hints),
-                None if self.awaits_committed_messages(&mut recovery) => {
-                    if !std::mem::replace(&mut recovery.may_vote, true) {
-                        self.broadcast.mark_all_changed();
-                    }
-                }
-                None => {
+            let hints = self.list_hints(None, recovery.list_own_tips().collect());
+            if self.poll_hints(&mut recovery, true, hints) {
+                if !self.awaits_committed_messages(&mut recovery) {
                     self.run_publisher(Publisher::restore_from_peers);
                     recovery.final_batch = Some(self.durability.log().request_sync());
+                } else if !std::mem::replace(&mut recovery.may_vote, true) {
+                    self.broadcast.mark_all_changed();
                 }
             }
         }
@@ -267,7 +258,7 @@ impl Engine {
 
     /// Returns whether an own message with an honest commit vote is missing from the outbox, and may still be delivered
     /// or fetched. Another data directory may have confirmed it as saved, so the next update must follow it.
-    fn awaits_committed_messages(&self, recovery: &mut crate::sync::Recovery) -> bool {
+    fn awaits_committed_messages(&self, recovery: &mut Recovery) -> bool {
         let (broadcast, frontier) = (&self.broadcast, self.broadcast.frontier());
         let tips = recovery.committed_tips.get_or_insert_with(|| {
             let is_pending = |tip| self.publisher.iter_sendable_headers().any(|header| header.slot() == tip);
@@ -279,6 +270,24 @@ impl Engine {
                 || (slots.any(|slot| broadcast.find_target(slot).is_some())
                     && !broadcast.awaits_unavailable_message(tip))
         })
+    }
+
+    fn find_chains_awaiting_pruned(&self) -> BTreeSet<Slot> {
+        if self.searches.is_idle() { BTreeSet::new() } else { self.broadcast.find_chains_awaiting_pruned() }
+    }
+
+    /// Pulls `hints` and the versions that single members vote for. Returns true when phase 3 of `recovery` is complete.
+    fn poll_hints(
+        &mut self,
+        recovery: &mut Recovery,
+        are_targets_delivered: bool,
+        mut hints: BTreeMap<MemberId, Vec<Slot>>,
+    ) -> bool {
+        recovery.start_hints(are_targets_delivered);
+        let claimed_tips = recovery.claimed_tips.get_or_insert_with(|| self.list_claimed_tips());
+        self.add_vote_hints(claimed_tips, &mut hints);
+        let response_time = 2 * self.liveness.median_round_trip_time() + 4 * self.limits.batch_interval;
+        recovery.poll_hints(self.now.monotonic, response_time, hints).map(|hints| self.pull_hints(hints)).is_none()
     }
 
     /// Returns whether a quorum has sent its reports since the last outage, and this node has delivered the own messages

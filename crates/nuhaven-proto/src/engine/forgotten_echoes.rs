@@ -44,7 +44,8 @@ impl Engine {
             (is_open && self.may_echo(slot)).then_some((claim.voter.member, slot))
         });
         let missing = claimed_tips.iter().flat_map(|&(member, tip)| {
-            let slots = (frontier.get_next_index(tip)..tip.end()).map(move |index| (member, tip.with_index(index)));
+            let slots =
+                (broadcast.get_first_echoable_index(tip)..tip.end()).map(move |index| (member, tip.with_index(index)));
             slots.filter(|&(_, slot)| broadcast.find_target(slot).is_some()).take(MAX_HINTS_PER_MEMBER)
         });
         // The requester fetches one copy of each slot with `feedback_threshold` votes. A hint for one of them makes the

@@ -8,7 +8,7 @@
 //!    It votes meanwhile, because they may need its vote.
 //! 5. The result is on disk, and so readable by clients.
 //!
-//! If phase 2 waits only for pruned history, the process already votes for the senders whose history it has delivered.
+//! If phase 2 waits only for pruned history, the process fetches what single members vote for, and then already votes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +27,8 @@ const MAX_OWN_TIPS: usize = 64;
 pub struct Recovery {
     quorum_at: Option<Duration>,
     targets: Option<Vec<Slot>>,
+    /// Phase 2 was complete when phase 3 last started.
+    were_targets_delivered: bool,
     hints_started_at: Option<Duration>,
     hints_sent_at: Option<Duration>,
     hint_attempts: BTreeMap<(MemberId, Slot), u8>,
@@ -47,6 +49,13 @@ impl Recovery {
         *tip = (slot, holder).max(*tip);
         if self.own_tips.len() > MAX_OWN_TIPS {
             self.own_tips.pop_first();
+        }
+    }
+
+    /// Phase 3 runs in full once phase 2 is complete, even if it has already run while that waited for pruned history.
+    pub fn start_hints(&mut self, are_targets_delivered: bool) {
+        if std::mem::replace(&mut self.were_targets_delivered, are_targets_delivered) != are_targets_delivered {
+            (self.hints_started_at, self.hints_sent_at, self.hint_attempts, self.claimed_tips) = Default::default();
         }
     }
 
