@@ -169,3 +169,34 @@ fn known_issue_m12_backlog_that_fits_the_link_in_five_seconds_takes_longer() {
     simulation.run_for(Duration::from_secs(5));
     assert_eq!(simulation.get_engine(0).get_counters().delivered_messages, 168, "known issue M12");
 }
+
+/// Wipes a node with 8 MiB when only three of nine others retain its backlog of about 38 MB. Returns whether it has
+/// delivered that backlog after 5 s and after 12 s.
+fn fetch_pruned_backlog() -> [bool; 2] {
+    let scenario = parse_scenario("--nodes 10 --rate 300 --duration 45");
+    let count_publications = |node| scenario.publications.iter().filter(|item| item.node == node).count();
+    let node = (0..10).min_by_key(|&node| count_publications(node)).unwrap();
+    let backlog_count = scenario.publications.partition_point(|item| item.at < Duration::from_secs(29)) as u64;
+    let limits = (4..=10).map(|offset| ((node + offset) % 10, 8 << 20));
+    let options = Options { retention_bytes_by_node: limits.collect(), ..Options::default() };
+    let mut simulation = Simulation::new(scenario, options).unwrap();
+    [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(30_000, operation, [node]));
+    [35_000, 42_000].map(|at_ms| {
+        simulation.run_until_ms(at_ms);
+        let counters = simulation.get_engine(node).get_counters();
+        counters.delivered_messages >= backlog_count && counters.skipped_messages == 0
+    })
+}
+
+#[test]
+fn later_messages_in_a_full_backlog_do_not_delay_the_next_ones() {
+    let [_, is_complete] = fetch_pruned_backlog();
+    assert!(is_complete, "the catch-up has stalled");
+}
+
+#[test]
+#[should_panic(expected = "known issue M19")]
+fn known_issue_m19_small_size_limit_bounds_the_bytes_fetched_per_round_trip() {
+    let [is_on_time, _] = fetch_pruned_backlog();
+    assert!(is_on_time, "known issue M19");
+}

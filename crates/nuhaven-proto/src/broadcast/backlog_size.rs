@@ -2,10 +2,11 @@
 
 use super::Broadcast;
 use super::chain::Chain;
+use crate::frontier::Frontier;
 use crate::types::Slot;
 
-/// Parts of the log's byte limit. Once the fetched messages take the first, only chains below an equal share of the second
-/// fetch more, since the others may wait for them. Pulls in flight and later, pushed messages each take the second too.
+/// Parts of the log's byte limit. Once the fetched messages take the first, only the next messages to deliver are fetched,
+/// within the second. Pulls in flight and later, pushed messages each take the second too.
 const FETCHED_DIVISOR: u64 = 4;
 const RESERVE_DIVISOR: u64 = 8;
 /// A smaller limit counts as this, whose reserve holds the initial pull window.
@@ -13,14 +14,13 @@ const MIN_RETENTION_BYTES: u64 = 8 << 20;
 
 pub struct BacklogSize {
     retention_bytes: u64,
-    chain_count: u64,
     fetched_bytes: u64,
     later_bytes: u64,
 }
 
 impl Default for BacklogSize {
     fn default() -> Self {
-        Self { retention_bytes: u64::MAX, chain_count: 0, fetched_bytes: 0, later_bytes: 0 }
+        Self { retention_bytes: u64::MAX, fetched_bytes: 0, later_bytes: 0 }
     }
 }
 
@@ -29,9 +29,12 @@ impl BacklogSize {
         self.retention_bytes / RESERVE_DIVISOR
     }
 
-    pub(super) fn is_full(&self, chain: &Chain) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.fetched_bytes >= self.retention_bytes / FETCHED_DIVISOR
-            && chain.fetched_bytes * self.chain_count.max(1) >= self.get_reserve_bytes()
+    }
+
+    fn has_room(&self, chain: &mut Chain, index: u32) -> bool {
+        !self.is_full() || index <= chain.next_index || index < chain.find_reserve_end()
     }
 
     pub(super) fn is_full_of_later_messages(&self) -> bool {
@@ -39,10 +42,32 @@ impl BacklogSize {
     }
 
     pub(super) fn record_message(&mut self, chain: &mut Chain, index: u32, size: usize) {
+        chain.reserve_end = None;
         if index < chain.pulled_end {
-            chain.fetched_bytes += size as u64;
             self.fetched_bytes += size as u64;
         }
+    }
+}
+
+impl Chain {
+    /// Messages beyond a slot do not count for it, since they cannot be delivered and free their room before it is.
+    fn find_reserve_end(&mut self) -> u32 {
+        *self.reserve_end.get_or_insert_with(|| {
+            let mut stored_bytes = 0;
+            let last = self.versions.iter().find(|version| {
+                stored_bytes += u64::from(version.stored_size);
+                stored_bytes >= self.reserve_bytes
+            });
+            if self.reserve_bytes == 0 { 0 } else { last.map_or(u32::MAX, |version| version.index) }
+        })
+    }
+
+    /// Returns whether the chain has a backlog that does not wait for an earlier chain of its sender.
+    fn has_next_deliveries(&self, frontier: &Frontier) -> bool {
+        let mut firsts = self.versions.range(self.find_slot(0)).filter_map(|version| version.details.as_ref());
+        self.ends.delivered > self.next_index
+            && (self.next_index > 0
+                || firsts.any(|details| details.header.prev().is_none_or(|prev| frontier.contains(prev.slot))))
     }
 }
 
@@ -58,24 +83,43 @@ impl Broadcast {
     /// Counts the stored messages that are delivered elsewhere, and resumes the chains that have room again.
     pub fn measure_backlog(&mut self) {
         let mut size = BacklogSize { retention_bytes: self.backlog_size.retention_bytes, ..BacklogSize::default() };
-        for chain in self.chains.values_mut().flatten() {
-            chain.fetched_bytes = 0;
-            if chain.ends.delivered <= chain.next_index {
-                continue;
-            }
+        for chain in self.chains.values().flatten().filter(|chain| chain.ends.delivered > chain.next_index) {
             let fetched_end = chain.pulled_end.max(chain.get_signed_end());
             for version in chain.versions.iter().take_while(|version| version.index < chain.ends.delivered) {
-                let sum = if version.index < fetched_end { &mut chain.fetched_bytes } else { &mut size.later_bytes };
+                let sum = if version.index < fetched_end { &mut size.fetched_bytes } else { &mut size.later_bytes };
                 *sum += u64::from(version.stored_size);
             }
-            (size.chain_count, size.fetched_bytes) = (size.chain_count + 1, size.fetched_bytes + chain.fetched_bytes);
         }
-        let with_room = self.chains.values_mut().flatten().filter(|chain| !size.is_full(chain));
-        let resumed: Vec<_> = with_room
-            .filter_map(|chain| std::mem::take(&mut chain.is_fetch_suspended).then_some(chain.first))
-            .collect();
+        self.divide_reserve();
+        let mut resumed = Vec::new();
+        for chain in self.chains.values_mut().flatten().filter(|chain| chain.is_fetch_suspended) {
+            if chain.ends.delivered <= chain.next_index || size.has_room(chain, chain.scanned_end) {
+                chain.is_fetch_suspended = false;
+                resumed.push(chain.first);
+            }
+        }
         resumed.into_iter().for_each(|first| _ = self.mark_changed(first));
         self.backlog_size = size;
+    }
+
+    /// Half of the reserve follows the senders' backlogs, so that all advance by the same period of history. The other half
+    /// is divided equally, since a small backlog may be one burst.
+    fn divide_reserve(&mut self) {
+        let mut weights = Vec::new();
+        for chains in self.chains.values_mut() {
+            let backlog_count: u64 = chains.iter().map(|chain| u64::from(chain.backlog.delivered)).sum();
+            for chain in chains {
+                (chain.reserve_bytes, chain.reserve_end) = (0, None);
+                if chain.has_next_deliveries(&self.frontier) {
+                    weights.push((&mut chain.reserve_bytes, backlog_count.max(1) as f64));
+                }
+            }
+        }
+        let (chain_count, weight_sum) = (weights.len() as f64, weights.iter().map(|(_, weight)| weight).sum::<f64>());
+        for (reserve_bytes, weight) in weights {
+            let share = (weight / weight_sum).midpoint(1.0 / chain_count);
+            *reserve_bytes = (self.backlog_size.get_reserve_bytes() as f64 * share) as u64;
+        }
     }
 
     /// Returns whether there is room to pull `slot`. Otherwise it is reported as missing again when there is.
@@ -85,7 +129,7 @@ impl Broadcast {
         if index >= chain.ends.delivered.min(chain.scanned_end.max(chain.floor)) {
             return index >= chain.ends.delivered || !chain.is_fetch_suspended;
         }
-        if self.backlog_size.is_full(chain) && index > chain.next_index {
+        if !self.backlog_size.has_room(chain, index) {
             // Pruned history is decided only by all its successors, so its headers are fetched in any case.
             if index < chain.floor {
                 return !chain.versions.range(chain.find_slot(index)).any(|version| version.is_decided);

@@ -117,9 +117,11 @@ pub struct Chain {
     /// Those below this have been reported as committed.
     pub scanned_committed_end: u32,
     pub extra_lookahead: u32,
-    /// The end of the backlog that has been requested, and the bytes that are stored below it.
+    /// The end of the backlog that has been requested.
     pub pulled_end: u32,
-    pub fetched_bytes: u64,
+    /// Its share of the reserve of a full backlog, and the cached index at which the stored messages exhaust it.
+    pub reserve_bytes: u64,
+    pub reserve_end: Option<u32>,
     /// No further slot is reported as missing until the log has room.
     pub is_fetch_suspended: bool,
     /// Most members have pruned the slots below this.

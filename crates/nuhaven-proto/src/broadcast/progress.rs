@@ -104,7 +104,8 @@ impl Chain {
 
     /// True from half of the lookahead, so that the query overlaps the rest of the fetch.
     fn needs_confirmation(&self) -> bool {
-        (self.next_index + 2..self.ends.delivered).contains(&self.scanned_end)
+        let min_fetched_count = if self.is_fetch_suspended { 1 } else { 2 };
+        (self.next_index + min_fetched_count..self.ends.delivered).contains(&self.scanned_end)
             && self.get_signed_end() >= self.next_index.midpoint(self.scanned_end)
     }
 }
