@@ -11,7 +11,7 @@ use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage, derive_alias_
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 
 /// Bounds the unfinished lookups that one sender's messages cause.
-const MAX_LOOKUPS_PER_SENDER: usize = 64;
+pub const MAX_LOOKUPS_PER_SENDER: usize = 64;
 
 /// The log as the broadcast rules see it. After [`Poll::Pending`], the asking sender's chains are evaluated again.
 pub trait History {

@@ -7,7 +7,7 @@ use super::chain::{Chain, Details, Ends, Version};
 use super::links::poll_delivered_id;
 use super::progress::Certainty;
 use super::rules::{Facts, PrevState, Quorums, apply_rules};
-use crate::history::{History, KeyUse};
+use crate::history::{History, KeyUse, MAX_LOOKUPS_PER_SENDER};
 use crate::message::Header;
 use crate::params::Thresholds;
 use crate::types::{MessageRef, Slot, Votes};
@@ -188,21 +188,21 @@ impl Broadcast {
     ) {
         let reference = chain.get_reference(position);
         let is_echoable = chain.is_echoable && !chain.has_other_successor(position);
-        let version = &mut chain.versions[position];
+        let version = &chain.versions[position];
         let is_first = version.index == 0;
         facts.is_sender_eligible =
             (facts.prev.is_echoed || is_first) && is_echoable && !self.is_superseded(reference.slot);
-        if version.details.is_none() && (version.is_decided || facts.is_sender_eligible) {
-            match history.poll_header(reference) {
-                Poll::Ready(Some(header)) => version.details = Some(Details::new(self.now, header)),
-                Poll::Ready(None) => {
-                    chain.scanned_end = chain.scanned_end.min(reference.slot.index());
-                    return chain.set_stored_size(position, 0);
-                }
-                Poll::Pending => {}
-            }
+        // Other decided versions would take the sender's lookups from the head, and compaction could free their headers again.
+        let needs_header =
+            if version.is_decided { version.index == chain.next_index } else { facts.is_sender_eligible };
+        if needs_header {
+            self.load_header(chain, position, history);
         }
-        let Some(Details { header, links, has_waited, .. }) = version.details.as_deref_mut() else { return };
+        let version = &mut chain.versions[position];
+        let Some(Details { header, links, has_waited, .. }) = version.details.as_deref_mut() else {
+            facts.is_sender_eligible = false;
+            return;
+        };
         let mut awaited = if links.is_complete { None } else { links.update(header, &self.frontier, history) };
         (facts.are_links_delivered, facts.has_false_reference) = (links.is_complete, links.has_mismatch);
         if is_first {
@@ -222,6 +222,22 @@ impl Broadcast {
         }
         if let Some(details) = chain.versions[position].details.as_ref().filter(|_| facts.awaits_pruned_history) {
             facts.is_sender_eligible &= self.follows_all_deliveries(chain, &details.header);
+        }
+    }
+
+    /// Reads the header of a stored version again if it was freed. A damaged message counts as missing.
+    fn load_header(&self, chain: &mut Chain, position: usize, history: &mut impl History) {
+        let (reference, version) = (chain.get_reference(position), &mut chain.versions[position]);
+        if version.details.is_some() || !version.is_stored() {
+            return;
+        }
+        match history.poll_header(reference) {
+            Poll::Ready(Some(header)) => version.details = Some(Details::new(self.now, header)),
+            Poll::Ready(None) => {
+                chain.scanned_end = chain.scanned_end.min(reference.slot.index());
+                chain.set_stored_size(position, 0);
+            }
+            Poll::Pending => {}
         }
     }
 
@@ -330,6 +346,10 @@ impl Broadcast {
         effects: &mut Vec<Effect>,
     ) -> Option<Delivery> {
         let position = chain.find_slot(chain.next_index).find(|&position| chain.versions[position].is_decided)?;
+        if chain.versions[position].is_stored() && chain.versions[position].details.is_none() {
+            let positions = position..chain.versions.len().min(position + MAX_LOOKUPS_PER_SENDER);
+            positions.for_each(|position| self.load_header(chain, position, history));
+        }
         let mut facts = self.collect_vote_facts(chain, position);
         if facts.is_stored {
             self.collect_message_facts(chain, position, &mut facts, history, effects);

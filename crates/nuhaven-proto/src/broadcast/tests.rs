@@ -1,5 +1,6 @@
 mod memory;
 mod rosters;
+mod slow_lookups;
 
 use std::time::Duration;
 
