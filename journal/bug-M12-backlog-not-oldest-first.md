@@ -17,9 +17,16 @@ The whole backlog is ordered by age, within the [new window](bug-M5-slow-link-co
 
 ## What remains
 
-The original command takes 4.1 s in the simulator. On real processes it has not passed. Three runs on 23 cores that other work shared took 5.1, 6.5 and 12.6 s,
+The original command takes 4.1 s in the simulator. On real processes, three runs on 23 cores that other work shared took 5.1, 6.5 and 12.6 s,
 while the p99 at the other nodes was 0.7, 1.8 and 13.3 s. A fourth, on a slightly earlier build, took 12.9 s beside a p99 of 7.8 s. In the best run, the first late messages
-dated from 18.8 s of 33 s; why they waited was not traced. It has not run on an idle machine.
+dated from 18.8 s of 33 s; why they waited was not traced.
+
+On an idle machine of 32 cores the command passes: 4.35 to 4.39 s with 0.3.0, and 4.38 to 4.44 s with the fix of M19; three runs each, without a violation.
+The backlog and the live traffic need about 3.5 s of the link, so the earlier failures came from the other work on those cores.
+
+The open test takes 5.7 s for 4.4 s of payload on 20 Mbit/s. Headers take 5% of the link, and no response can arrive before the third round trip, after the handshake and the
+first frames. That leaves 5.0 s as the lower bound, by calculation. Of the other 0.7 s, 0.4 s are 15 second copies: the first window overflows the link's queue, as in
+[M5](bug-M5-slow-link-collapse.md), and the last requests are repeated.
 
 ## Test
 

@@ -15,6 +15,11 @@ One delivery report is below `feedback_threshold`, and the `prev` path from a co
 None; it is open. With what members store, this case equals a Byzantine holder that offers a second version by a Byzantine sender, so delivering it would break consistency.
 Members would have to keep ids of pruned slots: all of them, which has no bound, or a sparse set, which still loses the messages after the last kept id.
 
+A second developer (model-labelled) checked three ways around that, by reasoning:
+- A hash tree per chain. The holder's proof needs the hashes of the later messages, which it never had, and members that keep only the peaks confirm only aligned prefixes.
+- The holder's record of the votes. Votes carry tags of one link and no signature, so they convince nobody else.
+- The sender's word. It makes two reports, and both members can be Byzantine.
+
 ## Test
 
 `known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it`.

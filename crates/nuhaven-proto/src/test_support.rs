@@ -79,13 +79,18 @@ impl History for HeaderLog {
 pub struct TestNode {
     pub broadcast: Broadcast,
     pub log: HeaderLog,
+    pub permission: Permission,
 }
 
 impl TestNode {
     pub fn new(member_count: u16) -> Self {
         let roster = create_roster(member_count);
         let samples = Samples::new(&create_key(0), &roster);
-        Self { broadcast: Broadcast::new(MemberId(0), roster, samples, Default::default()), log: HeaderLog::default() }
+        Self {
+            broadcast: Broadcast::new(MemberId(0), roster, samples, Default::default()),
+            log: HeaderLog::default(),
+            permission: Permission::All,
+        }
     }
 
     /// The other members of the sample, the committee first.
@@ -103,7 +108,7 @@ impl TestNode {
     pub fn apply_rules(&mut self) -> Vec<MessageRef> {
         let mut deliveries = Vec::new();
         while self.broadcast.has_changes() {
-            self.broadcast.evaluate_changes(&mut self.log, Permission::All);
+            self.broadcast.evaluate_changes(&mut self.log, self.permission);
             while let Some(delivery) = self.broadcast.poll_delivery(&mut self.log) {
                 deliveries.push(delivery.header.reference());
             }

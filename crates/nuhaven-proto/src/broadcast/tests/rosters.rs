@@ -211,14 +211,15 @@ fn old_version_keeps_its_ready_messages_and_all_of_a_sender_without_a_later_one(
 #[test]
 fn recovering_node_keeps_an_old_message_that_an_honest_member_is_ready_for() {
     let (mut node, original) = create_node_with_header(10);
-    node.broadcast.set_unrecovered_senders([MemberId(1)].into());
+    node.permission = crate::broadcast::Permission::None;
     let voters = node.list_voters();
     count_votes(&mut node, &voters[..3], &original, Votes::READY);
     change_roster(&mut node, |_| ());
     node.store_headers(&[create_second_version_header(2, None)]);
     node.broadcast.set_time(std::time::Duration::from_mins(1));
     node.broadcast.release_memory();
-    node.broadcast.set_unrecovered_senders(Default::default());
+    node.permission = crate::broadcast::Permission::All;
+    node.broadcast.mark_all_changed();
     node.apply_rules();
     assert_eq!(get_own_votes(&node, &original), Votes::READY);
 }
