@@ -33,7 +33,7 @@ and the query that confirmed the id then waited 1.2 s for its backoff. The searc
 | Kind | Seeds | Cause | Expected-failure test |
 |---|---|---|---|
 | An update is repeated, reordered or marked `late` | 803347, 803651, 805052, 805423, 805624, 805648, 805841, 805976 | A roster change makes a sender sign again, and both copies are decided. A node has pruned or skipped the first when the second arrives | `known_issue_u7_copy_that_arrives_after_its_original_is_pruned_is_a_record` |
-| About 55 s late | 802048, 812098 | A vote covers its ancestors, so a node that waits 60 s for a silent member cannot vote in that chain. Its vote is needed if about 30% are absent | `known_issue_m10_searching_node_does_not_vote_for_the_sender_whose_history_it_lacks` |
+| About 55 s late | 802048, 812098 | A node that waited 60 s for a silent member could not vote in that chain | [Fixed](bug-M4-search-stops-quorum.md) |
 | Late while all nodes lack CPU | | See `bug-T-weakened-checks.md` | `known_issue_m10_cpu_overload_of_all_nodes_exceeds_the_totality_limit` |
 | 2 s late after a slow link recovers | 807622 at 00157bc | By reading: a peer that keeps sending gets twice the median response time, which is stale | None |
 | Other late deliveries, mostly with pruning | 807416, 812190, 812268, and the last series | Not traced | None |

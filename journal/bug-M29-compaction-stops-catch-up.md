@@ -23,6 +23,8 @@ Rejected: never freeing the headers of decided messages. Those that were freed b
 
 `compacted_later_chain_takes_no_lookups_from_the_chain_that_it_waits_for`, which delivered 1 of 17,000 messages without the fix.
 
+On real processes with four restarts, the tester's case now ends `ready` with all 100,000; one run.
+
 ## Cost
 
 A damaged message in a backlog is found when delivery comes near it, and is fetched again only then.
