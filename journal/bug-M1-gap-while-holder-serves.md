@@ -53,3 +53,5 @@ Rejected: stopping all timeouts while the disk is backlogged. A disk that blocks
 Left as they are: a banned member has sent a forgery, so it counts as failed. A congested disk and a full backlog stop only ordinary pulls; trial pulls go on and are accepted.
 
 **Cost.** A dropped response is unverified, so a hostile member can delay a gap for as long as the node's disk is backlogged or it lacks that roster version.
+
+Not changed, and not reproduced: an answer to a search is dropped if its sender has exhausted its allowance of requests. That would have to happen to every repetition for 60 s.

@@ -24,9 +24,9 @@ dated from 18.8 s of 33 s; why they waited was not traced.
 On an idle machine of 32 cores the command passes: 4.35 to 4.39 s with 0.3.0, and 4.38 to 4.44 s with the fix of M19; three runs each, without a violation.
 The backlog and the live traffic need about 3.5 s of the link, so the earlier failures came from the other work on those cores.
 
-The open test takes 5.7 s for 4.4 s of payload on 20 Mbit/s. Headers take 5% of the link, and no response can arrive before the third round trip, after the handshake and the
-first frames. That leaves 5.0 s as the lower bound, by calculation. Of the other 0.7 s, 0.4 s are 15 second copies: the first window overflows the link's queue, as in
-[M5](bug-M5-slow-link-collapse.md), and the last requests are repeated.
+The open test takes 5.3 s for 4.4 s of payload on 20 Mbit/s, and took 5.7 s with the pulls of 0.3.0. Headers take 5% of the link, and no response can arrive before the third round trip, after the handshake and the
+first frames. That leaves about 5.0 s as the lower bound, by calculation. The rest is lost because the first window overflows the link's queue.
+None of the changes that were tried for [M5](bug-M5-slow-link-collapse.md#second-attempt) took less than 5.2 s with the test's seed.
 
 ## Test
 

@@ -42,3 +42,21 @@ responses overflows the queue, so most peers look silent. Serving the rest of th
 ## Cost
 
 `backlog_arrives_near_the_speed_of_a_slow_link_and_oldest_first`. The open case is `known_issue_m5_first_pulls_overload_a_link_far_below_its_configured_speed`.
+
+## Second attempt
+
+The first window is 17 s of that link. Its queue drops whole bursts, so peers look silent and their messages are requested again elsewhere, while the transport still repairs
+the first copies. The rows are simulated seconds with the seeds 1 to 3. The payloads take 26 s on both slow links, and the open test allows 39 s.
+
+| Change | 0.5 Mbit/s | 2 Mbit/s | 20 Mbit/s, the test of M12 |
+|---|---|---|---|
+| None | 76, 74, 108 | 37, 35, 37 | 5.3, 5.2, 5.0 |
+| No peer counts as silent while another's partial response is overdue | 52, 59, 104 | 32, 32, 36 | 5.25, 5.15, 5.0 |
+| No request expires while its peer has a partial response | 66, 70, 75 | 34, 34, 34 | 5.3, 5.35, 5.0 |
+| While a partial response is overdue, no overdue bytes are forgotten and the window has no minimum | 65, 58, 108 | 35, 35, 34 | 5.3, 5.15, 5.0 |
+| All three, and no repetition of a partial response at the end | 49, 51, 72 | 30, 30, 33 | 5.3, 5.35, 5.0 |
+| A first window of four messages | 46, 61, 81 | 32, 33, 31 | 5.45, 5.2, 5.1 |
+| A first window of two messages | 58, 64, 71 | 32, 32, 32 | 5.2, 5.2, 5.15 |
+
+None passes the test, and none was kept. By reading, the first four let a hostile peer that never completes a response lengthen timeouts, and a smaller window
+costs every ordinary catch-up more round trips. Even with two messages the link is used poorly, so the first window is not the only cause; the rest was not traced.
