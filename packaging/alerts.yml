@@ -27,7 +27,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has pending messages that do not advance" }
       - alert: NuhavenBehind
-        expr: nuhaven_lag_seconds > 5 and nuhaven_backlog_messages > 0
+        expr: nuhaven_lag_seconds > 5
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is behind its sample" }

@@ -139,3 +139,10 @@ fn readiness_names_no_member_and_no_address() {
     let detail = node.get("/readyz").expect_problem(503, "recovering").detail;
     assert!(!detail.contains("node-0001") && !detail.contains("127.0.0.1"), "{detail}");
 }
+
+#[test]
+fn lag_alert_does_not_need_a_backlog() {
+    // A node behind a congested link reports lag and knows of no backlog.
+    let rules = include_str!("../../../../packaging/alerts.yml");
+    assert!(rules.lines().any(|line| line.trim() == "expr: nuhaven_lag_seconds > 5"));
+}

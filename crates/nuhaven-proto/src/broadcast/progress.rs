@@ -287,13 +287,15 @@ impl Broadcast {
         behind.map(|chain| chain.first.with_index(chain.ends.committed - 1))
     }
 
-    /// Returns the longest time for which a chain has awaited a missing message with an honest commit vote.
+    /// Returns the longest time for which a chain has awaited a missing message with an honest commit vote, or any
+    /// message that is delivered elsewhere.
     pub fn compute_missing_time(&self) -> Duration {
         let is_missing = |chain: &&Chain| {
             chain.is_head_pruned()
                 || (chain.ends.committed > chain.next_index
                     && !chain.is_head_unavailable
                     && chain.find_target(chain.next_index).is_some())
+                || (chain.ends.delivered > chain.next_index && !self.awaits_unavailable_message(chain.head()))
         };
         let since = self.chains.values().flatten().filter(is_missing).map(|chain| chain.awaited_since).min();
         since.map_or(Duration::ZERO, |since| self.now.saturating_sub(since))

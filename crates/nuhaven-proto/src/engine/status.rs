@@ -85,7 +85,7 @@ impl Engine {
         // A delivery alone causes no frame, so only commit votes show the last messages before an idle period.
         let lags = [
             (self.following.get_lag(now), backlog.delivered.max(backlog.committed)),
-            (self.broadcast.compute_missing_time(), backlog.committed),
+            (self.broadcast.compute_missing_time(), backlog.committed.max(backlog.delivered)),
             // Clients can read a delivery or a gap only after its sync.
             (self.durability.get_sync_delay(now), unsynced_counts.sum()),
         ];

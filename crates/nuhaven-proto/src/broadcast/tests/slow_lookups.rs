@@ -80,3 +80,20 @@ fn compacted_later_chain_takes_no_lookups_from_the_chain_that_it_waits_for() {
     }
     assert!(delivered_count > earlier.len(), "delivered_count {delivered_count}");
 }
+
+#[test]
+fn stored_message_that_others_have_delivered_counts_as_missing_while_it_waits() {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 1, 0));
+    let (voters, mut binder) = (node.list_voters(), crate::votes::Binder::default());
+    node.store_headers(&chain);
+    for (&voter, votes) in voters.iter().flat_map(|voter| Votes::KINDS.map(|votes| (voter, votes))) {
+        binder.bind_explicit(&mut node.broadcast, voter, chain[0].reference(), votes);
+    }
+    // The delivery is not polled, as if it waited for a lookup or a repair.
+    node.broadcast.evaluate_changes(&mut node.log, Permission::All);
+    node.broadcast.set_time(Duration::from_secs(10));
+    assert_eq!(node.broadcast.compute_missing_time(), Duration::from_secs(10));
+    node.broadcast.mark_sender_changed(MemberId(1));
+    assert_eq!(node.apply_rules(), [chain[0].reference()]);
+    assert_eq!(node.broadcast.compute_missing_time(), Duration::ZERO);
+}
