@@ -95,6 +95,8 @@ pub enum Lookup {
 pub enum Found {
     /// The subject is unknown, pruned or damaged.
     Nothing,
+    /// The disk has failed to read a retained message, which may be intact.
+    Unreadable,
     /// The background reader found no match for a [`Lookup::Key`] before this position of the delivery log.
     NothingBefore(u64),
     Reference(MessageRef),

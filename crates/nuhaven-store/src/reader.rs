@@ -180,11 +180,11 @@ impl Reader {
                 .get_duplicate_of(alias, shared.find_and_load_index(alias.slot))
                 .map(|id| MessageRef { id, ..alias })
                 .into(),
-            Lookup::Message(reference @ MessageRef { slot, id }) => shared
-                .read_open_message(reference)
-                .or_else(|| shared.read_delivered_message(shared.find_and_load_index(slot), Some(id)))
-                .into(),
-            Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot), None).into(),
+            Lookup::Message(reference @ MessageRef { slot, id }) => match shared.read_open_message(reference) {
+                None => shared.read_delivered_message(shared.find_and_load_index(slot), Some(id)),
+                message => message.into(),
+            },
+            Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot), None),
         };
         Some(FinishedLookup { owner, lookup, found })
     }

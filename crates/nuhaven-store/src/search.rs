@@ -157,7 +157,12 @@ impl Reader {
         if bodies.len() < candidates.len() {
             direction.advance_past(positions, candidates[bodies.len() - 1]);
         }
-        Ok(candidates.into_iter().zip(bodies).filter(|(_, body)| filter.matches(body)).collect())
+        // The index has matched the links of a lost message, which its gap lacks.
+        let unlinked_filter = Filter { cited_ids: Vec::new(), ..filter.clone() };
+        let matches = candidates.into_iter().zip(bodies).filter_map(|(position, (body, is_lost))| {
+            if is_lost { &unlinked_filter } else { filter }.matches(&body).then_some((position, body))
+        });
+        Ok(matches.collect())
     }
 
     /// Returns up to `max_count` positions that may meet `clauses`, and removes the examined ones from `positions`.
@@ -222,8 +227,8 @@ impl Reader {
         Some(candidates)
     }
 
-    /// Loads the entries of a nonempty prefix of `positions`.
-    fn load_bodies(&self, positions: &[u64], options: ReadOptions) -> Result<Vec<EntryBody>, ReadError> {
+    /// Loads the entries of a nonempty prefix of `positions`, each with whether it is the gap of a lost message.
+    fn load_bodies(&self, positions: &[u64], options: ReadOptions) -> Result<Vec<(EntryBody, bool)>, ReadError> {
         let stored_entries = self.select_entries(positions, options)?;
         let mut messages = self.shared.load_entry_messages(&stored_entries, options.with_payload).into_iter();
         let mut bodies = Vec::with_capacity(stored_entries.len());
@@ -242,10 +247,10 @@ impl Reader {
             };
             match body {
                 _ if first_error.is_some() => {}
-                Ok(body) => bodies.push(body),
+                Ok(body) => bodies.push((body, false)),
                 Err(ReadError::Damaged(reference)) if is_lost(reference) => {
                     let (last, last_id) = (reference.slot, Some(reference.id));
-                    bodies.push(EntryBody::Gap(Gap { first_index: last.index(), last, last_id }));
+                    bodies.push((EntryBody::Gap(Gap { first_index: last.index(), last, last_id }), true));
                 }
                 Err(error) => first_error = Some(error),
             }
@@ -253,7 +258,7 @@ impl Reader {
         let mut damage = self.shared.damage.lock();
         if options.with_payload && !damage.messages.is_empty() {
             // A read error has ended.
-            for body in &bodies {
+            for (body, _) in &bodies {
                 if let EntryBody::Delivery(delivery) = body {
                     damage.remove_message(delivery.header.reference());
                 }

@@ -9,11 +9,12 @@ use std::sync::{OnceLock, atomic::AtomicU64};
 
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
-use nuhaven_proto::storage::{NotInMemory, to_displaced_reference};
+use nuhaven_proto::storage::{Found, NotInMemory, to_displaced_reference};
 use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::block::{BlockFile, BlockReader};
+use crate::file_system::sectors::read_readable_sectors;
 use crate::index::{Key, MemoryIndex, page::PageFile, recent::LoadedIndexes, table};
 use crate::lookup_queue::LookupQueue;
 use crate::record::{
@@ -258,14 +259,17 @@ impl Shared {
         &self,
         found: Option<(u64, StoredDelivery)>,
         expected_id: Option<MessageId>,
-    ) -> Option<Message> {
-        let (position, delivery) =
-            found.filter(|(_, delivery)| expected_id.is_none_or(|id| id == delivery.reference.id))?;
-        let message = self.load_message(delivery.reference, delivery.location);
-        if message.is_none() {
-            self.report_damaged_message(delivery.reference, position);
+    ) -> Found {
+        let found = found.filter(|(_, delivery)| expected_id.is_none_or(|id| id == delivery.reference.id));
+        let Some((position, StoredDelivery { reference, location, .. })) = found else { return Found::Nothing };
+        let message = self.load_message(reference, location);
+        if message.is_none()
+            && self.report_damaged_message(reference, position)
+            && !self.is_corrupt(reference, location, true)
+        {
+            return Found::Unreadable;
         }
-        message
+        message.into()
     }
 
     fn load_message(&self, reference: MessageRef, location: Location) -> Option<Message> {
@@ -354,17 +358,29 @@ impl Shared {
         let misses: Vec<_> = (0..requests.len()).filter(|index| results[*index].is_none()).collect();
         let locations: Vec<_> = misses.iter().map(|index| requests[*index].1).collect();
         for (index, stored) in misses.into_iter().zip(self.read_stored_messages(&locations, with_payload)) {
+            let stored = stored.or_else(|| self.read_patched_message(requests[index].1, with_payload));
             results[index] = stored.and_then(|stored| check_stored_message(requests[index], stored, with_payload));
         }
         results
     }
 
-    /// Returns whether no member serves a delivery, and its bytes here are wrong or cut off. A failed read does not
-    /// show that, because the disk may recover.
+    /// Returns the unchecked bytes of a message that has an unreadable sector.
+    fn read_patched_message(&self, location: Location, with_payload: bool) -> Option<StoredMessage> {
+        let segment = self.state.read().find_segment(location.offset)?;
+        let read_range = |range| read_readable_sectors(&*self.file_system, segment.file(), range, &mut Vec::new()).ok();
+        let [checksums, bytes] = location.get_ranges(segment.offset, with_payload).map(read_range);
+        Some([checksums?, bytes?])
+    }
+
+    /// Returns whether a delivery is corrupt and no member serves it.
     pub fn is_lost(&self, reference: MessageRef, location: Location, with_payload: bool) -> bool {
-        if !self.damage.lock().unrepairable.contains(&reference) {
-            return false;
-        }
+        let is_unrepairable = self.damage.lock().unrepairable.contains(&reference);
+        is_unrepairable && self.is_corrupt(reference, location, with_payload)
+    }
+
+    /// Returns whether the bytes of a message are wrong or cut off. A failed read does not show that, because the disk
+    /// may recover.
+    fn is_corrupt(&self, reference: MessageRef, location: Location, with_payload: bool) -> bool {
         let Some(segment) = self.state.read().find_segment(location.offset) else { return false };
         match self.file_system.read_ranges(segment.file(), &location.get_ranges(segment.offset, with_payload)) {
             Ok(parts) => parts

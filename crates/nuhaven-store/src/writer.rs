@@ -245,10 +245,12 @@ impl Storage for Writer {
             self.shared.read_open_message(reference).or_else(|| self.restore_from_mirror(reference))
         });
         message.or_else(|| {
-            self.shared.read_delivered_message(
-                self.shared.find_delivery_or_fail(Key::Slot(reference.slot)),
-                Some(reference.id),
-            )
+            self.shared
+                .read_delivered_message(
+                    self.shared.find_delivery_or_fail(Key::Slot(reference.slot)),
+                    Some(reference.id),
+                )
+                .into_message()
         })
     }
 

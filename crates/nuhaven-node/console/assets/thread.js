@@ -27,6 +27,7 @@ export class Thread {
   #limit = PAGE_MESSAGE_COUNT;
   #needsSorting = true;
   #isStopped = false;
+  #hasLostReply = false;
   #selectedId;
 
   /** @param {string} id */
@@ -87,12 +88,13 @@ export class Thread {
       const page = await getRecords(`v1/messages/${id}/replies?${query}`).catch(ignoreNotFound);
       for (const record of page?.records ?? []) {
         entry.replyCursor = record.cursor;
+        this.#hasLostReply ||= !("id" in record);
         if (!("id" in record) || this.#entries.has(record.id)) continue;
         this.#entries.set(record.id, { delivery: record });
         this.#replyCount++;
       }
     }
-    return undefined;
+    return this.#hasLostReply ? "Missing: a reply is damaged on this node, and no member has it." : undefined;
   }
 
   /** @param {Delivery} delivery */

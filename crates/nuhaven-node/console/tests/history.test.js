@@ -52,6 +52,14 @@ testPage("quotes what a reply answers at every depth, and opens its thread by li
   await checkLayout(page, "unknown-message");
 });
 
+testPage("marks a thread that lacks a damaged reply", async (page) => {
+  const id = await localNode.publishMessage("Route 9 is open.");
+  const gap = { cursor: "0", sender: remoteNode.name, sender_id: 1, first_seq: "1", last_seq: "1" };
+  await page.route(`**/${id}/replies?*`, (route) => route.fulfill({ body: `${JSON.stringify({ gap })}\n` }));
+  await page.goto(`${localNode.api}/#message=${id}`);
+  await page.locator("#thread-summary.error", { hasText: "a reply is damaged" }).waitFor();
+});
+
 testPage("loads a long thread in pages", async (page) => {
   const id = await localNode.publishMessage("All gauges, report.");
   await localNode.publishMessages(120, { links: [id] });

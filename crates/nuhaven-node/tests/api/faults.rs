@@ -251,3 +251,44 @@ fn reused_key_of_a_damaged_message_does_not_wait_forever_for_an_offline_member()
     let line = node.get("/v1/deliveries?follow=true").read_lines().next();
     assert!(matches!(line, Some(StreamLine::Heartbeat(_))), "the damaged message is no gap yet: {line:?}");
 }
+
+#[test]
+fn holder_that_cannot_read_a_message_does_not_make_it_a_gap() {
+    let mut network = Network::create(2, |_| {});
+    let message = Incarnation::new(&network, 0, 1).sign_text(&"Route 9 is closed. ".repeat(1000));
+    network.nodes.iter().for_each(|node| write_deliveries(node, &[(&message, DeliveryNotes::default())]));
+    network.start_stopped_nodes();
+    network.nodes.iter_mut().for_each(|node| node.stop());
+    damage_bytes(&network.nodes[0], &message.payload());
+    let (locations, file_system) =
+        (find_bytes(&network.nodes[1], &message.payload()), network.nodes[1].file_system.clone());
+    let set_failure_count = |failure_count| {
+        for &(file, offset) in &locations {
+            file_system.fail_sector(file, offset + 8192, failure_count).unwrap();
+        }
+    };
+    set_failure_count(u32::MAX);
+    network.start_stopped_nodes();
+    let mut lines = network.nodes[0].get("/v1/deliveries?follow=true").read_lines();
+    let line = lines.next().unwrap();
+    assert!(matches!(&line, StreamLine::Heartbeat(_)), "{line:?}");
+    set_failure_count(0);
+    let line = lines.find(|line| !matches!(line, StreamLine::Heartbeat(_))).unwrap();
+    assert!(matches!(&line, StreamLine::Delivery(record) if record.id == get_id(&message)), "{line:?}");
+}
+
+#[test]
+fn unrepairable_reply_is_a_gap_among_the_replies() {
+    let mut network = Network::create(1, |_| {});
+    let mut sender = Incarnation::new(&network, 0, 1);
+    let cited = sender.sign_text("open");
+    let replies = ["correction: closed", "acknowledged"].map(|text| sender.sign_reply(text, &[&cited]));
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[&cited, &replies[0], &replies[1]].map(|message| (message, DeliveryNotes::default())));
+    node.start();
+    node.stop();
+    damage_bytes(node, &replies[0].payload());
+    node.start();
+    let lines = Vec::from_iter(node.get(&format!("/v1/messages/{}/replies", get_id(&cited))).read_lines());
+    assert!(matches!(lines[..], [StreamLine::Gap(_), StreamLine::Delivery(_)]), "{lines:?}");
+}

@@ -159,6 +159,10 @@ impl Responder {
         found: Found,
         transmits: &mut Vec<Transmit>,
     ) -> usize {
+        // A refusal counts toward a gap at the requester.
+        if found == Found::Unreadable {
+            return 0;
+        }
         let Some(message) = found.into_message() else {
             if let Lookup::Delivery(slot) | Lookup::Message(crate::types::MessageRef { slot, .. }) = lookup {
                 self.refuse_pull(peer, slot);

@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, fmt, io, ops::Range};
 
 use bytes::Bytes;
 
+use crate::block::BlockFile;
+
 /// A flat directory. File contents are durable after `sync_file`, and names after `sync_directory`.
 pub trait FileSystem: Send + Sync + 'static {
     /// Returns the size of each file.
@@ -78,11 +80,19 @@ pub enum FileId {
     Run(u64, u64),
     /// An unfinished checkpoint or index.
     Temporary(u64),
+    /// Sparse. The repairs of unreadable sectors in the file that has this number in [`FileId::get_patch_file`].
+    Patches(u64),
 }
 
 impl FileId {
     pub fn is_index(self) -> bool {
         matches!(self, Self::Table(_) | Self::Postings(_) | Self::Run(..))
+    }
+
+    /// Returns the file that holds the repairs of this one's unreadable sectors, at the same offsets.
+    pub fn get_patch_file(self) -> Self {
+        let source = if self == Self::Journal { BlockFile::for_journal(0) } else { self.into() };
+        Self::Patches(source.tag)
     }
 
     fn parse(name: &str) -> Option<Self> {
@@ -100,6 +110,7 @@ impl FileId {
             "table" => Self::Table(numbers.next()??),
             "run" => Self::Run(numbers.next()??, numbers.next()??),
             "tmp" => Self::Temporary(numbers.next()??),
+            "patches" => Self::Patches(numbers.next()??),
             _ => return None,
         };
         (file.to_string() == name).then_some(file)
@@ -120,6 +131,7 @@ impl fmt::Display for FileId {
             Self::Table(offset) => write!(formatter, "{offset:016x}.table"),
             Self::Run(first, end) => write!(formatter, "{first:012x}-{end:012x}.run"),
             Self::Temporary(number) => write!(formatter, "{number:016x}.tmp"),
+            Self::Patches(number) => write!(formatter, "{number:016x}.patches"),
         }
     }
 }

@@ -3,6 +3,7 @@
 use super::Flusher;
 use super::retention::SEGMENTS_PER_MAX_AGE;
 use crate::StoreError;
+use crate::file_system::sectors::remove_block_file;
 use crate::key_file::{KeyEntry, KeyFile, KeyFileWriter};
 use crate::record::LogRecord;
 use crate::shared::Shared;
@@ -113,6 +114,6 @@ impl Flusher {
 
     fn replace_key_files(&mut self, removed: Vec<KeyFile>, added: Option<KeyFile>) -> Result<(), StoreError> {
         self.sync_operations([Operation::Record(LogRecord::KeyFiles(removed.clone(), added))])?;
-        Ok(removed.iter().try_for_each(|file| self.shared.file_system.remove_file(file.file()))?)
+        Ok(removed.iter().try_for_each(|file| remove_block_file(&*self.shared.file_system, file.file()))?)
     }
 }

@@ -6,6 +6,7 @@ use nuhaven_proto::types::MessageRef;
 
 use super::Flusher;
 use crate::StoreError;
+use crate::file_system::sectors::remove_block_file;
 use crate::record::{Location, LogRecord, to_mirror_reference};
 use crate::state::Segment;
 use crate::writer::Operation;
@@ -48,7 +49,7 @@ impl Flusher {
             tracing::warn!(file = %segment.file(), "an undelivered message is unreadable; its pruned file is kept");
         } else if !self.shared.state.read().is_needed(&segment) {
             self.sync_operations([Operation::Record(LogRecord::Delete(segment.offset))])?;
-            self.shared.file_system.remove_file(segment.file())?;
+            remove_block_file(&*self.shared.file_system, segment.file())?;
             self.shared.file_system.sync_directory()?;
         }
         Ok(Progress::Finished)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Flusher;
 use crate::block::{BlockFile, FORMAT_VERSION};
 use crate::checkpoint::{Snapshot, write_checkpoint};
-use crate::file_system::sectors::create_filler;
+use crate::file_system::sectors::{create_filler, remove_block_file};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
 use crate::record::encode_metadata;
 use crate::version_map::BucketKey;
@@ -69,7 +69,7 @@ impl Flusher {
         let checkpoint_size = write_checkpoint(file_system, FileId::Segment(segment.end_offset()), salt, &state.log)?;
         self.count_written_bytes(checkpoint_size);
         if state.required_snapshot != state.log.extension.snapshot {
-            file_system.remove_file(state.required_snapshot.file())?;
+            remove_block_file(file_system, state.required_snapshot.file())?;
         }
         let (mut run, mut postings_size) = (None, None);
         if segment.entry_count > 0 && !self.is_starting {

@@ -182,3 +182,45 @@ fn small_syncs_take_little_more_space_than_their_records() {
     println!("size_per_message {size_per_message}");
     assert!(size_per_message < 2000);
 }
+
+#[test]
+fn repairs_during_read_errors_overwrite_no_other_bytes() {
+    let original = create_disk();
+    let messages = create_chain(0, 1..40, 300);
+    let mut store = open_store(&original, 1);
+    store.deliver_messages(&messages);
+    store.deliver_messages(&create_chain(1, 1..2, 40_000));
+    let expected = open_store(&original.take_snapshot(), 2).read_all_entries().unwrap();
+    let (file, size) = find_last_segment(&original);
+    for offset in (0..size).step_by(SECTOR_SIZE as usize) {
+        let disk = original.take_snapshot();
+        let mut store = open_store(&disk, 2);
+        disk.fail_sector(file, offset, u32::MAX).unwrap();
+        store.advance_minutes(2).unwrap();
+        // Peers retain only every second message.
+        for message in messages.iter().step_by(2) {
+            store.commit_records(&[Record::Repair(message)]);
+        }
+        drop(store);
+        disk.fail_sector(file, offset, 0).unwrap();
+        assert!(open_store(&disk, 3).read_all_entries().is_ok_and(|entries| entries == expected), "offset {offset}");
+    }
+}
+
+#[test]
+fn patches_outlast_a_restart_and_are_pruned_with_their_segment() {
+    let (disk, messages) = (create_disk(), create_chain(0, 1..4, 40_000));
+    let open_small_store =
+        |nonce| TestStore::try_open(disk.clone(), Config { max_bytes: 1 << 20, ..Config::new(nonce) }).unwrap();
+    open_small_store(1).deliver_messages(&messages);
+    let first_sector = read_files(&disk)[0].1.windows(64).position(|bytes| bytes == messages[0].header().signature());
+    disk.fail_sector(FileId::Segment(0), first_sector.unwrap() as u64, u32::MAX).unwrap();
+    let mut store = open_small_store(2);
+    assert!(matches!(store.read_all_entries(), Err(ReadError::Damaged(_))));
+    store.commit_records(&Vec::from_iter(messages.iter().map(Record::Repair)));
+    let mut store = open_small_store(3);
+    assert_eq!(store.read_all_entries().unwrap().len(), messages.len());
+    (4..80).for_each(|index| store.deliver_messages(&create_chain(0, index..index + 1, 20_000)));
+    let names = Vec::from_iter(disk.list_files().unwrap().keys().map(FileId::to_string));
+    assert!(!names.iter().any(|name| name.starts_with("0000000000000000.")), "{names:?}");
+}
