@@ -53,7 +53,43 @@ probably only slow. Their seeds are unknown.
 | Just before 092e0fe | 807001 | 856 | 8 |
 | 2d3ab5d | 820001 | 1,389 | 15 |
 
-Each series was stopped with up to ten schedules still running. The last reached seed 821396. Its violations, none traced:
-- Totality: 820353, 820395, 820487, 820503, 820762, 820877, 821109, 821127, 821142, 821161, 821253.
-- Order or repeats: 820061, 820823.
-- Others: 820382, 821047. In 820382 a client's cursor was pruned, in a schedule with a flipped bit.
+Each series was stopped with up to ten schedules still running.
+
+## The series at 2d3ab5d
+
+Every seed was reproduced at that commit, and traced with the same logging.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 820823 | A copy arrived after the node had pruned its original | [U7](bug-U7-update-identity.md) |
+| 820061 | Copies of skipped updates came after the successor of their gap | [M25](bug-M25-copy-of-skipped-update-out-of-order.md) |
+| 820877, 821127, 821253 | After a cold start with the minimum of voters, a searching node did not vote | [M4](bug-M4-search-stops-quorum.md) |
+| 820353, 820503, 820762, 821109, 821142, 821161 | A log of 1 MiB made the backlog count as full, so pruned history was fetched as headers first, and its payloads one per round trip | With only the minimum size of 2bbbfba applied, none is late; 821142 then has a reordering, which was not traced. Larger backlogs: [M19](bug-M19-slow-catch-up-with-small-limit.md) |
+| 821047 | By reading, the same: a suspended chain was not fetched, until the others had pruned a new message | Passes at 720d581. Not checked with that change alone |
+| 820395 | Six restarts in 0.6 s used up the node's handshakes for 3 s. Probes that had waited for them then set the pull timeout to 2.8 s | With only the `repair/` part of 2bbbfba applied, 3.1 s of the limit are used |
+| 820487 | Traced at 720d581: a member's merged answer claimed slots that it lacked | [M22](bug-M22-merged-holdings-delay-gap.md) |
+| 820382 | A start pruned a delivery of the interrupted write from a log of 1 MiB. The flipped bit was at another node | The 410 is correct; see below |
+| 821290 | No hang. The vote monitor checked a whole undelivered chain for every vote, which took 88% of the time | The monitor remembers checked branches |
+
+## The series at 720d581
+
+4,103 schedules from seed 900001 had 24 violations.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 901017, 901206 and eight more | The schedule applied a roster at a revoked node, and took the refusal for a violation | The simulator now requires that refusal |
+| 900080 | As 820382 | The client reads such entries from a copy of the disk. This is the one outcome that the checker accepts and did not before |
+| 900219, 901029; by their violations alone 901084, 901632, 901823, 901920, 903562 | As 820823 | U7 |
+| 900757 | As 820061 | M25 |
+| 902814; by its violation alone 904023 | As 820877 | M4 |
+| 902044, 902729 | As 820487 | M22 |
+| 900099 | Each refused pull cost 2 s | [M23](bug-M23-refusal-delays-next-pull.md) |
+
+Two short series on intermediate commits showed these further forms:
+- 910535: as 820877, without a cold start.
+- 920454: as 820877. A link that one node had delivered lacked its quorum for 10 s, so that node took it for stranded and failed its reply.
+- 910149: M19 with a flood's backlog, 28 s late.
+- 920817: a flood's backlog of about 20 MB took 5.2 s ([M12](bug-M12-backlog-not-oldest-first.md)).
+
+A restart loop leaves the least slack. A member gets four handshakes at once and then one per 3 s, and retries once per second, so nine of the ten slowest schedules
+that were examined used 4.1 to 4.4 s of the limit after one. None exceeded it at 720d581, so the limit on handshakes is unchanged.

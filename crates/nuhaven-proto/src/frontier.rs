@@ -66,6 +66,12 @@ impl Frontier {
         }
     }
 
+    /// Returns true if the delivered `slot` is in its sender's latest chain, or is known to be an ancestor of it.
+    pub fn precedes_latest_chain(&self, slot: Slot) -> bool {
+        let earlier = self.get_chains(slot.sender).iter().rev().skip(1);
+        earlier.take_while(|chain| chain.last >= slot).all(|chain| !chain.is_tip)
+    }
+
     fn insert_chain(&mut self, chain: Chain) {
         let sender_index = chain.last.sender.index();
         self.senders

@@ -107,7 +107,7 @@ impl TestNode {
     /// Returns the deliveries.
     pub fn apply_rules(&mut self) -> Vec<MessageRef> {
         let mut deliveries = Vec::new();
-        while self.broadcast.has_changes() {
+        while self.broadcast.has_changes() || self.broadcast.finish_gap_waits() {
             self.broadcast.evaluate_changes(&mut self.log, self.permission);
             while let Some(delivery) = self.broadcast.poll_delivery(&mut self.log) {
                 deliveries.push(delivery.header.reference());

@@ -2,7 +2,9 @@
 
 use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::types::MemberId;
+use nuhaven_proto::message::{Content, Draft, Header};
+use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Seq, Slot};
+use nuhaven_proto::wire::Packet;
 use nuhaven_store::{EntryBody, ReadOptions};
 
 use crate::script::{Run, Script, TOTALITY_MS};
@@ -252,4 +254,128 @@ fn damaged_message_becomes_a_gap_only_when_every_member_has_answered() {
     run.run_for(TOTALITY_MS);
     let is_gap = Vec::from_iter(read_bodies(&run).iter().map(|body| matches!(body, EntryBody::Gap(_))));
     assert_eq!(is_gap, Vec::from_iter((0..MESSAGE_COUNT).map(|index| index == damaged_index)));
+}
+
+/// The test signs this member's messages.
+const INJECTED_SENDER: usize = 9;
+
+fn create_update(payload: &'static str) -> Content {
+    Content { key_hash: KeyHash::from_key(payload.as_bytes()), payload: payload.into(), ..Content::default() }
+}
+
+/// Starts a network that prunes after 10 s, without [`RETURNING`], and delivers the update "first".
+fn start_with_first_update() -> (Run, MessageRef) {
+    let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.set_reachability(|_, receiver| receiver != RETURNING);
+    let first = run.inject_message(INJECTED_SENDER, 1, create_update("first"));
+    run.run_until(8000);
+    (run, first)
+}
+
+fn change_roster(run: &mut Run) {
+    run.simulation.apply_action(&Action::RotateKey { node: 2 });
+    run.simulation.apply_action(&Action::SpreadRoster);
+    run.run_for(1500);
+}
+
+/// Changes the roster, and delivers `payload` as the first message of a chain in the new version.
+fn open_chain_in_new_roster(run: &mut Run, prev: Option<MessageRef>, payload: &'static str) -> MessageRef {
+    change_roster(run);
+    let version = run.simulation.roster().roster().version;
+    let slot =
+        Slot { sender: MemberId(INJECTED_SENDER as u16), seq: Seq::new(version, 100_000 * u32::from(version), 0) };
+    let reference = run.inject_draft(Draft { slot, prev, content: create_update(payload), ..Draft::default() });
+    run.run_for(1000);
+    reference
+}
+
+/// Restarts [`RETURNING`] once "first" is pruned and its `copy` is not, and delays the fetch of `copy`.
+#[track_caller]
+fn assert_copy_precedes_second_update(mut run: Run, copy: MessageRef) {
+    run.run_until(15_000);
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        packet.class <= Class::Control
+            || !Header::decode(packet.bytes.clone()).is_ok_and(|header| header.id() == copy.id)
+    })));
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(2500);
+    run.simulation.set_packet_filter(None);
+    run.run_for(TOTALITY_MS);
+    assert_ne!(run.list_gaps(RETURNING), [], "precondition: the original is skipped");
+    let records = run.iter_deliveries(RETURNING).filter(|delivery| delivery.notes.duplicate_of.is_none());
+    let records = records.map(|delivery| (delivery.header.key_hash(), delivery.notes.is_late));
+    assert_eq!(Vec::from_iter(records), ["first", "second"].map(|payload| (create_update(payload).key_hash, false)));
+}
+
+#[test]
+fn copy_of_a_skipped_update_precedes_the_successor_of_its_original() {
+    let (mut run, first) = start_with_first_update();
+    run.inject_successor(first, create_update("second"));
+    run.run_for(1000);
+    let copy = open_chain_in_new_roster(&mut run, None, "first");
+    run.inject_successor(copy, create_update("second"));
+    assert_copy_precedes_second_update(run, copy);
+}
+
+#[test]
+fn copy_of_a_skipped_update_precedes_a_later_chain_that_continues_its_original() {
+    let (mut run, first) = start_with_first_update();
+    let copy = open_chain_in_new_roster(&mut run, None, "first");
+    open_chain_in_new_roster(&mut run, Some(first), "second");
+    assert_copy_precedes_second_update(run, copy);
+}
+
+#[test]
+fn older_of_two_updates_that_follow_a_gap_is_delivered_first() {
+    let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.set_reachability(|_, receiver| receiver != RETURNING);
+    let saved = run.inject_message(INJECTED_SENDER, 1, create_update("saved"));
+    run.run_for(500);
+    let first = run.inject_successor(saved, create_update("first"));
+    run.run_until(8000);
+    // The copy has an earlier timestamp than this update, and a higher `seq`.
+    let (slot, content) = (first.slot.with_index(2), create_update("second"));
+    run.inject_draft(Draft { slot, prev: Some(first), content, timestamp_micros: 1_000_000, ..Draft::default() });
+    run.run_for(1000);
+    let copy = open_chain_in_new_roster(&mut run, Some(saved), "first");
+    run.inject_successor(copy, create_update("second"));
+    assert_copy_precedes_second_update(run, copy);
+}
+
+/// A node with a gap over both originals would deliver a copy of only the first after a copy of the second.
+#[test]
+fn saved_update_of_an_earlier_incarnation_is_not_copied_without_its_successors() {
+    const SENDER: usize = 1;
+    let set_filter = |run: &mut Run, max_sent_version: u16, receives_votes: bool| {
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| match packet.class {
+            Class::Vote => receives_votes || packet.receiver.index() != SENDER,
+            Class::Control => {
+                let has_votes =
+                    matches!(Packet::decode(&packet.bytes), Some(Packet::MergedFrame(_) | Packet::Answers(_)));
+                receives_votes || packet.receiver.index() != SENDER || !has_votes
+            }
+            _ => Header::decode(packet.bytes.clone()).unwrap().slot().seq.roster_version() <= max_sent_version,
+        })));
+    };
+    let count_signed = |run: &mut Run| run.simulation.get_engine(SENDER).get_counters().published_messages;
+    let mut script = Script::new(10);
+    let expected = [100, 4000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
+    let mut run = script.start_run();
+    set_filter(&mut run, 0, true);
+    run.run_until(1000);
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.run_until(4100);
+    set_filter(&mut run, 1, false);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(3), expected, "precondition: the other members have both originals");
+    change_roster(&mut run);
+    set_filter(&mut run, 1, true);
+    run.run_for(3000);
+    assert_eq!(count_signed(&mut run), 3, "precondition: this process has signed one original and two copies");
+    assert_eq!(run.list_publications(SENDER), expected, "precondition: the originals are saved");
+    change_roster(&mut run);
+    assert_eq!(count_signed(&mut run), 3);
+    assert_eq!(run.simulation.get_engine(SENDER).list_pending(), []);
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::gap_order::GapWait;
 use super::links::LinkCheck;
 use super::tally::{Planes, Tally, WordMasks};
 use super::voter_ends::VoterEnds;
@@ -142,6 +143,7 @@ pub struct Chain {
     pub queried_end: u32,
     /// The usual peers refuse the head, and a quorum has answered that no honest member has delivered it.
     pub is_head_unavailable: bool,
+    pub gap_wait: GapWait,
     pub is_changed: bool,
     /// The slots to evaluate, or all of them.
     pub changed_indexes: SmallVec<[u32; 4]>,
@@ -432,7 +434,7 @@ impl Chain {
             (self.awaited_since, self.awaited_end) = (now, self.ends.voted);
         }
         (self.next_index, self.last_id, self.advanced_at, self.extra_lookahead) = (last_index + 1, last_id, now, 0);
-        self.is_head_unavailable = false;
+        (self.is_head_unavailable, self.gap_wait) = (false, GapWait::None);
         self.mark_slot_changed(self.next_index);
     }
 

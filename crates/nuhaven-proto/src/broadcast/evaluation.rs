@@ -357,6 +357,9 @@ impl Broadcast {
         if !apply_rules(&facts, &self.get_quorums(chain)).deliver {
             return None;
         }
+        if self.try_start_gap_wait(chain, position, history) {
+            return None;
+        }
         let header = &chain.versions[position].details.as_ref()?.header;
         let Poll::Ready(key_use) = history.poll_key_use(header) else {
             let following = chain.versions.range(position + 1..).take(MAX_PARALLEL_KEY_LOOKUPS);

@@ -13,6 +13,7 @@
 //! | `progress` | What is missing or stalled |
 //! | `backlog_size` | The bytes that a catch-up may store |
 //! | `pruned` | The history that most members have pruned |
+//! | `gap_order` | Which chain of a sender is delivered first after a gap |
 
 mod admission;
 mod announcement;
@@ -20,6 +21,7 @@ mod backlog_size;
 mod chain;
 mod evaluation;
 mod evidence;
+mod gap_order;
 mod holes;
 mod links;
 mod progress;
@@ -91,6 +93,8 @@ pub struct Broadcast {
     chains_with_holes: BTreeSet<Slot>,
     /// See [`Self::set_unrecovered_senders`].
     unrecovered_senders: BTreeSet<MemberId>,
+    /// The senders that may have a chain in [`gap_order::GapWait::Waiting`].
+    gap_wait_senders: BTreeSet<MemberId>,
     must_restart_stream: bool,
     backlog: Backlog,
     backlog_size: BacklogSize,
@@ -117,6 +121,7 @@ impl Broadcast {
             forked_chains: BTreeSet::new(),
             chains_with_holes: BTreeSet::new(),
             unrecovered_senders: BTreeSet::new(),
+            gap_wait_senders: BTreeSet::new(),
             must_restart_stream: false,
             backlog: Backlog::default(),
             backlog_size: BacklogSize::default(),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::Broadcast;
-use super::chain::{Chain, Ends};
+use super::chain::{Chain, Ends, Version};
 use super::rules::{Facts, apply_rules};
 use crate::types::{MessageId, Slot, Votes};
 use crate::wire::Target;
@@ -94,6 +94,10 @@ impl Chain {
     /// Returns the last slot that an honest member has delivered, unless this node has too.
     pub(super) fn get_last_delivered_elsewhere(&self) -> Option<Slot> {
         (self.ends.delivered > self.next_index).then(|| self.first.with_index(self.ends.delivered - 1))
+    }
+
+    fn find_complete_head(&self) -> Option<&Version> {
+        self.versions.range(self.find_slot(self.next_index)).find(|version| version.is_decided && version.is_stored())
     }
 
     /// Other members may deliver and cite the head at any time, so it has only the last round's part of the timeout.
@@ -331,16 +335,18 @@ impl Broadcast {
     }
 
     /// Returns the chain whose undecided or missing head the delivery of `slot` waits for.
-    fn find_blocking_chain(&self, mut slot: Slot) -> Option<&Chain> {
+    fn find_blocking_chain(&self, slot: Slot) -> Option<&Chain> {
+        self.find_awaited_chain(slot).filter(|chain| chain.find_complete_head().is_none())
+    }
+
+    /// Returns the chain whose head the delivery of `slot` waits for, and that waits for no other slot.
+    pub(super) fn find_awaited_chain(&self, mut slot: Slot) -> Option<&Chain> {
         for _ in 0..MAX_DEPENDENCY_DEPTH {
             let chain = self.get_chain(slot)?;
-            let mut heads = chain.versions.range(chain.find_slot(chain.next_index));
-            let Some(head) = heads.find(|version| version.is_decided && version.is_stored()) else {
-                return Some(chain);
-            };
-            let header = &head.details.as_ref()?.header;
-            slot =
-                header.prev().into_iter().chain(header.links()).find(|cited| !self.frontier.contains(cited.slot))?.slot;
+            let header = chain.find_complete_head().and_then(|head| Some(&head.details.as_ref()?.header));
+            let mut cited = header.into_iter().flat_map(|header| header.prev().into_iter().chain(header.links()));
+            let Some(awaited) = cited.find(|cited| !self.frontier.contains(cited.slot)) else { return Some(chain) };
+            slot = awaited.slot;
         }
         None
     }

@@ -148,7 +148,7 @@ impl Engine {
     /// Applies the rules until nothing changes, and appends the votes and deliveries to the log.
     pub(super) fn apply_rules(&mut self) {
         let (now, permission) = (self.now.monotonic, self.get_permission());
-        while self.broadcast.has_changes() {
+        while self.broadcast.has_changes() || self.broadcast.finish_gap_waits() {
             self.retry_claims();
             let (log, lookups) = (self.durability.log(), &mut self.lookups);
             self.broadcast.evaluate_changes(&mut LogHistory::new(log, lookups, Purpose::Check), permission);

@@ -219,7 +219,8 @@ impl Publisher {
         if let Some(saved) = saved_copy {
             // If the new chain does not descend from the saved message, only a copy keeps the order of the updates.
             let slot = saved.reference.slot;
-            let needs_copy = stranded.is_above_fork(slot) || (slot < header.slot() && broadcast.is_superseded(slot));
+            let needs_copy = stranded.is_above_fork(slot)
+                || (slot < header.slot() && !broadcast.frontier().precedes_latest_chain(slot));
             if needs_copy && let Err(cause) = &content {
                 tracing::error!(id = %saved.reference.id, %cause, "cannot sign a saved update again; members may lack it");
             }

@@ -73,7 +73,7 @@ fn compacted_later_chain_takes_no_lookups_from_the_chain_that_it_waits_for() {
         }
         log.finished.append(&mut log.unfinished);
         broadcast.mark_sender_changed(MemberId(1));
-        while broadcast.has_changes() {
+        while broadcast.has_changes() || broadcast.finish_gap_waits() {
             broadcast.evaluate_changes(&mut log, Permission::Feedback);
             delivered_count += std::iter::from_fn(|| broadcast.poll_delivery(&mut log)).count();
         }
