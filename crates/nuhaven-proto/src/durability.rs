@@ -202,12 +202,8 @@ mod tests {
         fn find_saved_key(&mut self, _: KeyHash, _: bool) -> Option<crate::storage::SavedKey> {
             None
         }
-        fn find_pruned_update(
-            &mut self,
-            _: MemberId,
-            _: KeyHash,
-        ) -> Option<(MessageRef, crate::message::UpdateDigest)> {
-            None
+        fn list_pruned_updates(&mut self, _: &crate::message::Header) -> Vec<(MessageRef, KeyHash)> {
+            Vec::new()
         }
         fn find_pruned_copy(&mut self, _: Slot, _: Slot) -> Option<(MessageId, bool)> {
             None

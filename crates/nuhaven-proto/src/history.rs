@@ -195,10 +195,10 @@ impl History for LogHistory<'_> {
 
     fn poll_key_use(&mut self, header: &Header) -> Poll<KeyUse> {
         let sender = header.slot().sender;
-        if let Some((original, digest)) = self.storage.find_pruned_update(sender, header.key_hash())
-            && ready!(self.poll_update_digest(header)) == digest
-        {
-            return Poll::Ready(KeyUse { original: Some(original), content_key: None });
+        for (original, content_key) in self.storage.list_pruned_updates(header) {
+            if derive_content_key(ready!(self.poll_update_digest(header))) == content_key {
+                return Poll::Ready(KeyUse { original: Some(original), content_key: None });
+            }
         }
         let Some(first) = ready!(self.poll_key(sender, header.key_hash())) else {
             return Poll::Ready(KeyUse { original: self.find_pruned_original(header), content_key: None });

@@ -55,8 +55,9 @@ pub trait Storage: Send {
     /// Returns the digest, with its own id, of the latest message that was the last delivery of `sender` when it was pruned.
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest>;
 
-    /// Returns a pruned delivery with this idempotency key and its update digest, if the log still has both.
-    fn find_pruned_update(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<(MessageRef, UpdateDigest)>;
+    /// Lists the pruned deliveries that the log remembers and that `header` may repeat, each with its content key. They
+    /// have its sender and its idempotency key, unexpired at its timestamp, and belong to other incarnations.
+    fn list_pruned_updates(&mut self, header: &Header) -> Vec<(MessageRef, KeyHash)>;
 
     /// Returns the id of the first copy of the update in the pruned `slot`, if the log still has it, and whether that
     /// delivery is an alias or has a pruned alias below `end`.

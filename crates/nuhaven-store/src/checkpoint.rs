@@ -1,8 +1,9 @@
 //! Writes and reads the first block of a segment.
 //!
 //! Its metadata is the frontier, the open versions that differ from the [`Snapshot`], the serialized fields of
-//! [`Checkpoint`], its [`Extension`], the versions of the snapshot that a discard has changed, its [`Updates`], and its
-//! [`OutdatedUpdates`]. Format 1 lacks the last four, format 2 the last two, and format 3 the last one.
+//! [`Checkpoint`], its [`Extension`], the versions of the snapshot that a discard has changed, its [`Updates`], its
+//! [`OutdatedUpdates`] and its [`PrunedUpdates`]. Format 1 lacks the last five, format 2 the last three, and format 3 the
+//! last two.
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::storage::OutdatedUpdates;
@@ -10,6 +11,7 @@ use nuhaven_proto::types::MessageRef;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, BlockFile, BlockReader};
+use crate::pruned_updates::PrunedUpdates;
 use crate::record::encode_metadata;
 use crate::state::{Checkpoint, Extension, Updates};
 use crate::version_map::StoredVersion;
@@ -39,7 +41,7 @@ pub fn write_checkpoint(
 ) -> Result<u64, StoreError> {
     let (versions, discards) = log.open_versions.list_changes(log.extension.snapshot);
     let format_3 = (&log.frontier, versions, log, &log.extension, discards, &log.updates);
-    let metadata = encode_metadata(&(format_3, log.outdated_updates));
+    let metadata = encode_metadata(&(format_3, (log.outdated_updates, &log.pruned_updates)));
     let target = BlockFile { file: FileId::Temporary(0), ..file.into() };
     let size = target.write_block(file_system, 0, salt, metadata, [])?;
     file_system.rename_file(target.file, file)?;
@@ -51,15 +53,20 @@ pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Ch
     type Format1 = (Frontier, Vec<StoredVersion>, Checkpoint);
     type Format2 = (Format1, Extension, Vec<MessageRef>);
     type Format3 = (Format2, Updates);
-    let (format_3, outdated_updates): (Format3, Option<OutdatedUpdates>) = match block.version() {
-        1 => (((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default()), None),
-        2 => ((block.decode_metadata()?, Updates::default()), None),
-        3 => (block.decode_metadata()?, None),
-        _ => block.decode_metadata()?,
-    };
+    let (format_3, (outdated_updates, pruned_updates)): (Format3, (Option<OutdatedUpdates>, PrunedUpdates)) =
+        match block.version() {
+            1 => {
+                (((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default()), Default::default())
+            }
+            2 => ((block.decode_metadata()?, Updates::default()), Default::default()),
+            3 => (block.decode_metadata()?, Default::default()),
+            _ => block.decode_metadata()?,
+        };
     let (((frontier, versions, mut log), extension, discards), updates) = format_3;
     let snapshot = extension.snapshot;
     (log.frontier, log.extension, log.updates, log.outdated_updates) = (frontier, extension, updates, outdated_updates);
+    log.pruned_updates = pruned_updates;
+    log.updates.pruned_copies.move_format_3_updates(&mut log.pruned_updates);
     if !log.is_valid() {
         return Err(block.to_error());
     }

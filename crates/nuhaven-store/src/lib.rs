@@ -21,6 +21,7 @@ mod index;
 mod key_file;
 mod lookup_queue;
 mod pruned_copies;
+mod pruned_updates;
 mod reader;
 mod record;
 mod recovery;

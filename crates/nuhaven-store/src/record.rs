@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::index::terms::HeaderTerms;
 use crate::key_file::KeyFile;
 use crate::pruned_copies::PrunedCopies;
+use crate::pruned_updates::PrunedUpdateChanges;
 use crate::version_map::StoredVersion;
 
 /// The checksums and the encoding of a message.
@@ -63,6 +64,8 @@ pub enum LogRecord {
     PrunedCopies(PrunedCopies),
     /// Format 3 lacks this variant and the following ones.
     Outdated(OutdatedUpdates),
+    /// The changes that the next [`Self::Prune`] requires.
+    PrunedUpdates(PrunedUpdateChanges),
 }
 
 /// Votes for a version that is already open: sender, `seq`, the first two bytes of the id, and the votes.

@@ -19,6 +19,7 @@ use crate::index::terms::{Term, list_header_terms};
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
 use crate::key_file::{KeyEntry, KeyFile};
 use crate::pruned_copies::PrunedCopies;
+use crate::pruned_updates::PrunedUpdates;
 use crate::record::{
     CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference,
 };
@@ -34,7 +35,7 @@ const UNDATED_BIT: u64 = 1 << 63;
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// These five are encoded separately. See [`crate::checkpoint`].
+    /// These six are encoded separately. See [`crate::checkpoint`].
     #[serde(skip)]
     pub frontier: Frontier,
     #[serde(skip)]
@@ -43,6 +44,8 @@ pub struct Checkpoint {
     pub extension: Extension,
     #[serde(skip)]
     pub updates: Updates,
+    #[serde(skip)]
+    pub pruned_updates: PrunedUpdates,
     #[serde(skip)]
     pub outdated_updates: Option<OutdatedUpdates>,
     /// Ascending, and contiguous unless pruned. In a [`State`], the last one is the active segment and the others are closed.
@@ -410,7 +413,11 @@ impl State {
             LogRecord::Outdated(updates) => self.log.outdated_updates = Some(updates),
             LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
             LogRecord::PrunedTips(tips) => self.log.extension.pruned_tips.extend(tips),
-            LogRecord::PrunedCopies(copies) => self.log.updates.pruned_copies = copies,
+            LogRecord::PrunedCopies(mut copies) => {
+                copies.move_format_3_updates(&mut self.log.pruned_updates);
+                self.log.updates.pruned_copies = copies;
+            }
+            LogRecord::PrunedUpdates(changes) => self.log.pruned_updates.apply_changes(changes),
             LogRecord::Unsaved(reference, Some(update)) => _ = self.log.updates.unsaved.insert(reference, update),
             LogRecord::Unsaved(reference, None) => _ = self.log.updates.unsaved.remove(&reference),
             LogRecord::SavedKey(key) => {

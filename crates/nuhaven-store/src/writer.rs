@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
-use nuhaven_proto::message::{Message, UpdateDigest};
+use nuhaven_proto::message::{Header, Message, UpdateDigest};
 use nuhaven_proto::storage::{
     Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, SavedKey, Storage, to_displaced_reference,
 };
@@ -320,15 +320,16 @@ impl Storage for Writer {
     }
 
     fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
-        self.shared.state.read().log.updates.pruned_copies.find_copy(slot, end)
+        let log = &self.shared.state.read().log;
+        log.updates.pruned_copies.find_copy(&log.pruned_updates, slot, end)
     }
 
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest> {
         self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
     }
 
-    fn find_pruned_update(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<(MessageRef, UpdateDigest)> {
-        self.shared.state.read().log.updates.pruned_copies.find_update(sender, key_hash)
+    fn list_pruned_updates(&mut self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
+        self.shared.state.read().log.pruned_updates.list_candidates(header)
     }
 
     fn mark_unrepairable(&mut self, reference: MessageRef) {

@@ -206,12 +206,8 @@ impl Storage for ObservedStorage {
         self.writer.find_saved_key(key_hash, may_be_retained)
     }
 
-    fn find_pruned_update(
-        &mut self,
-        sender: MemberId,
-        key_hash: KeyHash,
-    ) -> Option<(MessageRef, nuhaven_proto::message::UpdateDigest)> {
-        self.writer.find_pruned_update(sender, key_hash)
+    fn list_pruned_updates(&mut self, header: &nuhaven_proto::message::Header) -> Vec<(MessageRef, KeyHash)> {
+        self.writer.list_pruned_updates(header)
     }
 
     fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {

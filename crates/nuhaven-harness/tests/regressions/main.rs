@@ -13,6 +13,7 @@ mod lost_history;
 mod network;
 mod pending;
 mod prepared_log;
+mod pruned_copies;
 mod roster_forks;
 mod script;
 mod searches;

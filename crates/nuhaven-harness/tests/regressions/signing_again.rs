@@ -303,9 +303,8 @@ fn stored_copy_is_an_alias_after_its_original_is_pruned() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U7")]
-fn known_issue_u7_copy_that_arrives_after_its_original_is_pruned_is_a_record() {
-    assert!(is_alias_after_pruning(false), "known issue U7");
+fn copy_that_arrives_after_its_original_is_pruned_is_an_alias() {
+    assert!(is_alias_after_pruning(false));
 }
 
 /// Returns whether an update descends from the preceding one, if a lost message with a higher `seq` arrives in between.

@@ -13,10 +13,10 @@ use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
 use crate::key_file::KeyFile;
-use crate::pruned_copies::PrunedCopies;
+use crate::pruned_updates::{PrunedUpdates, select_remembered_slots};
 use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
 use crate::shared::MAX_READ_MESSAGE_COUNT;
-use crate::state::{Floors, State};
+use crate::state::{Floors, Segment, State};
 use crate::writer::Operation;
 use crate::{FileId, StoreError};
 
@@ -273,6 +273,24 @@ impl Flusher {
         loaded.flatten().map(|loaded| compute_digest(loaded.header())).collect()
     }
 
+    /// Returns the records that keep what identifies the copies of `entries`, which are those of `segment`.
+    fn list_copy_records(&self, segment: &Segment, entries: &[StoredEntry]) -> Result<Vec<LogRecord>, StoreError> {
+        let has_aliases =
+            entries.iter().filter_map(StoredEntry::as_delivery).any(|delivery| delivery.notes.duplicate_of.is_some());
+        // Format 1 sets `duplicate_of` for an equal idempotency key alone.
+        if has_aliases && !self.shared.read_format_version(segment).is_ok_and(|version| version > 1) {
+            return Ok(Vec::new());
+        }
+        let state = self.shared.state.read();
+        let selected = select_remembered_slots(&state, entries, self.config.segment_size);
+        let mut copies = state.log.updates.pruned_copies.clone();
+        copies.add_aliases(&state, entries, &selected);
+        let copies = (copies != state.log.updates.pruned_copies).then_some(LogRecord::PrunedCopies(copies));
+        drop(state);
+        let changes = PrunedUpdates::compute_changes(&self.shared, entries, &selected, self.get_max_age_micros())?;
+        Ok(copies.into_iter().chain((!changes.is_empty()).then_some(LogRecord::PrunedUpdates(changes))).collect())
+    }
+
     fn prune_oldest_entries(&mut self, limit_name: &str) -> Result<(), StoreError> {
         if self.shared.state.read().retained_segments().len() == 1 {
             self.close_segment()?;
@@ -282,9 +300,7 @@ impl Flusher {
         let entries: Vec<_> = self.shared.read_stored_entries(segment.positions())?.into_iter().flatten().collect();
         floors.extend(entries.iter().map(StoredEntry::last_slot));
         let tips = Some(self.compute_tip_digests(&entries)).filter(|tips| !tips.is_empty()).map(LogRecord::PrunedTips);
-        let copies = Some(PrunedCopies::compute_after_pruning(&self.shared, &entries)?)
-            .filter(|copies| *copies != self.shared.state.read().log.updates.pruned_copies)
-            .map(LogRecord::PrunedCopies);
+        let copies = self.list_copy_records(&segment, &entries)?;
         let records = tips.into_iter().chain(copies).chain([LogRecord::Prune(floors.last_slots().collect())]);
         self.sync_operations(Vec::from_iter(records.map(Operation::Record)))?;
         tracing::info!(file = %segment.file(), entry_count = segment.entry_count, limit = limit_name, "pruned a segment");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nuhaven_proto::message::Message;
-use nuhaven_proto::storage::{DeliveryNotes, Record, SavedKey, Storage};
+use nuhaven_proto::storage::{Record, SavedKey, Storage, derive_content_key};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 use nuhaven_store::*;
 
@@ -113,31 +113,45 @@ fn lost_sector_of_a_key_file_is_repaired() {
     }
 }
 
-fn create_copies() -> [Message; 2] {
-    [1, 2].map(|incarnation| {
-        create_message(Slot { sender: MemberId(0), seq: Seq::new(1, incarnation, 0) }, 7, Vec::new())
-    })
+/// The idempotency key of each message is its index plus `first_key`.
+fn create_incarnation(incarnation: u32, indexes: std::ops::Range<u32>, first_key: u32) -> Vec<Message> {
+    let create_slot = |index| Slot { sender: MemberId(0), seq: Seq::new(1, incarnation, index) };
+    indexes.map(|index| create_message(create_slot(index), (first_key + index).into(), Vec::new())).collect()
 }
 
+fn is_remembered(store: &mut TestStore, delivered: &Message, copy: &Message) -> bool {
+    let content_key = derive_content_key(delivered.header().compute_update_digest([]));
+    store.writer.list_pruned_updates(copy.header()) == [(delivered.header().reference(), content_key)]
+}
+
+/// Index 100 is too far from both ends to be remembered without a stored copy.
 #[test]
 fn pruned_delivery_is_remembered_while_its_copy_is_undelivered() {
-    let copies = create_copies();
-    for (delivered, open) in [(&copies[0], &copies[1]), (&copies[1], &copies[0])] {
-        let (disk, header) = (MemoryFileSystem::default(), delivered.header());
+    let chains = [1, 2].map(|incarnation| create_incarnation(incarnation, 0..200, 0));
+    for (delivered, open) in [(&chains[0], &chains[1]), (&chains[1], &chains[0])] {
+        let disk = MemoryFileSystem::default();
         let mut store = open_store(&disk, 1);
-        store.commit_records(&[
-            Record::Message(open),
-            Record::Message(delivered),
-            Record::Delivery(header, &DeliveryNotes::default()),
-        ]);
+        store.commit_records(&Vec::from_iter(open.iter().map(Record::Message)));
+        store.deliver_messages(delivered);
         prune_earlier_entries(&mut store, 1);
         let mut store = open_store(&disk, 2);
-        let expected = (header.reference(), header.compute_update_digest([]));
-        assert_eq!(store.writer.find_pruned_update(MemberId(0), header.key_hash()), Some(expected));
-        store.commit_records(&[Record::Discard(open.header().reference())]);
+        assert!(is_remembered(&mut store, &delivered[100], &open[100]));
+        store.commit_records(&Vec::from_iter(open.iter().map(|message| Record::Discard(message.header().reference()))));
         prune_earlier_entries(&mut store, 2);
-        assert_eq!(store.writer.find_pruned_update(MemberId(0), header.key_hash()), None);
+        assert_eq!(store.writer.list_pruned_updates(open[100].header()), []);
+        assert!([0, 199].into_iter().all(|index| is_remembered(&mut store, &delivered[index], &open[index])));
     }
+}
+
+/// A later roster change can decide the originals, and each roster change opens an incarnation.
+#[test]
+fn copies_of_undelivered_originals_are_remembered_after_further_incarnations() {
+    let (mut store, originals) = (open_store(&MemoryFileSystem::default(), 1), create_incarnation(1, 0..50, 0));
+    store.commit_records(&Vec::from_iter(originals.iter().map(Record::Message)));
+    let chains = [2, 3, 4].map(|incarnation| create_incarnation(incarnation, 0..300, 300 * (incarnation - 2)));
+    chains.iter().for_each(|chain| store.deliver_messages(chain));
+    prune_earlier_entries(&mut store, 1);
+    assert!(chains[0].iter().zip(&originals).all(|(copy, original)| is_remembered(&mut store, copy, original)));
 }
 
 #[test]

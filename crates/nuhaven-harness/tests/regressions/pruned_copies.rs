@@ -1,0 +1,108 @@
+//! The second copy of an update is an alias even if its node has pruned the first.
+
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_proto::message::{Content, Draft, Message};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
+
+use crate::script::{Run, Script, TOTALITY_MS};
+
+const SENDER: usize = 9;
+const MAX_AGE_MS: u64 = 5000;
+
+/// Only node 0 prunes, so the others can check every `prev`.
+fn start_run() -> Run {
+    let script = Script::new(10).with_byzantine(SENDER..10, "silent");
+    script.with_retention(MAX_AGE_MS, &Vec::from_iter(1..SENDER)).start_run()
+}
+
+fn create_content(number: u32, links: &[MessageRef]) -> Content {
+    Content { key_hash: KeyHash::from_key(&number.to_le_bytes()), links: links.to_vec(), ..Content::default() }
+}
+
+fn sign_chain(
+    run: &Run,
+    incarnation: u32,
+    mut prev: Option<MessageRef>,
+    contents: impl IntoIterator<Item = Content>,
+) -> Vec<Message> {
+    let (federation, key) = (run.simulation.roster().roster().federation, run.simulation.scenario().derive_key(SENDER));
+    let sign_message = |(content, index)| {
+        let slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(1, incarnation, index) };
+        let message = Draft { federation, slot, prev, timestamp_micros: 0, content }.sign(&key).unwrap();
+        prev = Some(message.header().reference());
+        message
+    };
+    contents.into_iter().zip(0..).map(sign_message).collect()
+}
+
+fn deliver_and_prune(run: &mut Run, messages: &[Message]) {
+    messages.iter().for_each(|message| run.send_message(message));
+    run.run_for(4 * TOTALITY_MS);
+    let last_id = messages.last().unwrap().header().id();
+    assert!(run.find_delivery(0, last_id).is_some(), "precondition: node 0 delivers the messages");
+    assert_eq!(run.simulation.get_reader(0).find_by_id(last_id).unwrap(), None, "precondition: node 0 prunes them");
+}
+
+fn list_originals(run: &Run, copies: &[Message]) -> Vec<Option<MessageId>> {
+    copies.iter().map(|copy| run.find_delivery(0, copy.header().id()).unwrap().notes.duplicate_of).collect()
+}
+
+fn list_ids(messages: &[Message]) -> Vec<Option<MessageId>> {
+    messages.iter().map(|message| Some(message.header().id())).collect()
+}
+
+/// Returns whether node 0 marks the copies of the last `copy_count` of 400 updates, after a restart.
+fn marks_late_copies(copy_count: usize) -> bool {
+    let mut run = start_run();
+    let originals = sign_chain(&run, 1, None, (0..400).map(|number| create_content(number, &[])));
+    deliver_and_prune(&mut run, &originals);
+    run.apply_operations(&[Kill, Restart], &[0]);
+    let (saved, pending) = originals.split_at(originals.len() - copy_count);
+    let prev = saved.last().map(|message| message.header().reference());
+    let copies = sign_chain(&run, 100_000, prev, pending.iter().map(Message::to_content));
+    deliver_and_prune(&mut run, &copies);
+    list_originals(&run, &copies) == list_ids(pending)
+}
+
+#[test]
+fn copies_of_the_end_of_a_pruned_incarnation_are_aliases() {
+    assert!(marks_late_copies(100));
+}
+
+#[test]
+#[should_panic(expected = "known issue U7")]
+fn known_issue_u7_copy_beyond_the_remembered_updates_is_a_record() {
+    assert!(marks_late_copies(300), "known issue U7");
+}
+
+#[test]
+fn copy_of_a_reply_is_an_alias_after_the_alias_that_it_cites_is_pruned() {
+    let mut run = start_run();
+    let first = sign_chain(&run, 1, None, [create_content(0, &[])]);
+    deliver_and_prune(&mut run, &first);
+    let alias = sign_chain(&run, 100_000, None, [create_content(0, &[])]).remove(0).header().reference();
+    let contents = [create_content(0, &[]), create_content(1, &[]), create_content(2, &[alias])];
+    let originals = sign_chain(&run, 100_000, None, contents);
+    deliver_and_prune(&mut run, &originals);
+    let prev = Some(originals[1].header().reference());
+    let copies = sign_chain(&run, 200_000, prev, [originals[2].to_content()]);
+    deliver_and_prune(&mut run, &copies);
+    assert_eq!(list_originals(&run, &copies), list_ids(&originals[2..]));
+}
+
+#[test]
+fn equal_update_with_an_expired_key_is_a_record() {
+    let mut run = start_run();
+    let first = sign_chain(&run, 1, None, [create_content(0, &[])]);
+    deliver_and_prune(&mut run, &first);
+    let prev = first[0].header().reference();
+    let second = run.inject_draft(Draft {
+        slot: Slot { seq: Seq::new(1, 100_000, 0), ..prev.slot },
+        prev: Some(prev),
+        timestamp_micros: 1000 * MAX_AGE_MS + 1,
+        content: create_content(0, &[]),
+        ..Draft::default()
+    });
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.find_delivery(0, second.id).unwrap().notes.duplicate_of, None);
+}
