@@ -152,10 +152,12 @@ impl Flusher {
                 std::mem::replace(&mut queue.operations, std::mem::take(&mut flusher.spare_operations));
             drop(queue);
             flusher.pin_next_flush();
+            // A flush that spans two segments is one step.
+            let mut min_budget = retention::MIN_RELOCATION_BUDGET;
             while !operations.is_empty() {
                 flusher.close_full_segment()?;
                 let (mut plan, free_space) = (flusher.plan_sync(&operations), flusher.get_free_space());
-                flusher.enforce_max_bytes(plan.size)?;
+                flusher.enforce_max_bytes(plan.size, std::mem::take(&mut min_budget))?;
                 if flusher.get_free_space() != free_space {
                     flusher.close_full_segment()?;
                     plan = flusher.plan_sync(&operations);
@@ -201,7 +203,7 @@ impl Flusher {
             flusher.advance_clock(elapsed, now.unix_micros)?;
             flusher.update_key_expiry();
             flusher.enforce_max_age()?;
-            flusher.enforce_max_bytes(0)?;
+            flusher.enforce_max_bytes(0, retention::MIN_RELOCATION_BUDGET)?;
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);
             if std::mem::replace(&mut flusher.maintained_batch, durable_batch) == durable_batch {
                 flusher.confirm_last_block()?;

@@ -26,7 +26,7 @@ pub(super) const SEGMENTS_PER_MAX_AGE: u64 = 8;
 const KEY_FILE_DIVISOR: u64 = 4;
 
 /// The bytes of open messages that one step may copy, at least.
-const MIN_RELOCATION_BUDGET: u64 = 256 << 10;
+pub(super) const MIN_RELOCATION_BUDGET: u64 = 256 << 10;
 /// The reserve is at most `max_bytes` divided by this.
 const RESERVE_DIVISOR: u64 = 12;
 
@@ -133,9 +133,10 @@ impl Flusher {
         Ok(())
     }
 
-    /// Frees the space for a sync of `sync_size` bytes. It copies just enough open messages to keep up with such syncs.
-    pub(super) fn enforce_max_bytes(&mut self, sync_size: u64) -> Result<(), StoreError> {
-        self.free_space(sync_size, MIN_RELOCATION_BUDGET.max((MAX_COPY_RATIO + 1) * sync_size))
+    /// Frees the space for a sync of `sync_size` bytes. It copies just enough open messages to keep up with such syncs,
+    /// and at least `min_budget` bytes.
+    pub(super) fn enforce_max_bytes(&mut self, sync_size: u64, min_budget: u64) -> Result<(), StoreError> {
+        self.free_space(sync_size, min_budget.max((MAX_COPY_RATIO + 1) * sync_size))
     }
 
     fn free_space(&mut self, sync_size: u64, mut relocation_budget: u64) -> Result<(), StoreError> {
