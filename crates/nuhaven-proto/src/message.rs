@@ -66,9 +66,18 @@ pub struct Content {
     pub content_type: String,
     pub key_hash: KeyHash,
     pub payload: Bytes,
+    /// See [`Self::record_request`]. It is not signed.
+    pub request_digest: Option<UpdateDigest>,
 }
 
 impl Content {
+    /// Keeps the digest with the link ids that the client gave. It must precede any change of `links`.
+    pub fn record_request(&mut self) {
+        if self.request_digest.is_none() && !self.links.is_empty() {
+            self.request_digest = Some(self.compute_update_digest(self.links.iter().map(|link| link.id)));
+        }
+    }
+
     pub fn check_limits(&self) -> Result<(), MessageError> {
         check_limits(self.payload.len(), self.links.len(), self.content_type.as_bytes())
     }
@@ -91,7 +100,7 @@ pub struct Draft {
 
 impl Draft {
     pub fn sign(&self, key: &NodeKey) -> Result<Message, MessageError> {
-        let Content { links, content_type, key_hash, payload } = &self.content;
+        let Content { links, content_type, key_hash, payload, .. } = &self.content;
         self.content.check_limits()?;
         let reference_count = usize::from(self.prev.is_some()) + links.len();
         let header_size = FIXED_SIZE + reference_count * REFERENCE_SIZE + content_type.len();
@@ -288,6 +297,7 @@ impl Message {
             content_type: self.header.content_type().to_owned(),
             key_hash: self.header.key_hash(),
             payload: self.payload(),
+            request_digest: None,
         }
     }
 }

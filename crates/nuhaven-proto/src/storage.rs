@@ -247,7 +247,11 @@ pub struct SavedKey {
 impl SavedKey {
     /// Returns the entry that leads from a message's id to the message that has replaced it, which may be pending.
     pub fn from_replacement(old_id: MessageId, reference: MessageRef) -> Self {
-        let key_hash = derive_replacement_key(old_id);
+        Self::from_reference(derive_replacement_key(old_id), reference)
+    }
+
+    /// Returns an entry whose `key_hash` is derived from a message id, and is no idempotency key.
+    pub fn from_reference(key_hash: KeyHash, reference: MessageRef) -> Self {
         Self { key_hash, reference, content_key: KeyHash::default(), is_from_client: true }
     }
 }

@@ -20,6 +20,7 @@ fn create_draft() -> Draft {
             content_type: "text/plain".into(),
             key_hash: KeyHash::from_key(b"report-1"),
             payload: "road closed".into(),
+            request_digest: None,
         },
     }
 }

@@ -268,6 +268,7 @@ impl Client {
             key_hash: KeyHash::from_key(content_type.as_bytes()),
             content_type,
             payload: environment.scenario.generate_payload(index),
+            request_digest: None,
         })
     }
 

@@ -2,9 +2,9 @@
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::engine::{FailureCause, Problem};
+use nuhaven_proto::engine::{FailureCause, Problem, PublishError};
 use nuhaven_proto::message::{Content, Draft};
-use nuhaven_proto::types::{KeyHash, MessageRef, Seq, Slot};
+use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Seq, Slot};
 
 use crate::script::{Run, Script, TOTALITY_MS};
 
@@ -439,4 +439,33 @@ fn known_issue_r19_saved_reply_to_a_revoked_sender_does_not_spread() {
     run.run_until(60_000);
     assert_eq!(run.list_publications(0), expected, "precondition: both updates are saved");
     assert_eq!(run.list_publications(1), expected, "known issue R19");
+}
+
+/// The node's API resolves an outbox id to a pending message, and cannot resolve it once that has expired.
+#[test]
+fn retry_with_an_unresolved_link_returns_its_update_after_that_was_signed_twice_more() {
+    let mut run = Script::new(5).start_run();
+    run.run_until(1000);
+    let outbox_id = MessageRef { id: MessageId([7; 32]), ..MessageRef::default() };
+    let retry = create_content("reply", "Detour", &[outbox_id]);
+    run.apply_operations(&[Partition], &[0]);
+    let (engine, mut request) = (run.simulation.get_engine(0), retry.clone());
+    request.record_request();
+    request.links = vec![engine.publish(Default::default(), create_content("a", "Closed", &[])).unwrap().reference];
+    engine.publish(Default::default(), request).unwrap();
+    for _ in 0..2 {
+        run.simulation.apply_action(&Action::RotateKey { node: 4 });
+        (0..4).for_each(|node| run.simulation.apply_action(&Action::ApplyRoster { node }));
+        run.run_for(200);
+    }
+    run.apply_operations(&[Heal], &[]);
+    run.run_for(2 * TOTALITY_MS);
+    run.apply_operations(&[Kill, Restart], &[0]);
+    run.run_for(TOTALITY_MS);
+    let saved = run.iter_deliveries(0).last().unwrap().header.reference();
+    assert_eq!(saved.slot.seq.roster_version(), 3, "precondition: a copy is saved");
+    let engine = run.simulation.get_engine(0);
+    assert_eq!(engine.publish(Default::default(), retry).map(|published| published.reference), Ok(saved));
+    let other = create_content("reply", "Detour", &[MessageRef::default()]);
+    assert_eq!(engine.publish(Default::default(), other).err(), Some(PublishError::KeyReused(saved.id)));
 }

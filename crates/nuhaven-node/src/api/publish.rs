@@ -67,6 +67,7 @@ pub async fn publish_message(
         content_type: String::from_utf8_lossy(content_type.unwrap_or_default()).into_owned(),
         key_hash: key.map_or_else(|| KeyHash(rand::random()), |key| caller.token.hash_idempotency_key(key)),
         payload: PAYLOAD_LIMIT.read_body(&headers, body).await?,
+        request_digest: None,
     };
     let (start, timeout) = (Instant::now(), Duration::from_millis(timeout_ms));
     let _protection = caller.connection.protect();

@@ -45,6 +45,7 @@ impl Outbox {
     ) -> Result<(), ReadError> {
         content.key_hash =
             bare_key_hash.filter(|hash| engine.find_published(*hash).is_some()).unwrap_or(content.key_hash);
+        content.record_request();
         for link in content.links.iter_mut().filter(|link| link.slot == UNKNOWN_SLOT) {
             *link = self.resolve_link(engine, link.id)?.unwrap_or(*link);
         }

@@ -239,7 +239,7 @@ impl Outbox {
 
     async fn enqueue(self: Arc<Self>, content: Content, bare_key_hash: Option<KeyHash>) -> ApiResult<Accepted> {
         let outbox_id = create_outbox_id(&content);
-        let Content { links, content_type, key_hash, payload } = content;
+        let Content { links, content_type, key_hash, payload, .. } = content;
         let links: Vec<_> = links.iter().map(|link| link.id).collect();
         let accepted = Accepted { outbox_id, reference: None, state: MessageState::Queued };
         if let Some(update) = self.queue.find_update(key_hash).filter(|update| update.is_waiting()) {

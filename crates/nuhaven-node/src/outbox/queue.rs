@@ -209,7 +209,13 @@ impl QueuedUpdate {
     /// Its links are unresolved.
     pub fn to_content(&self, payload: Bytes) -> Content {
         let links = self.metadata.links.iter().copied().map(create_unresolved_link).collect();
-        Content { links, content_type: self.metadata.content_type.clone(), key_hash: self.key_hash, payload }
+        Content {
+            links,
+            content_type: self.metadata.content_type.clone(),
+            key_hash: self.key_hash,
+            payload,
+            request_digest: None,
+        }
     }
 
     fn get_file_name(&self) -> String {

@@ -43,6 +43,7 @@ impl Incarnation {
             content_type: String::new(),
             key_hash: KeyHash::from_key(text.as_bytes()),
             payload: text.to_owned().into(),
+            request_digest: None,
         })
     }
 }

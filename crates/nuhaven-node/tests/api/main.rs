@@ -18,6 +18,7 @@ mod own_updates;
 mod publish;
 mod requests;
 mod restored_updates;
+mod retries;
 mod stalls;
 mod upgrade;
 mod verification;

@@ -333,19 +333,3 @@ fn node_with_a_queued_update_starts_on_a_full_disk() {
     network.nodes[0].publish("open again");
     assert_eq!(read_texts(&network.nodes[0]), ["closed", "open again"]);
 }
-
-#[test]
-#[should_panic(expected = "known issue U8")]
-fn known_issue_u8_retry_is_refused_after_the_replacement_of_its_link_is_pruned() {
-    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 1);
-    let message = Incarnation::new(&network, 0, 1).sign_text("closed");
-    append_records(&network.nodes[0], [Record::Displaced(&message)]);
-    network.start_stopped_nodes();
-    let (node, old_id) = (&network.nodes[0], get_id(&message));
-    let query = format!("timeout_ms=50000&link={old_id}");
-    create_request(node, "detour", &query).expect_status(201);
-    while node.get(&format!("/v1/messages/{old_id}")).send().unwrap().status() == 200 {
-        node.publish([1; 65_536]);
-    }
-    assert_eq!(create_request(node, "detour", &query).send().unwrap().status(), 201, "known issue U8");
-}

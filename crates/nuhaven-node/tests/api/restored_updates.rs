@@ -1,9 +1,9 @@
 //! Updates whose history this node has lost, has pruned or never gets.
 
-use nuhaven_client::types::{Checkpoint, Receipt};
+use nuhaven_client::types::Checkpoint;
 use nuhaven_proto::storage::Record;
 
-use crate::aliases::{create_copy, create_plain};
+use crate::aliases::create_plain;
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
 use crate::network::{Network, RequestExt};
 
@@ -41,21 +41,4 @@ fn known_issue_r18_failover_repeats_an_update_whose_original_never_spreads() {
     checkpoint.advance(2, stranded.header().slot().seq.0);
     let ids = network.nodes[0].resume(&checkpoint, "").read_ids();
     assert!(ids.is_empty(), "known issue R18");
-}
-
-#[test]
-#[should_panic(expected = "known issue U7")]
-fn known_issue_u7_retry_that_cites_a_pruned_alias_is_refused() {
-    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 1);
-    let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 1, number).sign_text("closed"));
-    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&first), create_copy(&second, &first)]));
-    network.start_stopped_nodes();
-    let (node, alias_id) = (&network.nodes[0], get_id(&second));
-    let publish = || node.post(&format!("/v1/messages?link={alias_id}")).header("idempotency-key", "reply");
-    publish().expect_json::<Receipt>(201);
-    while node.get(&format!("/v1/messages/{alias_id}")).send().unwrap().status() == 200 {
-        node.publish([0; 65_536]);
-    }
-    let status = publish().send().unwrap().status();
-    assert_ne!(status, 422, "known issue U7");
 }

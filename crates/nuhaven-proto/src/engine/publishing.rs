@@ -34,6 +34,7 @@ impl Engine {
     ) -> Result<Published, PublishError> {
         self.set_time(now);
         content.check_limits()?;
+        content.record_request();
         self.check_outbox();
         self.publisher.update_links(self.durability.log(), self.broadcast.frontier(), &mut content.links);
         if let Some(published) = self.find_same_update(&content)? {

@@ -143,6 +143,7 @@ impl Publisher {
                 Ok(Some(new)) => {
                     tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
                     context.log.append(Record::SavedKey(SavedKey::from_replacement(old.id, new.reference)));
+                    super::requests::inherit_requests(context.log, &orphan.header, new.reference);
                     self.events.push(Event::Replaced { old: old.id, new });
                     new_references.insert(old.id, new.reference);
                 }

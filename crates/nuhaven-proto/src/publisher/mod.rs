@@ -7,6 +7,7 @@
 //! | `send_window` | How many of them are in the network |
 //! | `chain_repair` | Keeps them one chain that can be echoed, across disk losses and roster changes |
 //! | `updates` | Finds the message that carries an update |
+//! | `requests` | Recognizes a retry whose links no longer resolve |
 //! | `saved_tip` | Finds the `prev` that keeps the order of updates that were signed several times |
 //! | `failures` | The updates that it has stopped sending |
 //! | `outdated` | Detects the updates of a restored data directory that newer ones may have overtaken |
@@ -16,6 +17,7 @@ mod chain_repair;
 mod failures;
 mod outbox;
 mod outdated;
+mod requests;
 mod saved_tip;
 mod send_window;
 mod signer;
@@ -305,9 +307,9 @@ impl Publisher {
         if message_count == 0 {
             self.advanced_at = context.now.monotonic;
         }
-        let key_hash = content.key_hash;
-        let published = self.sign_message(context, content, timestamp_micros)?;
-        self.discard_failed(context.log, key_hash);
+        let published = self.sign_message(context, content.clone(), timestamp_micros)?;
+        self.save_request(context.log, &content, published.reference);
+        self.discard_failed(context.log, content.key_hash);
         Ok(published)
     }
 

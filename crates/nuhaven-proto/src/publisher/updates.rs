@@ -1,7 +1,7 @@
 //! Finds the message that carries an update of this node.
 
-use super::Publisher;
 use super::outbox::Pending;
+use super::{Publisher, requests};
 use crate::durability::Log;
 use crate::engine::{PublishError, PublishState, Published};
 use crate::frontier::Frontier;
@@ -33,12 +33,25 @@ impl Publisher {
         let Some((first, first_content_key)) = saved.or(pending) else { return Ok(None) };
         let link_ids = self.resolve_links(log, content.links.iter().copied());
         let content_key = derive_content_key(content.compute_update_digest(link_ids));
-        match select_copy(content_key, [saved, self.find_later_use(log, content_key), pending]) {
+        let candidates = [saved, self.find_later_use(log, content_key), pending];
+        let copy = select_copy(content_key, candidates);
+        copy.iter().for_each(|copy| self.save_request(log, content, copy.reference));
+        match copy.or_else(|| select_requested_copy(log, content.request_digest?, candidates)) {
             Some(copy) => Ok(Some(copy)),
             // A retry replaces a failed update, whoever else has used its key.
             None if pending.is_none() && self.failed_updates.contains_key(&content.key_hash) => Ok(None),
             None if first_content_key.is_none() => Err(PublishError::Damaged(first.reference.id)),
             None => Err(PublishError::KeyReused(first.reference.id)),
+        }
+    }
+
+    /// Records that `message` answers the request for `content`, unless its saved key will show that.
+    pub(super) fn save_request(&self, log: &mut Log, content: &Content, message: MessageRef) {
+        let Some(request_digest) = content.request_digest else { return };
+        if content.links.iter().any(|link| self.outbox.find_by_id(link.id).is_some())
+            || request_digest != content.compute_update_digest(self.resolve_links(log, content.links.iter().copied()))
+        {
+            requests::save_request(log, request_digest, message);
         }
     }
 
@@ -103,7 +116,12 @@ impl Publisher {
 
 /// Returns the message that this node signed to replace `old_id`. It may have a replacement itself.
 pub fn find_replacement(log: &mut Log, old_id: MessageId) -> Option<MessageRef> {
-    let key = log.storage.find_saved_key(derive_replacement_key(old_id), true)?;
+    find_reference(log, derive_replacement_key(old_id))
+}
+
+/// Reads a [`SavedKey::from_reference`]. The holder of a stolen signing key can use `key_hash` as an idempotency key.
+pub(super) fn find_reference(log: &mut Log, key_hash: KeyHash) -> Option<MessageRef> {
+    let key = log.storage.find_saved_key(key_hash, true)?;
     key.is_from_client.then_some(key.reference)
 }
 
@@ -123,4 +141,15 @@ fn create_saved(log: &mut Log, reference: MessageRef) -> Published {
 
 fn select_copy(content_key: KeyHash, candidates: impl IntoIterator<Item = Option<Candidate>>) -> Option<Published> {
     candidates.into_iter().flatten().find(|&(_, other)| other == Some(content_key)).map(|(copy, _)| copy)
+}
+
+/// Returns the candidate that has answered an identical request, whatever its links resolve to now.
+fn select_requested_copy(
+    log: &mut Log,
+    request_digest: UpdateDigest,
+    candidates: [Option<Candidate>; 3],
+) -> Option<Published> {
+    let mut copies = candidates.into_iter().flatten().map(|(copy, _)| copy);
+    select_copy(derive_content_key(request_digest), candidates)
+        .or_else(|| copies.find(|copy| requests::has_request(log, request_digest, copy.reference)))
 }

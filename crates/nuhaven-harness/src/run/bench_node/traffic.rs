@@ -100,6 +100,7 @@ impl Traffic {
                 key_hash: KeyHash::from_key(content_type.as_bytes()),
                 content_type,
                 payload: self.scenario.generate_payload(index as u32),
+                request_digest: None,
             };
             let stripe = xxh3_64_with_seed(&index.to_le_bytes(), 0) as usize % self.topology.stripe_count();
             let route = self.topology.get_route(stripe, sender + stripe);

@@ -1,0 +1,65 @@
+//! An identical retry returns the same update, whatever has become of the messages that it cites.
+
+use nuhaven_client::types::Receipt;
+use nuhaven_proto::storage::Record;
+
+use crate::aliases::{create_copy, create_plain};
+use crate::history::{Incarnation, append_records, get_id, write_deliveries};
+use crate::network::{Network, Node, RequestExt, wait_until};
+use crate::outbox::create_request;
+
+fn create_network() -> Network {
+    Network::create(2, |node| node.config.retention.max_size_mib = 1)
+}
+
+fn prune_message(node: &Node, id: &str) {
+    while node.get(&format!("/v1/messages/{id}")).send().unwrap().status() == 200 {
+        node.publish([1; 65_536]);
+    }
+}
+
+fn publish_reply(node: &Node, link: &str) -> String {
+    create_request(node, "detour", &format!("timeout_ms=50000&link={link}")).expect_json::<Receipt>(201).id
+}
+
+fn assert_retry_returns(node: &Node, link: &str, expected_id: &str) {
+    assert_eq!(publish_reply(node, link), expected_id);
+    create_request(node, "detour", &format!("link={}", "1".repeat(64))).expect_problem(422, "key_reused");
+}
+
+#[test]
+fn retry_that_cites_a_pruned_alias_returns_its_update() {
+    let mut network = create_network();
+    let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 1, number).sign_text("closed"));
+    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&first), create_copy(&second, &first)]));
+    network.start_stopped_nodes();
+    let (node, alias_id) = (&network.nodes[0], get_id(&second));
+    let reply_id = publish_reply(node, &alias_id);
+    prune_message(node, &alias_id);
+    assert_retry_returns(node, &alias_id, &reply_id);
+}
+
+#[test]
+fn retry_returns_its_update_after_the_replacement_of_its_link_is_pruned() {
+    let mut network = create_network();
+    let message = Incarnation::new(&network, 0, 1).sign_text("closed");
+    append_records(&network.nodes[0], [Record::Displaced(&message)]);
+    network.start_stopped_nodes();
+    let (node, old_id) = (&network.nodes[0], get_id(&message));
+    let reply_id = publish_reply(node, &old_id);
+    prune_message(node, &old_id);
+    assert_retry_returns(node, &old_id, &reply_id);
+}
+
+/// The key of the reply expires 25 s after that of its link.
+#[test]
+fn retry_returns_its_update_after_the_outbox_id_that_it_cites_has_expired() {
+    let mut network = Network::create(2, |node| node.config.retention.max_age_hours = 50.0 / 3600.0);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let link = create_request(node, "closed", "timeout_ms=50000").expect_json::<Receipt>(201).outbox_id;
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    let reply_id = publish_reply(node, &link);
+    wait_until("an expired link", || node.get(&format!("/v1/outbox/{link}")).send().unwrap().status() == 404);
+    assert_retry_returns(node, &link, &reply_id);
+}
