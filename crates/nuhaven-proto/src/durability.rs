@@ -202,6 +202,9 @@ mod tests {
         fn find_saved_key(&mut self, _: KeyHash, _: bool) -> Option<crate::storage::SavedKey> {
             None
         }
+        fn count_free_keys(&mut self) -> u64 {
+            u64::MAX
+        }
         fn list_pruned_updates(&mut self, _: &crate::message::Header) -> Vec<(MessageRef, KeyHash)> {
             Vec::new()
         }

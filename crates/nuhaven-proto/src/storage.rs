@@ -36,6 +36,9 @@ pub trait Storage: Send {
     /// Without `may_be_retained`, it reads only the keys of pruned segments.
     fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey>;
 
+    /// Returns how many more [`Record::SavedKey`]s fit the size limit. At 0, those that no client caused are dropped.
+    fn count_free_keys(&mut self) -> u64;
+
     /// Answers `lookup` without reading a file, which the methods above may do.
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory>;
 

@@ -59,6 +59,10 @@ impl KeyFile {
         (entry_count.div_ceil(ENTRIES_PER_BLOCK) + entry_count.min(1)) * BLOCK_SIZE
     }
 
+    pub fn estimate_entry_count(size: u64) -> u64 {
+        size / BLOCK_SIZE * ENTRIES_PER_BLOCK
+    }
+
     pub fn file(&self) -> FileId {
         FileId::Keys(self.offsets.start, self.offsets.end)
     }

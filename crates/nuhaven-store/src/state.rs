@@ -193,6 +193,8 @@ pub struct State {
     pub active_keys: BTreeMap<(KeyHash, bool), KeyEntry>,
     /// Keys that were saved earlier on the log's clock have expired.
     pub min_key_micros: u64,
+    /// The number of saved keys that the size limit has room for.
+    pub max_key_count: u64,
     /// Disjoint and ascending. They cover the retained entries of the closed segments.
     pub runs: Arc<Vec<Run>>,
     pub cache: MessageCache,

@@ -159,6 +159,9 @@ impl Writer {
 
 impl Storage for Writer {
     fn append(&mut self, record: Record<'_>) {
+        if matches!(record, Record::SavedKey(key) if !key.is_from_client) && self.count_free_keys() == 0 {
+            return;
+        }
         let (overlay, batch) = (&mut self.overlay, self.batch);
         let operation = match record {
             Record::Message(message) => return self.append_message(message.header().reference(), message),
@@ -276,6 +279,15 @@ impl Storage for Writer {
         let durable = self.shared.stop_on_error(find_saved_key(&self.shared, key_hash, may_be_retained));
         let pending = [false, true].map(|is_from_client| self.overlay.saved_keys.get(&(key_hash, is_from_client)));
         select_key(durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key)))
+    }
+
+    fn count_free_keys(&mut self) -> u64 {
+        self.evict_durable_batches();
+        let state = self.shared.state.read();
+        let file_count: u64 = state.log.updates.key_files.iter().map(|file| file.entry_count).sum();
+        state
+            .max_key_count
+            .saturating_sub(file_count + (state.active_keys.len() + self.overlay.saved_keys.len()) as u64)
     }
 
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory> {

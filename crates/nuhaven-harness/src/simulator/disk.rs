@@ -206,6 +206,10 @@ impl Storage for ObservedStorage {
         self.writer.find_saved_key(key_hash, may_be_retained)
     }
 
+    fn count_free_keys(&mut self) -> u64 {
+        self.writer.count_free_keys()
+    }
+
     fn list_pruned_updates(&mut self, header: &nuhaven_proto::message::Header) -> Vec<(MessageRef, KeyHash)> {
         self.writer.list_pruned_updates(header)
     }

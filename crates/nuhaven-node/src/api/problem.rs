@@ -96,6 +96,7 @@ impl From<PublishError> for ApiError {
                 Self::new(429, "quota_exceeded", error).with_retry_after(retry_after)
             }
             PublishError::OutboxFull { .. } | PublishError::Overloaded => Self::new(429, "outbox_full", error),
+            PublishError::KeysFull => Self::new(429, "keys_full", error),
         }
     }
 }

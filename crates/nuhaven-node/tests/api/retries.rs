@@ -63,3 +63,21 @@ fn retry_returns_its_update_after_the_outbox_id_that_it_cites_has_expired() {
     wait_until("an expired link", || node.get(&format!("/v1/outbox/{link}")).send().unwrap().status() == 404);
     assert_retry_returns(node, &link, &reply_id);
 }
+
+#[test]
+fn node_without_room_for_a_key_refuses_new_updates_and_answers_retries() {
+    let mut network = create_network();
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let first_id = create_request(node, "closed", "timeout_ms=50000").expect_json::<Receipt>(201).id;
+    // 1 MiB has room for 1,872 keys.
+    let publish = |number: u32| create_request(node, &number.to_string(), "timeout_ms=0").send().unwrap();
+    let is_refused = |number| publish(number).text().unwrap().contains("keys_full");
+    assert!((0..5000).any(is_refused), "the node has accepted 5,000 updates");
+    assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(201).id, first_id);
+    node.wait_for_delivery(&network.nodes[1].publish("open"));
+    network.nodes[0].stop();
+    network.nodes[0].config.retention.max_size_mib = 2;
+    network.start_stopped_nodes();
+    network.nodes[0].publish("reopened");
+}

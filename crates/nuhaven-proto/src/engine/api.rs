@@ -114,6 +114,11 @@ pub enum PublishError {
     OutboxFull { message_count: usize, byte_count: usize, max_messages: usize, max_bytes: usize },
     #[error("the node is overloaded and its send window is full, so its outbox grows only at the default quota")]
     Overloaded,
+    #[error(
+        "the idempotency keys of this node's updates fill their share of retention.max_size_mib; raise it, lower \
+         retention.max_age_hours, or wait until keys expire"
+    )]
+    KeysFull,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -301,6 +301,10 @@ impl Publisher {
                 max_bytes: MAX_OUTBOX_BYTES,
             });
         }
+        // Each pending message needs a key once it is delivered.
+        if context.log.storage.count_free_keys() <= message_count as u64 {
+            return Err(PublishError::KeysFull);
+        }
         if !self.try_admit(context, content.payload.len()) {
             return Err(PublishError::Overloaded);
         }

@@ -13,6 +13,11 @@ use crate::writer::Operation;
 /// A step writes about 3 MB.
 const MERGE_STEP_ENTRY_COUNT: usize = 16_384;
 
+/// Key files and the output of their merge displace deliveries up to `max_bytes` divided by this.
+const KEY_SPACE_DIVISOR: u64 = 2;
+/// The space for key files is this many times that for the output of a merge.
+const MERGE_RATIO: u64 = 3;
+
 /// Merges two adjacent files in bounded steps.
 pub struct KeyMerge {
     inputs: [MergeInput; 2],
@@ -67,8 +72,20 @@ impl Flusher {
         writer.finish_file(&self.shared).inspect(|file| self.count_written_bytes(file.size)).map(Some)
     }
 
-    pub(super) fn update_key_expiry(&self) {
+    /// Returns the part of `max_bytes` for `key_bytes` of files and their merge. They exceed it only if the limit was
+    /// higher, or the release older, when they were written.
+    pub(super) fn get_key_space(&self, key_bytes: u64) -> u64 {
+        (key_bytes + key_bytes.min(self.get_max_key_bytes() / MERGE_RATIO))
+            .min(self.config.max_bytes / KEY_SPACE_DIVISOR)
+    }
+
+    fn get_max_key_bytes(&self) -> u64 {
+        self.config.max_bytes / KEY_SPACE_DIVISOR / (MERGE_RATIO + 1) * MERGE_RATIO
+    }
+
+    pub(super) fn update_key_limits(&self) {
         let mut state = self.shared.state.write();
+        state.max_key_count = KeyFile::estimate_entry_count(self.get_max_key_bytes());
         state.min_key_micros = state.log.extension.clock_micros.saturating_sub(self.get_max_age_micros());
     }
 
@@ -96,7 +113,9 @@ impl Flusher {
     /// logarithmic. A file spans no more time than a segment, so that it expires as a whole.
     fn select_key_merge(&self) -> Option<KeyMerge> {
         let max_span = self.get_max_age_micros() / SEGMENTS_PER_MAX_AGE;
-        self.shared.state.read().log.updates.key_files.windows(2).rev().find_map(|files| {
+        let files = &self.shared.state.read().log.updates.key_files;
+        let max_size = self.get_max_key_bytes().max(files.iter().map(|file| file.size).sum()) / MERGE_RATIO;
+        files.windows(2).rev().find_map(|files| {
             let (older, newer) = (&files[0], &files[1]);
             let output = KeyFile {
                 offsets: older.offsets.start..newer.offsets.end,
@@ -105,6 +124,7 @@ impl Flusher {
                 ..newer.clone()
             };
             let is_selected = older.entry_count <= 2 * newer.entry_count
+                && KeyFile::estimate_size(output.entry_count) <= max_size
                 && output.last_micros.saturating_sub(output.first_micros) <= max_span;
             let inputs =
                 [older, newer].map(|file| MergeInput { file: file.clone(), next_block: 0, entries: Vec::new() });

@@ -112,7 +112,7 @@ impl Flusher {
         flusher.is_starting = false;
         flusher.build_missing_indexes()?;
         flusher.load_recent_indexes();
-        flusher.update_key_expiry();
+        flusher.update_key_limits();
         flusher.extend_reserve(0)?;
         Ok(flusher)
     }
@@ -201,7 +201,7 @@ impl Flusher {
                     (now.monotonic, 0, false);
             }
             flusher.advance_clock(elapsed, now.unix_micros)?;
-            flusher.update_key_expiry();
+            flusher.update_key_limits();
             flusher.enforce_max_age()?;
             flusher.enforce_max_bytes(0, retention::MIN_RELOCATION_BUDGET)?;
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);

@@ -22,8 +22,6 @@ use crate::{FileId, StoreError};
 
 /// The active segment is closed when its first delivery has reached this fraction of `max_age`.
 pub(super) const SEGMENTS_PER_MAX_AGE: u64 = 8;
-/// Key files displace deliveries up to `max_bytes` divided by this. Beyond that, they raise the limit.
-const KEY_FILE_DIVISOR: u64 = 4;
 
 /// The bytes of open messages that one step may copy, at least.
 pub(super) const MIN_RELOCATION_BUDGET: u64 = 256 << 10;
@@ -252,10 +250,8 @@ impl Flusher {
             min_limit = compute_min_limit(locations.map(|location| location.get_size(true)).sum());
         }
         let min_limit = self.open_peak.update_maximum(min_limit);
-        // A merge needs as much space again as its inputs.
         let key_bytes: u64 = state.log.updates.key_files.iter().map(|file| file.size).sum();
-        let counted_key_bytes = (2 * key_bytes).min(self.config.max_bytes / KEY_FILE_DIVISOR);
-        let headroom = headroom + counted_key_bytes;
+        let headroom = headroom + self.get_key_space(key_bytes);
         state.get_disk_bytes() - key_bytes > self.config.max_bytes.saturating_sub(headroom).max(min_limit)
     }
 

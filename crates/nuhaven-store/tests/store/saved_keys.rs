@@ -172,12 +172,40 @@ fn verify_reports_a_missing_key_file_but_no_merged_or_expired_one() {
     }
 }
 
+/// Like the engine, it saves a client's key only if there is room.
 #[test]
-#[should_panic(expected = "known issue N15")]
-fn known_issue_n15_key_files_exceed_the_size_limit() {
+fn key_files_stay_within_the_size_limit() {
+    let (disk, mut keys) = (MemoryFileSystem::default(), Vec::new());
+    let mut store = open_store(&disk, 1);
+    for key in (0..40_000).map(create_key) {
+        if store.writer.count_free_keys() > 0 {
+            store.writer.append(Record::SavedKey(key));
+            keys.push(key);
+        }
+    }
+    store.commit_records(&[]);
+    assert!(keys.len() > 7000, "key_count {}", keys.len());
+    prune_earlier_entries(&mut store, 1);
+    // A write beyond the limit now fails, also during a merge.
+    disk.set_capacity(Some(MAX_BYTES));
+    store.advance_minutes(120).unwrap();
+    assert!(disk.get_used_bytes() <= MAX_BYTES, "used_bytes {}", disk.get_used_bytes());
+    assert!((1..8).contains(&count_key_files(&disk)), "key_file_count {}", count_key_files(&disk));
+
+    let mut store = open_store(&disk, 2);
+    assert_eq!(store.writer.count_free_keys(), 0);
+    assert!(keys.iter().all(|&key| store.writer.find_saved_key(key.key_hash, true) == Some(key)));
+    store.advance_minutes(26 * 60).unwrap();
+    assert_eq!(store.writer.count_free_keys(), keys.len() as u64);
+}
+
+/// A node gets its own messages from peers after a disk loss, or from the holder of a stolen key.
+#[test]
+fn keys_that_no_client_caused_stay_within_the_size_limit() {
     let disk = MemoryFileSystem::default();
     let mut store = open_store(&disk, 1);
-    store.commit_records(&Vec::from_iter((0..40_000).map(create_key).map(Record::SavedKey)));
+    let keys = (0..40_000).map(|number| SavedKey { is_from_client: false, ..create_key(number) });
+    store.commit_records(&Vec::from_iter(keys.map(Record::SavedKey)));
     store.advance_minutes(120).unwrap();
-    assert!(disk.get_used_bytes() <= MAX_BYTES, "known issue N15: used_bytes {}", disk.get_used_bytes());
+    assert!(disk.get_used_bytes() <= MAX_BYTES, "used_bytes {}", disk.get_used_bytes());
 }
