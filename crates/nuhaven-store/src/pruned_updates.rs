@@ -19,7 +19,8 @@ use crate::state::State;
 
 /// Bounds what one sender can add to each selection, and thereby to every checkpoint.
 pub const MAX_COPIES_PER_SENDER: u32 = 256;
-/// The deliveries without a stored copy take at most the segment size divided by this, and at most `MAX_BOUNDARY_BYTES`.
+/// Each of the two selections of deliveries without a stored copy takes at most the segment size divided by this, and at
+/// most `MAX_BOUNDARY_BYTES`.
 const BOUNDARY_DIVISOR: u64 = 16;
 const MAX_BOUNDARY_BYTES: u64 = 4 << 20;
 const MAX_ENCODED_ENTRY_SIZE: u64 = 87;
@@ -34,20 +35,63 @@ pub struct PrunedUpdate {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct PrunedUpdates(BTreeMap<Slot, PrunedUpdate>);
+pub struct PrunedUpdates {
+    updates: BTreeMap<Slot, PrunedUpdate>,
+    /// By [`Slot::chain`], the incarnations that have discarded messages, or that their sender has left at a roster change.
+    forks: BTreeMap<Slot, Fork>,
+}
+
+/// The indexes of an incarnation that its sender may have signed again, and that another roster change may decide.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Fork {
+    first_index: u32,
+    /// One more than the highest index of a discarded message.
+    discarded_end: u32,
+}
 
 /// `None` removes the entry of a slot.
 pub type PrunedUpdateChanges = Vec<(Slot, Option<PrunedUpdate>)>;
 
 impl PrunedUpdates {
+    /// Records the delivery of `first`, which opens an incarnation after `prev`.
+    pub fn record_fork(&mut self, first: Slot, prev: Slot) {
+        if prev.seq.roster_version() < first.seq.roster_version() {
+            self.extend_fork(prev, prev.end(), 0);
+        }
+    }
+
+    /// Ignores an incarnation without deliveries, because a sender can open any number of those.
+    pub fn record_discard(&mut self, frontier: &Frontier, slot: Slot) {
+        if let Some(chain) = frontier.get_chain(slot) {
+            self.extend_fork(slot, chain.last.end(), slot.end());
+        }
+    }
+
+    fn extend_fork(&mut self, slot: Slot, first_index: u32, discarded_end: u32) {
+        let fork = self.forks.entry(slot.chain()).or_insert(Fork { first_index, discarded_end });
+        (fork.first_index, fork.discarded_end) =
+            (first_index.min(fork.first_index), discarded_end.max(fork.discarded_end));
+    }
+
+    /// Returns whether `delivered` may repeat a message that this node has discarded, and has not delivered since.
+    fn may_repeat_discarded(&self, frontier: &Frontier, delivered: Slot) -> bool {
+        let earlier = self.forks.range(*Slot::range_of(delivered.sender).start()..delivered.chain());
+        let mut distances = earlier
+            .rev()
+            .map_while(|(&chain, fork)| Some((chain, fork, count_deliveries_between(frontier, chain, delivered)?)));
+        distances.any(|(chain, fork, distance)| {
+            frontier.get_next_index(chain) < fork.discarded_end && fork.first_index + distance < fork.discarded_end
+        })
+    }
+
     pub fn get_id(&self, slot: Slot) -> Option<MessageId> {
-        self.0.get(&slot).map(|update| update.id)
+        self.updates.get(&slot).map(|update| update.id)
     }
 
     /// See [`nuhaven_proto::storage::Storage::list_pruned_updates`].
     pub fn list_candidates(&self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
         let (slot, key_hash) = (header.slot(), header.key_hash());
-        let updates = self.0.range(Slot::range_of(slot.sender)).filter(|(_, update)| update.key_hash == key_hash);
+        let updates = self.updates.range(Slot::range_of(slot.sender)).filter(|(_, update)| update.key_hash == key_hash);
         let candidates = updates.filter(|(other, update)| match slot.chain().cmp(&other.chain()) {
             Ordering::Less => true,
             Ordering::Equal => false,
@@ -59,8 +103,8 @@ impl PrunedUpdates {
     pub fn apply_changes(&mut self, changes: impl IntoIterator<Item = (Slot, Option<PrunedUpdate>)>) {
         for (slot, update) in changes {
             match update {
-                Some(update) => self.0.insert(slot, update),
-                None => self.0.remove(&slot),
+                Some(update) => self.updates.insert(slot, update),
+                None => self.updates.remove(&slot),
             };
         }
     }
@@ -73,7 +117,7 @@ impl PrunedUpdates {
         max_age_micros: u64,
     ) -> Result<PrunedUpdateChanges, StoreError> {
         let state = shared.state.read();
-        let removed = state.log.pruned_updates.0.keys().filter(|slot| !selected.contains(slot));
+        let removed = state.log.pruned_updates.updates.keys().filter(|slot| !selected.contains(slot));
         let mut changes: PrunedUpdateChanges = removed.map(|&slot| (slot, None)).collect();
         drop(state);
         let is_added = |delivery: &&StoredDelivery| {
@@ -108,7 +152,7 @@ pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], segment_s
     }
     let mut slots: Vec<_> = (entries.iter().filter_map(StoredEntry::as_delivery))
         .map(|delivery| delivery.reference.slot)
-        .chain(log.pruned_updates.0.keys().copied())
+        .chain(log.pruned_updates.updates.keys().copied())
         .chain(log.updates.pruned_copies.list_alias_slots())
         .collect();
     slots.sort_unstable();
@@ -123,9 +167,11 @@ pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], segment_s
         selected.extend(select_nearest(slots, MAX_COPIES_PER_SENDER as usize, get_open_distance));
         // An entry of format 3 would hide an equal update however long after its key has expired.
         let can_expire =
-            |slot| log.pruned_updates.0.get(&slot).is_none_or(|update| update.expires_at_micros < u64::MAX);
+            |slot| log.pruned_updates.updates.get(&slot).is_none_or(|update| update.expires_at_micros < u64::MAX);
         let get_distance = |slot| get_boundary_distance(&log.frontier, slot).filter(|_| can_expire(slot));
         selected.extend(select_nearest(slots, boundary_count, get_distance));
+        let copies = slots.iter().rev().filter(|&&slot| log.pruned_updates.may_repeat_discarded(&log.frontier, slot));
+        selected.extend(copies.take(boundary_count));
     }
     selected
 }
@@ -144,6 +190,15 @@ fn count_successors(frontier: &Frontier, delivered: Slot) -> u32 {
     frontier.get_next_index(delivered).saturating_sub(delivered.end())
 }
 
+/// Counts the deliveries after the incarnation `chain` and before `delivered`. `None` if they are too many for copies.
+fn count_deliveries_between(frontier: &Frontier, chain: Slot, delivered: Slot) -> Option<u32> {
+    let chains = frontier.get_chains(delivered.sender);
+    let later = &chains[chains.partition_point(|other| other.last.chain() <= chain)..];
+    let lengths = later.iter().take_while(|other| other.last < delivered).map(|other| other.last.end());
+    let mut counts = std::iter::once(delivered.index()).chain(lengths);
+    counts.try_fold(0, |sum, count| Some(sum + count).filter(|&sum| sum < MAX_COPIES_PER_SENDER))
+}
+
 /// Returns the distance to the nearer end of the incarnation, weighted so that the later incarnations keep more slots.
 fn get_boundary_distance(frontier: &Frontier, delivered: Slot) -> Option<u32> {
     let chains = frontier.get_chains(delivered.sender);
@@ -157,14 +212,7 @@ fn get_boundary_distance(frontier: &Frontier, delivered: Slot) -> Option<u32> {
 fn get_open_copy_distance(frontier: &Frontier, open_ends: &BTreeMap<Slot, u32>, delivered: Slot) -> Option<u32> {
     let distances = open_ends.range(Slot::range_of(delivered.sender)).filter_map(|(&open_chain, &open_end)| {
         match open_chain.cmp(&delivered.chain()) {
-            Ordering::Less => {
-                let chains = frontier.get_chains(delivered.sender);
-                let later = &chains[chains.partition_point(|chain| chain.last.chain() <= open_chain)..];
-                let mut between = later.iter().take_while(|chain| chain.last < delivered);
-                between.try_fold(delivered.index(), |distance, chain| {
-                    (distance < MAX_COPIES_PER_SENDER).then(|| distance + chain.last.end())
-                })
-            }
+            Ordering::Less => count_deliveries_between(frontier, open_chain, delivered),
             Ordering::Equal => None,
             Ordering::Greater => Some(count_successors(frontier, delivered))
                 .filter(|&count| count < open_end && frontier.get_next_index(open_chain) < MAX_COPIES_PER_SENDER),

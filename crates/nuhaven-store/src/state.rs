@@ -378,7 +378,7 @@ impl State {
     }
 
     fn apply_record(&mut self, record: LogRecord) -> bool {
-        let Checkpoint { frontier, open_versions, .. } = &mut self.log;
+        let Checkpoint { frontier, open_versions, pruned_updates, .. } = &mut self.log;
         match record {
             LogRecord::Message(reference, location) => {
                 open_versions.update_version(frontier, StoredVersion(reference, Some(location), Votes::NONE))
@@ -391,6 +391,7 @@ impl State {
                 return bytes.as_chunks().0.iter().all(|vote| open_versions.add_votes(CompactVote::decode(vote)));
             }
             LogRecord::Discard(reference) => {
+                pruned_updates.record_discard(frontier, reference.slot);
                 open_versions.discard_message(reference, Votes::ECHO | ORIGIN_BITS);
                 open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
             }
@@ -456,6 +457,7 @@ impl State {
                 self.log.open_versions.close_slots(last.index(), last);
                 self.log.updates.unsaved.remove(&delivery.reference);
                 self.log.frontier.advance(last, Some(delivery.reference.id), prev);
+                prev.into_iter().for_each(|prev| self.log.pruned_updates.record_fork(last, prev));
             }
             StoredEntry::Gap(gap) => {
                 self.log.gap_floors.extend([last]);

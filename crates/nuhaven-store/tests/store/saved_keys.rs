@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::message::Message;
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::{Record, SavedKey, Storage, derive_content_key};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 use nuhaven_store::*;
@@ -152,6 +153,33 @@ fn copies_of_undelivered_originals_are_remembered_after_further_incarnations() {
     chains.iter().for_each(|chain| store.deliver_messages(chain));
     prune_earlier_entries(&mut store, 1);
     assert!(chains[0].iter().zip(&originals).all(|(copy, original)| is_remembered(&mut store, copy, original)));
+}
+
+/// A node discards the echoed originals soon after a roster change, but their ready votes remain at other members.
+#[test]
+fn copies_of_discarded_originals_are_remembered_after_further_roster_changes() {
+    let (disk, originals) = (MemoryFileSystem::default(), create_incarnation(1, 0..27, 0));
+    let mut store = open_store(&disk, 1);
+    store.deliver_messages(&originals[..12]);
+    store.commit_records(&Vec::from_iter(originals[12..].iter().map(Record::Message)));
+    let (mut prev, mut copies) = (originals[9].header().reference(), Vec::new());
+    for (version, index) in (2..6).flat_map(|version| (0..100).map(move |index| (version, index))) {
+        let (slot, key_hash) =
+            (Slot { seq: Seq::new(version, 1, index), ..prev.slot }, create_key_hash(10 + copies.len() as u64));
+        let draft =
+            Draft { slot, prev: Some(prev), content: Content { key_hash, ..Content::default() }, ..Draft::default() };
+        copies.push(draft.sign(&NodeKey::from_seed([1; 32])).unwrap());
+        prev = copies.last().unwrap().header().reference();
+    }
+    store.deliver_messages(&copies);
+    let discards = originals[12..].iter().map(|message| Record::Discard(message.header().reference()));
+    store.commit_records(&Vec::from_iter(discards));
+    prune_earlier_entries(&mut store, 1);
+    let mut store = open_store(&disk, 2);
+    prune_earlier_entries(&mut store, 2);
+    assert!(
+        copies[2..17].iter().zip(&originals[12..]).all(|(copy, original)| is_remembered(&mut store, copy, original))
+    );
 }
 
 #[test]
