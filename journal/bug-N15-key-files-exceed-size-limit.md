@@ -1,6 +1,6 @@
 # N15: Key files exceed the size limit
 
-A tester of the outbox fixes found it (model-labelled). **It is open.**
+A tester of the outbox fixes found it (model-labelled).
 
 ## How it showed
 
@@ -8,13 +8,26 @@ With a limit of 16 MiB on a disk of 18, a node published 26,000 small updates. A
 
 ## Cause
 
-The fix of U7 keeps each own update's key for the age limit, in about 210 bytes. Key files displace deliveries only up to a quarter of the size limit, and a merge needs their
-space again. U7 delivered updates twice, while a full disk is an explicit error, so that fix stays. A lower `max_age_hours` or more space helps.
+The fix of U7 keeps each own update's key for the age limit, in about 210 bytes. Key files displaced deliveries only up to a quarter of the size limit, and a merge needed their
+space again.
 
-## What is left to try
+## Fix
 
-Keep no key for a request that had none, skip a merge that does not fit, and refuse new keys at the limit. None of these was attempted.
+Keys may take 3/8 of the limit, and no merge writes more than 1/8. The engine refuses a new update with 429 `keys_full` once the saved and pending ones fill that share. Retries still get their answer.
+The store drops the keys of messages that no client of this process published while it is full, so neither a catch-up nor a stolen key can exceed the limit.
 
-## Test
+| Rejected | Why |
+|---|---|
+| Expire the oldest keys early | A retry would silently be a second update. An explicit error is better. |
+| Keep no key for a request without one | Its outbox id leads to it through that key, and the CLI sends a key anyway. |
 
-`known_issue_n15_key_files_exceed_the_size_limit`.
+## Tests
+
+On two real processes with 16 MiB on a disk of 18, release 0.3.0 failed after 30,419 of 40,000 updates. With the fix it saved 29,952, refused the rest, used at most 13.9 MiB and answered a retry.
+
+`key_files_stay_within_the_size_limit`, `keys_that_no_client_caused_stay_within_the_size_limit` and `node_without_room_for_a_key_refuses_new_updates_and_answers_retries`.
+
+## Cost
+
+Availability: a node publishes at most about 1,800 updates per MiB of `max_size_mib` within the age limit. It then refuses new ones until keys expire or its operator changes a limit, also if a stolen key
+has used up the share. Its keys can displace half of its history instead of a quarter. Files that release 0.3.0 wrote beyond the share stay until they expire.

@@ -14,10 +14,39 @@
 in 30 days at the average peak rate. Keeping every sender's digests would let hostile members bypass the size limit. The first version remembered only pruned copies, not pruned originals;
 schedule 36, in which the quorum stops for longer than the retention, showed that both are needed.
 
-**Open.** Each has an expected-failure test.
-- A copy that reaches a node only after it has pruned the first is a record there. That node cannot know which digests to keep. A sender with its disk no longer sends such a copy after a restart.
-  The log also remembers at most 256 pruned aliases and 256 digests per sender.
-- A retry gets 422 `key_reused` if it cites a pruned message by an id other than that of its first copy. The saved digest has only that first id. A promise check found it too late for a fix.
+## Copies after pruning
+
+The [promise check](bug-T-weakened-checks.md#the-promise-check) then showed 32 repeats, and the simulator more (schedules 900219 and 820823).
+
+**Why a copy is late.** An original that had a few ready votes at a roster change stays undecided. A later revocation lowers the thresholds, and decides it. In the other direction, a copy
+waits behind its sender's slow link or outage.
+
+**Causes.** A node kept digests only while it stored the other copy. Even then it kept the first 256 deliveries of *every* later incarnation, and evicted the lowest slots, which are the
+true copies. Two further roster changes thus erased them. That fits the 32 repeats, whose record no longer exists; a test shows the eviction. Pruned aliases also expired while a late reply could cite them.
+
+**Fix.** `pruned_updates.rs` ranks each sender's pruned deliveries, aliases included, by their distance from stored messages of another incarnation, and separately by their distance from an end
+of their own. It keeps the nearest. Since the fix of R21 discards echoed originals after 30 s, it also records where each incarnation forked and how far its discarded messages went, and keeps that many copies.
+An entry has its timestamp plus the age limit, so that it never hides an update that reuses an expired key.
+
+| Rejected, on paper | Why |
+|---|---|
+| A copy names its original under its signature | See [R18](bug-R18-failover-repeats-stranded-updates.md). A late *original* would still need the pruned copy's id. |
+| A flag for copies in a spare bit of the timestamp | It marks only the later of the two, and no message of a released sender has it. |
+| Keep digests while votes show undelivered slots | A following node sees no echoes, and a copy may not exist yet. |
+| Every sender's digests in the key files | Each delivery near an end needs a disk read, and hostile members fill the share of the node's own keys. |
+
+**Tests.** `copy_that_arrives_after_its_original_is_pruned_is_an_alias`, `pruned_copies.rs` in the harness, and the two tests `copies_of_*_originals_are_remembered_*` in the store.
+
+**Cost.** A part of log format 4. Up to 1/8 of a segment or 8 MiB in each checkpoint, which is stored twice, and about 15 bytes per incarnation. By calculation that is up to 16 MB of memory. The time that the ranking adds to
+each pruning was not measured. The larger checkpoints made a flush span two
+segments in a retention test, which showed that such a flush copied open messages twice as fast as intended. It now has one budget.
+
+The retry that cited a pruned alias is fixed with [U8](bug-U8-wrong-422-and-lost-ids.md).
+
+## Open
+
+Each has an expected-failure test.
+- A node remembers a bounded number of deliveries per sender. If more were signed twice at once, the rest repeat once the first copies are pruned.
 - A checkpoint that covers both copies does not show which one its client got, so a node with the opposite order cites the other. A running `Subscription` now remembers its aliases and
   corrects that, in up to 10 MB (`subscription_cites_the_copy_that_it_has_returned_after_a_failover`). A new process with a stored checkpoint cannot. Two designs for it were rejected on paper.
   Ids in checkpoints grow with every alias, and released nodes refuse an unknown field. Citing the lower incarnation whenever both are covered is wrong for a client that got the higher one

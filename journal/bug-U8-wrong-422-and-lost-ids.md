@@ -13,6 +13,19 @@
 
 **Cost.** A link that is unknown costs one index search on the engine thread.
 
-**Open.** A tester of these fixes (model-labelled) still got `key_reused` for a retry whose link is an earlier message id of a pruned update, or an
-outbox id beyond the age limit. `resolve_link` should return the replacement's reference. No fix was attempted:
-`known_issue_u8_retry_is_refused_after_the_replacement_of_its_link_is_pruned`.
+## Retries whose links are gone
+
+A tester of these fixes (model-labelled) and the promise check still got `key_reused` for a retry that cited an alias or an earlier id of a pruned update, or an outbox id beyond the age limit.
+
+**Cause.** The saved digest has the first copy of each link. A retry had to resolve its links to those again, through data that expires before its own key.
+
+**Fix.** If a request's links may differ from those first copies, the log saves the digest of the request as the client sent it, bound to the id of its message. A copy of a reply
+points to the message that it replaces. Only a retry that would get 422 reads these entries.
+
+**Rejected.** Resolving an earlier id to its replacement covers neither aliases nor expired outbox ids. Ignoring a link that does not resolve would answer 201 to other content.
+An entry that is not bound to a message would answer for whichever update has the key after a failure.
+
+**Tests.** `retries.rs` in the node, and `retry_with_an_unresolved_link_returns_its_update_after_that_was_signed_twice_more`.
+
+**Cost.** About 210 bytes for each such request, and for each reply that is signed again. The entry expires an age limit after the request, which is earlier than the key by the time that the update was pending.
+Requests that release 0.3.0 answered have none.
