@@ -1,6 +1,8 @@
-//! A catch-up stays within the disk space that the size limit implies.
+//! A catch-up stays within the disk space that the size limit implies, and is complete when the node is ready.
 
-use crate::network::Network;
+use crate::aliases::create_plain;
+use crate::history::{Incarnation, write_deliveries};
+use crate::network::{Network, RequestExt};
 
 #[test]
 fn backlog_of_five_size_limits_is_fetched_on_a_disk_of_two() {
@@ -19,4 +21,17 @@ fn backlog_of_five_size_limits_is_fetched_on_a_disk_of_two() {
     let last_id = network.nodes[0].publish("last");
     network.start_stopped_nodes();
     network.nodes[3].wait_for_delivery(&last_id);
+}
+
+#[test]
+fn wiped_node_is_not_ready_before_it_has_more_chain_tips_than_it_tracks_at_once() {
+    let mut network = Network::create(10, |_| {});
+    let tips = (1..10).flat_map(|sender| (1..=1200).map(move |number| (sender, number)));
+    let messages = Vec::from_iter(
+        tips.map(|(sender, number)| Incarnation::new(&network, sender, number).sign_text(&number.to_string())),
+    );
+    let deliveries = Vec::from_iter(messages.iter().map(create_plain));
+    network.nodes[1..].iter().for_each(|node| write_deliveries(node, &deliveries));
+    network.start_stopped_nodes();
+    assert_eq!(network.nodes[0].get("/v1/deliveries").read_ids().len(), messages.len());
 }

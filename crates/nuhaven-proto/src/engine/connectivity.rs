@@ -136,7 +136,7 @@ impl Engine {
     }
 
     /// Returns how many voters have sent their whole state: of the committee in any stream, and of the sample with
-    /// their votes. The last value says whether a responsive member of the sample has not.
+    /// their votes, none of them dropped. The last value says whether a responsive member of the sample has not.
     fn count_answers(&self) -> (u16, u16, bool) {
         let (mut committee_count, mut sample_count, mut has_stragglers) = (0, 0, false);
         for &voter in self.broadcast.samples().voters() {
@@ -145,6 +145,7 @@ impl Engine {
             committee_count += u16::from(has_state && voter.is_in_committee);
             // Only a probe reply shows that the member is on this node's branch of the roster.
             let has_votes = has_votes && (voter.member == self.member_id || self.liveness.has_replied(voter.member));
+            let has_votes = has_votes && !self.binder.has_dropped_commits(voter);
             sample_count += u16::from(has_votes);
             has_stragglers |= !has_votes && self.liveness.has_answered(self.now.monotonic, voter.member);
         }
@@ -296,7 +297,9 @@ impl Engine {
         let samples = self.broadcast.samples();
         let is_current = |voter: &&Voter| {
             voter.member == self.member_id
-                || (self.confirmation.has_answer(voter.member) && self.subscriptions.is_current(**voter))
+                || (self.confirmation.has_answer(voter.member)
+                    && self.subscriptions.is_current(**voter)
+                    && !self.binder.has_dropped_commits(**voter))
         };
         let current_count = samples.voters().iter().filter(is_current).count() as u16;
         let has_quorum = current_count >= samples.current().thresholds.commit_threshold

@@ -151,6 +151,11 @@ impl Binder {
             (key, state.epoch.wrapping_add(1).max(1), false);
     }
 
+    /// Returns whether commits or reports in the present stream of `voter` were dropped.
+    pub fn has_dropped_commits(&self, voter: Voter) -> bool {
+        self.voters.get(usize::from(voter.number)).is_some_and(|state| state.claim_usage.has_dropped_commit)
+    }
+
     /// Returns whether votes of `voter` were dropped, and would fit now.
     pub fn needs_restart(&self, voter: Voter) -> bool {
         let has_room = |state: &VoterState| state.claim_usage.has_room_for_dropped_commits();

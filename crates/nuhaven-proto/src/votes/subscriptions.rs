@@ -160,7 +160,7 @@ impl Subscriptions {
     /// Requests the voter's whole state again.
     pub fn restart_stream(&mut self, voter: Voter) {
         let subscription = self.get_subscription(voter);
-        (subscription.position.number, subscription.partial) = (0, None);
+        (subscription.position.number, subscription.partial, subscription.has_merged_votes) = (0, None, false);
     }
 
     /// Drops the streams of `removed_voters`, which must be all voters if `tag_size` is new. Those that remain in the
