@@ -9,5 +9,6 @@
 **Fix.** A voter counts only once it has sent a whole stream of which no commit or report was dropped. The same applies to the quorum that lets a sender sign again after an outage.
 
 **Test.** `wiped_node_is_not_ready_before_it_has_more_chain_tips_than_it_tracks_at_once`. Without the fix, the node was ready with 5,112 of 10,800 messages.
+With it, the tester's script found all 2,145 chains at each of three wipes.
 
 **Cost.** Such a recovery lasts 2 s longer for each further round of reports, and the node does not vote meanwhile.
