@@ -33,19 +33,17 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     max_lag_ms = MAX_LAG_MS
     pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried without progress.
     for api_url, token in itertools.cycle(nodes):
-        # With `federation`, a node of another one refuses the checkpoint. An empty one starts at the oldest record.
-        checkpoint = {"federation": federation if last_seen else None, "last_seen": list(last_seen.values())}
         url = f"{api_url}/v1/deliveries?follow=true&aliases=true"
         if api_url in pruned_urls:
             url += "&accept_gap=true"
         headers = {"Authorization": f"Bearer {token}"}
-        request = Request(url, json.dumps(checkpoint).encode(), headers)
         try:
-            if not last_seen:
-                with OPENER.open(
-                    Request(f"{api_url}/v1/status", None, headers), timeout=SILENCE_TIMEOUT_SECONDS
-                ) as status:
-                    federation = json.load(status)["federation"]
+            if federation is None:  # Nodes of any other federation then refuse the checkpoint.
+                request = Request(f"{api_url}/v1/status", None, headers)
+                with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
+                    federation = json.load(response)["federation"]
+            checkpoint = {"federation": federation, "last_seen": list(last_seen.values())}
+            request = Request(url, json.dumps(checkpoint).encode(), headers)
             with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
                 for line in map(json.loads, response):
                     if "error" in line:

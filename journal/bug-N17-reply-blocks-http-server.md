@@ -10,4 +10,5 @@
 
 **Test.** `reply_that_waits_for_a_blocked_read_does_not_block_the_server`.
 
-**Cost.** A publish with links changes threads once more, and can wait behind four reads of old records.
+**Cost.** A reply to an old message can wait behind four reads of old records, for as long as those hang. The first version made every reply wait, as a tester (model-labelled) showed;
+links in the memory index now need no thread (`blocked_reads_of_old_records_do_not_delay_a_reply_to_a_new_one`).

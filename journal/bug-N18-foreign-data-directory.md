@@ -6,7 +6,7 @@
 
 **Cause.** Nothing recorded whose votes, keys and pending updates a directory holds.
 
-**Fix.** The first start writes `member-id` there, and a start as another member is refused. A copy taken before this release lacks that file, and the first member to start on it becomes its owner.
+**Fix.** The first start creates an empty `ID.member-id` there, and a start as another member is refused. A copy taken before this release lacks that file, and the first member to start on it becomes its owner. The first version stored the id as content, and a tester (model-labelled) prevented the start by zeroing its sector.
 
 **Test.** `data_directory_of_another_member_is_refused_and_kept`.
 

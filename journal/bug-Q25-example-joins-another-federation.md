@@ -6,8 +6,9 @@
 
 **Cause.** Its checkpoint had no `federation`.
 
-**Fix.** It takes the federation from the node that gives its first record. Other federations then answer 409.
+**Fix.** It takes the federation from the first node that answers. Other federations then answer 409. The first version waited for a record, and so
+changed federation after a 410, as a tester (model-labelled) showed.
 
-**Test.** `python_subscriber_does_not_fail_over_to_another_federation`.
+**Test.** `python_subscriber_does_not_fail_over_to_another_federation`, `python_subscriber_stays_in_the_federation_of_a_node_that_has_pruned`.
 
-**Cost.** One status request per connection until the first record.
+**Cost.** One status request.

@@ -36,3 +36,6 @@ until the recovery ends was rejected: it would silently skip what is published m
 **Tests.** `checkpoint_of_a_recovering_node_is_refused_or_covers_old_messages` and `last_0_at_a_recovering_node_is_refused_or_omits_old_messages`.
 
 **Cost.** These requests fail for the length of a recovery, after every restart. Four tests that read a position at a node without peers now send `provisional=true`.
+
+A tester of that fix (model-labelled) filled the disk during a recovery. The state then read `cut_off`, and the refusals ended. They now follow the engine's state:
+`storage_failure_does_not_make_the_end_of_a_recovering_log_the_present`.

@@ -15,8 +15,8 @@ use crate::Config;
 pub const CONFIG_FILE_NAME: &str = "nuhaven.toml";
 /// An empty file that shows that the node has run with `[[api.tokens]]` sections.
 const TOKEN_MARKER_FILE_NAME: &str = "explicit-tokens.marker";
-/// A file in the data directory with the id of its member, in decimal.
-const OWNER_FILE_NAME: &str = "member-id";
+/// Follows the id of the data directory's member in the name of an empty file, which has no sector to lose.
+const OWNER_FILE_SUFFIX: &str = ".member-id";
 const TOKEN_LENGTH: RangeInclusive<usize> = 16..=512;
 
 /// The result of [`init_node`].
@@ -108,16 +108,21 @@ pub(crate) fn write_token_marker(config: &Config) -> Result<()> {
 
 /// Fails if another member has used `data_directory`, because its log holds that member's votes, keys and updates.
 pub(crate) fn claim_data_directory(data_directory: &Path, MemberId(member_id): MemberId) -> Result<()> {
-    let path = data_directory.join(OWNER_FILE_NAME);
-    if path.try_exists()? {
-        let owner_id: u16 = (read_text(&path).and_then(|text| Ok(text.trim().parse()?)))
-            .with_context(|| format!("cannot read {path:?}; delete it if the directory is this member's"))?;
-        ensure!(
-            owner_id == member_id,
-            "data_directory {data_directory:?} belongs to member id {owner_id}, and key_file to member id {member_id}; \
-             restore this member's own backup, or start with an empty directory"
-        );
-    } else if let Err(error) = crate::atomic_file::replace_file(&path, format!("{member_id}\n").as_bytes()) {
+    for entry in fs::read_dir(data_directory).with_context(|| format!("cannot list {data_directory:?}"))? {
+        let name = entry?.file_name();
+        if let Some(owner_id) = name.to_str().and_then(|name| name.strip_suffix(OWNER_FILE_SUFFIX)?.parse::<u16>().ok())
+        {
+            ensure!(
+                owner_id == member_id,
+                "data_directory {data_directory:?} belongs to member id {owner_id}, and key_file to member id \
+                 {member_id}; restore this member's own backup, or start with an empty directory"
+            );
+            return Ok(());
+        }
+    }
+    if let Err(error) =
+        crate::atomic_file::replace_file(&data_directory.join(format!("{member_id}{OWNER_FILE_SUFFIX}")), b"")
+    {
         // A node with a full disk still serves reads.
         tracing::warn!("{error:#}");
     }

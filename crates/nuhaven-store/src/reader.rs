@@ -104,6 +104,11 @@ impl Reader {
         Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.reference))
     }
 
+    /// Returns the retained delivery `id` if it is recent enough to be found without a file read.
+    pub fn find_recent_by_id(&self, id: MessageId) -> Option<MessageRef> {
+        Some(self.shared.try_find_delivery(Key::Id(id), 0).ok()??.1.reference)
+    }
+
     /// Returns the log format in which the delivery `id` was recorded, or `None` if it is pruned.
     pub fn find_format_version(&self, id: MessageId) -> Result<Option<u8>, ReadError> {
         let Some((position, _)) = self.shared.find_delivery(Key::Id(id))? else { return Ok(None) };

@@ -25,7 +25,6 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
-use nuhaven_client::types::NodeState;
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::Reader;
 pub use pool::{Lease, Pool};
@@ -58,7 +57,7 @@ pub struct Api {
 
 impl Api {
     fn is_recovering(&self) -> bool {
-        self.handle.get_heartbeat().state == NodeState::Recovering
+        self.handle.is_recovering()
     }
 }
 

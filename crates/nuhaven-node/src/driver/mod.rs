@@ -116,6 +116,11 @@ impl Handle {
         self.shared.health.lock().get_heartbeat(self.shared.clock.origin.elapsed())
     }
 
+    /// Unlike the heartbeat, it stays true if storage fails during the recovery.
+    pub fn is_recovering(&self) -> bool {
+        self.shared.health.lock().snapshot.engine.state == NodeState::Recovering
+    }
+
     /// Returns a new snapshot, or the last one with its age as lag if the engine thread does not respond.
     pub async fn get_snapshot(&self) -> Result<Snapshot, Stopped> {
         tokio::time::timeout(MAX_PROGRESS_INTERVAL, self.call(EventLoop::refresh_snapshot)).await.unwrap_or(Ok(()))?;

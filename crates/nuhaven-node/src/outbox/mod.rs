@@ -279,8 +279,11 @@ impl Outbox {
 
     /// Keeps most reads of the log off the engine thread.
     async fn resolve_delivered_links(&self, mut content: Content) -> Result<Content, ReadError> {
-        if content.links.is_empty() {
-            return Ok(content);
+        // Other clients' reads may occupy every thread of the pool.
+        let recent_links: Option<Vec<_>> =
+            content.links.iter().map(|link| self.reader.find_recent_by_id(link.id)).collect();
+        if let Some(links) = recent_links {
+            return Ok(Content { links, ..content });
         }
         let reader = self.reader.clone();
         run_blocking(move || {

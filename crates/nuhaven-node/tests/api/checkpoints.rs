@@ -155,3 +155,16 @@ fn last_0_at_a_recovering_node_is_refused_or_omits_old_messages() {
         assert!(!body.contains(&old_id), "{body}");
     }
 }
+
+#[test]
+fn storage_failure_does_not_make_the_end_of_a_recovering_log_the_present() {
+    let (mut network, _) = start_recovering_node();
+    network.nodes[0].file_system.set_capacity(Some(0));
+    network.nodes[1..].iter_mut().for_each(|node| node.start());
+    let node = &network.nodes[0];
+    crate::network::wait_until("a storage failure", || {
+        node.get("/v1/status").expect_json::<serde_json::Value>(200)["state"] == "cut_off"
+    });
+    node.get("/v1/checkpoint").expect_problem(503, "recovering");
+    node.get("/v1/deliveries?last=0&follow=true").expect_problem(503, "recovering");
+}

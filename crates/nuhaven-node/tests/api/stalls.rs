@@ -87,6 +87,20 @@ fn reply_that_waits_for_a_blocked_read_does_not_block_the_server() {
 }
 
 #[test]
+fn blocked_reads_of_old_records_do_not_delay_a_reply_to_a_new_one() {
+    let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    let old_id = node.publish("old");
+    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    let _read_guard = node.file_system.block_reads(Some("replay"));
+    for _ in 0..8 {
+        node.get(&format!("/v1/messages/{old_id}")).timeout(Duration::from_millis(200)).send().unwrap_err();
+    }
+    let request = node.post(&format!("/v1/messages?link={}", node.publish("new")));
+    request.timeout(Duration::from_secs(20)).body("reply").expect_status(201);
+}
+
+#[test]
 fn blocked_lookup_is_reported_until_it_ends() {
     let network = Network::start(4, |node| node.config.retention.max_size_mib = 8);
     let node = &network.nodes[0];

@@ -73,14 +73,35 @@ fn examples_ignore_proxy_variables() {
 }
 
 #[test]
-fn python_subscriber_does_not_fail_over_to_another_federation() {
-    let testnets = [Testnet::start(1), Testnet::start(1)];
+fn python_subscriber_stays_in_the_federation_of_a_node_that_has_pruned() {
+    let pruning = Testnet::start_with(1, |node| {
+        let mut config = nuhaven_node::Config::load(&node.config).unwrap();
+        config.retention.max_size_mib = 1;
+        fs::write(&node.config, config.to_toml().unwrap()).unwrap();
+    });
+    (0..40).for_each(|_| drop(pruning.publish_message(0, &[b'a'; 65_536])));
+    let testnets = [pruning, Testnet::start(1)];
+    let subscriber = subscribe_to_both(&testnets);
+    wait_until("subscribe.py prints an update", || {
+        ["incident", "exercise"].iter().any(|text| subscriber.read_stdout().contains(text))
+    });
+    assert!(!subscriber.read_stdout().contains("exercise"));
+}
+
+/// Publishes "incident" in the first federation and "exercise" in the second, and lists a node of each.
+fn subscribe_to_both(testnets: &[Testnet; 2]) -> Process {
     let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
     for (testnet, payload) in testnets.iter().zip([b"incident", b"exercise"]) {
         testnet.publish_message(0, payload);
         command.arg(&testnet.nodes[0].api).arg(testnet.nodes[0].config.with_file_name("read.token"));
     }
-    let subscriber = Process::spawn(&mut command, b"");
+    Process::spawn(&mut command, b"")
+}
+
+#[test]
+fn python_subscriber_does_not_fail_over_to_another_federation() {
+    let testnets = [Testnet::start(1), Testnet::start(1)];
+    let subscriber = subscribe_to_both(&testnets);
     wait_until("subscribe.py prints", || !subscriber.read_stdout().is_empty());
     testnets[0].kill_node(0);
     wait_until("subscribe.py has tried the second node", || {

@@ -98,3 +98,9 @@ fn data_directory_of_another_member_is_refused_and_kept() {
     let _node = start_node(&testnet);
     assert_eq!(testnet.spawn_client(0, "history --json").expect_success().read_fields("id"), [id]);
 }
+
+#[test]
+fn record_of_the_owner_has_no_content_that_can_be_damaged() {
+    let testnet = Testnet::start(1);
+    assert_eq!(fs::read(testnet.nodes[0].data_directory.join("0.member-id")).unwrap(), b"");
+}
