@@ -60,3 +60,12 @@ the first copies. The rows are simulated seconds with the seeds 1 to 3. The payl
 
 None passes the test, and none was kept. By reading, the first four let a hostile peer that never completes a response lengthen timeouts, and a smaller window
 costs every ordinary catch-up more round trips. Even with two messages the link is used poorly, so the first window is not the only cause; the rest was not traced.
+
+## Mixed sizes
+
+A tester of slow links (model-labelled) showed two more cases on real processes, both with `network.uplink_mbit` set. Neither has an attempted fix.
+
+- At 2 Mbit/s, 100 maps after 300 small updates took 88 s instead of 30 s. By reading, the window assumes the sender's recent mean size, and so admits all maps at once:
+  `known_issue_m5_maps_after_small_updates_overload_a_slow_link`.
+- At 1 Mbit/s and 55% load, with one map per seven small updates and no fault, the lag grew to 26 to 44 s within 80 s. A map takes longer on the link than the delay before a pull, and
+  the second copies keep the link full; that is inferred from counters: `known_issue_m5_maps_among_small_updates_leave_a_slow_link_behind`.

@@ -161,6 +161,46 @@ fn known_issue_m5_first_pulls_overload_a_link_far_below_its_configured_speed() {
     assert_eq!(counts[1], 25, "known issue M5: counts {counts:?}");
 }
 
+/// The same maps alone arrive within 1.5 times their transfer time of 26 s.
+#[test]
+#[should_panic(expected = "known issue M5")]
+fn known_issue_m5_maps_after_small_updates_overload_a_slow_link() {
+    let mut script = Script::new().with_load(0..50 * 400, 1..4);
+    for (index, item) in script.publications.iter_mut().enumerate() {
+        (item.at, item.size) = (item.at / 5, if index < 300 { 100 } else { 65_536 });
+    }
+    let mut simulation = script.start();
+    simulation.apply_operation_at(0, Kill, [0]);
+    simulation.apply_action(&Action::SetThrottle(vec![0], Some(Throttle::Link { downlink: 250_000, uplink: 250_000 })));
+    simulation.apply_operation_at(10_000, Restart, [0]);
+    let counts = [42_000, 200_000].map(|duration_ms| {
+        simulation.run_for(Duration::from_millis(duration_ms));
+        simulation.get_engine(0).get_counters().delivered_messages
+    });
+    assert_eq!(counts[1], 400, "the catch-up has stalled: counts {counts:?}");
+    assert_eq!(counts[0], 400, "known issue M5: counts {counts:?}");
+}
+
+/// Publishes 55% of node 0's link of 1 Mbit/s for 80 s. Returns how many updates that node lacks 5 s later.
+fn count_late_updates_on_slow_link(get_size: fn(usize) -> usize) -> u64 {
+    let mut script = Script::new().with_load(0..50 * 600, 1..4);
+    for (index, item) in script.publications.iter_mut().enumerate() {
+        (item.at, item.size) = (item.at * 8 / 3, get_size(index).try_into().unwrap());
+    }
+    let mut simulation = script.start();
+    simulation.apply_action(&Action::SetThrottle(vec![0], Some(Throttle::Link { downlink: 125_000, uplink: 125_000 })));
+    simulation.run_until_ms(85_000);
+    600 - simulation.get_engine(0).get_counters().delivered_messages
+}
+
+#[test]
+#[should_panic(expected = "known issue M5")]
+fn known_issue_m5_maps_among_small_updates_leave_a_slow_link_behind() {
+    assert_eq!(count_late_updates_on_slow_link(|_| 9000), 0, "precondition: the same bytes in equal updates fit");
+    let late_count = count_late_updates_on_slow_link(|index| if index % 8 == 0 { 65_000 } else { 1000 });
+    assert_eq!(late_count, 0, "known issue M5");
+}
+
 /// The payloads take 4.4 s on the link.
 #[test]
 #[should_panic(expected = "known issue M12")]
