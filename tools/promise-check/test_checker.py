@@ -153,6 +153,11 @@ class CheckerTest(unittest.TestCase):
             self.history.faults = [Fault("power_loss", 108, 109, ("a",))]
             self.assert_violations(expected)
 
+    def test_accepts_one_copy_per_roster_version(self) -> None:
+        for seq, expected in ((1 << 50, []), (99, ["idempotency"])):
+            self.set_log([FIRST, replace(COPY, seq=seq), ALIAS, REPLY])
+            self.assert_violations(*expected)
+
     def test_key_rotation_permits_an_alias_but_no_late_record(self) -> None:
         for record, expected in ((LATE, ["sender_order"]), (ALIAS, [])):
             self.set_forked_log(record)

@@ -15,12 +15,23 @@ from typing import Any
 from .connection import TRANSPORT_ERRORS, Connection, Response
 from .federation import Node, load_keys, load_nodes
 from .header import compute_digest, decode_header, list_forged_fields
-from .history import NO_RESPONSE, Delivery, EventWriter, FinalRead, Gap, Lookup, OutboxRead, Probe, Publish, StreamError
+from .history import (
+    NO_RESPONSE,
+    ROSTER_VERSION_SHIFT,
+    Delivery,
+    EventWriter,
+    FinalRead,
+    Gap,
+    Lookup,
+    OutboxRead,
+    Probe,
+    Publish,
+    StreamError,
+)
 
 POLL_INTERVAL_SECONDS = 0.1
 RETRY_INTERVAL_SECONDS = 0.25
 INDEX_BIT_COUNT = 18
-ROSTER_VERSION_SHIFT = 50
 MAX_RECORD_COUNT = 2**64 - 1
 PAYLOAD_SIZE_WEIGHTS = {(0, 0): 2, (1, 500): 60, (500, 4000): 33, (4000, 30000): 4, (65536, 65536): 1}
 LINK_COUNT_WEIGHTS = {0: 100, 1: 70, 3: 29, 64: 1}

@@ -12,6 +12,7 @@ FAULT_KINDS = ("power_loss", "kill", "pause", "partition", "wipe", "restore", "s
 # Values of `status` for a request without an HTTP response.
 NOT_SENT = -1
 NO_RESPONSE = 0
+ROSTER_VERSION_SHIFT = 50
 
 
 @dataclass(frozen=True)

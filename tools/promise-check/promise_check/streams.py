@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from itertools import zip_longest
 
-from .history import Delivery, Gap, StreamError
+from .history import ROSTER_VERSION_SHIFT, Delivery, Gap, StreamError
 from .index import HistoryIndex, Stream, Update
 from .timing import GAP_TIMEOUT_SECONDS, TOTALITY_LIMIT_SECONDS
 from .verdict import Verdict
@@ -105,9 +105,12 @@ class StreamChecker:
         update = (alias.sender, alias.key)
         is_valid = alias.duplicate_of in earlier_ids and self.index.messages[alias.duplicate_of].digest == alias.digest
         self.check_condition("aliases", is_valid, "duplicate_of is no earlier copy of {}", alias)
+        copies = [copy for copy in self.index.copies[update] if copy.digest == alias.digest]
         has_cause = (
             self.index.was_unconfirmed_at_disk_loss(alias)
             or self.index.was_retried_after_expiry(update)
+            # Every roster change makes a sender sign its pending updates again, once.
+            or len({copy.seq >> ROSTER_VERSION_SHIFT for copy in copies}) == len(copies)
             or any(self.history.has_fault(("rotate", "revoke"), node, 0, alias.time) for node in self.history.nodes)
         )
         self.check_condition("idempotency", has_cause, "signed twice without a cause: {}", alias)
