@@ -42,7 +42,7 @@ roster version, and the member answers with an *invitation* that names its own v
 
 Any host can send an invitation, so only one is in effect at a time, none is accepted while the node is `ready`, and an initiation with the listed key ends a false one.
 The node sends nothing to an unlisted inviter before that has initiated a handshake. One slot for each member id would not help, because a flood can name every id.
-The datagram is new within wire version 3: release 0.3.0 ignores it. A flood of invitations can keep the node from this way of getting the roster, and `roster_file` still works then.
+The datagram is new in wire version 4. A flood of invitations can keep the node from this way of getting the roster, and `roster_file` still works then.
 
 Tests: `offline_member_returns_after_all_others_were_replaced`, and four more in `introductions.rs`.
 

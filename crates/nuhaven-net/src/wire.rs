@@ -31,12 +31,11 @@ use std::{ops::Range, time::Duration};
 use bytes::{Buf, BufMut};
 use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId};
 
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 pub const INITIATION: u8 = 0;
 pub const RESPONSE: u8 = 1;
 pub const DATA: u8 = 2;
 pub const REJECTION: u8 = 3;
-/// Release 0.3.0 neither sends nor accepts it.
 pub const INVITATION: u8 = 4;
 
 /// Size of a datagram's type and sender.
