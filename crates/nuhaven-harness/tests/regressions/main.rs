@@ -20,3 +20,4 @@ mod searches;
 mod sender_order;
 mod signing_again;
 mod stranded_replies;
+mod update_ancestry;

@@ -47,7 +47,7 @@ impl Publisher {
 
     /// Runs [`Self::repair_outbox`] if the first pending message cannot be echoed.
     pub fn check_outbox(&mut self, context: &mut Context<'_>) {
-        let Some(first) = self.outbox.range(..).next() else { return };
+        let Some(first) = self.outbox.range(..).next() else { return self.refresh_last_saved(context) };
         // The wait for a peer's copy overlaps the stall that makes the message an orphan.
         if first.is_damaged && self.awaited_repairs.insert(first.header.reference()) {
             self.repair_started_at = Some(context.now.monotonic);

@@ -376,21 +376,9 @@ impl Publisher {
     fn open_incarnation(&mut self, context: &mut Context<'_>) -> Result<(Slot, Option<MessageRef>), PublishError> {
         let (sender, broadcast) = (self.member_id, context.broadcast);
         self.record_known_slots(context);
-        // A message that was lost with a disk can have a higher `seq` than the updates that this log has saved.
-        let is_outdated = self.signer.last_saved.is_some_and(|saved| self.is_chain_outdated(saved.slot));
-        let is_bypassed = |saved: &MessageRef| {
-            !is_outdated
-                && broadcast.is_superseded(saved.slot)
-                && broadcast
-                    .frontier()
-                    .get_chain(saved.slot)
-                    .is_some_and(|chain| chain.is_tip && chain.last == saved.slot)
-        };
         if self.outbox.len() == 0
             && self.signer.fork_prev.is_none()
-            && let Some(saved) = saved_tip::find_further_tip(context, sender)
-                .filter(|tip| !self.dependency_check.bypassed_chains.contains(&tip.slot.chain()))
-                .or(self.signer.last_saved.take_if(|saved| is_bypassed(saved)))
+            && let Some(saved) = self.take_saved_tip(context)
         {
             self.signer.prepare_fork(Some(saved));
         }
@@ -470,6 +458,9 @@ impl Publisher {
             self.damaged_messages.remove(&id);
             self.discard_failed(log, header.key_hash());
         }
+        if self.outbox.find_by_id(id).is_none() {
+            self.record_replaced_delivery(log, header.reference());
+        }
         self.close_slot(now, limits, log, slot.seq, id);
         log.append(Record::Delivery(header, notes));
         updates::save_key(log, header.key_hash(), digest, original.unwrap_or(header.reference()), is_from_client);
@@ -492,6 +483,9 @@ impl Publisher {
         self.check_origin(log, Slot { sender: self.member_id, seq: last }, last_id.or(pending_id));
         // An id covers its ancestors.
         let is_saved = last_id.is_some_and(|id| self.outbox.find_by_id(id).is_some());
+        if let Some(id) = last_id.filter(|_| !is_saved) {
+            self.record_replaced_delivery(log, MessageRef { slot: Slot { sender: self.member_id, seq: last }, id });
+        }
         let closed = self.outbox.range(first..=last).filter(|pending| !pending.is_displaced);
         for (header, is_from_client) in
             Vec::from_iter(closed.map(|pending| (pending.header.clone(), pending.is_from_client)))

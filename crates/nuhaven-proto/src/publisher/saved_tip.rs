@@ -1,42 +1,132 @@
 //! Finds the delivered message of this node that follows all of its saved updates.
 //!
-//! That is usually the one with the highest `seq`. But if pending updates were signed several times, the network can
+//! The invariant: every newly signed message descends from a copy of each update that this node has saved before, unless
+//! that update is stranded and is signed again first. The first delivery of the last saved update therefore descends
+//! from copies of all others, and ends its chain.
+//!
+//! That is usually the message with the highest `seq`. But if pending updates were signed several times, the network can
 //! deliver all of an earlier chain and only the first copies of a later one. Another node could deliver a successor of
 //! those copies before the remaining updates.
 
-use super::Context;
+use std::collections::BTreeMap;
+
+use super::{Context, Publisher, find_replacement};
+use crate::durability::Log;
 use crate::frontier::Chain;
 use crate::storage::{Storage, derive_alias_key};
-use crate::types::{MemberId, MessageRef, Slot};
+use crate::types::{MessageRef, Slot};
 
-/// Returns that message if it is not in the latest delivered chain of `sender`.
-pub fn find_further_tip(context: &mut Context<'_>, sender: MemberId) -> Option<MessageRef> {
-    let (chains, storage) = (context.broadcast.frontier().get_chains(sender), context.log.storage.as_mut());
-    let (latest, earlier) = chains.split_last()?;
-    let mut tip = get_last_reference(latest)?;
-    // A branch is consecutive chains, of which only the last has no delivered successor.
-    for branch in earlier.split_inclusive(|chain| chain.is_tip).rev() {
-        if let Some(branch_tip) = branch.last().filter(|chain| chain.is_tip).and_then(get_last_reference)
-            && branch.iter().any(|chain| find_copy(storage, tip, chain).is_some_and(|slot| slot < branch_tip.slot))
-        {
-            tip = branch_tip;
+impl Publisher {
+    /// Records the delivery of an own `message` that is not in the outbox. The network can deliver a message after this
+    /// node has replaced it.
+    pub(super) fn record_replaced_delivery(&mut self, log: &mut Log, message: MessageRef) {
+        if find_replacement(log, message.id).is_some() {
+            self.signer.last_saved = self.signer.last_saved.max(Some(message));
+            self.signer.is_last_saved_stale = true;
         }
     }
-    (tip.slot != latest.last).then_some(tip)
+
+    /// Compares the chains while they are retained. The next incarnation may be opened after they are pruned.
+    pub(super) fn refresh_last_saved(&mut self, context: &mut Context<'_>) {
+        if std::mem::take(&mut self.signer.is_last_saved_stale) {
+            self.signer.last_saved = self.find_saved_tip(context).or(self.signer.last_saved);
+        }
+    }
+
+    /// Like [`Self::find_saved_tip`], but uses `last_saved` once per roster version, because the members may refuse that fork.
+    pub(super) fn take_saved_tip(&mut self, context: &mut Context<'_>) -> Option<MessageRef> {
+        let tip = self.find_saved_tip(context)?;
+        self.signer.attempted_fork = self.signer.last_saved.map(|saved| (saved, context.rosters.current_version()));
+        Some(tip)
+    }
+
+    /// Returns the `prev` for an incarnation that follows no pending message, if it is not in the latest delivered chain.
+    fn find_saved_tip(&self, context: &mut Context<'_>) -> Option<MessageRef> {
+        let frontier = context.broadcast.frontier();
+        let latest = frontier.get_chains(self.member_id).last()?;
+        // A message that was lost with a disk can have a higher `seq` than the updates that this log has saved.
+        let saved = self.signer.last_saved.filter(|&saved| {
+            !self.is_chain_outdated(saved.slot)
+                && self.signer.attempted_fork != Some((saved, context.rosters.current_version()))
+                && frontier.get_chain(saved.slot).and_then(|chain| self.get_usable_tip(chain)) == Some(saved)
+        });
+        Some(self.find_further_tip(context, saved.or(get_last_reference(latest))?))
+            .filter(|tip| tip.slot != latest.last)
+    }
+
+    /// Returns the first delivery of the last update that is ordered after `tip`, or `tip` if it descends from a copy of
+    /// that update. A message can repeat an update that its `prev` already follows, so only the ancestors rank it.
+    fn find_further_tip(&self, context: &mut Context<'_>, mut tip: MessageRef) -> MessageRef {
+        let chains = context.broadcast.frontier().get_chains(self.member_id);
+        let mut tip_ancestors = None;
+        for candidate in chains.iter().rev().filter_map(|chain| self.get_usable_tip(chain)) {
+            let storage = context.log.storage.as_mut();
+            if candidate == tip
+                || candidate.slot.index() < storage.get_retention_floor(candidate.slot)
+                || storage.find_duplicate_of(candidate).is_some()
+                || tip_ancestors.get_or_insert_with(|| Ancestors::read(storage, tip.slot)).has_copy(storage, candidate)
+            {
+                continue;
+            }
+            let ancestors = Ancestors::read(storage, candidate.slot);
+            let first = self.find_first_delivery(context.log, tip);
+            if first.is_some_and(|first| ancestors.has_copy(context.log.storage.as_mut(), first)) {
+                (tip, tip_ancestors) = (candidate, Some(ancestors));
+            }
+        }
+        tip
+    }
+
+    /// Returns the last message of `chain` if it has no delivered successor and is not stranded.
+    fn get_usable_tip(&self, chain: &Chain) -> Option<MessageRef> {
+        get_last_reference(chain)
+            .filter(|_| chain.is_tip && !self.dependency_check.bypassed_chains.contains(&chain.last.chain()))
+    }
+
+    /// Returns the first delivery of the update that the delivered `message` carries.
+    fn find_first_delivery(&self, log: &mut Log, message: MessageRef) -> Option<MessageRef> {
+        if log.storage.find_duplicate_of(message).is_none() {
+            return Some(message);
+        }
+        let alias = log.storage.read_message(message)?;
+        Some(self.find_saved_copy(log, alias.header())?.reference)
+    }
 }
 
 fn get_last_reference(chain: &Chain) -> Option<MessageRef> {
     Some(MessageRef { slot: chain.last, id: chain.last_id? })
 }
 
-/// Returns the retained slot of `chain` that carries the same update as the delivered `message`.
-fn find_copy(storage: &mut dyn Storage, message: MessageRef, chain: &Chain) -> Option<Slot> {
-    if chain.last.index() < storage.get_retention_floor(chain.last) {
-        return None;
+/// A delivered slot and the slots that its `prev` fields lead to, as far as the log retains them.
+struct Ancestors {
+    /// The highest such slot of each chain, keyed by [`Slot::chain`].
+    last_slots: BTreeMap<Slot, Slot>,
+}
+
+impl Ancestors {
+    fn read(storage: &mut dyn Storage, slot: Slot) -> Self {
+        let read_prev = |slot: &Slot| {
+            let first = MessageRef { slot: slot.chain(), id: storage.get_delivered_id(slot.chain())? };
+            Some(storage.read_message(first)?.header().prev()?.slot)
+        };
+        Self { last_slots: std::iter::successors(Some(slot), read_prev).map(|slot| (slot.chain(), slot)).collect() }
     }
-    let (sender, first_id) = (message.slot.sender, storage.find_duplicate_of(message).unwrap_or(message.id));
-    let key_hash = storage.read_message(message)?.header().key_hash();
-    let first = storage.find_by_key(sender, key_hash).filter(|first| first.id == first_id);
-    let alias = storage.find_by_key(sender, derive_alias_key(first_id, chain.last.seq.roster_version()));
-    first.into_iter().chain(alias).map(|copy| copy.slot).find(|slot| slot.chain() == chain.last.chain())
+
+    fn contains(&self, slot: Slot) -> bool {
+        self.last_slots.get(&slot.chain()).is_some_and(|&last| slot <= last)
+    }
+
+    /// Returns whether one of the slots has `first`, the first delivery of an update, or an alias of it.
+    fn has_copy(&self, storage: &mut dyn Storage, first: MessageRef) -> bool {
+        if self.contains(first.slot) {
+            return true;
+        }
+        let mut versions = Vec::from_iter(self.last_slots.keys().map(|chain| chain.seq.roster_version()));
+        versions.dedup();
+        // Each lookup may read a file, and most copies are in an adjacent version.
+        versions.sort_by_key(|version| version.abs_diff(first.slot.seq.roster_version()));
+        (versions.into_iter())
+            .filter_map(|version| storage.find_by_key(first.slot.sender, derive_alias_key(first.id, version)))
+            .any(|alias| self.contains(alias.slot))
+    }
 }

@@ -18,8 +18,12 @@ pub struct Signer {
     highest_incarnation: u32,
     /// The last message of the incarnation that this process has open.
     pub tail: Option<MessageRef>,
-    /// The highest delivered message that this log has signed.
+    /// The highest delivered message that this log has signed, or the end of a lower chain that has later updates.
     pub last_saved: Option<MessageRef>,
+    /// Whether a chain may have got later updates than `last_saved` since they were compared.
+    pub is_last_saved_stale: bool,
+    /// The value of `last_saved` from which this process has last forked, and the roster version at that time.
+    pub attempted_fork: Option<(MessageRef, u16)>,
     /// Overrides the `prev` of the next incarnation.
     pub fork_prev: Option<Option<MessageRef>>,
 }
@@ -30,7 +34,14 @@ fn get_clock_incarnation(unix_micros: u64) -> u32 {
 
 impl Signer {
     pub fn new(unix_micros: u64) -> Self {
-        Self { highest_incarnation: get_clock_incarnation(unix_micros), tail: None, last_saved: None, fork_prev: None }
+        Self {
+            highest_incarnation: get_clock_incarnation(unix_micros),
+            tail: None,
+            last_saved: None,
+            is_last_saved_stale: true,
+            attempted_fork: None,
+            fork_prev: None,
+        }
     }
 
     /// Records an incarnation in which this node's present key has signed.

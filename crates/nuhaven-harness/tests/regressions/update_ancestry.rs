@@ -1,0 +1,135 @@
+//! Every newly signed update descends from a copy of each update that its sender has saved before, however often roster
+//! changes have made the sender sign them again.
+
+use std::collections::BTreeMap;
+
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::simulator::Action;
+use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
+
+const NODE_COUNT: usize = 10;
+const SENDER: usize = 1;
+const RETURNING: usize = 9;
+
+/// Signs a roster version with the same members, and applies it at `node`.
+fn change_roster(run: &mut Run, node: usize) {
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node });
+}
+
+/// Under a new roster version, delivers a chain of [`SENDER`] that follows `prev` and has one update per element of
+/// `keys`. Returns its last message.
+fn deliver_chain(run: &mut Run, prev: Option<MessageRef>, keys: &[u8]) -> MessageRef {
+    change_roster(run, 0);
+    run.run_for(2000);
+    let version = run.simulation.roster().roster().version;
+    let first_slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(version, 100_000 * u32::from(version), 0) };
+    let last = (0..).zip(keys).fold(prev, |prev, (index, &key)| {
+        let content = Content { key_hash: KeyHash([key; 16]), ..Content::default() };
+        Some(run.inject_draft(Draft { slot: first_slot.with_index(index), prev, content, ..Draft::default() }))
+    });
+    run.run_for(2000);
+    last.filter(|last| run.find_delivery(SENDER, last.id).is_some()).expect("precondition: the chain is delivered")
+}
+
+#[test]
+fn new_update_follows_a_copy_that_descends_from_all_saved_updates() {
+    let mut script = Script::new(NODE_COUNT);
+    let publication = script.add_publication(13_000, SENDER, &[]);
+    let mut run = script.start_run();
+    deliver_chain(&mut run, None, &[1, 2]);
+    let last_saved = deliver_chain(&mut run, None, &[1, 2, 3]);
+    let last_copy = deliver_chain(&mut run, Some(last_saved), &[1]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_copy));
+}
+
+#[test]
+fn new_update_follows_the_last_saved_one_whose_chain_has_no_copy_of_the_latest_delivery() {
+    let mut script = Script::new(NODE_COUNT);
+    let publication = script.add_publication(17_000, SENDER, &[]);
+    let mut run = script.start_run();
+    let second = deliver_chain(&mut run, None, &[1, 2]);
+    deliver_chain(&mut run, None, &[1]);
+    let last_saved = deliver_chain(&mut run, Some(second), &[3]);
+    deliver_chain(&mut run, Some(second), &[2]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved));
+}
+
+#[test]
+fn new_update_follows_all_saved_ones_after_they_are_pruned() {
+    let mut script = Script::new(NODE_COUNT).with_retention(60_000, &[0]);
+    script.add_publication(0, SENDER, &[]);
+    let publication = script.add_publication(200_000, SENDER, &[]);
+    let mut run = script.start_run();
+    run.run_for(2000);
+    let first = run.get_publication(0, 0).header.reference();
+    let last_saved = deliver_chain(&mut run, Some(first), &[1, 2]);
+    deliver_chain(&mut run, Some(first), &[1]);
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.run_until(200_001);
+    assert_ne!(run.simulation.get_engine(SENDER).list_pending(), [], "precondition: the update is pending");
+    change_roster(&mut run, SENDER);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved));
+}
+
+/// Asserts that `node` has delivered exactly `expected` from `sender`, in order and without a `late` mark, and that each
+/// copy descends from a copy of every earlier publication.
+fn assert_ancestry(run: &Run, node: usize, sender: usize, expected: &[u32], seed: u64) {
+    let context = format!("seed {seed}, node {node}, sender {sender}");
+    // The number of leading elements of `expected` that have a copy in a message or its ancestors.
+    let mut prefix_lengths = BTreeMap::from([(None, 0)]);
+    let mut publications = Vec::new();
+    for delivery in run.iter_deliveries(node).filter(|delivery| delivery.header.slot().sender.index() == sender) {
+        let (header, publication) = (&delivery.header, get_publication_index(delivery).unwrap());
+        let (index, prefix_length) = (expected.binary_search(&publication).unwrap(), prefix_lengths[&header.prev()]);
+        assert!(index <= prefix_length, "{context}: update {index} descends from only {prefix_length} updates");
+        prefix_lengths.insert(Some(header.reference()), prefix_length.max(index + 1));
+        if delivery.notes.duplicate_of.is_none() {
+            assert!(!delivery.notes.is_late, "{context}: update {index} is late");
+            publications.push(publication);
+        }
+    }
+    assert_eq!(publications, expected, "{context}");
+}
+
+/// Three senders publish while 40 roster versions follow each other, and [`RETURNING`] is stopped.
+fn run_schedule(seed: u64) {
+    let mut rng = ChaCha12Rng::seed_from_u64(seed);
+    let mut script = Script::new(NODE_COUNT);
+    (script.arguments.seed, script.options.fsync_ms) = (seed, rng.random_range(2..60));
+    let (max_change_interval_ms, publication_interval_ms) = (rng.random_range(300..900), rng.random_range(20..300));
+    let load_ms = 20 * max_change_interval_ms;
+    let mut expected = [const { Vec::new() }; 3];
+    for at_ms in (0..load_ms).step_by(publication_interval_ms).chain([load_ms + 6 * TOTALITY_MS]) {
+        for (sender, publications) in expected.iter_mut().enumerate() {
+            publications.push(script.add_publication(at_ms, sender, &[]));
+        }
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    for _ in 0..40 {
+        run.run_for(rng.random_range(0..max_change_interval_ms));
+        change_roster(&mut run, rng.random_range(0..RETURNING));
+    }
+    run.run_until(load_ms + 7 * TOTALITY_MS);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(12 * TOTALITY_MS);
+    for node in 0..NODE_COUNT {
+        for (sender, publications) in expected.iter().enumerate() {
+            assert_ancestry(&run, node, sender, publications, seed);
+        }
+    }
+}
+
+#[test]
+fn quick_roster_changes_keep_the_order_of_updates() {
+    (11..=24).for_each(run_schedule);
+}
