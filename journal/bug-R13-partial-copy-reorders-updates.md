@@ -8,7 +8,7 @@
 `seq` as the next `prev`, so u3 descended from that alias and not from u1 and u2. This is inferred from the senders' logs, and the test below shows the wrong `prev`.
 
 **Fix.** Before it opens an incarnation, the sender looks for a retained branch of its history that holds a copy of its last update and continues beyond it. The tip of that branch becomes the `prev`.
-The log has this information, so it also holds after a restart.
+The log has this information, so it also holds after a restart. [R25](bug-R25-roster-changes-reorder-saved-updates.md) has replaced that search.
 
 **Rejected.** The highest chain that does not end in an alias fails if the copy of u0 is delivered first. Following only the alias to its original fails if u0 has three copies.
 
