@@ -49,6 +49,8 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                     if "error" in line:
                         raise ConnectionError(line["error"]["detail"])
                     if heartbeat := line.get("heartbeat"):
+                        if heartbeat["state"] != "cut_off":
+                            pruned_urls.clear()  # This node has the unseen messages, or can fetch them.
                         if heartbeat["state"] != "ready":
                             raise ConnectionError(f"the node is not ready: {heartbeat}")
                         if heartbeat["lag_ms"] > max_lag_ms:
@@ -56,7 +58,7 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                             max_lag_ms *= 2
                             raise ConnectionError(f"the node is behind: {heartbeat}")
                         if heartbeat["lag_ms"] == 0:
-                            max_lag_ms, pruned_urls = MAX_LAG_MS, set()
+                            max_lag_ms = MAX_LAG_MS
                         continue
                     record = line.get("gap") or line.get("alias") or line
                     sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]

@@ -37,3 +37,9 @@ and takes the smallest gap. It does not wait for an unreachable node, which migh
 `larger_gap_is_not_accepted_after_one_503_of_the_node_with_the_smallest`; `gap_is_accepted_while_the_proxy_of_another_node_answers_503`.
 
 **Cost.** No gap is accepted while a listed node keeps answering 503.
+
+## A recovering node counted as tried
+
+A tester of that fix (model-labelled) lost 20 of 20 closures that a listed node served as soon as it had recovered. Its open stream did not start the round again, and the search for
+a healthy node chose the one that had answered 410. Every heartbeat now starts it again, unless its node is `cut_off`, which counts as unreachable:
+`gap_is_not_accepted_while_a_recovering_node_may_get_the_messages`. The cost is that no gap is accepted while a listed node stays `recovering`.

@@ -220,6 +220,9 @@ impl Subscription {
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) -> Event {
         if heartbeat == (Heartbeat { state: NodeState::Ready, lag_ms: 0 }) {
             self.tried_indexes.clear();
+        }
+        // This node has accepted the checkpoint, so it has the unseen messages or can fetch them, unless it is cut off.
+        if heartbeat.state != NodeState::CutOff {
             self.pruned_indexes.clear();
         }
         if self.options.is_healthy(heartbeat.state, heartbeat.lag_ms) {

@@ -294,6 +294,37 @@ async fn larger_gap_is_not_accepted_after_one_503_of_the_node_with_the_smallest(
 }
 
 #[tokio::test]
+async fn gap_is_not_accepted_while_a_recovering_node_may_get_the_messages() {
+    // The probe asks the first node, which is healthy, only after it has forgotten that it has tried it.
+    let replies = vec![create_refusal(410), create_healthy_status(), create_refusal(410)];
+    let pruned = MockNode::start(replies).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), "token").unwrap();
+    let recovering = MockNode { client, requests: Arc::default() };
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let is_stream = socket.peek(&mut [0]).await? > 0 && read_request(&mut socket).await.starts_with("POST");
+                socket.write_all(b"HTTP/1.1 200 \r\nconnection: close\r\n\r\n").await?;
+                if is_stream {
+                    loop {
+                        socket.write_all(format_heartbeat("recovering", 0).as_bytes()).await?;
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                    }
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    let mut subscription = subscribe_accepting_gaps([&pruned, &recovering]);
+    while pruned.get_requests().len() < 3 {
+        subscription.next_event().await.unwrap();
+    }
+    let request = &pruned.get_requests()[2];
+    assert!(request.starts_with("POST") && request.contains("accept_gap=false"), "{request}");
+}
+
+#[tokio::test]
 async fn gap_is_accepted_while_the_proxy_of_another_node_answers_503() {
     let replies = vec![create_refusal(410), create_oldest_checkpoint(1), Reply::Stall(format_deliveries(&[2]))];
     let pruned = MockNode::start(replies).await;
