@@ -8,6 +8,7 @@ that an entry names. [The manual](../README.md#documentation) describes the pres
 Each bug has one entry, `bug-ID-title.md`, with its finder, cause, fix, test and cost. The id's letter names the area: R for rosters and keys, U for updates,
 M for gaps and stalls, N for the node and its tools, Q for subscribers and the API, V for the console, and P for performance.
 [cost-of-fixes](cost-of-fixes.md) measures them together, and [changed-tests](changed-tests.md) judges the tests that they changed.
+[limits-and-contradictions](limits-and-contradictions.md) goes through the limits of release 0.2.0 that were weaker than its promises.
 
 ## Current decisions
 
