@@ -62,8 +62,9 @@ fn new_update_follows_the_last_saved_one_whose_chain_has_no_copy_of_the_latest_d
     assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved));
 }
 
-#[test]
-fn new_update_follows_all_saved_ones_after_they_are_pruned() {
+/// [`SENDER`] delivers a partial copy of its last chain, and restarts at `restart_ms`. It prunes both chains after 60 s,
+/// and then signs a new update under two roster versions. Returns whether that follows the last saved update.
+fn follows_pruned_updates(restart_ms: u64) -> bool {
     let mut script = Script::new(NODE_COUNT).with_retention(60_000, &[0]);
     script.add_publication(0, SENDER, &[]);
     let publication = script.add_publication(200_000, SENDER, &[]);
@@ -72,12 +73,24 @@ fn new_update_follows_all_saved_ones_after_they_are_pruned() {
     let first = run.get_publication(0, 0).header.reference();
     let last_saved = deliver_chain(&mut run, Some(first), &[1, 2]);
     deliver_chain(&mut run, Some(first), &[1]);
+    run.run_until(restart_ms);
     run.apply_operations(&[Kill, Restart], &[SENDER]);
     run.run_until(200_001);
     assert_ne!(run.simulation.get_engine(SENDER).list_pending(), [], "precondition: the update is pending");
     change_roster(&mut run, SENDER);
     run.run_for(TOTALITY_MS);
-    assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved));
+    run.get_publication(0, publication).header.prev() == Some(last_saved)
+}
+
+#[test]
+fn new_update_follows_all_saved_ones_after_they_are_pruned() {
+    assert!(follows_pruned_updates(10_000), "prev is not the last saved update");
+}
+
+#[test]
+#[should_panic(expected = "known issue R25")]
+fn known_issue_r25_restart_after_pruning_forgets_the_last_saved_update() {
+    assert!(follows_pruned_updates(190_000), "known issue R25: prev is not the last saved update");
 }
 
 /// Asserts that `node` has delivered exactly `expected` from `sender`, in order and without a `late` mark, and that each
