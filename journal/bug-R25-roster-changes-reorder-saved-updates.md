@@ -22,11 +22,12 @@ A fork from `last_saved` is tried once per roster version instead of once, since
 **Rejected.** Signing no copy of a saved update that the new `prev` already follows would end the repeated copies. But it would more often leave the highest chain without the last
 saved update, and a restarted sender would drop the copies of stranded updates. The repeated copies are aliases and affect no order.
 
-**Open.** Both are from reading. The comparison is kept in memory: a sender that stays idle until it has pruned both chains, and then restarts, takes the highest `seq`. Only a node that catches up from
-a member with a longer retention can see that. And if a roster change interrupts the first copies of stranded updates, of which only some are delivered afterwards, the others are not signed again.
+**Open.** The comparison is kept in memory: a sender that stays idle until it has pruned both chains, and then restarts, takes the highest `seq`. Only a node that catches up from
+a member with a longer retention can see that; `known_issue_r25_restart_after_pruning_forgets_the_last_saved_update` shows it. A fix needs a log record and a checkpoint field.
+By reading only: if a roster change interrupts the first copies of stranded updates, of which only some are delivered afterwards, the others are not signed again.
 Chains that release 0.3.0 has signed keep their order.
 
 **Tests.** `update_ancestry` has three scripted cases, and `quick_roster_changes_keep_the_order_of_updates` checks the invariant at every node, including one that catches up.
-Of its schedules, 2 of 42 failed without the fix (seeds 13 and 24), and 0 of 300 with it. The tester's script showed the bug without the fix, and no skipped update with it.
+Of its schedules, 2 of 42 failed without the fix (seeds 13 and 24), and 0 of 300 with it. The tester's script showed the bug without the fix, and no skipped update in 3 runs with it.
 
 **Cost.** One read per retained incarnation of the sender, and a few lookups per retained fork, at each comparison. One key lookup for each own delivery that is not in the outbox. No format changes.
