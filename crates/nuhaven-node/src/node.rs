@@ -166,16 +166,18 @@ pub fn run_until(
     let outbox = Outbox::new(stored_outbox, handle.clone(), reader.clone());
     runtime.spawn(outbox.clone().run_signer());
     runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
-    let router = api::create_router(member_id, handle.clone(), reader, outbox.clone(), tokens, &server);
+    let router = api::create_router(member_id, handle.clone(), reader.clone(), outbox.clone(), tokens, &server);
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
     let result = runtime.block_on(server.serve(router, end_waits, async {
         tokio::select! {
             result = stop => result?,
             () = handle.wait_for_exit() => {}
         }
+        reader.cancel_read_retries();
         let _ = handle.call(|event_loop| event_loop.limit_publish_timeouts(server::CLOSE_TIMEOUT / 2)).await;
         Ok(())
     }));
+    reader.cancel_read_retries();
     drop(runtime);
     threads.stop()?;
     tracing::info!("node stopped");

@@ -222,6 +222,12 @@ mod tests {
 
         fn mark_unrepairable(&mut self, _: MessageRef) {}
 
+        fn has_waiting_reader(&mut self, _: MessageRef) -> bool {
+            false
+        }
+
+        fn mark_overdue(&mut self, _: MessageRef) {}
+
         fn list_dropped_indexes(&mut self, _: Slot) -> Vec<std::ops::Range<u32>> {
             Vec::new()
         }

@@ -21,7 +21,7 @@ pub trait History {
     /// Returns whether a slot is pruned or inside a gap.
     fn is_pruned(&mut self, slot: Slot) -> bool;
 
-    /// Returns the header of a stored message, or `None` if it is damaged.
+    /// Returns the header of a stored message, or `None` if it is damaged. A failed read is repeated.
     fn poll_header(&mut self, reference: MessageRef) -> Poll<Option<Header>>;
 
     /// Returns the update digest of `header`, whose links are delivered.
@@ -56,7 +56,9 @@ pub struct Lookups {
     results: [BTreeMap<Lookup, Outcome>; 2],
     /// The log has no delivery with the idempotency key before this position.
     key_positions: [BTreeMap<(MemberId, KeyHash), u64>; 2],
-    /// The senders whose next delivery may repeat a damaged message, and waits for its repair.
+    /// The lookups in which a read has failed since the last [`Self::take_awaiting_repair`].
+    unreadable: BTreeSet<Lookup>,
+    /// The senders that wait for a failed read, or whose next delivery may repeat a damaged message.
     awaiting_repair: BTreeSet<MemberId>,
     /// The damaged messages that no reachable member serves.
     pub unrepairable: BTreeSet<MessageRef>,
@@ -68,6 +70,7 @@ impl Lookups {
         for results in self.results.iter_mut().filter(|_| !self.awaiting_repair.is_empty()) {
             results.retain(|_, outcome| !matches!(outcome, Outcome::Header(None)));
         }
+        self.unreadable.clear();
         std::mem::take(&mut self.awaiting_repair)
     }
 
@@ -77,6 +80,7 @@ impl Lookups {
             (Lookup::Key(sender, key_hash, _), Found::NothingBefore(position)) => {
                 self.key_positions[0].insert((sender, key_hash), position);
             }
+            (_, Found::Unreadable) => _ = self.unreadable.insert(lookup),
             (_, found) => drop(self.results[0].insert(lookup, to_outcome(lookup, found))),
         }
     }
@@ -111,6 +115,10 @@ impl<'a> LogHistory<'a> {
         }
         if let Some(outcome) = self.lookups.results.iter().find_map(|results| results.get(&lookup)) {
             return Poll::Ready(outcome.clone());
+        }
+        if self.lookups.unreadable.contains(&lookup) {
+            self.lookups.awaiting_repair.insert(member);
+            return Poll::Pending;
         }
         let unfinished = &mut self.lookups.unfinished[member];
         if unfinished.len() < MAX_LOOKUPS_PER_SENDER && unfinished.insert(lookup) {

@@ -39,7 +39,7 @@ pub trait Storage: Send {
     /// Returns how many more [`Record::SavedKey`]s fit the size limit. At 0, those that no client caused are dropped.
     fn count_free_keys(&mut self) -> u64;
 
-    /// Answers `lookup` without reading a file, which the methods above may do.
+    /// Answers `lookup` without reading a file. The methods above may read one, and wait while it is unreadable.
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory>;
 
     /// Queues `lookups` for the background reader, which sees only durable records. The caller bounds their number.
@@ -69,8 +69,14 @@ pub trait Storage: Send {
     /// Takes the delivered messages that a read found damaged. The engine fetches each and appends [`Record::Repair`].
     fn take_damaged(&mut self) -> Vec<MessageRef>;
 
+    /// Returns whether a reader waits for a damaged message, as opposed to the scrub having found it.
+    fn has_waiting_reader(&mut self, reference: MessageRef) -> bool;
+
     /// Makes readers see a gap in place of a damaged message that no member serves, until it is repaired.
     fn mark_unrepairable(&mut self, reference: MessageRef);
+
+    /// Lets the log search for further damage, although a member has not yet answered for this message.
+    fn mark_overdue(&mut self, reference: MessageRef);
 
     /// Returns the header of an appended message, in a form that does not prolong the lifetime of the payload.
     fn detach_header(&self, message: &Message) -> Header {
@@ -99,7 +105,7 @@ pub enum Lookup {
 pub enum Found {
     /// The subject is unknown, pruned or damaged.
     Nothing,
-    /// The disk has failed to read a retained message, which may be intact.
+    /// A read has failed, so the subject may exist and be intact.
     Unreadable,
     /// The background reader found no match for a [`Lookup::Key`] before this position of the delivery log.
     NothingBefore(u64),

@@ -74,6 +74,8 @@ pub enum StoreError {
          directory, and the node will catch up from its peers"
     )]
     Corrupt { file: String, offset: u64 },
+    #[error("cannot read {file} at offset {offset} ({cause}); its data may be intact, so check the disk and retry")]
+    Unreadable { file: String, offset: u64, cause: String },
     #[error("an earlier write failed ({0}); fix the cause and restart the node")]
     Failed(String),
     #[error("storage I/O failed: {0}")]
@@ -83,6 +85,14 @@ pub enum StoreError {
 impl StoreError {
     pub(crate) fn from_damage(file: FileId, offset: u64) -> Self {
         Self::Corrupt { file: file.to_string(), offset }
+    }
+
+    /// Only a missing or short file says something about the data.
+    pub(crate) fn from_read(file: FileId, offset: u64, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Self::Io(error),
+            _ => Self::Unreadable { file: file.to_string(), offset, cause: error.to_string() },
+        }
     }
 }
 
@@ -98,6 +108,13 @@ pub enum ReadError {
     Damaged(MessageRef),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl ReadError {
+    /// Returns whether a repair, or the end of a read error, can make the same read succeed.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Store(StoreError::Unreadable { .. }))
+    }
 }
 
 /// One record of the delivery log.

@@ -150,7 +150,7 @@ impl Block {
     }
 }
 
-/// Reads the blocks of one file in order. It treats an unreadable sector as a damaged one.
+/// Reads the blocks of one file in order. It uses the other copy of whatever is damaged or unreadable.
 pub struct BlockReader<'a> {
     file_system: &'a dyn FileSystem,
     source: BlockFile,
@@ -201,8 +201,7 @@ impl<'a> BlockReader<'a> {
         // Read errors may be transient, so they must not make a synced block pass as torn.
         // One sector can hide both copies only in format 1.
         let max_count = usize::from(self.min_version > 1 || self.source.file == FileId::Journal);
-        let min_offset = self.remaining.start - self.remaining.start % self.file_system.get_sector_size();
-        if self.unreadable_sectors.iter().filter(|offset| **offset >= min_offset).count() > max_count {
+        if self.list_unreadable_sectors(self.remaining.clone()).count() > max_count {
             return Err(self.to_error());
         }
         self.check_file_type().map(|()| None)
@@ -234,7 +233,12 @@ impl<'a> BlockReader<'a> {
             1 => frame.offset..frame.end_offset(),
             _ => frame.offset + FRAME_SIZE..frame.locate_metadata()[0],
         };
-        Ok(Fingerprint::compute(range.start, &[self.read_range(range)?]).has_unwritten_sector(frame.fingerprint))
+        let fingerprint = Fingerprint::compute(range.start, &[self.read_range(range.clone())?]);
+        // Filler changes the fingerprint as a stale sector does.
+        match fingerprint.has_unwritten_sector(frame.fingerprint) {
+            true => self.find_read_error(range).map_or(Ok(true), Err),
+            false => Ok(false),
+        }
     }
 
     /// Returns `None` if both copies of the metadata are damaged.
@@ -314,8 +318,20 @@ impl<'a> BlockReader<'a> {
         Ok(self.window.slice((range.start - self.window_offset) as usize..(range.end - self.window_offset) as usize))
     }
 
+    fn list_unreadable_sectors(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+        let offsets = range.start - range.start % self.file_system.get_sector_size()..range.end;
+        self.unreadable_sectors.iter().copied().filter(move |offset| offsets.contains(offset))
+    }
+
+    fn find_read_error(&self, range: Range<u64>) -> Option<StoreError> {
+        let offset = self.list_unreadable_sectors(range).next()?;
+        Some(StoreError::Unreadable { file: self.source.file.to_string(), offset, cause: "I/O error".into() })
+    }
+
+    /// An unreadable sector may hold an intact copy of the next block.
     fn to_error(&self) -> StoreError {
-        StoreError::from_damage(self.source.file, self.remaining.start)
+        self.find_read_error(self.remaining.clone())
+            .unwrap_or_else(|| StoreError::from_damage(self.source.file, self.remaining.start))
     }
 }
 

@@ -20,6 +20,7 @@ mod flusher;
 mod index;
 mod key_file;
 mod lookup_queue;
+mod outage;
 mod pruned_copies;
 mod pruned_updates;
 mod reader;
@@ -55,7 +56,7 @@ pub fn open(file_system: impl FileSystem, config: Config) -> Result<(Writer, Flu
     let (state, archive, repair_count) = recovery::recover_log(&file_system, &config)?;
     let shared = Arc::new(shared::Shared::new(Box::new(file_system), state));
     shared.repair_count.store(repair_count, std::sync::atomic::Ordering::Relaxed);
-    let recovered = recovery::build_recovered(&shared, archive);
+    let recovered = recovery::build_recovered(&shared, archive)?;
     let flusher = Flusher::new(shared.clone(), config)?;
     Ok((Writer::new(shared.clone()), flusher, Reader::new(shared), recovered))
 }

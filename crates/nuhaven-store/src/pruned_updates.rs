@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
 use crate::record::{StoredDelivery, StoredEntry};
-use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
+use crate::shared::Shared;
 use crate::state::State;
 
 /// Bounds what one sender can add to each selection, and thereby to every checkpoint.
@@ -125,10 +125,7 @@ impl PrunedUpdates {
         };
         let added = entries.iter().filter_map(StoredEntry::as_delivery).filter(is_added);
         let requests = Vec::from_iter(added.map(|delivery| (delivery.reference, delivery.location)));
-        for loaded in
-            requests.chunks(MAX_READ_MESSAGE_COUNT).flat_map(|chunk| shared.load_messages(chunk, false)).flatten()
-        {
-            let header = loaded.header();
+        for header in shared.load_headers(&requests)? {
             let link_ids = header.links().map(|link| Ok(shared.find_duplicate_of(link)?.unwrap_or(link.id)));
             let digest = header.compute_update_digest(link_ids.collect::<Result<Vec<_>, StoreError>>()?);
             let update = PrunedUpdate {

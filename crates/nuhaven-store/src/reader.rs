@@ -172,26 +172,38 @@ impl Reader {
 
     /// Runs the writer's next queued lookup, if there is one. Results are in order only if one thread calls it.
     pub fn run_lookup(&self) -> Option<FinishedLookup> {
+        let (owner, lookup) = self.shared.lookups.lock().pop()?;
+        let found = match self.read_lookup(lookup) {
+            Err(StoreError::Unreadable { .. }) => None,
+            result => self.shared.stop_on_error(result.map(Some)),
+        };
+        Some(FinishedLookup { owner, lookup, found: found.unwrap_or(Found::Unreadable) })
+    }
+
+    /// Prepares a shutdown: a read error then fails the store, instead of blocking the writer's reads.
+    pub fn cancel_read_retries(&self) {
+        self.shared.cancel_read_retries();
+    }
+
+    fn read_lookup(&self, lookup: Lookup) -> Result<Found, StoreError> {
         let shared = &*self.shared;
-        let (owner, lookup) = shared.lookups.lock().pop()?;
-        let found = match lookup {
-            Lookup::Id(slot) => shared.find_and_load_index(slot).map(|(_, delivery)| delivery.reference).into(),
+        Ok(match lookup {
+            Lookup::Id(slot) => shared.find_and_load_index(slot)?.map(|(_, delivery)| delivery.reference).into(),
             Lookup::Key(sender, key_hash, _) => {
                 let end_position = shared.state.read().positions().end;
-                let reference = shared.find_reference(Key::Idempotency(sender, key_hash));
-                reference.map_or(Found::NothingBefore(end_position), Found::Reference)
+                let found = shared.find_delivery(Key::Idempotency(sender, key_hash))?;
+                found.map_or(Found::NothingBefore(end_position), |(_, delivery)| Found::Reference(delivery.reference))
             }
             Lookup::DuplicateOf(alias) => shared
-                .get_duplicate_of(alias, shared.find_and_load_index(alias.slot))
+                .get_duplicate_of(alias, shared.find_and_load_index(alias.slot)?)
                 .map(|id| MessageRef { id, ..alias })
                 .into(),
-            Lookup::Message(reference @ MessageRef { slot, id }) => match shared.read_open_message(reference) {
-                None => shared.read_delivered_message(shared.find_and_load_index(slot), Some(id)),
+            Lookup::Message(reference @ MessageRef { slot, id }) => match shared.read_open_message(reference)? {
+                None => shared.read_delivered_message(shared.find_and_load_index(slot)?, Some(id))?,
                 message => message.into(),
             },
-            Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot), None),
-        };
-        Some(FinishedLookup { owner, lookup, found })
+            Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot)?, None)?,
+        })
     }
 
     pub fn get_statistics(&self) -> Statistics {

@@ -139,10 +139,14 @@ pub fn recover_log(
 }
 
 /// Reads and checks open messages. A damaged one stays in the log, because its read error may be transient.
-fn recover_messages(shared: &Shared, mut open_messages: Vec<(MessageRef, Location)>, recovered: &mut Recovered) {
+fn recover_messages(
+    shared: &Shared,
+    mut open_messages: Vec<(MessageRef, Location)>,
+    recovered: &mut Recovered,
+) -> Result<(), StoreError> {
     open_messages.sort_unstable_by_key(|(_, location)| location.offset);
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
-        for ((reference, _), loaded) in requests.iter().zip(shared.load_messages(requests, true)) {
+        for ((reference, _), loaded) in requests.iter().zip(shared.load_messages_unless_outage(requests, true)?) {
             if let Some(loaded) = loaded {
                 let is_displaced = loaded.header().slot() != reference.slot;
                 let headers = if is_displaced { &mut recovered.displaced_messages } else { &mut recovered.messages };
@@ -158,9 +162,10 @@ fn recover_messages(shared: &Shared, mut open_messages: Vec<(MessageRef, Locatio
         headers.sort_by_cached_key(Header::reference);
         headers.dedup_by_key(|header| header.id());
     }
+    Ok(())
 }
 
-pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recovered {
+pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result<Recovered, StoreError> {
     let (mut recovered, mut open_messages, state) = (Recovered::default(), Vec::new(), shared.state.read());
     let totals = state.log.open_versions.totals();
     recovered.votes.reserve_exact(totals.version_count as usize);
@@ -195,8 +200,8 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Recove
         }
     }
     drop(state);
-    recover_messages(shared, open_messages, &mut recovered);
-    recovered
+    recover_messages(shared, open_messages, &mut recovered)?;
+    Ok(recovered)
 }
 
 fn get_size(files: &FileSizes, file: FileId) -> u64 {
@@ -237,8 +242,12 @@ fn replay_segment(
     };
     // A block that the journal continues was synced, even if it looks torn.
     let is_continued = |block: &Block| !matches!(open_journal(block.range().end).read_block_unless_torn(), Ok(None));
-    while let Some(block) = reader.read_block_unless_torn()?.or_else(|| reader.read_block().ok()?.filter(is_continued))
-    {
+    while let Some(block) = match reader.read_block_unless_torn() {
+        result @ (Ok(None) | Err(StoreError::Unreadable { .. })) => {
+            reader.read_block().ok().flatten().filter(is_continued).map_or(result, |block| Ok(Some(block)))?
+        }
+        result => result?,
+    } {
         replay.state.active_segment_mut().size = block.range().end;
         replay.apply_block(&mut reader, &block, &block.metadata)?;
     }

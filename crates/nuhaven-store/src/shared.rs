@@ -14,7 +14,7 @@ use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::block::{BlockFile, BlockReader};
-use crate::file_system::sectors::read_readable_sectors;
+use crate::file_system::sectors::read_patched_range;
 use crate::index::{Key, MemoryIndex, page::PageFile, recent::LoadedIndexes, table};
 use crate::lookup_queue::LookupQueue;
 use crate::record::{
@@ -24,8 +24,6 @@ use crate::state::{Segment, State};
 use crate::writer::Queue;
 use crate::{FileId, FileSystem, StoreError};
 
-/// Further damaged messages are reported when they are read again after some repairs.
-const MAX_DAMAGED_MESSAGE_COUNT: usize = 4096;
 /// Bounds the buffers of a bulk read at 17 MB, or about 1 MB at the usual message size.
 pub const MAX_READ_MESSAGE_COUNT: usize = 256;
 
@@ -43,6 +41,8 @@ pub struct Shared {
     pub durable_batch: AtomicU64,
     /// Once it is set, nothing more is written.
     pub failure: OnceLock<String>,
+    pub are_retries_cancelled: Mutex<bool>,
+    pub retries_cancelled: Condvar,
     pub damage: Mutex<Damage>,
     pub repair_count: AtomicU64,
     pub sync_count: AtomicU64,
@@ -72,16 +72,36 @@ pub struct Damage {
     pub messages: BTreeMap<MessageRef, u64>,
     /// Those that a read has found since the last `take_damaged`.
     pub unreported: BTreeSet<MessageRef>,
+    /// The part of `messages` that a reader other than the scrub has requested.
+    pub requested: BTreeSet<MessageRef>,
     /// The part of `messages` that no member serves.
     pub unrepairable: BTreeSet<MessageRef>,
+    /// The part of the other `messages` that has waited in vain for a member that does not answer.
+    pub overdue: BTreeSet<MessageRef>,
     pub index_files: BTreeSet<FileId>,
 }
 
 impl Damage {
+    pub fn insert_message(&mut self, reference: MessageRef, position: u64) {
+        if !self.unrepairable.contains(&reference) {
+            self.unreported.insert(reference);
+            if self.messages.insert(reference, position).is_none() {
+                tracing::warn!(id = %reference.id, "a delivered message is damaged and will be fetched from peers");
+            }
+        }
+    }
+
     pub fn remove_message(&mut self, reference: MessageRef) {
         self.messages.remove(&reference);
         self.unrepairable.remove(&reference);
+        self.overdue.remove(&reference);
+        self.requested.remove(&reference);
         self.unreported.remove(&reference);
+    }
+
+    /// Counts the messages that a peer may serve soon.
+    pub fn count_awaited_messages(&self) -> usize {
+        self.messages.len() - self.unrepairable.len() - self.overdue.len()
     }
 }
 
@@ -120,6 +140,8 @@ impl Shared {
             lookups_changed: Condvar::new(),
             durable_batch: 0.into(),
             failure: OnceLock::new(),
+            are_retries_cancelled: false.into(),
+            retries_cancelled: Condvar::new(),
             damage: Mutex::default(),
             repair_count: 0.into(),
             sync_count: 0.into(),
@@ -146,9 +168,9 @@ impl Shared {
     }
 
     /// Finds the delivery in `slot`, and loads the index of its segment once many lookups there have read files.
-    pub fn find_and_load_index(&self, slot: Slot) -> Option<(u64, StoredDelivery)> {
-        self.try_find_delivery(Key::Slot(slot), 0).unwrap_or_else(|NotInMemory| {
-            let (position, delivery) = self.find_delivery_or_fail(Key::Slot(slot))?;
+    pub fn find_and_load_index(&self, slot: Slot) -> Result<Option<(u64, StoredDelivery)>, StoreError> {
+        self.try_find_delivery(Key::Slot(slot), 0).or_else(|NotInMemory| {
+            let Some((position, delivery)) = self.find_delivery(Key::Slot(slot))? else { return Ok(None) };
             let segment =
                 self.state.read().indexed_segments().copied().find(|segment| segment.positions().contains(&position));
             if let Some(segment) = segment.filter(|segment| self.loaded_indexes.lock().record_lookup(segment))
@@ -156,7 +178,7 @@ impl Shared {
             {
                 self.loaded_indexes.lock().push_segment(segment.first_position, index);
             }
-            Some((position, delivery))
+            Ok(Some((position, delivery)))
         })
     }
 
@@ -206,12 +228,6 @@ impl Shared {
         Ok(memory_match)
     }
 
-    /// The engine takes `None` for "no such delivery", so a failed lookup stops the store before anything that
-    /// follows from it becomes durable.
-    pub fn find_delivery_or_fail(&self, key: Key) -> Option<(u64, StoredDelivery)> {
-        self.stop_on_error(self.find_delivery(key))
-    }
-
     pub fn stop_on_error<T>(&self, result: Result<Option<T>, StoreError>) -> Option<T> {
         result.unwrap_or_else(|error| {
             self.failure.get_or_init(|| error.to_string());
@@ -238,17 +254,18 @@ impl Shared {
     }
 
     pub fn find_reference(&self, key: Key) -> Option<MessageRef> {
-        self.find_delivery_or_fail(key).map(|(_, delivery)| delivery.reference)
+        self.retry_read(|| self.find_delivery(key)).map(|(_, delivery)| delivery.reference)
     }
 
-    pub fn read_open_message(&self, reference: MessageRef) -> Option<Message> {
+    pub fn read_open_message(&self, reference: MessageRef) -> Result<Option<Message>, StoreError> {
         let mut failed_location = None;
         // Retention may move the message during the read.
         loop {
             let location = self.find_open_location(reference);
-            let message = self.load_message(reference, location.filter(|_| location != failed_location)?);
+            let Some(untried) = location.filter(|_| location != failed_location) else { return Ok(None) };
+            let message = self.load_message(reference, untried)?;
             if message.is_some() {
-                return message;
+                return Ok(message);
             }
             failed_location = location;
         }
@@ -259,21 +276,22 @@ impl Shared {
         &self,
         found: Option<(u64, StoredDelivery)>,
         expected_id: Option<MessageId>,
-    ) -> Found {
+    ) -> Result<Found, StoreError> {
         let found = found.filter(|(_, delivery)| expected_id.is_none_or(|id| id == delivery.reference.id));
-        let Some((position, StoredDelivery { reference, location, .. })) = found else { return Found::Nothing };
-        let message = self.load_message(reference, location);
-        if message.is_none()
+        let Some((position, StoredDelivery { reference, location, .. })) = found else { return Ok(Found::Nothing) };
+        let result = self.load_message(reference, location);
+        let is_unreadable = !matches!(result, Ok(Some(_)))
             && self.report_damaged_message(reference, position)
-            && !self.is_corrupt(reference, location, true)
-        {
-            return Found::Unreadable;
-        }
-        message.into()
+            && !self.is_corrupt(reference, location, true);
+        result.map(|message| if is_unreadable { Found::Unreadable } else { message.into() })
     }
 
-    fn load_message(&self, reference: MessageRef, location: Location) -> Option<Message> {
-        self.load_messages(&[(reference, location)], true).pop()??.into_message()
+    fn load_message(&self, reference: MessageRef, location: Location) -> Result<Option<Message>, StoreError> {
+        Ok(self
+            .load_messages_unless_outage(&[(reference, location)], true)?
+            .pop()
+            .flatten()
+            .and_then(Loaded::into_message))
     }
 
     /// Returns the first retained entry in `positions` that satisfies `predicate`, and its position.
@@ -318,9 +336,12 @@ impl Shared {
         match result {
             Ok(entries) => Ok(Some(entries)),
             Err(_) if is_pruned() => Ok(None),
-            Err(_) => {
+            Err(table_error) => {
                 self.report_damaged_index(table.file);
-                let entries = self.scan_entries(&segment);
+                // An unreadable table may be intact, and then it replaces the damaged segment.
+                let is_unreadable = matches!(table_error, StoreError::Unreadable { .. });
+                let entries =
+                    self.scan_entries(&segment).map_err(|error| if is_unreadable { table_error } else { error });
                 if is_pruned() { Ok(None) } else { Ok(Some(entries?[start as usize..end as usize].to_vec())) }
             }
         }
@@ -358,18 +379,23 @@ impl Shared {
         let misses: Vec<_> = (0..requests.len()).filter(|index| results[*index].is_none()).collect();
         let locations: Vec<_> = misses.iter().map(|index| requests[*index].1).collect();
         for (index, stored) in misses.into_iter().zip(self.read_stored_messages(&locations, with_payload)) {
-            let stored = stored.or_else(|| self.read_patched_message(requests[index].1, with_payload));
-            results[index] = stored.and_then(|stored| check_stored_message(requests[index], stored, with_payload));
+            let check_message = |stored| check_stored_message(requests[index], stored, with_payload);
+            let read_patched = || self.read_patched_message(requests[index].1, with_payload).ok()?;
+            results[index] = stored.and_then(check_message).or_else(|| check_message(read_patched()?));
         }
         results
     }
 
-    /// Returns the unchecked bytes of a message that has an unreadable sector.
-    fn read_patched_message(&self, location: Location, with_payload: bool) -> Option<StoredMessage> {
-        let segment = self.state.read().find_segment(location.offset)?;
-        let read_range = |range| read_readable_sectors(&*self.file_system, segment.file(), range, &mut Vec::new()).ok();
+    /// Returns the unchecked bytes of a message with their patches, or `None` if they are deleted.
+    fn read_patched_message(
+        &self,
+        location: Location,
+        with_payload: bool,
+    ) -> Result<Option<StoredMessage>, StoreError> {
+        let Some(segment) = self.state.read().find_segment(location.offset) else { return Ok(None) };
+        let read_range = |range| read_patched_range(&*self.file_system, segment.file(), range);
         let [checksums, bytes] = location.get_ranges(segment.offset, with_payload).map(read_range);
-        Some([checksums?, bytes?])
+        Ok(Some([checksums?, bytes?]))
     }
 
     /// Returns whether a delivery is corrupt and no member serves it.
@@ -383,9 +409,13 @@ impl Shared {
     fn is_corrupt(&self, reference: MessageRef, location: Location, with_payload: bool) -> bool {
         let Some(segment) = self.state.read().find_segment(location.offset) else { return false };
         match self.file_system.read_ranges(segment.file(), &location.get_ranges(segment.offset, with_payload)) {
-            Ok(parts) => parts
-                .try_into()
-                .is_ok_and(|stored| check_stored_message((reference, location), stored, with_payload).is_none()),
+            Ok(parts) => [parts.try_into().ok(), self.read_patched_message(location, with_payload).ok().flatten()]
+                .into_iter()
+                .all(|stored| {
+                    stored.is_some_and(|stored| {
+                        check_stored_message((reference, location), stored, with_payload).is_none()
+                    })
+                }),
             Err(error) => error.kind() == std::io::ErrorKind::UnexpectedEof,
         }
     }
@@ -431,16 +461,9 @@ impl Shared {
         let state = self.state.read();
         let is_retained = position >= state.positions().start;
         let mut damage = self.damage.lock();
-        // Only a message in `messages` can be marked as unrepairable, and then it no longer takes the room of another.
-        let has_room = damage.messages.len() < MAX_DAMAGED_MESSAGE_COUNT + damage.unrepairable.len();
-        if is_retained
-            && (has_room || damage.messages.contains_key(&reference))
-            && !damage.unrepairable.contains(&reference)
-        {
-            damage.unreported.insert(reference);
-            if damage.messages.insert(reference, position).is_none() {
-                tracing::warn!(id = %reference.id, "a delivered message is damaged and will be fetched from peers");
-            }
+        if is_retained {
+            damage.insert_message(reference, position);
+            damage.requested.insert(reference);
         }
         is_retained
     }

@@ -26,6 +26,10 @@ pub fn verify(file_system: impl FileSystem) -> Result<VerifyReport, StoreError> 
                 "the file is missing or truncated, or both copies of a block's metadata are damaged".into();
             report.problems.push(Problem { file, offset, description, is_repairable: false });
         }
+        Err(ref error @ StoreError::Unreadable { ref file, offset, .. }) => {
+            let description = error.to_string();
+            report.problems.push(Problem { file: file.clone(), offset, description, is_repairable: false });
+        }
         result => result?,
     }
     Ok(report)
@@ -168,6 +172,9 @@ impl Scan {
         for (index, loaded) in shared.load_messages(&requests, true).iter().enumerate() {
             if loaded.is_none() {
                 findings.push(Finding::Message(positions[index], requests[index].0, requests[index].1));
+            } else {
+                // A read error has ended.
+                shared.damage.lock().remove_message(requests[index].0);
             }
         }
         Some(PAGE_SIZE + requests.iter().map(|(_, location)| location.get_size(true)).sum::<u64>())

@@ -141,7 +141,7 @@ impl Writer {
     }
 
     fn restore_from_mirror(&mut self, reference: MessageRef) -> Option<Message> {
-        let message = self.shared.read_open_message(to_mirror_reference(reference))?;
+        let message = self.shared.retry_read(|| self.shared.read_open_message(to_mirror_reference(reference)))?;
         tracing::warn!(id = %reference.id, "restoring a damaged undelivered message from its second copy");
         self.append_message(reference, &message);
         Some(message)
@@ -245,15 +245,15 @@ impl Storage for Writer {
     fn read_message(&mut self, reference: MessageRef) -> Option<Message> {
         self.evict_durable_batches();
         let message = self.find_pending_message(reference).unwrap_or_else(|| {
-            self.shared.read_open_message(reference).or_else(|| self.restore_from_mirror(reference))
+            self.shared
+                .retry_read(|| self.shared.read_open_message(reference))
+                .or_else(|| self.restore_from_mirror(reference))
         });
         message.or_else(|| {
-            self.shared
-                .read_delivered_message(
-                    self.shared.find_delivery_or_fail(Key::Slot(reference.slot)),
-                    Some(reference.id),
-                )
-                .into_message()
+            self.shared.retry_read(|| {
+                let found = self.shared.find_delivery(Key::Slot(reference.slot))?;
+                Ok(self.shared.read_delivered_message(found, Some(reference.id))?.into_message())
+            })
         })
     }
 
@@ -271,12 +271,12 @@ impl Storage for Writer {
     fn find_duplicate_of(&mut self, alias: MessageRef) -> Option<MessageId> {
         self.evict_durable_batches();
         self.try_find_duplicate_of(alias)
-            .unwrap_or_else(|NotInMemory| self.shared.stop_on_error(self.shared.find_duplicate_of(alias)))
+            .unwrap_or_else(|NotInMemory| self.shared.retry_read(|| self.shared.find_duplicate_of(alias)))
     }
 
     fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey> {
         self.evict_durable_batches();
-        let durable = self.shared.stop_on_error(find_saved_key(&self.shared, key_hash, may_be_retained));
+        let durable = self.shared.retry_read(|| find_saved_key(&self.shared, key_hash, may_be_retained));
         let pending = [false, true].map(|is_from_client| self.overlay.saved_keys.get(&(key_hash, is_from_client)));
         select_key(durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key)))
     }
@@ -347,7 +347,19 @@ impl Storage for Writer {
     fn mark_unrepairable(&mut self, reference: MessageRef) {
         let mut damage = self.shared.damage.lock();
         if damage.messages.contains_key(&reference) {
+            damage.overdue.remove(&reference);
             damage.unrepairable.insert(reference);
+        }
+    }
+
+    fn has_waiting_reader(&mut self, reference: MessageRef) -> bool {
+        self.shared.damage.lock().requested.contains(&reference)
+    }
+
+    fn mark_overdue(&mut self, reference: MessageRef) {
+        let mut damage = self.shared.damage.lock();
+        if damage.messages.contains_key(&reference) && !damage.unrepairable.contains(&reference) {
+            damage.overdue.insert(reference);
         }
     }
 

@@ -222,6 +222,14 @@ impl Storage for ObservedStorage {
         self.writer.get_pruned_tip(sender)
     }
 
+    fn has_waiting_reader(&mut self, reference: MessageRef) -> bool {
+        self.writer.has_waiting_reader(reference)
+    }
+
+    fn mark_overdue(&mut self, reference: MessageRef) {
+        self.writer.mark_overdue(reference);
+    }
+
     fn mark_unrepairable(&mut self, reference: MessageRef) {
         self.writer.mark_unrepairable(reference);
     }

@@ -124,8 +124,8 @@ impl From<ReadError> for ApiError {
                 (409, "unknown_history", oldest_cursor, format!("{error}; {REPLAY}"))
             }
             ReadError::Pruned { oldest_cursor } => (410, "pruned", oldest_cursor, format!("{error}; {SKIP}")),
-            ReadError::Damaged(_) => return Self::new(503, "damaged", error),
-            ReadError::Store(error) => return Self::from_storage_error(&error.to_string()),
+            _ if error.is_retryable() => return Self::new(503, "damaged", error),
+            _ => return Self::from_storage_error(&error.to_string()),
         };
         let mut error = Self::new(status, code, detail);
         error.0.oldest_cursor = Some(oldest_cursor.to_string());

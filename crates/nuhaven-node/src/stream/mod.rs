@@ -329,7 +329,7 @@ impl DeliveryStream {
                 self.cursor = oldest_cursor;
                 return Ok(Bytes::new());
             }
-            Err(error @ ReadError::Damaged(_)) => error.into(),
+            Err(error) if error.is_retryable() => error.into(),
             Err(error) => return Err(error.into()),
         };
         let now = Instant::now();

@@ -292,3 +292,31 @@ fn unrepairable_reply_is_a_gap_among_the_replies() {
     let lines = Vec::from_iter(node.get(&format!("/v1/messages/{}/replies", get_id(&cited))).read_lines());
     assert!(matches!(lines[..], [StreamLine::Gap(_), StreamLine::Delivery(_)]), "{lines:?}");
 }
+
+#[test]
+fn read_error_in_the_first_copy_does_not_make_the_second_a_record() {
+    let mut network = Network::create(4, |_| {});
+    let first = Incarnation::new(&network, 1, 1).sign_text(&"Route 9 is open. ".repeat(1000));
+    let second = Incarnation::new(&network, 1, 2).sign_content(first.to_content());
+    network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[(&second, DeliveryNotes::default())]));
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[(&first, DeliveryNotes::default())]);
+    node.start();
+    node.stop();
+    let (locations, file_system) = (find_bytes(node, &first.payload()), node.file_system.clone());
+    let set_failure_count = |failure_count| {
+        for &(file, offset) in &locations {
+            file_system.fail_sector(file, offset + 8192, failure_count).unwrap();
+        }
+    };
+    set_failure_count(u32::MAX);
+    network.nodes.iter_mut().for_each(|node| node.start());
+    let node = &network.nodes[0];
+    // All peers refuse the first copy within three heartbeats.
+    let lines = Vec::from_iter(node.get("/v1/deliveries?follow=true").read_lines().take(3));
+    assert!(lines.iter().all(|line| matches!(line, StreamLine::Heartbeat(_))), "{lines:?}");
+    set_failure_count(0);
+    let lines = node.get("/v1/deliveries?follow=true&aliases=true").read_lines();
+    let lines = Vec::from_iter(lines.filter(|line| !matches!(line, StreamLine::Heartbeat(_))).take(2));
+    assert!(matches!(lines[..], [StreamLine::Delivery(_), StreamLine::Alias(_)]), "{lines:?}");
+}

@@ -318,8 +318,14 @@ impl Engine {
         let list_members =
             || Vec::from_iter(self.rosters.current().roster().active_ids().filter(|&member| member != self.member_id));
         let storage = &mut self.durability.log().storage;
-        for reference in storage.take_damaged().into_iter().filter(|&reference| self.damaged.insert(reference)) {
-            self.requester.add_missing(now, reference.slot, Certainty::Committed);
+        for reference in storage.take_damaged() {
+            // The findings of the scrub stay out of the queue of pulls, where thousands would delay all others.
+            if self.damaged.insert(reference) {
+                self.requester.add_searched(vec![reference.slot]);
+            }
+            if storage.has_waiting_reader(reference) && self.damaged.try_start_pull(reference.slot) {
+                self.requester.restart_pull(now, reference.slot);
+            }
         }
         if !self.damaged.is_empty() {
             for reference in self.damaged.take_unrepairable(&list_members()) {
@@ -328,7 +334,10 @@ impl Engine {
                 self.lookups.unrepairable.insert(reference);
             }
             // A read waits for every member, but no delivery does.
-            self.lookups.unrepairable.extend(self.damaged.take_overdue(now));
+            for reference in self.damaged.take_overdue(now) {
+                storage.mark_overdue(reference);
+                self.lookups.unrepairable.insert(reference);
+            }
         }
         self.requester.add_searched(self.damaged.start_retries(|slot| {
             !storage.list_dropped_indexes(slot).iter().any(|indexes| indexes.contains(&slot.index()))

@@ -9,7 +9,7 @@ use super::search::{GAP_TIMEOUT, MIN_RETRY_INTERVAL};
 use crate::types::{MemberId, MessageId, MessageRef, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
 
-/// Damage beyond this is found again by the next read.
+/// Damage beyond this, not counting the overdue messages, is found again by the next read.
 const MAX_DAMAGED_MESSAGES: usize = 16_384;
 
 struct Damage {
@@ -18,13 +18,15 @@ struct Damage {
     refusers: FixedBitSet,
     /// It is already reported as unrepairable.
     is_retry: bool,
+    /// The usual peers have been asked for it, ahead of the search among all members.
+    is_pulled: bool,
     /// For how long this node has asked for it.
     waited_time: Duration,
 }
 
 impl Damage {
     fn new(id: MessageId, is_retry: bool) -> Self {
-        Self { id, refusers: FixedBitSet::new(), is_retry, waited_time: Duration::ZERO }
+        Self { id, refusers: FixedBitSet::new(), is_retry, is_pulled: false, waited_time: Duration::ZERO }
     }
 }
 
@@ -33,6 +35,8 @@ pub struct DamagedMessages {
     messages: BTreeMap<Slot, Damage>,
     /// A member may get these back, as from a backup. They are retried in turn while no other damage waits.
     unrepairable: VecDeque<MessageRef>,
+    /// The number of `messages` that were overdue at `updated_at`.
+    overdue_count: usize,
     updated_at: Duration,
 }
 
@@ -44,9 +48,14 @@ impl DamagedMessages {
             damage.is_retry = false;
             return false;
         }
-        let has_room = self.messages.len() < MAX_DAMAGED_MESSAGES;
+        let has_room = self.messages.len() < MAX_DAMAGED_MESSAGES + self.overdue_count;
         self.messages.extend(has_room.then(|| (slot, Damage::new(id, false))));
         has_room
+    }
+
+    /// Returns true at the first call for a damaged message.
+    pub fn try_start_pull(&mut self, slot: Slot) -> bool {
+        self.messages.get_mut(&slot).is_some_and(|damage| !std::mem::replace(&mut damage.is_pulled, true))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -81,6 +90,7 @@ impl DamagedMessages {
             damage.waited_time += elapsed;
             references.extend((damage.waited_time >= GAP_TIMEOUT).then_some(MessageRef { slot, id: damage.id }));
         }
+        self.overdue_count = self.messages.values().filter(|damage| damage.waited_time >= GAP_TIMEOUT).count();
         references
     }
 
@@ -109,5 +119,24 @@ impl DamagedMessages {
             self.messages.insert(slot, Damage::new(id, true));
         }
         self.messages.keys().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overdue_messages_do_not_count_toward_the_limit() {
+        let create_reference =
+            |index: usize| MessageRef { slot: Slot::default().with_index(index as u32), ..MessageRef::default() };
+        let mut damaged = DamagedMessages::default();
+        assert!((0..MAX_DAMAGED_MESSAGES).all(|index| damaged.insert(create_reference(index))));
+        assert!(!damaged.insert(create_reference(MAX_DAMAGED_MESSAGES)));
+        let mut now = Duration::ZERO;
+        while damaged.take_overdue(now).is_empty() {
+            now += MIN_RETRY_INTERVAL;
+        }
+        assert!(damaged.insert(create_reference(MAX_DAMAGED_MESSAGES)));
     }
 }

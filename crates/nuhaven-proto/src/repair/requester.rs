@@ -160,6 +160,12 @@ impl Requester {
         self.searched.extend(slots);
     }
 
+    /// Asks the usual peers for `slot`, even if it is being searched for.
+    pub fn restart_pull(&mut self, now: Duration, slot: Slot) {
+        self.searched.remove(&slot);
+        self.add_missing(now, slot, Certainty::Committed);
+    }
+
     /// Replaces the waiting holes. Each comes with the time since which it is known, and `push_slack` extends its delay.
     pub fn set_holes(&mut self, now: Duration, push_slack: Duration, holes: Vec<(Duration, Slot)>) {
         let holes = holes

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::Flusher;
+use super::{Flusher, Step};
 use crate::index::recent::RECENT_SEGMENT_COUNT;
 use crate::index::run::{MERGE_FILE, Merge, Run, RunWriter};
 use crate::index::{MemoryIndex, postings::Postings, table, terms::list_header_terms};
@@ -47,7 +47,7 @@ impl Flusher {
     /// Selects the newest segment that has no postings file, unless one is selected.
     pub(super) fn select_postings_build(&mut self) {
         let state = self.shared.state.read();
-        if self.postings_build.is_none() {
+        if self.postings_build.is_none() && !self.postponed_steps.contains(&Step::PostingsBuild) {
             let missing =
                 state.indexed_segments().filter(|segment| !state.postings_sizes.contains_key(&segment.offset));
             self.postings_build = missing.last().map(|segment| (*segment, Postings::default()));
@@ -120,16 +120,33 @@ impl Flusher {
 
     pub(super) fn rebuild_damaged_indexes(&mut self) -> Result<(), StoreError> {
         let files = self.shared.damage.lock().index_files.clone();
-        if files.is_empty() {
-            return Ok(());
+        for file in files {
+            self.try_run_step(Step::IndexRebuild(file), |flusher| flusher.rebuild_damaged_index(file))?;
         }
-        if self.merge.take().is_some() {
+        Ok(())
+    }
+
+    fn rebuild_damaged_index(&mut self, file: FileId) -> Result<(), StoreError> {
+        if matches!(file, FileId::Run(..)) && self.merge.take().is_some() {
             self.shared.file_system.remove_file(MERGE_FILE)?;
         }
-        self.rebuild_indexes(&files)?;
-        self.shared.damage.lock().index_files.retain(|file| !files.contains(file));
-        files.iter().for_each(|_| self.count_repair());
+        match self.rebuild_indexes(&[file].into()) {
+            // The table was reported because a read failed, and its segment is damaged.
+            Err(StoreError::Corrupt { .. }) if self.is_intact_table(file)? => {}
+            result => result.map(|()| self.count_repair())?,
+        }
+        self.shared.damage.lock().index_files.remove(&file);
         Ok(())
+    }
+
+    fn is_intact_table(&self, file: FileId) -> Result<bool, StoreError> {
+        let segment =
+            self.shared.state.read().indexed_segments().copied().find(|segment| FileId::Table(segment.offset) == file);
+        let Some(segment) = segment else { return Ok(false) };
+        match table::read_entries(&*self.shared.file_system, self.shared.get_table(&segment), 0..segment.entry_count) {
+            Err(error @ StoreError::Unreadable { .. }) => Err(error),
+            result => Ok(result.is_ok()),
+        }
     }
 
     pub(super) fn advance_overdue_merge(&mut self) -> Result<(), StoreError> {

@@ -2,13 +2,13 @@
 
 use super::Flusher;
 use super::retention::SEGMENTS_PER_MAX_AGE;
-use crate::StoreError;
 use crate::file_system::sectors::remove_block_file;
 use crate::key_file::{KeyEntry, KeyFile, KeyFileWriter};
 use crate::record::LogRecord;
 use crate::shared::Shared;
 use crate::state::State;
 use crate::writer::Operation;
+use crate::{FileId, StoreError};
 
 /// A step writes about 3 MB.
 const MERGE_STEP_ENTRY_COUNT: usize = 16_384;
@@ -21,6 +21,7 @@ const MERGE_RATIO: u64 = 3;
 /// Merges two adjacent files in bounded steps.
 pub struct KeyMerge {
     inputs: [MergeInput; 2],
+    output_file: FileId,
     output: KeyFileWriter,
 }
 
@@ -99,7 +100,12 @@ impl Flusher {
             return self.replace_key_files(vec![expired], None);
         }
         let Some(mut merge) = self.key_merge.take().or_else(|| self.select_key_merge()) else { return Ok(()) };
-        if !merge.merge_entries(&self.shared)? {
+        let result = merge.merge_entries(&self.shared);
+        if result.is_err() {
+            // The next attempt may write a shorter file.
+            self.shared.file_system.remove_file(merge.output_file)?;
+        }
+        if !result? {
             merge.output.flush_blocks(&self.shared)?;
             self.key_merge = Some(merge);
             return Ok(());
@@ -128,7 +134,7 @@ impl Flusher {
                 && output.last_micros.saturating_sub(output.first_micros) <= max_span;
             let inputs =
                 [older, newer].map(|file| MergeInput { file: file.clone(), next_block: 0, entries: Vec::new() });
-            is_selected.then(|| KeyMerge { inputs, output: KeyFileWriter::new(output) })
+            is_selected.then(|| KeyMerge { inputs, output_file: output.file(), output: KeyFileWriter::new(output) })
         })
     }
 

@@ -9,11 +9,11 @@ mod retention;
 mod scrub;
 mod segments;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
-use nuhaven_proto::types::Now;
+use nuhaven_proto::types::{MessageRef, Now};
 
 use crate::block::FORMAT_VERSION;
 use crate::index::{postings::Postings, run::Merge};
@@ -27,6 +27,17 @@ const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 const CACHE_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_mins(1);
 const MIN_SEGMENT_COUNT: u64 = 16;
+
+/// Work that reads files, and that no sync has to wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    IndexRebuild(FileId),
+    PostingsBuild,
+    KeyMerge,
+    Pruning,
+    Repair(MessageRef),
+    MetadataRepair(FileId, u64),
+}
 
 /// The disk thread's handle. After its first error, every call fails and nothing more is written.
 ///
@@ -70,6 +81,8 @@ pub struct Flusher {
     last_eviction: (Duration, u64),
     open_peak: retention::OpenPeak,
     burst_pin: retention::BurstPin,
+    /// The steps in which a read has failed since the last maintenance pass.
+    postponed_steps: BTreeSet<Step>,
 }
 
 impl Flusher {
@@ -103,6 +116,7 @@ impl Flusher {
             last_eviction: (Duration::ZERO, 0),
             open_peak: retention::OpenPeak::default(),
             burst_pin: retention::BurstPin::default(),
+            postponed_steps: BTreeSet::new(),
         };
         // A lowered limit takes effect before any index is rebuilt, because the disk may be full.
         flusher.apply_lowered_limit()?;
@@ -183,8 +197,8 @@ impl Flusher {
             flusher.rebuild_damaged_indexes()?;
             flusher.close_full_segment()?;
             flusher.advance_snapshot()?;
-            flusher.advance_postings_build()?;
-            flusher.maintain_key_files()?;
+            flusher.try_run_step(Step::PostingsBuild, Self::advance_postings_build)?;
+            flusher.try_run_step(Step::KeyMerge, Self::maintain_key_files)?;
             if flusher.relocation.is_some() {
                 flusher.delete_pruned_files()?;
             }
@@ -194,6 +208,9 @@ impl Flusher {
                 return Ok(());
             }
             flusher.last_maintenance = Some(now.monotonic);
+            if std::mem::take(&mut flusher.postponed_steps).contains(&Step::PostingsBuild) {
+                flusher.select_postings_build();
+            }
             flusher.release_memory(now.monotonic);
             flusher.open_peak.advance_time(now.monotonic);
             if now.monotonic >= flusher.last_retry + RETRY_INTERVAL {
@@ -249,6 +266,25 @@ impl Flusher {
         action(self).inspect_err(|error| {
             self.shared.failure.get_or_init(|| error.to_string());
         })
+    }
+
+    /// Returns false if a read error postpones `step` until the next maintenance pass.
+    fn try_run_step(
+        &mut self,
+        step: Step,
+        action: impl FnOnce(&mut Self) -> Result<(), StoreError>,
+    ) -> Result<bool, StoreError> {
+        if self.postponed_steps.contains(&step) {
+            return Ok(false);
+        }
+        match action(self) {
+            Err(error @ StoreError::Unreadable { .. }) => {
+                tracing::warn!(?step, %error, "a failed read postpones a maintenance step");
+                self.postponed_steps.insert(step);
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
     }
 
     fn count_written_bytes(&self, size: u64) {

@@ -10,12 +10,11 @@ use nuhaven_proto::message::{Header, UpdateDigest};
 use nuhaven_proto::types::{MemberId, Slot};
 
 use super::relocation::{MAX_COPY_RATIO, Progress};
-use super::{Flusher, append::RECORD_SIZE};
+use super::{Flusher, Step, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
 use crate::key_file::KeyFile;
 use crate::pruned_updates::{PrunedUpdates, select_remembered_slots};
 use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
-use crate::shared::MAX_READ_MESSAGE_COUNT;
 use crate::state::{Floors, Segment, State};
 use crate::writer::Operation;
 use crate::{FileId, StoreError};
@@ -155,10 +154,12 @@ impl Flusher {
                 continue;
             }
             drop(state);
-            if !can_free || self.burst_pin.try_retain_entries(end_position) {
+            if !can_free
+                || self.burst_pin.try_retain_entries(end_position)
+                || !self.try_prune_entries("max_size_mib")?
+            {
                 break;
             }
-            self.prune_oldest_entries("max_size_mib")?;
         }
         Ok(())
     }
@@ -192,7 +193,7 @@ impl Flusher {
         let expired_count = known_ages.take_while(|(_, age)| *age > max_age).last().map_or(0, |(count, _)| count);
         drop(state);
         for _ in 0..expired_count {
-            self.prune_oldest_entries("max_age_hours")?;
+            self.try_prune_entries("max_age_hours")?;
         }
         self.delete_pruned_files()
     }
@@ -256,7 +257,7 @@ impl Flusher {
     }
 
     /// Returns the digest of each of `entries` that is its sender's last delivery and has a readable header.
-    fn compute_tip_digests(&self, entries: &[StoredEntry]) -> Vec<(MemberId, UpdateDigest)> {
+    fn compute_tip_digests(&self, entries: &[StoredEntry]) -> Result<Vec<(MemberId, UpdateDigest)>, StoreError> {
         let state = self.shared.state.read();
         let is_last =
             |slot: Slot| state.log.frontier.get_chains(slot.sender).last().is_some_and(|chain| chain.last == slot);
@@ -264,10 +265,8 @@ impl Flusher {
             entries.iter().filter_map(StoredEntry::as_delivery).filter(|delivery| is_last(delivery.reference.slot));
         let requests: Vec<_> = tips.map(|delivery| (delivery.reference, delivery.location)).collect();
         drop(state);
-        let loaded =
-            requests.chunks(MAX_READ_MESSAGE_COUNT).flat_map(|requests| self.shared.load_messages(requests, false));
         let compute_digest = |header: &Header| (header.slot().sender, header.compute_tip_digest(header.id()));
-        loaded.flatten().map(|loaded| compute_digest(loaded.header())).collect()
+        Ok(self.shared.load_headers(&requests)?.iter().map(compute_digest).collect())
     }
 
     /// Returns the records that keep what identifies the copies of `entries`, which are those of `segment`.
@@ -275,8 +274,10 @@ impl Flusher {
         let has_aliases =
             entries.iter().filter_map(StoredEntry::as_delivery).any(|delivery| delivery.notes.duplicate_of.is_some());
         // Format 1 sets `duplicate_of` for an equal idempotency key alone.
-        if has_aliases && !self.shared.read_format_version(segment).is_ok_and(|version| version > 1) {
-            return Ok(Vec::new());
+        match has_aliases.then(|| self.shared.read_format_version(segment)) {
+            Some(Err(error @ StoreError::Unreadable { .. })) => return Err(error),
+            Some(Ok(1) | Err(_)) => return Ok(Vec::new()),
+            _ => {}
         }
         let state = self.shared.state.read();
         let selected = select_remembered_slots(&state, entries, self.config.segment_size);
@@ -288,6 +289,11 @@ impl Flusher {
         Ok(copies.into_iter().chain((!changes.is_empty()).then_some(LogRecord::PrunedUpdates(changes))).collect())
     }
 
+    /// Returns false if a read error postpones it.
+    fn try_prune_entries(&mut self, limit_name: &str) -> Result<bool, StoreError> {
+        self.try_run_step(Step::Pruning, |flusher| flusher.prune_oldest_entries(limit_name))
+    }
+
     fn prune_oldest_entries(&mut self, limit_name: &str) -> Result<(), StoreError> {
         if self.shared.state.read().retained_segments().len() == 1 {
             self.close_segment()?;
@@ -296,16 +302,15 @@ impl Flusher {
         let mut floors = Floors::default();
         let entries: Vec<_> = self.shared.read_stored_entries(segment.positions())?.into_iter().flatten().collect();
         floors.extend(entries.iter().map(StoredEntry::last_slot));
-        let tips = Some(self.compute_tip_digests(&entries)).filter(|tips| !tips.is_empty()).map(LogRecord::PrunedTips);
+        let tips = Some(self.compute_tip_digests(&entries)?).filter(|tips| !tips.is_empty()).map(LogRecord::PrunedTips);
         let copies = self.list_copy_records(&segment, &entries)?;
         let records = tips.into_iter().chain(copies).chain([LogRecord::Prune(floors.last_slots().collect())]);
         self.sync_operations(Vec::from_iter(records.map(Operation::Record)))?;
         tracing::info!(file = %segment.file(), entry_count = segment.entry_count, limit = limit_name, "pruned a segment");
         self.min_deletion_offset = 0;
         let mut damage = self.shared.damage.lock();
-        damage.messages.retain(|_, position| *position >= segment.positions().end);
-        damage.unreported.retain(|reference| !floors.contains(reference.slot));
-        damage.unrepairable.retain(|reference| !floors.contains(reference.slot));
+        let pruned = Vec::from_iter(damage.messages.extract_if(.., |_, position| *position < segment.positions().end));
+        pruned.into_iter().for_each(|(reference, _)| damage.remove_message(reference));
         drop(damage);
         self.shared.file_system.remove_file(FileId::Table(segment.offset))?;
         self.shared.file_system.remove_file(FileId::Postings(segment.offset))?;

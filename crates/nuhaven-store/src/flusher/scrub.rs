@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use nuhaven_proto::message::Message;
 
-use super::Flusher;
+use super::{Flusher, Step};
 use crate::file_system::sectors::Patch;
 use crate::index::Key;
 use crate::record::compute_checksums;
 use crate::verify::{Finding, Scan};
 use crate::{FileId, StoreError};
 
+/// The scrub reports no further damage while this many messages await a repair. A read always does.
+const MAX_AWAITED_MESSAGE_COUNT: usize = 4096;
 /// Keeps an idle node from reading a small log continuously.
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(30);
 /// Bounds the work of one call after a long pause of the process.
@@ -41,10 +43,18 @@ impl Flusher {
         for finding in findings {
             match finding {
                 Finding::Metadata(patch) => {
-                    patch.write_and_sync(&*self.shared.file_system)?;
-                    self.count_repair();
+                    self.try_run_step(Step::MetadataRepair(patch.file, patch.offset), |flusher| {
+                        patch.write_and_sync(&*flusher.shared.file_system).map(|()| flusher.count_repair())
+                    })?;
                 }
-                Finding::Message(position, reference, _) => _ = self.shared.report_damaged_message(reference, position),
+                Finding::Message(position, reference, _) => {
+                    let mut damage = self.shared.damage.lock();
+                    if damage.count_awaited_messages() < MAX_AWAITED_MESSAGE_COUNT
+                        || damage.messages.contains_key(&reference)
+                    {
+                        damage.insert_message(reference, position);
+                    }
+                }
                 Finding::Index(file, _) => self.shared.report_damaged_index(file),
                 Finding::Unreadable(file, offset, error) => {
                     tracing::error!(%file, offset, %error, "the scrub cannot read a block");
@@ -71,19 +81,26 @@ impl Flusher {
         for message in messages {
             self.write_tail()?;
             let reference = message.header().reference();
-            // An intact copy is left alone: with another signature, a torn overwrite would damage it.
-            if let Some((_, delivery)) = self.shared.find_delivery(Key::Id(reference.id))?
-                && self.shared.load_messages(&[(reference, delivery.location)], true)[0].is_none()
-                && let Some(segment) = self.shared.state.read().find_segment(delivery.location.offset)
-            {
-                let bytes = [&compute_checksums(message)[..], message.bytes()].concat().into();
-                let patch = Patch { file: segment.file(), offset: delivery.location.offset - segment.offset, bytes };
-                patch.write_to(&*self.shared.file_system)?;
-                changed_files.insert(segment.file());
-                self.count_repair();
-            }
+            // If it is postponed, the next read reports the message again.
+            self.try_run_step(Step::Repair(reference), |flusher| flusher.repair_message(message, &mut changed_files))?;
             self.shared.damage.lock().remove_message(reference);
         }
         Ok(changed_files.into_iter().try_for_each(|file| self.shared.file_system.sync_file(file))?)
+    }
+
+    fn repair_message(&self, message: &Message, changed_files: &mut BTreeSet<FileId>) -> Result<(), StoreError> {
+        let reference = message.header().reference();
+        // An intact copy is left alone: with another signature, a torn overwrite would damage it.
+        if let Some((_, delivery)) = self.shared.find_delivery(Key::Id(reference.id))?
+            && self.shared.load_messages(&[(reference, delivery.location)], true)[0].is_none()
+            && let Some(segment) = self.shared.state.read().find_segment(delivery.location.offset)
+        {
+            let bytes = [&compute_checksums(message)[..], message.bytes()].concat().into();
+            let patch = Patch { file: segment.file(), offset: delivery.location.offset - segment.offset, bytes };
+            changed_files.insert(segment.file());
+            patch.write_to(&*self.shared.file_system)?;
+            self.count_repair();
+        }
+        Ok(())
     }
 }

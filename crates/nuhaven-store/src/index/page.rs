@@ -19,7 +19,9 @@ pub struct PageFile {
 impl PageFile {
     /// Reads and checks the pages with these numbers and returns their bodies.
     pub fn read_pages(self, file_system: &dyn FileSystem, numbers: Range<u64>) -> Result<Vec<Bytes>, StoreError> {
-        let mut bytes = file_system.read_range(self.file, numbers.start * PAGE_SIZE..numbers.end * PAGE_SIZE)?;
+        let offset = numbers.start * PAGE_SIZE;
+        let result = file_system.read_range(self.file, offset..numbers.end * PAGE_SIZE);
+        let mut bytes = result.map_err(|error| StoreError::from_read(self.file, offset, error))?;
         numbers
             .map(|number| {
                 let body = bytes.split_to(BODY_SIZE);

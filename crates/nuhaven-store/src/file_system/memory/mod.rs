@@ -35,6 +35,7 @@ pub struct MemoryFileSystem {
     read_lock: Arc<Mutex<()>>,
     /// The name of the only thread that takes `read_lock`.
     blocked_thread_name: Arc<Mutex<Option<&'static str>>>,
+    failing_name_suffix: Arc<Mutex<Option<&'static str>>>,
 }
 
 impl MemoryFileSystem {
@@ -52,6 +53,11 @@ impl MemoryFileSystem {
     pub fn fail_sector(&self, file: FileId, offset: u64, failure_count: u32) -> io::Result<()> {
         self.disk.lock().get_inode(file)?.failure_counts.insert(offset / self.get_sector_size(), failure_count);
         Ok(())
+    }
+
+    /// Fails every read of the files whose names end in `name_suffix`, until a call with `None`. Writes succeed.
+    pub fn fail_reads(&self, name_suffix: Option<&'static str>) {
+        *self.failing_name_suffix.lock() = name_suffix;
     }
 
     /// Makes each read advance [`Self::read_clock`] by `read_time`.
@@ -181,6 +187,9 @@ impl FileSystem for MemoryFileSystem {
         }
         let mut disk = self.disk.lock();
         let Inode { content, failure_counts, .. } = disk.get_inode(file)?;
+        if self.failing_name_suffix.lock().is_some_and(|suffix| file.to_string().ends_with(suffix)) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         let sectors = range.start / self.get_sector_size()..range.end.div_ceil(self.get_sector_size());
         if let Some((_, count)) = failure_counts.range_mut(sectors).find(|(_, count)| **count > 0) {
             *count -= 1;
