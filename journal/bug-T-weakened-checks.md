@@ -54,3 +54,21 @@ The order check took an original that follows the copy of its predecessor for a 
 - 32 repeats without an alias mark. Originals that were abandoned at a key rotation were decided 42 s later, right after a revocation, when nodes with small logs had pruned their copies (bug U7).
 - Four identical retries of saved updates with links got 422 `key_reused`. The probable cause is a pruned alias, which changes the digest.
 - Two links to an own pending update got 422 `unknown_link` at a roster change.
+
+### After the fixes of U7 and U8
+
+All runs with 300/s have the documented arguments and seed 1, on 20 shared cores at a load average of 40 to 210. **None passed**, and each run of the fixes saturated the recorder.
+
+| Build | Saturation | Repeats | Wrong `key_reused` | Other violations |
+|---|---|---|---|---|
+| 720d581 | 3 s | 0 | 2 | A wiped node with 16 MiB took 107 s to catch up, and so lacked messages at the end |
+| Before 65055db, with these fixes | 56 s | 0 | 0 | Time limits (37 s for that node). 81 `unknown_link`, 27 lookups and 2 checkpoints |
+| Near 65055db | 10 s | 0 | 0 | Time limits (11 s for that node). 36 reports of order |
+| The same | 65 s | 0 | Not counted among 30 wrong responses | Time limits, with two updates that took 23 s, which were not traced. 8 lookups |
+
+- The 32 repeats did not recur, even without the fix, so these runs do not confirm it. They need originals that a later roster change decides.
+- The `unknown_link` and 404 answers of the second run came from nodes whose pruning had overtaken the saturated recorder within those seconds. The check then dates the pruning too late. The fourth run's were not traced.
+- The reports of order are queued updates that failed with `outcome_unknown`, because their restored node was killed during its recovery. Their clients' retries then followed newer updates. The check does not see that failure.
+- An upgrade from 720d581 with 5 nodes, 80/s, logs of 4 and 8 MiB and 9 roster changes passed, with an unsaturated recorder, after the second change below.
+
+The check changed twice. It ranks an update by its lowest copy, like the order check above, and it accepts one copy per roster version. Each has a test with a negative case.
