@@ -64,9 +64,10 @@ All runs with 300/s have the documented arguments and seed 1, on 20 shared cores
 | 720d581 | 3 s | 0 | 2 | A wiped node with 16 MiB took 107 s to catch up, and so lacked messages at the end |
 | Before 65055db, with these fixes | 56 s | 0 | 0 | Time limits (37 s for that node). 81 `unknown_link`, 27 lookups and 2 checkpoints |
 | Near 65055db | 10 s | 0 | 0 | Time limits (11 s for that node). 36 reports of order |
-| The same | 65 s | 0 | Not counted among 30 wrong responses | Time limits, with two updates that took 23 s, which were not traced. 8 lookups |
+| The same | 65 s | 0 | 0 | Time limits. 30 `unknown_link` and 8 lookups |
 
-- The 32 repeats did not recur, even without the fix, so these runs do not confirm it. They need originals that a later roster change decides.
+- The 32 repeats need originals that a later roster change decides, and did not recur without the fix. In the fourth run a revocation decided two originals 22 s after their copies.
+  Three inspected nodes had pruned those copies, and marked both as aliases. The check wrongly counts those 22 s as `progress_time`, although the updates had arrived. That is not corrected.
 - The `unknown_link` and 404 answers of the second run came from nodes whose pruning had overtaken the saturated recorder within those seconds. The check then dates the pruning too late. The fourth run's were not traced.
 - The reports of order are queued updates that failed with `outcome_unknown`, because their restored node was killed during its recovery. Their clients' retries then followed newer updates. The check does not see that failure.
 - An upgrade from 720d581 with 5 nodes, 80/s, logs of 4 and 8 MiB and 9 roster changes passed, with an unsaturated recorder, after the second change below.
