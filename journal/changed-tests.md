@@ -53,3 +53,56 @@ All 13 expect a panic with their own label, so a failed precondition fails the t
 The three weaker tests, the start delay and the four doubtful tests of known issues were corrected as the checker proposed, and `docs/promises.md` states the limits.
 The replacements for M7, U3, U4 and two U7 cases show their bugs at c2e6028. Those for U6, U8 and three U7 cases are invalid there, since that release does not sign again at a
 roster change. The R5 replacement stays weaker. Three API tests that expect 503 for an unsaved update at a recovering node changed after e81ed66, and had no second reader.
+
+## Changes after release 0.3.0
+
+An independent checker (model-labelled), which wrote none of the changes, read those from 720d581 to 2861ea1. It built and ran nothing. The verdicts describe the latter commit.
+
+### Tests and checkers
+
+| Change | Verdict |
+|---|---|
+| The vote monitor accepts a vote without the same vote for `prev`, and an echo with undelivered links, from a process that has searched | Justified by the new voting rule, but **weaker** than that rule. The exemption covers every sender until the process ends. Its grounds are checked at the end of the run, so a premature vote passes if `prev` is delivered later. They should precede the vote. |
+| The promise check accepts one copy per roster version | Justified for pending updates, but **weaker**: it also accepts a copy of an update that was saved before the roster change. |
+| The promise check ranks an update by its lowest copy | Justified: it rejected a correct order. Three negative cases remain. |
+| The simulated client reads from a copy of the disk what a start has pruned by size | Justified: that 410 is correct. A start that prunes too much is no longer noticed this way. Any other loss also shows in the copy. |
+| The monitor caches checked branches; a revoked node must refuse a roster | As strict. |
+| A searching node's test expects the update of the sender whose history it lacks; the test of all rules has two more inputs | Justified: the old expectation was the bug. Both assert exact results. |
+| R14: a real sender loses the message, instead of the test signing it | Justified: the fix is in the sender. Same final assertion. The older roster test injects the withheld message and keeps its times and assertions. |
+| The volume snapshot test no longer swaps in another log | The fix removed that state. The swap remains for a file of 0.3.0, and new tests interrupt every log operation. |
+| Q6: the mock's 503 has a `code` | Justified: a node always sends one. A 503 without it now counts as an unreachable node, and has its own test. |
+| Four tests pass `provisional=true` or start at a cursor; N8 removes both markers | Set-up only. |
+| N15 saves a client's key only if there is room; the pruned copy has index 100 of 200 | The fixes removed the set-ups. Same or more assertions. |
+| Expected failures that became tests: M10 (searching), N8 (lost directory), N12, Q8, R3, R21, U7 (copy, retry), U8, U9, U13, U15 | Same or more assertions. |
+| Wire version 4, log format 4, the truncating proxy, the Python example, the wait for stopped threads | As strict or stricter. |
+
+### Tests of known issues
+
+Each expects a panic with its own label and has a row in the README.
+
+| Tests | Verdict |
+|---|---|
+| M5 (two), M10 (CPU), M11 (two), M15, M19, M20, N8, P1, Q4, R19, R25, U4, U5, U7 (two), U13, U14 | Specific, and a fix would make them fail. U13 shows only the first trigger of its row. |
+| R23 | Specific. It contradicts `reply_precedes_a_later_update_if_the_cited_sender_returns_within_the_timeout`, so a fix must give up that order. |
+| M12, M5 (maps among small updates) | **Too broad**: a permanent stall also passes. |
+| M10 (random schedules) | **Too broad**: any violation on any of eight seeds passes. |
+| R18 | **No correct fix would make it fail**: no node holds the original, and the test constructs the checkpoint. The row's delay of 20 s is not tested. |
+| The row "None (U5)" | **Has no test.** |
+
+### Fixtures
+
+`format-1` to `format-3`, `release-0.1.0` and `release-0.2.0` are unchanged. Data of 0.3.0 has two upgrade tests: the sample log of format 3, and one outbox baseline file.
+**Not covered:** a whole data directory of that release, its key files, and a pruned log, so `move_format_3_updates` never converts an entry in a test.
+
+### Replaced reproduction scripts
+
+Their author reports that all 30 cases show their bug at c2e6028, R5 in seven of eight runs. The checker read the changes and did not repeat those runs.
+
+| Cases | Verdict |
+|---|---|
+| Hostile nodes in R1, R2 and R3 | **Weaker.** They run the fixed program, which casts no echo for an old slot, and some stay `recovering`. No script requires that the attack reaches an honest node. Unit tests cover the rules. |
+| A replaced key vouches for itself (R5) | No longer weaker in its set-up: the link is delivered, so only the key rule blocks the message. |
+| A shrink strands a saved update; a single survivor (R7) | **Weaker by design**, as before. `docs/promises.md` states both limits. |
+| Signing again after a spare host (U6, U8) | Reported failures now pass, by the rule of U9. Two added variants keep the original assertions, and **no failing run** of them exists. |
+| Restore of a deleted update (U4) | The update has no idempotency key, since one with a key now gets 202 instead of 204. That form is no longer run. |
+| Growth in allowed steps (R7, R8, R10, M7), R6, U3, U7 | The fixes removed the set-ups. Same or more assertions. |
