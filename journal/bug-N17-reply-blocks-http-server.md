@@ -6,7 +6,8 @@
 
 **Cause.** A publish looked its links up in old segments on the server's only thread.
 
-**Fix.** That lookup runs on the threads for reads, for queued updates too. Reads at the end of the log stay on the server's thread: a hanging disk adds no records there.
+**Fix.** That lookup runs on the threads for reads, for queued updates too. The first version left reads near the end of the log on the server's thread, and a tester (model-labelled) froze it with a
+subscriber that was 250 records behind. They now stay there only if their messages are in memory (`slow_subscriber_that_waits_for_a_blocked_read_does_not_block_the_server`).
 
 **Test.** `reply_that_waits_for_a_blocked_read_does_not_block_the_server`.
 

@@ -109,6 +109,17 @@ impl Reader {
         Some(self.shared.try_find_delivery(Key::Id(id), 0).ok()??.1.reference)
     }
 
+    /// Returns whether the entries at `positions`, which must be durable, are in memory with their messages.
+    pub fn is_cached(&self, positions: std::ops::Range<u64>) -> bool {
+        let state = self.shared.state.read();
+        let Some(start) = positions.start.checked_sub(state.active_segment().first_position) else { return false };
+        let entries =
+            state.active_index.list_entries(start as usize..(start + positions.end - positions.start) as usize);
+        entries
+            .iter()
+            .all(|entry| entry.as_delivery().is_none_or(|stored| state.cache.get(stored.location.offset).is_some()))
+    }
+
     /// Returns the log format in which the delivery `id` was recorded, or `None` if it is pruned.
     pub fn find_format_version(&self, id: MessageId) -> Result<Option<u8>, ReadError> {
         let Some((position, _)) = self.shared.find_delivery(Key::Id(id))? else { return Ok(None) };

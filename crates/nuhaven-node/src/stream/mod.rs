@@ -38,7 +38,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const BLOCKED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that is ready without lag for four times the bound of totality has every message that a client has seen.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
-/// A stream within this many records of the end reads pages that were just written, so it reads on the HTTP thread.
+/// A stream within this many records of the end shares its reads, and runs them on the HTTP thread if they need no file.
 const MAX_TAIL_DISTANCE: u64 = 2048;
 /// A wake-up and a write cost as much as 50 records, so a busy stream collects records for this long.
 const WRITE_INTERVAL: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(200);
@@ -409,7 +409,8 @@ impl DeliveryStream {
             stream_count,
         };
         let read_chunk = move || Chunk::read(&api.reader, &api.streams.aliases, &api.handle.get_roster(), request);
-        let chunk = Arc::new(if is_tail { read_chunk() } else { run_blocking(read_chunk).await }?);
+        let is_cached = is_tail && self.api.reader.is_cached(self.cursor.position()..end.position());
+        let chunk = Arc::new(if is_cached { read_chunk() } else { run_blocking(read_chunk).await }?);
         if is_shared {
             streams.cache.lock().insert(chunk.clone());
         }

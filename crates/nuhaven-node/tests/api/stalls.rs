@@ -101,6 +101,28 @@ fn blocked_reads_of_old_records_do_not_delay_a_reply_to_a_new_one() {
 }
 
 #[test]
+fn slow_subscriber_that_waits_for_a_blocked_read_does_not_block_the_server() {
+    let network = Network::start(1, |_| {});
+    let node = &network.nodes[0];
+    let mut lines = node.get("/v1/deliveries?follow=true").read_lines();
+    assert!(matches!(lines.next(), Some(StreamLine::Heartbeat(_))));
+    // They exceed the socket buffers and the cache of messages.
+    let last_id = (0..800).map(|_| node.publish([0; 65_536])).last().unwrap();
+    std::thread::scope(|scope| {
+        let read_guard = node.file_system.block_reads(None);
+        let subscriber =
+            scope.spawn(move || lines.any(|line| matches!(line, StreamLine::Delivery(record) if record.id == last_id)));
+        for _ in 0..10 {
+            std::thread::sleep(Duration::from_millis(100));
+            node.get("/metrics").timeout(Duration::from_secs(10)).expect_status(200);
+        }
+        assert!(!subscriber.is_finished(), "precondition: the stream needs a read");
+        drop(read_guard);
+        assert!(subscriber.join().unwrap());
+    });
+}
+
+#[test]
 fn blocked_lookup_is_reported_until_it_ends() {
     let network = Network::start(4, |node| node.config.retention.max_size_mib = 8);
     let node = &network.nodes[0];
