@@ -13,13 +13,15 @@ The members still retained the copies. Those waited for a link, and were then th
 
 ## Fix
 
-`broadcast/gap_order.rs`. A message whose `prev` is pruned or inside a gap waits while another chain of its sender lacks messages that are delivered elsewhere, and can advance without it.
+`broadcast/gap_order.rs`. A message whose `prev` is inside a gap waits while another chain of its sender lacks messages that are delivered elsewhere, and can advance without it.
 If several chains of a sender wait, the one whose head has the lowest timestamp goes first, since a copy keeps that of its original. The condition follows from the log, so a restart does not end the wait.
 
 That alone left two violations in seed 900757, for another sender:
-- The first version chose between waiting chains by their slots. No slot shows which of two gaps ends with the later update.
+- One version chose between waiting chains by their slots. No slot shows which of two gaps ends with the later update.
 - The sender had copied a saved update without its successors. It took every superseded incarnation for one that its new chain does not descend from.
   It now signs no copy of a saved update if no tip lies between that and its latest chain.
+
+The first commit also made the successor of a delivered and pruned message wait. In schedule 930482 a new message thereby waited 55 s for the gap of a fork.
 
 With all three changes applied to 720d581, that seed has no violation. Neither has 820061, with the wait applied to 2d3ab5d.
 
@@ -31,7 +33,7 @@ Considered, and not built:
 ## Tests
 
 `copy_of_a_skipped_update_precedes_the_successor_of_its_original` and `copy_of_a_skipped_update_precedes_a_later_chain_that_continues_its_original`. Both fail without the wait.
-`older_of_two_updates_that_follow_a_gap_is_delivered_first` covers the timestamps. `saved_update_of_an_earlier_incarnation_is_not_copied_without_its_successors` fails without the sender's change.
+`successor_of_a_delivered_and_pruned_message_waits_for_no_other_chain` covers that regression. `older_of_two_updates_that_follow_a_gap_is_delivered_first` covers the timestamps. `saved_update_of_an_earlier_incarnation_is_not_copied_without_its_successors` fails without the sender's change.
 It was not run on real processes.
 
 ## Cost and limits

@@ -231,6 +231,10 @@ mod tests {
         fn list_dropped_indexes(&mut self, _: Slot) -> Vec<std::ops::Range<u32>> {
             Vec::new()
         }
+        fn get_gap_floor(&mut self, _: Slot) -> u32 {
+            0
+        }
+
         fn get_retention_floor(&mut self, _: Slot) -> u32 {
             0
         }

@@ -21,6 +21,9 @@ pub trait History {
     /// Returns whether a slot is pruned or inside a gap.
     fn is_pruned(&mut self, slot: Slot) -> bool;
 
+    /// Returns whether a slot is inside a gap, or precedes one in its chain.
+    fn is_skipped(&mut self, slot: Slot) -> bool;
+
     /// Returns the header of a stored message, or `None` if it is damaged. A failed read is repeated.
     fn poll_header(&mut self, reference: MessageRef) -> Poll<Option<Header>>;
 
@@ -175,6 +178,10 @@ impl<'a> LogHistory<'a> {
 impl History for LogHistory<'_> {
     fn poll_delivered_id(&mut self, asking_sender: MemberId, slot: Slot) -> Poll<Option<MessageId>> {
         self.poll_reference(asking_sender, Lookup::Id(slot)).map(|reference| Some(reference?.id))
+    }
+
+    fn is_skipped(&mut self, slot: Slot) -> bool {
+        slot.index() < self.storage.get_gap_floor(slot)
     }
 
     fn is_pruned(&mut self, slot: Slot) -> bool {

@@ -49,6 +49,9 @@ pub trait Storage: Send {
     /// Removes the queued lookups of `owners`, which must be sorted. A call scans all lookups of their members.
     fn cancel_lookups(&mut self, owners: &[LookupOwner]);
 
+    /// Returns the end of the last gap in the incarnation of `slot`, even if that gap is pruned, or 0. It reads no file.
+    fn get_gap_floor(&mut self, slot: Slot) -> u32;
+
     /// Lists the pruned or skipped indexes in the incarnation of `slot`, in ascending order. It reads no file.
     fn list_dropped_indexes(&mut self, slot: Slot) -> Vec<std::ops::Range<u32>>;
 

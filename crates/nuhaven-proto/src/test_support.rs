@@ -54,6 +54,10 @@ impl History for HeaderLog {
         Poll::Ready(None)
     }
 
+    fn is_skipped(&mut self, _: Slot) -> bool {
+        false
+    }
+
     fn is_pruned(&mut self, _: Slot) -> bool {
         true
     }
@@ -107,7 +111,7 @@ impl TestNode {
     /// Returns the deliveries.
     pub fn apply_rules(&mut self) -> Vec<MessageRef> {
         let mut deliveries = Vec::new();
-        while self.broadcast.has_changes() || self.broadcast.finish_gap_waits() {
+        while self.broadcast.has_changes() {
             self.broadcast.evaluate_changes(&mut self.log, self.permission);
             while let Some(delivery) = self.broadcast.poll_delivery(&mut self.log) {
                 deliveries.push(delivery.header.reference());

@@ -326,8 +326,12 @@ impl Storage for Writer {
     }
 
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {
-        let log = &self.shared.state.read().log;
-        let durable_floor = log.pruned_floors.get_floor(slot).max(log.gap_floors.get_floor(slot));
+        let pruned_floor = self.shared.state.read().log.pruned_floors.get_floor(slot);
+        pruned_floor.max(self.get_gap_floor(slot))
+    }
+
+    fn get_gap_floor(&mut self, slot: Slot) -> u32 {
+        let durable_floor = self.shared.state.read().log.gap_floors.get_floor(slot);
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
     }
 

@@ -238,6 +238,10 @@ impl Storage for ObservedStorage {
         self.writer.list_dropped_indexes(slot)
     }
 
+    fn get_gap_floor(&mut self, slot: Slot) -> u32 {
+        self.writer.get_gap_floor(slot)
+    }
+
     fn get_retention_floor(&mut self, slot: Slot) -> u32 {
         self.writer.get_retention_floor(slot)
     }

@@ -379,3 +379,19 @@ fn saved_update_of_an_earlier_incarnation_is_not_copied_without_its_successors()
     assert_eq!(count_signed(&mut run), 3);
     assert_eq!(run.simulation.get_engine(SENDER).list_pending(), []);
 }
+
+#[test]
+fn successor_of_a_delivered_and_pruned_message_waits_for_no_other_chain() {
+    let mut run = Script::new(10).with_retention(10_000, &[1, 2, 3, 4, 5, 6, 7, 8, 9]).start_run();
+    let first = run.inject_message(INJECTED_SENDER, 1, create_update("first"));
+    run.run_until(15_000);
+    assert_eq!(run.simulation.get_reader(0).find_by_id(first.id).unwrap(), None, "precondition: first is pruned");
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        packet.receiver.index() != 0 || memchr::memmem::find(&packet.bytes, b"withheld").is_none()
+    })));
+    let withheld = open_chain_in_new_roster(&mut run, Some(first), "withheld");
+    assert!(run.find_delivery(1, withheld.id).is_some(), "precondition: the other chain is delivered elsewhere");
+    let later = open_chain_in_new_roster(&mut run, Some(first), "later");
+    run.run_for(TOTALITY_MS);
+    assert_eq!([withheld, later].map(|message| run.find_delivery(0, message.id).is_some()), [false, true]);
+}

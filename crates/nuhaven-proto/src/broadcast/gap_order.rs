@@ -9,7 +9,7 @@ use crate::history::History;
 use crate::message::Header;
 use crate::types::Slot;
 
-/// The state of a deliverable head whose `prev` is pruned or inside a gap.
+/// The state of a deliverable head whose `prev` is inside a gap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum GapWait {
     #[default]
@@ -38,7 +38,7 @@ impl Broadcast {
         let may_precede_copy =
             chain.gap_wait != GapWait::Finished && self.chains[sender].iter().any(Chain::has_backlog);
         let header = chain.versions[position].details.as_ref().map(|details| &details.header);
-        let mut follows_gap = |header: &&Header| header.prev().is_some_and(|prev| history.is_pruned(prev.slot));
+        let mut follows_gap = |header: &&Header| header.prev().is_some_and(|prev| history.is_skipped(prev.slot));
         let Some(header) = header.filter(|header| may_precede_copy && follows_gap(header)) else { return false };
         chain.gap_wait = GapWait::Waiting { timestamp_micros: header.timestamp_micros() };
         self.gap_wait_senders.insert(sender);

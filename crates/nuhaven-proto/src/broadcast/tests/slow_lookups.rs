@@ -36,6 +36,10 @@ impl History for SlowLog {
         HeaderLog::default().poll_delivered_id(asking_sender, slot)
     }
 
+    fn is_skipped(&mut self, _: Slot) -> bool {
+        false
+    }
+
     fn is_pruned(&mut self, slot: Slot) -> bool {
         HeaderLog::default().is_pruned(slot)
     }
@@ -73,7 +77,7 @@ fn compacted_later_chain_takes_no_lookups_from_the_chain_that_it_waits_for() {
         }
         log.finished.append(&mut log.unfinished);
         broadcast.mark_sender_changed(MemberId(1));
-        while broadcast.has_changes() || broadcast.finish_gap_waits() {
+        while broadcast.has_changes() {
             broadcast.evaluate_changes(&mut log, Permission::Feedback);
             delivered_count += std::iter::from_fn(|| broadcast.poll_delivery(&mut log)).count();
         }
