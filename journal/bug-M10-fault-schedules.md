@@ -32,11 +32,11 @@ and the query that confirmed the id then waited 1.2 s for its backoff. The searc
 
 | Kind | Seeds | Cause | Expected-failure test |
 |---|---|---|---|
-| An update is repeated, reordered or marked `late` | 803347, 803651, 805052, 805423, 805624, 805648, 805841, 805976 | A roster change makes a sender sign again, and both copies are decided. A node has pruned or skipped the first when the second arrives | `known_issue_u7_copy_that_arrives_after_its_original_is_pruned_is_a_record` |
+| An update is repeated, reordered or marked `late` | 803347, 803651, 805052, 805423, 805624, 805648, 805841, 805976 | A roster change makes a sender sign again, and both copies are decided. A node has pruned or skipped the first when the second arrives | `known_issue_u7_copy_beyond_the_remembered_updates` |
 | About 55 s late | 802048, 812098 | A node that waited 60 s for a silent member could not vote in that chain | [Fixed](bug-M4-search-stops-quorum.md) |
 | Late while all nodes lack CPU | | See `bug-T-weakened-checks.md` | `known_issue_m10_cpu_overload_of_all_nodes_exceeds_the_totality_limit` |
 | 2 s late after a slow link recovers | 807622 at 00157bc | By reading: a peer that keeps sending gets twice the median response time, which is stale | None |
-| Other late deliveries, mostly with pruning | 807416, 812190, 812268, and the last series | Not traced | None |
+| Other late deliveries, mostly with pruning | 807416, 812190, 812268 | Not traced | None |
 
 Also not traced: seeds 10119, 10436, 11238, 11732 and 12889 at 33fa6cb, and the catch-up with 12,470 violations and the restart of 90 s, whose commands were not recorded.
 
@@ -61,7 +61,7 @@ Every seed was reproduced at that commit, and traced with the same logging.
 
 | Seeds | Cause | State |
 |---|---|---|
-| 820823 | A copy arrived after the node had pruned its original | [U7](bug-U7-update-identity.md) |
+| 820823 | A copy arrived after the node had pruned its original | [U7](bug-U7-update-identity.md). It still fails, because segments of 4 to 16 KiB remember only 3 to 11 updates |
 | 820061 | Copies of skipped updates came after the successor of their gap | [M25](bug-M25-copy-of-skipped-update-out-of-order.md) |
 | 820877, 821127, 821253 | After a cold start with the minimum of voters, a searching node did not vote | [M4](bug-M4-search-stops-quorum.md) |
 | 820353, 820503, 820762, 821109, 821142, 821161 | A log of 1 MiB made the backlog count as full, so pruned history was fetched as headers first, and its payloads one per round trip | With only the minimum size of 2bbbfba applied, none is late; 821142 then has a reordering, which was not traced. Larger backlogs: [M19](bug-M19-slow-catch-up-with-small-limit.md) |
@@ -77,7 +77,7 @@ Every seed was reproduced at that commit, and traced with the same logging.
 
 | Seeds | Cause | State |
 |---|---|---|
-| 901017, 901206 and eight more | The schedule applied a roster at a revoked node, and took the refusal for a violation | The simulator now requires that refusal |
+| 901017, 901206 and eight more | The schedule applied a roster at a revoked node, and took the refusal for a violation | The refusal has since moved from the engine to the API, so the check is as it was |
 | 900080 | As 820382 | The client reads such entries from a copy of the disk. This is the one outcome that the checker accepts and did not before |
 | 900219, 901029; by their violations alone 901084, 901632, 901823, 901920, 903562 | As 820823 | U7 |
 | 900757 | As 820061 | M25 |
@@ -90,6 +90,11 @@ Two short series on intermediate commits showed these further forms:
 - 920454: as 820877. A link that one node had delivered lacked its quorum for 10 s, so that node took it for stranded and failed its reply.
 - 910149: M19 with a flood's backlog, 28 s late.
 - 920817: a flood's backlog of about 20 MB took 5.2 s ([M12](bug-M12-backlog-not-oldest-first.md)).
+- 930482: a regression of the first fix of M25, since corrected. The same run has a message that three nodes delivered and pruned while the quorum was absent. All others stored it, could not
+  decide it, and recorded a gap after 60 s ([M15](bug-M15-single-holder-before-gap.md)). The checker accepts that gap.
+
+`known_issue_m10_some_random_schedules_violate_a_promise` listed seeds, and would flip with any change of timing. Its seven seeds with a fixed cause are now `schedules_with_fixed_causes_keep_every_promise`.
+Each open cause has a scripted expected-failure test under its own id: U7, M12 and M19.
 
 A restart loop leaves the least slack. A member gets four handshakes at once and then one per 3 s, and retries once per second, so nine of the ten slowest schedules
 that were examined used 4.1 to 4.4 s of the limit after one. None exceeded it at 720d581, so the limit on handshakes is unchanged.

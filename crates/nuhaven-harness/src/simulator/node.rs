@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuhaven_net::Endpoint;
 use nuhaven_proto::engine::{Engine, Protocol, Settings, Setup};
 use nuhaven_proto::keys::NodeKey;
-use nuhaven_proto::roster::{RosterError, RosterHistory, SignedRoster};
+use nuhaven_proto::roster::{RosterHistory, SignedRoster};
 use nuhaven_proto::types::{MemberId, Now};
 use nuhaven_store::{Config, MemoryFileSystem};
 use rand::{RngExt, SeedableRng};
@@ -228,16 +228,8 @@ impl Node {
         let now = process.read_clocks(time, self.clock_offset_micros);
         let engine = process.protocol.engine();
         for roster in &rosters[engine.rosters().current_version().into()..] {
-            let is_revoked = engine.rosters().current().roster().get_active(self.member).is_none();
-            let (member, result) = (self.member, engine.apply_roster(now, roster.clone()));
-            match (result, is_revoked) {
-                (Ok(_), false) => {}
-                // No member accepts a revoked key, so its node cannot spread a roster.
-                (Err(RosterError::UnknownToPeers { .. }), true) => break,
-                (result, _) => self.violations.add(
-                    Promise::Liveness,
-                    format_args!("node {member} with is_revoked {is_revoked} answered a roster with {result:?}"),
-                ),
+            if let Err(error) = engine.apply_roster(now, roster.clone()) {
+                self.violations.add(Promise::Liveness, format_args!("node {} refused a roster: {error}", self.member));
             }
         }
         process.state.request_iteration(time);
