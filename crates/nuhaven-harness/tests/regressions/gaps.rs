@@ -391,6 +391,8 @@ fn successor_of_a_delivered_and_pruned_message_waits_for_no_other_chain() {
     })));
     let withheld = open_chain_in_new_roster(&mut run, Some(first), "withheld");
     assert!(run.find_delivery(1, withheld.id).is_some(), "precondition: the other chain is delivered elsewhere");
+    // The merged frames of a start show node 0 that delivery.
+    run.apply_operations(&[Kill, Restart], &[0]);
     let later = open_chain_in_new_roster(&mut run, Some(first), "later");
     run.run_for(TOTALITY_MS);
     assert_eq!([withheld, later].map(|message| run.find_delivery(0, message.id).is_some()), [false, true]);
