@@ -98,3 +98,8 @@ Each open cause has a scripted expected-failure test under its own id: U7, M12 a
 
 A restart loop leaves the least slack. A member gets four handshakes at once and then one per 3 s, and retries once per second, so nine of the ten slowest schedules
 that were examined used 4.1 to 4.4 s of the limit after one. None exceeded it at 720d581, so the limit on handshakes is unchanged.
+
+## The last series
+
+The goal of 10,000 schedules without a violation is not met. With the fixes of M4, M22, M23, M25 and U7, 1,538 schedules from seed 940001 finished on an overloaded machine. Two had a violation:
+940992 repeats an update beyond those that its log remembers (U7), and 941313, which was not traced, has a violation of the same form. Four more failed only the simulator's outdated check of rosters at a revoked node.
