@@ -20,7 +20,17 @@ clients with a closed enumeration would fail to parse the outbox.
 **A saved update arrived `late`.** A sender saves an update on the commit votes of its sample, and can lose its disk before any other node has delivered it. The recovery asked for such messages for only 1.5 s,
 and the next update then did not follow it. The recovery now also waits for every own message with an honest commit vote, until it is delivered, or is stored while a quorum fails to decide it, or no member serves it.
 The node votes meanwhile, so a cold start cannot deadlock. The test is `saved_update_that_no_other_node_has_delivered_precedes_the_first_one_after_a_disk_loss`.
-Liars among the commit voters can still hide such a message, if most of the honest ones are unreachable and the others take over 1.5 s to supply it.
+
+**Open: `late` with unreachable voters.** In the simulator, six other members of ten commit an update, its sender loses its disk, and three of the six become unreachable.
+
+| Voters that deny their votes | No voter serves the update for | Result | Test |
+|---|---|---|---|
+| 0 | 2 s | In order | `saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters_are_unreachable` |
+| 2 | 2 s | Overtaken | `known_issue_u5_late_if_members_deny_their_commit_votes` |
+| 0 | 5 s | Overtaken | `known_issue_u5_late_if_no_voter_serves_the_saved_update_for_5_seconds` |
+
+With liars, the sender sees one commit vote. Waiting for every single vote would let one liar block each recovery.
+The last case needs no liar, and was found as a control that failed: after about 3 s the message counts as unavailable, and the recovery ends.
 
 **Open.** With an empty disk and no reachable witness of the last incarnation, only the clock and the random step of up to 16,384 ticks separate two incarnations. They can collide if the clock went back,
 or has advanced by less than that step, which is 68 minutes. The chance is then at most 1 in 16,384: `known_issue_u5_seq_can_repeat_after_a_disk_loss_and_a_clock_step_back`.

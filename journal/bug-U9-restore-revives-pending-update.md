@@ -19,3 +19,10 @@ The first fix looked only for a higher incarnation. It passed once by chance: th
 because its log then named that chain. The log now [records the conclusion](outdated-updates.md) before that chain's first message. The tests are
 `restore_that_is_interrupted_at_any_log_operation_sends_no_overtaken_update` and, for a log without that record, `interrupted_restore_sends_no_overtaken_update`.
 With a SIGKILL at the end of the recovery, release 0.3.0 sent 1,000 old updates in 6 of 8 runs, and the fix in 0 of 8.
+
+**A recovery of over 30 s.** A tester of the history (model-labelled) restored a backup while one member was offline, so the search for pruned history took 60 s. Peers then delivered "open" before "closed", without `late`.
+After 30 s the broadcast discards a superseded message, and the outbox keeps its content as displaced. A displaced message never counted as outdated, and its new batch number made it look like one of this process.
+
+A displaced message now keeps its batch number and gets the same check as every other. One that a thief displaced within the node's own incarnation is still signed again, because that marks no incarnation as outdated.
+If the thief has also opened another incarnation, it now fails together with its successors. The failure of a displaced message also released its only copy, which now stays readable.
+The test is `pending_update_of_a_backup_fails_after_a_recovery_that_outlasts_the_discard_timeout`, with and without a restart after the discard.

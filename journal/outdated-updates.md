@@ -22,6 +22,9 @@ numbers of earlier processes. A crash keeps a prefix of the log, so the message 
 
 A log of format 3 has no record. Its last incarnation counts as outdated if it does not follow every delivered one, and its `baseline` file is read once more.
 
+A restored node can queue updates and be killed before its recovery has found all messages of the other directory. The next process fails those updates with `outcome_unknown`, although they
+were accepted after the restore. It cannot tell its directory from a snapshot of a recovering node that went on to send or delete them.
+
 ## Cost
 
 Log format 4, which release 0.3.0 refuses. One record of up to 21 bytes per incarnation. A message that a peer supplies after a disk loss now fails the pending updates of earlier processes

@@ -1,20 +1,27 @@
 //! The order of a sender's saved updates across a disk loss.
 
-use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
+use nuhaven_harness::scenario::Operation::{Kill, Restart, Rollback, Snapshot, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::engine::PublishState;
-use nuhaven_proto::types::Class;
+use nuhaven_proto::message::Content;
+use nuhaven_proto::storage::FailureCause;
+use nuhaven_proto::types::{Class, KeyHash, MessageRef};
 
 use crate::script::{Run, Script, TOTALITY_MS};
 
 const SENDER: usize = 1;
 
 /// Returns a run in which only [`SENDER`] has delivered publication 0, and the others cannot reach each other.
-fn save_at_sender_only(script: &Script) -> Run {
+/// `isolated_nodes` have received nothing about it.
+fn save_at_sender_only(script: &Script, isolated_nodes: &'static [usize]) -> Run {
     let runs = (1100..1700).step_by(10).filter_map(|partition_ms| {
         let mut run = script.start_run();
+        run.run_until(1000);
+        run.set_reachability(|_, receiver| !isolated_nodes.contains(&receiver));
         run.run_until(partition_ms);
-        run.set_reachability(|sender, receiver| sender == SENDER || receiver == SENDER);
+        run.set_reachability(|sender, receiver| {
+            (sender == SENDER || receiver == SENDER) && !isolated_nodes.contains(&receiver)
+        });
         run.run_until(2000);
         let holders = run.list_honest_nodes().into_iter().filter(|&node| !run.list_publications(node).is_empty());
         holders.eq([SENDER]).then_some(run)
@@ -28,7 +35,7 @@ fn saved_update_that_no_other_node_has_delivered_precedes_the_first_one_after_a_
         let mut script = Script::new(10);
         script.arguments.seed = seed;
         let expected = [1000, 2100].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
-        let mut run = save_at_sender_only(&script);
+        let mut run = save_at_sender_only(&script, &[]);
         let saved = run.get_publication(SENDER, expected[0]).header.reference();
         run.apply_operations(&[Wipe, Restart], &[SENDER]);
         // The saved message takes longer to reach its sender than the recovery waits for a single member.
@@ -43,6 +50,49 @@ fn saved_update_that_no_other_node_has_delivered_precedes_the_first_one_after_a_
             assert_eq!(run.get_publication(node, expected[1]).header.prev(), Some(saved), "seed {seed}, node {node}");
         }
     }
+}
+
+/// Six other members commit an update, and [`SENDER`] saves it and loses its disk. Three of the six become unreachable,
+/// `denying_nodes` deny their votes, and no member serves the update for `pull_outage_ms`. Returns whether a node
+/// delivers it `late` or after the next one.
+fn is_saved_update_overtaken(denying_nodes: &[usize], pull_outage_ms: u64) -> bool {
+    const UNREACHABLE_VOTERS: [usize; 3] = [5, 6, 7];
+    let mut script = Script::new(10);
+    let expected = [1000, 2100].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
+    let mut run = save_at_sender_only(&script, &[0, 2, 3]);
+    // A member with an empty disk sends the same state as one that denies its votes.
+    run.apply_operations(&[Wipe, Restart], &[denying_nodes, &[SENDER]].concat());
+    for (are_pulls_dropped, duration_ms) in [(true, pull_outage_ms), (false, TOTALITY_MS)] {
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            let [sender, receiver] = [packet.sender, packet.receiver].map(|member| member.index());
+            let is_dropped = are_pulls_dropped && packet.class == Class::Pull && sender != SENDER;
+            !is_dropped && !UNREACHABLE_VOTERS.contains(&sender) && !UNREACHABLE_VOTERS.contains(&receiver)
+        })));
+        run.run_for(duration_ms);
+    }
+    run.simulation.set_packet_filter(None);
+    run.run_for(2 * TOTALITY_MS);
+    run.list_honest_nodes().into_iter().any(|node| {
+        let [saved, _] = expected.map(|publication| run.get_publication(node, publication));
+        saved.notes.is_late || run.list_publications(node) != expected
+    })
+}
+
+#[test]
+fn saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters_are_unreachable() {
+    assert!(!is_saved_update_overtaken(&[], 2000));
+}
+
+#[test]
+#[should_panic(expected = "known issue U5")]
+fn known_issue_u5_late_if_members_deny_their_commit_votes() {
+    assert!(!is_saved_update_overtaken(&[8, 9], 2000), "known issue U5: the saved update is late");
+}
+
+#[test]
+#[should_panic(expected = "known issue U5")]
+fn known_issue_u5_late_if_no_voter_serves_the_saved_update_for_5_seconds() {
+    assert!(!is_saved_update_overtaken(&[], 5000), "known issue U5: the saved update is late");
 }
 
 #[test]
@@ -106,5 +156,58 @@ fn recovering_sender_finds_its_pending_update_until_the_delivery_is_durable() {
         let state = run.simulation.get_engine(SENDER).find_pending(id).map(|(_, state)| state);
         assert_eq!(state, Some(PublishState::Pending), "time_ms {}", run.get_time_ms());
         run.run_for(1);
+    }
+}
+
+fn publish_text(run: &mut Run, text: &'static str) -> MessageRef {
+    let content = Content { payload: text.into(), key_hash: KeyHash::from_key(text.as_bytes()), ..Content::default() };
+    run.simulation.get_engine(SENDER).publish(Default::default(), content).unwrap().reference
+}
+
+#[test]
+fn pending_update_of_a_backup_fails_after_a_recovery_that_outlasts_the_discard_timeout() {
+    const OFFLINE_NODE: usize = 9;
+    for is_recovery_interrupted in [false, true] {
+        let mut script = Script::new(10).with_retention(150_000, &[]);
+        script.add_publication(10_000, 0, &[]);
+        let mut run = script.start_run();
+        run.set_reachability(|sender, _| sender != SENDER);
+        let closed = publish_text(&mut run, "closed");
+        run.run_for(1000);
+        run.apply_operations(&[Snapshot, Wipe], &[SENDER]);
+        // The new roster version gives "open" the higher `seq`.
+        run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+        run.simulation.apply_action(&Action::SpreadRoster);
+        run.set_reachability(|_, _| true);
+        run.apply_operations(&[Restart], &[SENDER]);
+        run.run_until(200_000);
+        let open = publish_text(&mut run, "open");
+        run.run_for(TOTALITY_MS);
+        assert!(open.slot > closed.slot, "precondition: the newer update supersedes the pending one");
+        // The search for the pruned publication of node 0 waits for the offline member.
+        run.apply_operations(&[Kill], &[OFFLINE_NODE]);
+        run.apply_operations(&[Wipe, Rollback, Restart], &[SENDER]);
+        run.run_for(45_000);
+        assert!(!run.is_ready(SENDER), "precondition: the recovery takes over 45 s");
+        if is_recovery_interrupted {
+            run.apply_operations(&[Kill, Restart], &[SENDER]);
+        }
+        run.run_for(70_000);
+        for restart_count in 0..2 {
+            let context = format!("is_recovery_interrupted {is_recovery_interrupted}, restart_count {restart_count}");
+            assert!(run.is_ready(SENDER), "{context}");
+            let references = run.iter_deliveries(0).map(|delivery| delivery.header.reference());
+            assert_eq!(
+                Vec::from_iter(references.filter(|new| new.slot.sender == open.slot.sender)),
+                [open],
+                "{context}"
+            );
+            let engine = run.simulation.get_engine(SENDER);
+            let failures = Vec::from_iter(engine.list_failed().iter().map(|update| (update.reference, update.cause)));
+            assert_eq!(failures, [(closed, FailureCause::Overtaken)], "{context}");
+            assert!(engine.read_failed(closed.id).is_some(), "the failed update is unreadable: {context}");
+            run.apply_operations(&[Kill, Restart], &[SENDER]);
+            run.run_for(TOTALITY_MS);
+        }
     }
 }

@@ -161,7 +161,8 @@ impl Publisher {
             if is_replaced {
                 context.log.append(Record::Unsaved(old, None));
             }
-            let is_discarded = orphan.is_displaced || !context.broadcast.is_stored(old);
+            // The displaced record of a failed update holds its content.
+            let is_discarded = if orphan.is_displaced { is_replaced } else { !context.broadcast.is_stored(old) };
             if is_discarded {
                 context.log.append(Record::Discard(orphan.get_stored_reference()));
             }

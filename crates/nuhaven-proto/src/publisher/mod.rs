@@ -542,7 +542,9 @@ impl Publisher {
     fn displace_message(&mut self, log: &mut Log, mut pending: Pending) {
         if let Some(message) = log.storage.read_message(pending.get_stored_reference()) {
             log.append(Record::Displaced(&message));
-            (pending.is_displaced, pending.batch) = (true, log.request_sync());
+            log.request_sync();
+            // `batch` stays valid, because this record precedes the one that releases the original.
+            pending.is_displaced = true;
             self.outbox.insert(pending);
         } else {
             self.fail_pending(log, &pending, FailureCause::Damaged);

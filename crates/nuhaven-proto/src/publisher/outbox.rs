@@ -25,7 +25,7 @@ pub struct Pending {
     pub created_at: Duration,
     /// Otherwise a peer supplied it, or it has a replacement. It is then never signed again.
     pub is_from_client: bool,
-    /// Another holder of the key got its version of the slot delivered.
+    /// Its slot is delivered with another version, or the broadcast has discarded it. It can never be echoed.
     pub is_displaced: bool,
     pub is_damaged: bool,
     sending: Option<Sending>,

@@ -45,10 +45,7 @@ impl Publisher {
     }
 
     pub(super) fn is_outdated(&self, pending: &Pending) -> bool {
-        pending.is_from_client
-            && pending.is_from_earlier_process()
-            && !pending.is_displaced
-            && self.is_chain_outdated(pending.header.slot())
+        pending.is_from_client && pending.is_from_earlier_process() && self.is_chain_outdated(pending.header.slot())
     }
 
     /// Marks the updates of earlier processes as outdated, unless this log has signed the own message in `slot`, whose
