@@ -74,6 +74,7 @@ impl Endpoint {
             scheduler: Scheduler::new(config.uplink_bytes_per_second),
             timers: BTreeSet::new(),
             accepts_invitations: false,
+            sends_invitations: false,
             inviter: None,
         };
         Ok(Self { socket, table, plaintext: Vec::new() })
@@ -105,6 +106,11 @@ impl Endpoint {
     /// its quorum.
     pub fn set_accepts_invitations(&mut self, accepts_invitations: bool) {
         self.table.accepts_invitations = accepts_invitations;
+    }
+
+    /// Sets whether this node offers its roster to a member that rejects its handshake and names an older version.
+    pub fn set_sends_invitations(&mut self, sends_invitations: bool) {
+        self.table.sends_invitations = sends_invitations;
     }
 
     /// Queues a packet until the next [`Self::flush`], and opens a session if there is none.
@@ -273,6 +279,7 @@ struct PeerTable {
     /// Each peer's `scheduled_deadline`.
     timers: BTreeSet<(Duration, MemberId)>,
     accepts_invitations: bool,
+    sends_invitations: bool,
     /// The sender of the last accepted invitation. Any host can send one, so only one is in effect at a time.
     inviter: Option<MemberId>,
 }
@@ -381,7 +388,9 @@ impl PeerTable {
                     peer.connector.handle_rejection(now, version);
                     introduction.into_iter().for_each(|introduction| peer.handle_introduction(context, introduction));
                 });
-                if introduction.is_some_and(|other| other.roster_version < self.roster.version) {
+                if self.sends_invitations
+                    && introduction.is_some_and(|other| other.roster_version < self.roster.version)
+                {
                     send_invitation(&mut self.context, route);
                 }
             } else if let Some((id, introduction)) = parse_invitation(datagram) {

@@ -130,9 +130,8 @@ pub fn run_until(
     let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config.to_store_config())
         .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
     write_token_marker(config)?;
-    let mut roster_backup = RosterBackup::new(&config.data_directory);
-    let latest_roster = roster_backup.select_latest(configured_roster.clone(), !recovered.rosters.is_empty())?;
-    let rosters = RosterHistory::new(latest_roster, &recovered.rosters)
+    let roster_backup = RosterBackup::new(&config.data_directory);
+    let rosters = RosterHistory::new(roster_backup.select_latest(configured_roster.clone())?, &recovered.rosters)
         .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
     let roster = rosters.current().roster().clone();
     let clock = Clock::new(hooks.clock_offset_ms);

@@ -67,6 +67,7 @@ fn start_with_unlisted_peers(accepts_invitations: bool) -> Network {
     Arc::make_mut(&mut network.roster).version += 1;
     network.start_node(1, &create_key(9), get_address(9));
     (2..4).for_each(|index| network.restart_node(index));
+    network.endpoints.values_mut().for_each(|endpoint| endpoint.set_sends_invitations(true));
     assert!(!network.try_delivery(0, 1, 2000));
     network
 }

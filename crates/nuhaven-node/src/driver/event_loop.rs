@@ -276,6 +276,8 @@ impl EventLoop {
             _ => tracing::warn!(state = state.as_str(), "state changed"),
         }
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
+        let sends_invitations = self.engine().can_send_invitations();
+        self.endpoint.set_sends_invitations(sends_invitations);
         self.refresh_snapshot();
         let Snapshot { engine: status, problems, .. } = self.shared.health.lock().get_snapshot(self.now.monotonic);
         self.problem_log.record_changes(self.now.monotonic, problems, status.is_throttled);

@@ -55,6 +55,8 @@ impl Engine {
         if self.is_other_branch(reply.roster) {
             return;
         }
+        // A member votes only after a quorum has answered it.
+        self.is_key_known |= reply.is_voting;
         let Some(has_returned) = self.liveness.record_reply(received_at, peer, reply.nonce, reply.is_voting) else {
             return;
         };

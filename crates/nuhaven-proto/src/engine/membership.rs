@@ -11,7 +11,7 @@ use crate::flow::Allowances;
 use crate::roster::{RosterError, RosterFork, RosterHistory, RosterPacket, SignedRoster};
 use crate::storage::{Record, Recovered};
 use crate::sync::RosterConfirmation;
-use crate::types::{Class, MemberId, Now, REVOCATION_GRACE_PERIOD};
+use crate::types::{Class, MemberId, MessageRef, Now, REVOCATION_GRACE_PERIOD};
 use crate::wire::{Frame, Packet, ProbeReply, RosterSummary};
 
 const ROSTER_GOSSIP_FANOUT: usize = 16;
@@ -43,11 +43,24 @@ impl Engine {
             return Ok(());
         }
         let is_key_active = self.has_own_key(rosters.current_version()) || self.has_own_key(version - 1);
-        let is_key_known = self.is_key_known
-            || self.has_own_key(1)
+        if is_key_active && self.is_own_key_known() { Ok(()) } else { Err(RosterError::UnknownToPeers { version }) }
+    }
+
+    /// Returns whether this node may offer its roster to members that do not list it. If the federation may not have
+    /// applied the version that lists this node's key, it offers no version whose growth `apply` may have refused.
+    pub fn can_send_invitations(&mut self) -> bool {
+        self.is_own_key_known() || *self.has_only_safe_steps.get_or_insert_with(|| self.rosters.has_only_safe_steps())
+    }
+
+    fn is_own_key_known(&self) -> bool {
+        self.is_key_known
             || self.confirmation.is_confirmed()
-            || self.broadcast.frontier().chains().any(|chain| self.has_own_key(chain.last.seq.roster_version()));
-        if is_key_active && is_key_known { Ok(()) } else { Err(RosterError::UnknownToPeers { version }) }
+            || self.is_established(|version| self.has_own_key(version))
+    }
+
+    /// Returns whether `lists_key` holds for a version that has been in force: version 1, or one with a delivered message.
+    fn is_established(&self, lists_key: impl Fn(u16) -> bool) -> bool {
+        lists_key(1) || self.broadcast.frontier().chains().any(|chain| lists_key(chain.last.seq.roster_version()))
     }
 
     fn get_member_key(&self, version: u16, member: MemberId) -> Option<[u8; 32]> {
@@ -58,13 +71,10 @@ impl Engine {
         self.get_member_key(version, self.member_id) == Some(self.publisher.signing_key())
     }
 
-    /// Returns whether the key of `peer` was listed before this node's. A peer with a newer key accepts this node's even
-    /// if nobody has applied the version that lists it.
-    fn has_older_key(&self, peer: MemberId) -> bool {
-        let versions = self.rosters.iter().map(|signed| signed.roster().version);
-        versions.take_while(|&version| !self.has_own_key(version)).last().is_some_and(|version| {
-            self.get_member_key(version, peer) == self.get_member_key(self.rosters.current_version(), peer)
-        })
+    /// Any other peer may accept this node's key although nobody has applied the version that lists it.
+    fn has_established_key(&self, peer: MemberId) -> bool {
+        let key = self.get_member_key(self.rosters.current_version(), peer);
+        key.is_some() && self.is_established(|version| self.get_member_key(version, peer) == key)
     }
 
     /// Returns the members of the sample that have caught up, and asks the others again.
@@ -91,7 +101,7 @@ impl Engine {
     }
 
     pub(super) fn handle_roster_summary(&mut self, peer: MemberId, roster: RosterSummary) {
-        self.is_key_known = self.is_key_known || self.confirmation.is_confirmed() || self.has_older_key(peer);
+        self.is_key_known = self.is_own_key_known() || self.has_established_key(peer);
         if roster == self.get_roster_summary() {
             self.payloads.record_same_roster(peer);
         }
@@ -106,17 +116,14 @@ impl Engine {
         }
     }
 
-    /// Removes from `recovered` what a key of a discarded branch has signed, and releases those messages from the log.
-    pub(super) fn discard_replaced_signatures(&mut self, recovered: &mut Recovered) {
-        let (payloads, rosters, log) = (&mut self.payloads, &self.rosters, self.durability.log());
+    /// Removes from `recovered` what a key of a discarded branch has signed, and returns the removed messages.
+    pub(super) fn remove_replaced_signatures(&mut self, recovered: &mut Recovered) -> BTreeSet<MessageRef> {
+        let (payloads, rosters) = (&mut self.payloads, &self.rosters);
         recovered.evidence.retain(|evidence| payloads.verify_stored_header(rosters, &evidence.first));
         let invalid = recovered.messages.extract_if(.., |header| !payloads.verify_stored_header(rosters, header));
         let references = BTreeSet::from_iter(invalid.map(|header| header.reference()));
         recovered.votes.retain(|(reference, _)| !references.contains(reference));
-        for reference in references {
-            self.publisher.handle_discard(log, reference);
-            log.append(Record::Discard(reference));
-        }
+        references
     }
 
     pub(super) fn handle_roster_packet(&mut self, peer: MemberId, packet: RosterPacket) {
@@ -188,6 +195,7 @@ impl Engine {
         let (previous, roster) = (self.broadcast.roster().clone(), self.rosters.current().roster().clone());
         let removed_voters = self.broadcast.handle_rosters(&self.rosters);
         self.payloads.lift_bans();
+        self.has_only_safe_steps = None;
         if self.rosters.has_replaced_version(signed.roster().version) {
             // These messages carry the keys of the discarded branch. Retries and pulls supply the valid ones again.
             self.payloads.clear_arrivals();

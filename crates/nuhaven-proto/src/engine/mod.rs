@@ -131,8 +131,10 @@ pub struct Engine {
     rosters: RosterHistory,
     roster_sync: RosterSync,
     confirmation: RosterConfirmation,
-    /// Whether a quorum, or a member with an older key, has accepted this node's key since the start.
+    /// Whether a quorum, a voting member or a member with an established key has accepted this node's key since the start.
     is_key_known: bool,
+    /// The cached result of [`RosterHistory::has_only_safe_steps`].
+    has_only_safe_steps: Option<bool>,
     revocations: membership::Revocations,
     durability: Durability<HeldOutputs>,
     lookups: Lookups,
@@ -198,6 +200,7 @@ impl Engine {
             roster_sync: RosterSync::default(),
             confirmation: RosterConfirmation::new(now.monotonic),
             is_key_known: false,
+            has_only_safe_steps: None,
             revocations: Default::default(),
             durability: Durability::new(storage),
             lookups: Lookups::default(),
@@ -236,7 +239,7 @@ impl Engine {
     }
 
     fn restore_state(&mut self, mut recovered: Recovered) {
-        self.discard_replaced_signatures(&mut recovered);
+        let invalid_references = self.remove_replaced_signatures(&mut recovered);
         let (broadcast, log) = (&mut self.broadcast, self.durability.log());
         broadcast.set_time(self.now.monotonic);
         for evidence in recovered.evidence {
@@ -279,6 +282,11 @@ impl Engine {
             false,
             &mut Vec::new(),
         );
+        // Displacing an own update requests a sync, so it must follow `certify_recovered`.
+        for reference in invalid_references {
+            self.publisher.handle_discard(self.durability.log(), reference);
+            self.durability.log().append(Record::Discard(reference));
+        }
         // The log must hold the roster of every message in it, even if the configured roster file is replaced.
         let encoded_roster = self.rosters.current().encode();
         if !recovered.rosters.contains(&encoded_roster) {

@@ -60,9 +60,21 @@ impl RosterHistory {
         if ready_members.len() >= previous.thresholds.commit_threshold.into() {
             return Ok(());
         }
-        let is_holder =
-            |id| ready_members.contains(&id) || self.get(1).is_some_and(|first| first.get_active(id).is_some());
+        let is_holder = |id| ready_members.contains(&id) || self.is_founder(id);
         roster.check_growth(previous, is_holder).map_err(|_| RosterError::UnreadyMembers { version: previous.version })
+    }
+
+    /// Returns whether all versions are held, and the growth of each passes [`Self::check_step`] with no ready member.
+    pub fn has_only_safe_steps(&self) -> bool {
+        self.find_missing_version().is_none()
+            && self
+                .iter()
+                .zip(self.iter().skip(1))
+                .all(|(previous, next)| next.roster().check_growth(previous.roster(), |id| self.is_founder(id)).is_ok())
+    }
+
+    fn is_founder(&self, member: MemberId) -> bool {
+        self.get(1).is_some_and(|first| first.get_active(member).is_some())
     }
 }
 

@@ -43,6 +43,35 @@ fn forked_node_delivers_the_messages_of_a_key_that_the_other_branch_has_rotated(
     assert_eq!(testnet.wait_for_deliveries(0, ids.len()).read_fields("id"), ids);
 }
 
+#[test]
+fn forked_node_starts_with_a_rotated_key_and_sends_its_pending_update() {
+    let testnet = start_testnet();
+    let key = testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
+    sign_edit(&testnet, "minority", "budget --messages-per-second 2000");
+    sign_edit(&testnet, "majority", &format!("rotate --name node-0000 --public-key {key}"));
+    fs::write(testnet.resolve_path("update"), "during the fork").unwrap();
+    testnet.publish_message(0, b"before the fork");
+    (1..5).for_each(|index| testnet.signal_node(index, Signal::STOP));
+    testnet.spawn_client(0, "roster apply minority").expect_success();
+    testnet.spawn_client(0, "publish update --timeout-ms 500").wait_for_exit();
+    testnet.kill_node(0);
+    (1..5).for_each(|index| testnet.signal_node(index, Signal::CONT));
+    testnet.spawn_client(1, "roster apply majority").expect_success();
+    fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("testnet/node-0000/node.key")).unwrap();
+    // All nodes share the roster file, so node 0 gets the roster with its new key as its backup.
+    fs::copy(testnet.resolve_path("majority"), testnet.nodes[0].data_directory.with_added_extension("roster")).unwrap();
+    let start_node = || {
+        let mut node = testnet.spawn_client(0, "run");
+        wait_until("the node starts or exits", || node.read_stderr().contains("node started") || !node.is_running());
+        assert!(node.is_running(), "{}", node.read_stderr());
+        node
+    };
+    drop(start_node());
+    let _node = start_node();
+    let last_id = testnet.publish_message(0, b"after the fork");
+    assert_eq!(testnet.wait_for_deliveries(1, 3).read_fields("id")[2], last_id);
+}
+
 fn start_testnet() -> Testnet {
     let testnet = Testnet::start(5);
     // Each branch has its own copy of the key, so `roster sign` has no record of the other.

@@ -154,31 +154,55 @@ fn members_that_only_know_each_other_refuse_a_roster_that_they_cannot_spread() {
 }
 
 #[test]
-fn damaged_roster_backup_is_replaced_from_the_log() {
+fn members_of_two_unapplied_versions_refuse_a_roster_that_they_cannot_spread() {
+    let testnet = start_testnet(5);
+    [5, 6].into_iter().for_each(|index| sign_edit(&testnet, &format_addition(&testnet, index)));
+    let _new_nodes = [5, 6].map(|index| start_new_node(&testnet, index));
+    wait_for_status(&testnet, "new-6", |status| status["sample"]["responsive"] == 2);
+    testnet.spawn_command("roster apply latest.v2 --config new-6/nuhaven.toml").wait_for_exit();
+    sign_edit(&testnet, "revoke --name node-0004");
+    testnet
+        .spawn_command("roster apply latest --config new-6/nuhaven.toml")
+        .expect_failure("apply it at another member");
+}
+
+/// The log may be a restored copy, so it does not show that its last roster is the latest one.
+#[test]
+fn damaged_roster_backup_prevents_the_start_until_it_is_replaced() {
     let testnet = start_testnet(1);
     let backup = testnet.nodes[0].data_directory.with_added_extension("roster");
-    sign_edit(&testnet, "budget --messages-per-second 3000");
-    testnet.spawn_client(0, "roster apply latest").expect_success();
-    let expected = fs::read(testnet.resolve_path("latest")).unwrap();
-    let wait_for_backup =
-        || wait_until("the backup is intact", || fs::read(&backup).is_ok_and(|bytes| bytes == expected));
-    wait_for_backup();
+    testnet.publish_message(0, b"under version 1");
     testnet.kill_node(0);
-    for is_roster_file_current in [false, true] {
-        if is_roster_file_current {
-            replace_file(&testnet.resolve_path("testnet/roster.bin"), &expected).unwrap();
+    sign_edit(&testnet, &format_addition(&testnet, 1));
+    let latest = fs::read(testnet.resolve_path("latest")).unwrap();
+    fs::write(&backup, &latest[..latest.len() / 2]).unwrap();
+    let mut node = testnet.spawn_client(0, "run");
+    wait_until("the node starts or exits", || node.read_stderr().contains("node started") || !node.is_running());
+    assert!(!node.is_running(), "the node has started with roster version 1");
+    node.expect_failure("replace it with the current signed roster");
+    fs::write(&backup, &latest).unwrap();
+    let _node = testnet.spawn_client(0, "run");
+    assert_eq!(wait_for_status(&testnet, "testnet/node-0000", |_| true)["roster_version"], 2);
+}
+
+#[test]
+fn member_of_a_refused_version_does_not_spread_it() {
+    let testnet = start_testnet(1);
+    (1..3).for_each(|index| sign_edit(&testnet, &format_addition(&testnet, index)));
+    testnet.spawn_client(0, "roster apply latest").expect_success();
+    sign_edit(&testnet, &format_addition(&testnet, 3));
+    testnet.spawn_client(0, "roster apply latest").expect_failure("have not caught up");
+    let _new_node = start_new_node(&testnet, 3);
+    wait_for_status(&testnet, "new-3", |_| true);
+    // The new member holds only version 4 at first, and then every version.
+    for files in [&[][..], &["latest.v3", "latest.v2", "latest.v1"]] {
+        for file in files {
+            testnet.spawn_command(&format!("roster apply {file} --config new-3/nuhaven.toml")).wait_for_exit();
         }
-        fs::write(&backup, &expected[..expected.len() / 2]).unwrap();
-        let mut node = testnet.spawn_client(0, "run");
-        wait_until("the node starts or exits", || node.read_stderr().contains("node started") || !node.is_running());
-        assert!(node.is_running());
-        assert_eq!(wait_for_status(&testnet, "testnet/node-0000", is_ready)["roster_version"], 2);
-        wait_for_backup();
+        let deadline = Instant::now() + Duration::from_secs(8);
+        let is_finished = |status: &Value| status["roster_version"] != 3 || Instant::now() >= deadline;
+        assert_eq!(wait_for_status(&testnet, "testnet/node-0000", is_finished)["roster_version"], 3);
     }
-    // Without the log, nothing shows whether `roster_file` is current.
-    fs::write(&backup, b"").unwrap();
-    fs::remove_dir_all(&testnet.nodes[0].data_directory).unwrap();
-    testnet.spawn_client(0, "run").expect_failure("replace it with the current signed roster");
 }
 
 #[test]
