@@ -23,13 +23,17 @@ the node already had. One function, `check_can_spread`, now covers every case: s
 They do if version 1 lists it, or a version with a delivered message, or if a quorum or a member with an older key has been in contact. Any answer was not enough, since two members of one
 unapplied version answer each other. A first attempt judged the peer's key at the time of the request, and refused when the previous request had rotated the only older peer's key.
 
+A fourth tester (model-labelled) showed that an older key is not enough either: it may come from an earlier unapplied version. The peer must now be voting, which it does only after a
+quorum has answered it, or have a key that version 1 or a version with a delivered message lists.
+
 Waiting until a peer holds the roster was rejected. A federation of one member has no peer, and dead members must be revocable.
 
 ## Tests
 
-`apply_spreads_a_roster_that_is_already_the_roster_file` and `members_that_only_know_each_other_refuse_a_roster_that_they_cannot_spread`.
+`apply_spreads_a_roster_that_is_already_the_roster_file`, `members_that_only_know_each_other_refuse_a_roster_that_they_cannot_spread`
+and `members_of_two_unapplied_versions_refuse_a_roster_that_they_cannot_spread`.
 
 ## Cost
 
 One optional field in the response, and in the Rust client's `Roster`.
-A refusal takes 2 s, in which peers may answer. If a later member restarts without any delivery under its key and without an older peer or a quorum, it takes a new version only as its `roster_file`.
+A refusal takes 2 s, in which peers may answer. If a later member restarts without any delivery under its key and without such a peer or a quorum, it takes a new version only as its `roster_file`.

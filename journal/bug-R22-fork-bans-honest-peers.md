@@ -30,6 +30,13 @@ Messages that wait for verification or in the relay's queue at a switch carry th
 Lifting a ban at each matching advertisement would let a forger end its own bans; `forger_that_has_shown_the_current_roster_stays_banned` guards against that.
 `/readyz` stays 200 on the side that has a quorum. A 503 at every node that reports a fork would let one stale member take the whole federation out of its load balancers.
 
+## The fix aborted a start
+
+A tester of the roster fixes (model-labelled) repaired a fork at a node that had a pending update, and whose key the right branch rotates. Every start aborted with
+`the log has changed since start-up`. Discarding the node's own message keeps its payload for signing again, which requests a sync, and that preceded the check that the first
+announcements derive only from durable state. The invalid messages are still left out first, but their records are now appended after that check.
+Test: `forked_node_starts_with_a_rotated_key_and_sends_its_pending_update`, which also restarts the node a second time.
+
 ## Cost
 
 A forger gets up to two more failed signature batches for each roster version.

@@ -46,10 +46,26 @@ The datagram is new in wire version 4. A flood of invitations can keep the node 
 
 Tests: `offline_member_returns_after_all_others_were_replaced`, and four more in `introductions.rs`.
 
+## The invitation spread a refused version
+
+A tester of the roster fixes (model-labelled) found this regression. `apply` refused version 3, because the members of version 2 had not caught up. The members that version 3 adds
+started with it and invited the founder, which had no quorum and so accepted. The revocation that the refusal recommends was then a conflict.
+
+The inviter now decides. It invites if the federation knows its key (see [R11](bug-R11-applied-roster-never-spreads.md)), or if it holds every version and each passes the growth rule with no ready
+member, so that `apply` cannot have refused it for its growth. The second case is for a small federation whose quorum needs the returning node.
+Test: `member_of_a_refused_version_does_not_spread_it`.
+
+Two other remedies were rejected by reasoning. Accepting invitations only while no listed member answers does not help, since none answers the founder. Checking each step at the
+invited node would refuse most real growth, since that node sees no ready member.
+
+Cost: a member that has never been in contact with the federation, and lacks earlier versions, invites nobody. A hostile new member can still offer a version that the authorities have signed,
+as any listed member can.
+
 ## A damaged backup
 
-An unreadable `DATA_DIRECTORY.roster` prevented the start, although the log had the same roster. If the log has a roster, the node now starts and writes the backup again.
-With an empty log it still refuses, because `roster_file` may be outdated. Test: `damaged_roster_backup_is_replaced_from_the_log`.
+An unreadable `DATA_DIRECTORY.roster` prevents the start until the operator replaces it. Starting from the log's roster instead was tried and undone: a tester of the roster fixes (model-labelled)
+restored a founder's data directory from the time when it ran alone, and truncated the file. The node was `ready` with version 1, answered `saved` alone, and overwrote the file.
+Trusting only a log that is not a restored copy was rejected, because a node cannot detect every restore. Test: `damaged_roster_backup_prevents_the_start_until_it_is_replaced`.
 
 ## Limit
 
