@@ -158,6 +158,13 @@ class CheckerTest(unittest.TestCase):
             self.set_log([FIRST, replace(COPY, seq=seq), ALIAS, REPLY])
             self.assert_violations(*expected)
 
+    def test_rejects_copy_of_an_update_that_was_saved_under_the_old_roster(self) -> None:
+        later = replace(SECOND, time=115.5, cursor="cursor-5", id="later", seq=12, prev="second", key="key-5")
+        alias = replace(COPY, time=118.5, seq=1 << 50, prev="later", is_alias=True, duplicate_of="second")
+        self.set_log([FIRST, SECOND, later, alias, REPLY])
+        self.history.publishes = [publish for publish in self.history.publishes if publish.id != alias.id]
+        self.assert_violations("idempotency")
+
     def test_key_rotation_permits_an_alias_but_no_late_record(self) -> None:
         for record, expected in ((LATE, ["sender_order"]), (ALIAS, [])):
             self.set_forked_log(record)

@@ -109,11 +109,22 @@ class StreamChecker:
         has_cause = (
             self.index.was_unconfirmed_at_disk_loss(alias)
             or self.index.was_retried_after_expiry(update)
-            # Every roster change makes a sender sign its pending updates again, once.
-            or len({copy.seq >> ROSTER_VERSION_SHIFT for copy in copies}) == len(copies)
+            or self.may_be_pending_at_roster_change(update, [copy.seq >> ROSTER_VERSION_SHIFT for copy in copies])
             or any(self.history.has_fault(("rotate", "revoke"), node, 0, alias.time) for node in self.history.nodes)
         )
         self.check_condition("idempotency", has_cause, "signed twice without a cause: {}", alias)
+
+    def may_be_pending_at_roster_change(self, update: Update, versions: list[int]) -> bool:
+        """Every roster change makes a sender sign its pending updates again, once. `versions` are those of the copies."""
+        first_attempts = [attempts[0] for (sender, _), attempts in self.index.attempts.items() if sender == update[0]]
+        old_starts = [
+            first.start for first in first_attempts if first.seq and first.seq >> ROSTER_VERSION_SHIFT < max(versions)
+        ]
+        last_old_start = max(old_starts, default=0)
+        was_saved = any(
+            attempt.status == 201 and attempt.end < last_old_start for attempt in self.index.attempts[update]
+        )
+        return len(set(versions)) == len(versions) and not was_saved
 
     def check_repeated_key(self, record: Delivery, earlier_ids: set[str]) -> None:
         """An update may arrive twice only if both its sender and this node no longer had the first copy."""

@@ -189,8 +189,12 @@ fn count_late_updates_on_slow_link(get_size: fn(usize) -> usize) -> u64 {
     }
     let mut simulation = script.start();
     simulation.apply_action(&Action::SetThrottle(vec![0], Some(Throttle::Link { downlink: 125_000, uplink: 125_000 })));
-    simulation.run_until_ms(85_000);
-    600 - simulation.get_engine(0).get_counters().delivered_messages
+    let counts = [85_000, 400_000].map(|at_ms| {
+        simulation.run_until_ms(at_ms);
+        simulation.get_engine(0).get_counters().delivered_messages
+    });
+    assert_eq!(counts[1], 600, "the node has stalled: counts {counts:?}");
+    600 - counts[0]
 }
 
 #[test]
@@ -206,8 +210,12 @@ fn known_issue_m5_maps_among_small_updates_leave_a_slow_link_behind() {
 #[should_panic(expected = "known issue M12")]
 fn known_issue_m12_backlog_that_fits_the_link_in_five_seconds_takes_longer() {
     let mut simulation = restart_behind_backlog(168, 2_500_000);
-    simulation.run_for(Duration::from_secs(5));
-    assert_eq!(simulation.get_engine(0).get_counters().delivered_messages, 168, "known issue M12");
+    let counts = [5, 30].map(|seconds| {
+        simulation.run_for(Duration::from_secs(seconds));
+        simulation.get_engine(0).get_counters().delivered_messages
+    });
+    assert_eq!(counts[1], 168, "the catch-up has stalled: counts {counts:?}");
+    assert_eq!(counts[0], 168, "known issue M12");
 }
 
 /// Wipes a node with 8 MiB when only three of nine others retain its backlog of about 38 MB. Returns whether it has

@@ -33,9 +33,13 @@ fn interrupted_restore_sends_no_overtaken_update() {
 #[test]
 #[should_panic(expected = "known issue R18")]
 fn known_issue_r18_failover_repeats_an_update_whose_original_never_spreads() {
-    let mut network = Network::create(4, |_| {});
+    // One holder among ten is below `feedback_threshold`.
+    let mut network = Network::create(10, |_| {});
     let [stranded, copy] = [1, 2].map(|number| Incarnation::new(&network, 2, number).sign_text("closed"));
-    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&copy)]));
+    for (index, node) in network.nodes.iter().enumerate() {
+        let holder_log = [create_plain(&stranded), crate::aliases::create_copy(&copy, &stranded)];
+        write_deliveries(node, &if index == 2 { holder_log.to_vec() } else { vec![create_plain(&copy)] });
+    }
     network.start_stopped_nodes();
     let mut checkpoint = Checkpoint::default();
     checkpoint.advance(2, stranded.header().slot().seq.0);
