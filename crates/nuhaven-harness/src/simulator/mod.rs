@@ -152,6 +152,10 @@ impl Simulation {
         &self.nodes[node].process.as_ref().expect("the node is running").disk.reader
     }
 
+    pub fn get_file_system(&self, node: usize) -> &nuhaven_store::MemoryFileSystem {
+        &self.nodes[node].file_system
+    }
+
     /// Returns the messages in the delivery log that the client of `node` has read.
     pub fn list_deliveries(&self, node: usize) -> Vec<Version> {
         let catalog = self.environment.catalog.read();

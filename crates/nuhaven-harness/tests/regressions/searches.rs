@@ -7,6 +7,7 @@ use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
 use nuhaven_proto::message::{Content, Draft, Header};
 use nuhaven_proto::types::{Class, Seq, Slot};
 use nuhaven_proto::wire;
+use nuhaven_store::{FileId, FileSystem};
 
 use crate::gaps::GAP_TIMEOUT_MS;
 use crate::script::{Run, Script, TOTALITY_MS};
@@ -274,4 +275,85 @@ fn member_with_the_same_fragments_of_pruned_history_does_not_delay_a_gap() {
         assert_eq!(run.list_publications(node).last(), Some(&later), "node {node}");
         assert!(run.list_gaps(node).iter().any(|gap| gap.last.index() == 199), "precondition: a gap at node {node}");
     }
+}
+
+const HELD_COUNT: u32 = 300;
+const CORRUPT_PUBLICATIONS: [u32; 3] = [75, 150, 225];
+
+/// Flips a bit in the stored header of `publication` at `node`.
+fn corrupt_publication(run: &Run, node: usize, publication: u32) {
+    let (header, file_system) =
+        (run.get_publication(node, publication).header.bytes(), run.simulation.get_file_system(node));
+    let mut segments =
+        file_system.list_files().unwrap().into_iter().filter(|(file, _)| matches!(file, FileId::Segment(_)));
+    let location = segments.find_map(|(file, size)| {
+        let bytes = file_system.read_range(file, 0..size).unwrap();
+        Some((file, bytes.windows(header.len()).position(|window| window == &header[..])?))
+    });
+    let (file, offset) = location.expect("precondition: a segment contains the header");
+    file_system.flip_bit(file, (offset + header.len() / 2) as u64, 0).unwrap();
+}
+
+/// Restarts [`RETURNING`] in a federation of four, in which only node 2 retains the history, and its records of
+/// [`CORRUPT_PUBLICATIONS`] are corrupt. Returns the run and the publications that node 2 can serve.
+fn start_search_at_corrupt_holder(offline_nodes: &[usize]) -> (Run, Vec<u32>) {
+    let mut script = create_script(HELD_COUNT.into(), &[RETURNING, 2]);
+    script.arguments.node_count = 4;
+    script.set_payload_size(2000);
+    script.add_publication(RESTART_MS - 1000, 1, &[]);
+    let mut run = run_until_pruned(&script);
+    run.apply_operations(&[Kill], &[2]);
+    CORRUPT_PUBLICATIONS.into_iter().for_each(|publication| corrupt_publication(&run, 2, publication));
+    run.apply_operations(&[Restart], &[2]);
+    run.run_for(1000);
+    run.apply_operations(&[Kill], offline_nodes);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    (run, (0..=HELD_COUNT).filter(|publication| !CORRUPT_PUBLICATIONS.contains(publication)).collect())
+}
+
+#[test]
+fn only_the_corrupt_records_of_a_holder_become_gaps_and_without_a_timeout() {
+    let (mut run, intact) = start_search_at_corrupt_holder(&[]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(RETURNING), intact);
+    assert!(run.is_ready(RETURNING));
+}
+
+#[test]
+#[should_panic(expected = "known issue M36")]
+fn known_issue_m36_intact_records_between_corrupt_ones_are_skipped_if_a_member_is_offline() {
+    let (mut run, intact) = start_search_at_corrupt_holder(&[3]);
+    run.run_for(GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
+    let delivered = run.list_publications(RETURNING);
+    assert_eq!(delivered.last(), intact.last(), "precondition: the search has ended");
+    assert_eq!(delivered, intact, "known issue M36");
+}
+
+/// Returns the peak disk usage of [`RETURNING`], in units of its size limit, while it searches under load.
+fn measure_disk_usage_of_search(offline_nodes: &[usize]) -> f64 {
+    const MAX_BYTES: u64 = 16 << 20;
+    const MESSAGE_COUNT: u64 = 1000;
+    let mut script = create_script(1, &[]);
+    (0..MESSAGE_COUNT).for_each(|index| _ = script.add_publication(RESTART_MS + 50 * index, 1, &[]));
+    script.set_payload_size(65_536);
+    script.options.retention_bytes_by_node.insert(RETURNING, MAX_BYTES);
+    let mut run = run_until_pruned(&script);
+    run.apply_operations(&[Kill], offline_nodes);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    let mut peak_bytes = 0;
+    while run.get_time_ms() < RESTART_MS + GAP_TIMEOUT_MS + TOTALITY_MS {
+        run.run_for(500);
+        peak_bytes = peak_bytes.max(run.simulation.get_file_system(RETURNING).get_used_bytes());
+    }
+    assert_eq!(run.list_publications(3).len() as u64, 1 + MESSAGE_COUNT, "precondition: node 3 delivers the load");
+    peak_bytes as f64 / MAX_BYTES as f64
+}
+
+#[test]
+#[should_panic(expected = "known issue M37")]
+fn known_issue_m37_search_that_waits_for_an_offline_member_exceeds_the_size_limit() {
+    let usage = measure_disk_usage_of_search(&[]);
+    assert!(usage <= 2.0, "precondition: usage {usage} with all members online");
+    let usage = measure_disk_usage_of_search(&[HOLDER]);
+    assert!(usage <= 2.0, "known issue M37: usage {usage}");
 }

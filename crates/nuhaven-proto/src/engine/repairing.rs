@@ -12,7 +12,7 @@ use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
 use crate::repair::{DamagedMessages, PullLimits, PullPlan, QueryInput};
 use crate::sample::Voter;
-use crate::storage::{FinishedLookup, Gap, Lookup, Purpose, Record};
+use crate::storage::{FinishedLookup, Found, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
 use crate::types::{MemberId, MessageRef, Now, SendQueues, Slot};
 use crate::wire::{Answer, Floor, MAX_PULL_TARGETS, MAX_QUERY_SLOTS, Packet, SlotRanges, Target};
@@ -140,9 +140,12 @@ impl Engine {
             ranges.iter().map(|range| Allowances::LOOKUP_COST + self.broadcast.count_versions(range.first)).sum();
         if self.try_charge(peer, cost) {
             let storage = &mut self.durability.log().storage;
-            let held = ranges
-                .into_iter()
-                .flat_map(|range| self.broadcast.list_holdings(range, storage.list_dropped_indexes(range.first)));
+            let held = ranges.into_iter().flat_map(|range| {
+                let mut dropped = storage.list_dropped_indexes(range.first);
+                dropped.extend(self.damaged.iter_corrupt_indexes(range));
+                dropped.sort_by_key(|indexes| indexes.start);
+                self.broadcast.list_holdings(range, dropped)
+            });
             let holdings = SlotRanges { nonce, ranges: held.collect() };
             self.send_reply(peer, &Packet::Holdings(holdings));
         }
@@ -173,11 +176,29 @@ impl Engine {
         self.set_time(now);
         self.counters.background_reads += 1;
         if owner.purpose == Purpose::Pull {
+            if found == Found::Nothing
+                && let Some(slot) = self.find_damaged_slot(lookup)
+            {
+                self.damaged.record_corrupt_slot(self.now.monotonic, slot);
+            }
             return self.responder.handle_read(&self.limits, owner.member, lookup, found, &mut self.output.transmits);
         }
         self.lookups.handle_result(owner.member, lookup, found);
         self.broadcast.mark_sender_changed(owner.member);
         self.deferred_queries.entry(owner.member).and_modify(|query| query.has_results = true);
+    }
+
+    /// Returns the slot of `lookup` if it reads a delivered message that the log has reported as damaged.
+    fn find_damaged_slot(&self, lookup: Lookup) -> Option<Slot> {
+        let (slot, id) = match lookup {
+            Lookup::Delivery(slot) => (slot, None),
+            Lookup::Message(MessageRef { slot, id }) => (slot, Some(id)),
+            _ => return None,
+        };
+        let unrepairable = self.lookups.unrepairable.range(MessageRef { slot, ..MessageRef::default() }..).next();
+        let unrepairable_id = unrepairable.filter(|reference| reference.slot == slot).map(|reference| reference.id);
+        let damaged_id = self.damaged.find_target(slot).and_then(|target| target.id).or(unrepairable_id)?;
+        id.is_none_or(|id| id == damaged_id).then_some(slot)
     }
 
     pub(super) fn handle_query(&mut self, peer: MemberId, slots: Vec<Slot>) {
@@ -327,6 +348,7 @@ impl Engine {
                 self.requester.restart_pull(now, reference.slot);
             }
         }
+        self.damaged.expire_corrupt_slots(now);
         if !self.damaged.is_empty() {
             for reference in self.damaged.take_unrepairable(&list_members()) {
                 tracing::warn!(id = %reference.id, "every member lacks a damaged message; clients read it as a gap");

@@ -1,13 +1,14 @@
 //! The delivered messages whose log record must be repaired, and the members that have answered that they lack each.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 
 use super::search::{GAP_TIMEOUT, MIN_RETRY_INTERVAL};
 use crate::types::{MemberId, MessageId, MessageRef, Slot};
-use crate::wire::{MAX_PULL_TARGETS, Target};
+use crate::wire::{MAX_PULL_TARGETS, SlotRange, Target};
 
 /// Damage beyond this, not counting the overdue messages, is found again by the next read.
 const MAX_DAMAGED_MESSAGES: usize = 16_384;
@@ -37,6 +38,8 @@ pub struct DamagedMessages {
     unrepairable: VecDeque<MessageRef>,
     /// The number of `messages` that were overdue at `updated_at`.
     overdue_count: usize,
+    /// The slots whose record was corrupt when a peer last pulled it, and the time of that pull.
+    corrupt_slots: BTreeMap<Slot, Duration>,
     updated_at: Duration,
 }
 
@@ -68,7 +71,28 @@ impl DamagedMessages {
 
     /// Returns whether `reference` was damaged.
     pub fn remove(&mut self, reference: MessageRef) -> bool {
-        self.contains(reference) && self.messages.remove(&reference.slot).is_some()
+        let was_damaged = self.contains(reference);
+        if was_damaged {
+            self.messages.remove(&reference.slot);
+            self.corrupt_slots.remove(&reference.slot);
+        }
+        was_damaged
+    }
+
+    /// Records that this node has refused a pull of `slot` because its record is corrupt, as opposed to unreadable.
+    pub fn record_corrupt_slot(&mut self, now: Duration, slot: Slot) {
+        self.corrupt_slots.insert(slot, now);
+    }
+
+    /// Iterates over the indexes in `range` that this node must not claim in the answer to a search.
+    pub fn iter_corrupt_indexes(&self, range: SlotRange) -> impl Iterator<Item = Range<u32>> {
+        let slots = self.corrupt_slots.range(range.first..=range.first.with_index(u32::MAX));
+        slots.map(|(slot, _)| slot.index()..slot.end()).take_while(move |indexes| indexes.start < range.end)
+    }
+
+    /// A slot is claimed again after [`GAP_TIMEOUT`], so that the next search has its record read again.
+    pub fn expire_corrupt_slots(&mut self, now: Duration) {
+        self.corrupt_slots.retain(|_, pulled_at| now < *pulled_at + GAP_TIMEOUT);
     }
 
     pub fn find_target(&self, slot: Slot) -> Option<Target> {
