@@ -93,6 +93,8 @@ Each expects a panic with its own label and has a row in the README.
 
 `format-1` to `format-3`, `release-0.1.0` and `release-0.2.0` are unchanged. Data of 0.3.0 has two upgrade tests: the sample log of format 3, and one outbox baseline file.
 **Not covered:** a whole data directory of that release, its key files, and a pruned log, so `move_format_3_updates` never converts an entry in a test.
+Closed since: `nuhaven-node/tests/release-0.3.0` has all three, and `tests/api/upgrade.rs` says how it was made. The migration was right. Without either call of
+`move_format_3_updates`, `pruned_update_of_release_0_3_0_matches_its_undelivered_copy` fails. The test rewrites the queued file's creation time, because a checkout is a copy.
 
 ### Replaced reproduction scripts
 

@@ -1,23 +1,37 @@
-//! The data directories of two nodes, as the program of release 0.2.0 wrote them.
+//! The data directories of two nodes, as the programs of releases 0.2.0 and 0.3.0 wrote them.
 //!
-//! `receipts.json` has its responses, by the text that is both payload and idempotency key. A failed directory sync has
-//! left two queued files with one number, and two with one key.
+//! `receipts.json` has the responses, by the text that is both payload and idempotency key.
+//!
+//! In `release-0.2.0`, a failed directory sync has left two queued files with one number, and two with one key.
+//!
+//! In `release-0.3.0`, the first segment has "pruned" of node 0 and "signed twice" of node 1. Node 0 then saved "saved",
+//! returned `checkpoint.json`, saved "after cursor", accepted "pending" without node 1, and "queued" after a restart.
+//! A program linked with that release's crates added an undelivered copy of "signed twice" in a later incarnation to both
+//! logs, pruned the first segment with a lower `max_bytes`, and closed the active segment of node 1. The pruned update is
+//! therefore in a log record at node 0, and in a checkpoint at node 1. The release then ran once on each directory.
+//! `space.reserve` is omitted. The file `baseline` belongs to `outbox_states.rs`.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
 use nuhaven_client::types::{Delivery, LogEnd, MessageState, Receipt};
 use nuhaven_node::files::read_roster;
+use nuhaven_proto::storage::{Storage, derive_content_key};
 use nuhaven_proto::{keys::AuthorityKey, roster::RosterDraft};
-use nuhaven_store::{DiskFileSystem, FileSystem};
+use nuhaven_store::{Config, DiskFileSystem, FileSystem};
 use reqwest::Method;
+use serde::de::DeserializeOwned;
 
-use crate::network::{Network, RequestExt};
-use crate::outbox::{create_request, get_entry, list_receipts};
+use crate::network::{Network, Node, RequestExt};
+use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts};
 use crate::outbox_states::{Backup, read_messages};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.2.0");
+const RELEASE_0_3_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.3.0");
 
 fn load_network(fixture: &Path) -> Network {
+    // Opening a data directory locks it, also for reading.
+    static DIRECTORY_LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let _guard = DIRECTORY_LOCK.lock().unwrap();
     let network = Network::create(2, |_| {});
     fs::copy(fixture.join("roster.bin"), &network.nodes[0].config.roster_file).unwrap();
     for (index, node) in network.nodes.iter().enumerate() {
@@ -33,13 +47,39 @@ fn load_network(fixture: &Path) -> Network {
     network
 }
 
+/// Returns an encoded roster with the addresses of `network`, because the ports in the fixture's roster may be in use.
+fn create_next_roster(network: &Network, fixture: &Path) -> Vec<u8> {
+    let mut draft = RosterDraft::from_previous(&read_roster(&fixture.join("roster.bin")).unwrap());
+    for (member, spec) in draft.members.iter_mut().zip(&network.spec.nodes) {
+        member.addresses = spec.addresses.clone();
+    }
+    let key_text = fs::read_to_string(fixture.join("testnet-authority.key")).unwrap();
+    draft.build().unwrap().sign(&AuthorityKey::from_file_text(&key_text).unwrap()).unwrap().encode().to_vec()
+}
+
+/// Writes the actual creation time into each queued file. Otherwise the node detects a copy, and fails the update.
+fn update_creation_times(node: &Node) {
+    for path in list_queue_files(node) {
+        let content = fs::read(&path).unwrap();
+        let (format_version, json) = content[blake3::OUT_LEN..content.len() / 2].split_first().unwrap();
+        let mut document: serde_json::Value = serde_json::from_slice(json).unwrap();
+        *document.get_mut("creation_time").unwrap() = serde_json::json!(fs::metadata(&path).unwrap().created().ok());
+        let mut body = [vec![*format_version], serde_json::to_vec(&document).unwrap()].concat();
+        body.resize(1 + json.len(), b' ');
+        fs::write(&path, [blake3::hash(&body).as_bytes(), &body[..]].concat().repeat(2)).unwrap();
+    }
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> T {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
 #[test]
 fn data_directory_of_release_0_2_0_opens_whole() {
     use MessageState::*;
     let fixture = Path::new(FIXTURE_DIRECTORY);
-    let read_text = |name| fs::read_to_string(fixture.join(name)).unwrap();
-    let receipts: BTreeMap<String, Receipt> = serde_json::from_str(&read_text("receipts.json")).unwrap();
-    let LogEnd { cursor, checkpoint, .. } = serde_json::from_str(&read_text("checkpoint.json")).unwrap();
+    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
+    let LogEnd { cursor, checkpoint, .. } = read_json(&fixture.join("checkpoint.json"));
     nuhaven_node::Config::load(&fixture.join("node-0/nuhaven.toml")).unwrap();
     let mut network = load_network(fixture);
 
@@ -66,16 +106,7 @@ fn data_directory_of_release_0_2_0_opens_whole() {
     let retry = create_request(node, "saved", "").header("content-type", "text/plain");
     assert_eq!(retry.expect_json::<Receipt>(201).id, receipts["saved"].id);
 
-    // The ports in the fixture's roster may be in use.
-    let mut draft = RosterDraft::from_previous(&read_roster(&node.config.roster_file).unwrap());
-    draft
-        .members
-        .iter_mut()
-        .zip(&network.spec.nodes)
-        .for_each(|(member, spec)| member.addresses = spec.addresses.clone());
-    let authority_key = AuthorityKey::from_file_text(&read_text("testnet-authority.key")).unwrap();
-    let roster = draft.build().unwrap().sign(&authority_key).unwrap();
-    node.request(Method::PUT, "/v1/roster").body(roster.encode()).expect_status(200);
+    node.request(Method::PUT, "/v1/roster").body(create_next_roster(&network, fixture)).expect_status(200);
     network.start_stopped_nodes();
     let node = &network.nodes[0];
     node.publish("later");
@@ -85,4 +116,82 @@ fn data_directory_of_release_0_2_0_opens_whole() {
     let record: Delivery = node.get(&format!("/v1/messages/{}", receipts["queued"].id)).expect_json(200);
     assert_eq!(record.links, [get_entry(node, &receipts["pending"].id).receipt.id]);
     assert_eq!(list_receipts(node).len(), 1);
+}
+
+#[test]
+fn pruned_update_of_release_0_3_0_matches_its_undelivered_copy() {
+    let fixture = Path::new(RELEASE_0_3_0_DIRECTORY);
+    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
+    let original_id = receipts["signed twice"].id.parse().unwrap();
+    for (index, node) in load_network(fixture).nodes.iter().enumerate() {
+        // The first start reads format 3, and the second reads format 4.
+        for nonce in [1, 2] {
+            assert_eq!(nuhaven_store::verify(node.file_system.clone()).unwrap().problems, []);
+            let (mut writer, _, reader, recovered) =
+                nuhaven_store::open(node.file_system.clone(), Config::new(nonce)).unwrap();
+            assert_eq!(reader.find_by_id(original_id).unwrap(), None);
+            let copy = recovered.messages.iter().find(|header| header.slot().sender.0 == 1).unwrap();
+            let candidates = writer.list_pruned_updates(copy);
+            assert_eq!(
+                Vec::from_iter(candidates.iter().map(|(reference, content_key)| (reference.id, *content_key))),
+                [(original_id, derive_content_key(copy.compute_update_digest([])))],
+                "node {index}, start {nonce}"
+            );
+        }
+    }
+}
+
+#[test]
+fn data_directory_of_release_0_3_0_opens_whole() {
+    use MessageState::*;
+    let fixture = Path::new(RELEASE_0_3_0_DIRECTORY);
+    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
+    let LogEnd { cursor, checkpoint, .. } = read_json(&fixture.join("checkpoint.json"));
+    nuhaven_node::Config::load(&fixture.join("node-0/nuhaven.toml")).unwrap();
+    let mut network = load_network(fixture);
+    update_creation_times(&network.nodes[0]);
+    // After this roster change, node 0 signs "pending" again, and node 1 drops its copy of "signed twice".
+    let roster = create_next_roster(&network, fixture);
+    network.nodes.iter().for_each(|node| fs::write(&node.config.roster_file, &roster).unwrap());
+
+    network.nodes[0].start();
+    let node = &network.nodes[0];
+    for (text, expected) in [("saved", Saved), ("after cursor", Saved), ("pending", Pending), ("queued", Queued)] {
+        for id in [&receipts[text].id, &receipts[text].outbox_id] {
+            let entry = get_entry(node, id);
+            assert_eq!(
+                (entry.receipt.state, entry.payload),
+                (expected, Some(base64_simd::STANDARD.encode_to_string(text)))
+            );
+        }
+    }
+
+    // The second iteration starts from format 4.
+    for _ in 0..2 {
+        network.start_stopped_nodes();
+        for (index, text) in [(0, "pruned"), (1, "signed twice"), (0, "saved"), (0, "pending"), (0, "queued")] {
+            let node = &network.nodes[index];
+            let link =
+                if text == "queued" { format!("&link={}", receipts["pending"].outbox_id) } else { String::new() };
+            let query = format!("timeout_ms=50000{link}");
+            let create_retry = || create_request(node, text, &query).header("content-type", "text/plain");
+            let receipt: Receipt = create_retry().expect_json(201);
+            assert_eq!(receipt.outbox_id, receipts[text].outbox_id, "{text}");
+            if receipts[text].state == Saved {
+                assert_eq!(receipt, receipts[text]);
+            }
+            create_retry().body("other").expect_problem(422, "key_reused");
+        }
+        let node = &network.nodes[0];
+        let [pending_id, queued_id] = ["pending", "queued"].map(|text| get_entry(node, &receipts[text].id).receipt.id);
+        assert_eq!(node.get(&format!("/v1/messages/{queued_id}")).expect_json::<Delivery>(200).links, [pending_id]);
+        network.nodes[1].wait_for_delivery(&queued_id);
+        let expected = ["after cursor", "pending", "queued"];
+        assert_eq!(read_messages(node.get(&format!("/v1/deliveries?after={cursor}"))), expected);
+        for node in &network.nodes {
+            assert_eq!(read_messages(node.resume(&checkpoint, "")), expected);
+            assert_eq!(list_receipts(node), []);
+        }
+        network.nodes.iter_mut().for_each(Node::stop);
+    }
 }
