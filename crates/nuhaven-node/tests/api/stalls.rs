@@ -107,7 +107,7 @@ fn slow_subscriber_that_waits_for_a_blocked_read_does_not_block_the_server() {
     let mut lines = node.get("/v1/deliveries?follow=true").read_lines();
     assert!(matches!(lines.next(), Some(StreamLine::Heartbeat(_))));
     // They exceed the socket buffers and the cache of messages.
-    let last_id = (0..800).map(|_| node.publish([0; 65_536])).last().unwrap();
+    let last_id = Vec::from_iter((0..800).map(|_| node.publish([0; 65_536]))).pop().unwrap();
     std::thread::scope(|scope| {
         let read_guard = node.file_system.block_reads(None);
         let subscriber =
