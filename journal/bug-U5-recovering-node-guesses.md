@@ -18,19 +18,16 @@ clients with a closed enumeration would fail to parse the outbox.
 `ready_node_does_not_deny_a_message_that_a_member_has_committed`.
 
 **A saved update arrived `late`.** A sender saves an update on the commit votes of its sample, and can lose its disk before any other node has delivered it. The recovery asked for such messages for only 1.5 s,
-and the next update then did not follow it. The recovery now also waits for every own message with an honest commit vote, until it is delivered, or is stored while a quorum fails to decide it, or no member serves it.
+and the next update then did not follow it. The recovery now also waits for every own message with an honest commit vote, until it is delivered, or is stored while a quorum fails to decide it, or is superseded and no member serves it.
 The node votes meanwhile, so a cold start cannot deadlock. The test is `saved_update_that_no_other_node_has_delivered_precedes_the_first_one_after_a_disk_loss`.
 
-**Open: `late` with unreachable voters.** In the simulator, six other members of ten commit an update, its sender loses its disk, and three of the six become unreachable.
+**Failed pulls ended that wait.** In the simulator, six other members of ten commit an update, its sender loses its disk, and three of the six become unreachable. If no voter served the update for about 3 s,
+it counted as unavailable, and the next update overtook it without any liar. A control of the test below showed it. That exit exists for superseded messages, which honest members release, and now applies only to those.
+The test is `saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters_are_unreachable`. It was not tried on real processes.
+The sender now stays `recovering` until a holder serves the update. If every copy is destroyed while an honest commit vote remains, as with a disk loss and a damaged record in a federation of two, that wait has no end.
 
-| Voters that deny their votes | No voter serves the update for | Result | Test |
-|---|---|---|---|
-| 0 | 2 s | In order | `saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters_are_unreachable` |
-| 2 | 2 s | Overtaken | `known_issue_u5_late_if_members_deny_their_commit_votes` |
-| 0 | 5 s | Overtaken | `known_issue_u5_late_if_no_voter_serves_the_saved_update_for_5_seconds` |
-
-With liars, the sender sees one commit vote. Waiting for every single vote would let one liar block each recovery.
-The last case needs no liar, and was found as a control that failed: after about 3 s the message counts as unavailable, and the recovery ends.
+**Open: denied votes.** If two of the three reachable voters deny their votes, the sender sees one commit vote and waits only 1.5 s: `known_issue_u5_late_if_members_deny_their_commit_votes`.
+Waiting for every single vote would let one liar block each recovery.
 
 **Open.** With an empty disk and no reachable witness of the last incarnation, only the clock and the random step of up to 16,384 ticks separate two incarnations. They can collide if the clock went back,
 or has advanced by less than that step, which is 68 minutes. The chance is then at most 1 in 16,384: `known_issue_u5_seq_can_repeat_after_a_disk_loss_and_a_clock_step_back`.

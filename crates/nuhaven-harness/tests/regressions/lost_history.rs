@@ -80,19 +80,15 @@ fn is_saved_update_overtaken(denying_nodes: &[usize], pull_outage_ms: u64) -> bo
 
 #[test]
 fn saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters_are_unreachable() {
-    assert!(!is_saved_update_overtaken(&[], 2000));
+    for pull_outage_ms in [2000, 5000, 100_000] {
+        assert!(!is_saved_update_overtaken(&[], pull_outage_ms), "pull_outage_ms {pull_outage_ms}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue U5")]
 fn known_issue_u5_late_if_members_deny_their_commit_votes() {
     assert!(!is_saved_update_overtaken(&[8, 9], 2000), "known issue U5: the saved update is late");
-}
-
-#[test]
-#[should_panic(expected = "known issue U5")]
-fn known_issue_u5_late_if_no_voter_serves_the_saved_update_for_5_seconds() {
-    assert!(!is_saved_update_overtaken(&[], 5000), "known issue U5: the saved update is late");
 }
 
 #[test]

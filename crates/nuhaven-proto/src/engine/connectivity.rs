@@ -261,6 +261,7 @@ impl Engine {
 
     /// Returns whether an own message with an honest commit vote is missing from the outbox, and may still be delivered
     /// or fetched. Another data directory may have confirmed it as saved, so the next update must follow it.
+    /// Honest members release such a message only if it is superseded. Otherwise failed pulls do not end the wait.
     fn awaits_committed_messages(&self, recovery: &mut Recovery) -> bool {
         let (broadcast, frontier) = (&self.broadcast, self.broadcast.frontier());
         let tips = recovery.committed_tips.get_or_insert_with(|| {
@@ -271,7 +272,7 @@ impl Engine {
             let mut slots = (frontier.get_next_index(tip)..tip.end()).map(|index| tip.with_index(index));
             is_delivery_awaited(broadcast, &self.queries, self.member_id, tip)
                 || (slots.any(|slot| broadcast.find_target(slot).is_some())
-                    && !broadcast.awaits_unavailable_message(tip))
+                    && !(broadcast.is_superseded(tip) && broadcast.awaits_unavailable_message(tip)))
         })
     }
 
