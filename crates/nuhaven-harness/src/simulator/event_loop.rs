@@ -125,6 +125,7 @@ impl Node {
         let (at, now) = (environment.to_schedule_time(time), process.read_clocks(time, self.clock_offset_micros));
         let (protocol, state) = (&mut process.protocol, &mut process.state);
         let read_clock_start = self.file_system.read_clock();
+        self.monitor.iter().for_each(|monitor| monitor.lock().time = time);
         if let Some(batch) = state.durable_batch.take() {
             self.monitor.iter().for_each(|monitor| monitor.lock().handle_durable(batch));
             protocol.engine().handle_durable(batch);

@@ -10,6 +10,7 @@ use nuhaven_proto::wire::{self, Frame, PendingSenders, StreamPosition, TagKey, T
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::network::Packet;
+use super::time::Nanos;
 use crate::checker::{Promise, Violations};
 
 /// The content of a log.
@@ -93,14 +94,17 @@ impl StreamState {
 }
 
 /// What a node has checked itself, and what it has taken from other members while it searched for pruned history.
+/// Each time is that of the first such record.
 #[derive(Default)]
 struct VoteGrounds {
     deliveries: FxHashSet<MessageRef>,
+    /// The versions with a commit vote or a delivery, and their ancestors.
+    commits: BTreeMap<MessageRef, Nanos>,
     /// Echoes that were cast after the delivery of all links.
-    checked_echoes: FxHashSet<MessageRef>,
-    unchecked_echoes: Vec<MessageRef>,
+    checked_echoes: FxHashMap<MessageRef, Nanos>,
+    unchecked_echoes: Vec<(MessageRef, Nanos)>,
     /// Each `prev` that lacked a vote which its successor got, with its id if the log has the successor's header.
-    skipped_prevs: BTreeMap<Slot, Option<MessageId>>,
+    skipped_prevs: BTreeMap<Slot, (Option<MessageId>, Nanos)>,
 }
 
 #[derive(Default)]
@@ -108,6 +112,8 @@ pub struct Monitor {
     pub violations: Violations,
     /// The number of sent votes that were compared with the log.
     pub checked_vote_count: u64,
+    /// The simulated time of the records that are being appended.
+    pub time: Nanos,
     member: MemberId,
     appended: LogContent,
     durable: LogContent,
@@ -185,10 +191,14 @@ impl Monitor {
                 if votes.contains(Votes::ECHO) && !self.appended.has_votes(reference, Votes::ECHO) {
                     self.check_echo(reference, storage);
                 }
+                if votes.contains(Votes::COMMIT) {
+                    self.record_commit(reference);
+                }
                 Change::Votes(reference, votes)
             }
             Record::Delivery(header, _) => {
                 self.grounds.deliveries.insert(header.reference());
+                self.record_commit(header.reference());
                 Change::Frontier(header.slot(), Some(header.id()))
             }
             Record::Discard(reference) => Change::Discard(reference),
@@ -399,10 +409,22 @@ impl Monitor {
             Some(header) if header.prev().is_some_and(|prev| lacks_echo(prev) || is_other_id(prev)) => {
                 (Promise::CausalOrder, "without an echo or delivery of its prev")
             }
-            Some(_) if is_unchecked => return self.grounds.unchecked_echoes.push(reference),
-            Some(_) => return self.grounds.checked_echoes.extend([reference]),
+            Some(_) if is_unchecked => return self.grounds.unchecked_echoes.push((reference, self.time)),
+            Some(_) => {
+                self.grounds.checked_echoes.entry(reference).or_insert(self.time);
+                return;
+            }
         };
         self.add_violation(promise, format_args!("echoed {reference:?} {problem}"));
+    }
+
+    /// A decision covers all ancestors, but the first message of a chain gets its commit vote without one for its `prev`.
+    fn record_commit(&mut self, reference: MessageRef) {
+        let mut next = Some(reference);
+        while let Some(reference) = next.filter(|reference| !self.grounds.commits.contains_key(reference)) {
+            self.grounds.commits.insert(reference, self.time);
+            next = self.appended.headers.get(&reference).and_then(Header::prev);
+        }
     }
 
     fn record_skipped_prev(&mut self, MessageRef { slot, id }: MessageRef, votes: Votes) {
@@ -418,32 +440,41 @@ impl Monitor {
                 .map(|prev| (prev, None)),
         };
         if let Some((slot, id)) = skipped {
-            let skipped_id = self.grounds.skipped_prevs.entry(slot).or_default();
+            let (skipped_id, _) = self.grounds.skipped_prevs.entry(slot).or_insert((None, self.time));
             *skipped_id = skipped_id.or(id);
         }
     }
 
     fn is_skipped_prev(&self, slot: Slot, id: Option<MessageId>) -> bool {
         let skipped_id = self.grounds.skipped_prevs.get(&slot);
-        skipped_id.is_some_and(|skipped_id| skipped_id.zip(id).is_none_or(|(skipped_id, id)| skipped_id == id))
+        skipped_id.is_some_and(|(skipped_id, _)| skipped_id.zip(id).is_none_or(|(skipped_id, id)| skipped_id == id))
     }
 
-    /// Checks that an honest node has delivered each skipped `prev`, and has checked the links of each unchecked echo.
+    /// Checks that each skipped `prev` had an honest commit vote or delivery before the vote that skipped it, and is
+    /// delivered in the end, and that an honest node had checked the links of each unchecked echo before that echo.
     /// `monitors` are those of all honest nodes.
     pub fn check_vote_grounds(monitors: &mut [&mut Self]) {
         let all_grounds = Vec::from_iter(monitors.iter_mut().map(|monitor| std::mem::take(&mut monitor.grounds)));
         let deliveries = all_grounds.iter().flat_map(|grounds| &grounds.deliveries);
         let delivered_ids = FxHashMap::from_iter(deliveries.map(|reference| (reference.slot, reference.id)));
         for (monitor, grounds) in monitors.iter_mut().zip(&all_grounds) {
-            for (slot, id) in &grounds.skipped_prevs {
-                if delivered_ids.get(slot).is_none_or(|delivered_id| id.is_some_and(|id| id != *delivered_id)) {
-                    let problem = format_args!("voted without a vote for the undelivered prev {id:?} in {slot:?}");
+            for (&slot, &(id, voted_at)) in &grounds.skipped_prevs {
+                let delivered_id =
+                    delivered_ids.get(&slot).filter(|&&delivered_id| id.is_none_or(|id| id == delivered_id));
+                let is_committed = |&id: &MessageId| {
+                    let mut times =
+                        all_grounds.iter().filter_map(|grounds| grounds.commits.get(&MessageRef { slot, id }));
+                    times.any(|&time| time <= voted_at)
+                };
+                if !delivered_id.is_some_and(is_committed) {
+                    let problem = format_args!("voted without a vote for the undecided prev {id:?} in {slot:?}");
                     monitor.add_violation(Promise::Consistency, problem);
                 }
             }
-            for reference in &grounds.unchecked_echoes {
-                if !all_grounds.iter().any(|grounds| grounds.checked_echoes.contains(reference)) {
-                    let problem = format_args!("echoed {reference:?}, whose links no honest node has checked");
+            for (reference, echoed_at) in &grounds.unchecked_echoes {
+                let mut times = all_grounds.iter().filter_map(|grounds| grounds.checked_echoes.get(reference));
+                if !times.any(|time| time <= echoed_at) {
+                    let problem = format_args!("echoed {reference:?} before an honest node had checked its links");
                     monitor.add_violation(Promise::CausalOrder, problem);
                 }
             }
@@ -462,4 +493,24 @@ impl Monitor {
 
 fn to_ends(votes: Votes, end: u32) -> [u32; 4] {
     Votes::KINDS.map(|kind| if votes.contains(kind) { end } else { 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grounds_must_precede_the_vote_that_relies_on_them() {
+        for (checked_at, expected_count) in [(1, 0), (3, 2)] {
+            let (mut searching, mut other, reference) = (Monitor::default(), Monitor::default(), MessageRef::default());
+            searching.grounds.skipped_prevs.insert(reference.slot, (Some(reference.id), 2));
+            searching.grounds.unchecked_echoes.push((reference, 2));
+            other.time = checked_at;
+            other.record_commit(reference);
+            other.grounds.deliveries.insert(reference);
+            other.grounds.checked_echoes.insert(reference, checked_at);
+            Monitor::check_vote_grounds(&mut [&mut searching, &mut other]);
+            assert_eq!(searching.violations.examples.len(), expected_count, "checked_at {checked_at}");
+        }
+    }
 }

@@ -128,3 +128,19 @@ fn schedules_with_fixed_causes_keep_every_promise() {
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue U7")]
+fn known_issue_u7_copy_in_a_schedule_with_small_segments_is_a_record() {
+    use nuhaven_harness::checker::Promise::{NoDuplicates, NoReordering};
+    let violations = Schedule::from_seed(820823).run().unwrap().violations;
+    // A repeated update is also out of order.
+    let list_deliveries = |promise| {
+        let examples = violations.examples.iter().filter(|violation| violation.promise == promise);
+        Vec::from_iter(examples.map(|violation| violation.message.split_once(" in slot").map(|(delivery, _)| delivery)))
+    };
+    assert!(violations.counts.keys().all(|promise| [NoDuplicates, NoReordering].contains(promise)), "{violations:#?}");
+    assert_eq!(violations.counts.get(&NoReordering), violations.counts.get(&NoDuplicates));
+    assert_eq!(list_deliveries(NoReordering), list_deliveries(NoDuplicates));
+    assert!(violations.is_empty(), "known issue U7");
+}
