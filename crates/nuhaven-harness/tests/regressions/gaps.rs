@@ -397,3 +397,30 @@ fn successor_of_a_delivered_and_pruned_message_waits_for_no_other_chain() {
     run.run_for(TOTALITY_MS);
     assert_eq!([withheld, later].map(|message| run.find_delivery(0, message.id).is_some()), [false, true]);
 }
+
+#[test]
+fn stalled_copy_of_a_saved_update_is_dropped_although_its_sender_has_counted_an_echo_quorum() {
+    const SENDER: usize = 1;
+    let restrict_votes = |run: &mut Run, is_allowed: fn(usize) -> bool| {
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            let has_votes =
+                || matches!(Packet::decode(&packet.bytes), Some(Packet::MergedFrame(_) | Packet::Answers(_)));
+            is_allowed(packet.receiver.index())
+                || !(packet.class == Class::Vote || (packet.class == Class::Control && has_votes()))
+        })));
+    };
+    let mut script = Script::new(10);
+    let original = script.add_publication(100, SENDER, &[]);
+    let mut run = script.start_run();
+    restrict_votes(&mut run, |receiver| receiver != SENDER);
+    run.run_for(2000);
+    // Only the sender counts the echoes of the copy, as if liars had sent theirs to it alone.
+    restrict_votes(&mut run, |_| false);
+    change_roster(&mut run);
+    restrict_votes(&mut run, |receiver| receiver == SENDER);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(SENDER), [original], "precondition: the original is saved");
+    assert_eq!(run.simulation.get_engine(SENDER).get_status().outbox_messages, 1, "precondition: the copy is pending");
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_engine(SENDER).get_status().outbox_messages, 0);
+}

@@ -53,9 +53,9 @@ impl Publisher {
             self.repair_started_at = Some(context.now.monotonic);
         }
         // Peers that have delivered the original of a copy cannot check its `prev` once they have pruned that.
-        let lacks_echoes =
-            has_stalled(context, first, VOTE_TIMEOUT) && !context.broadcast.has_echo_quorum(first.header.reference());
-        if !self.is_echoable(context, first) || (lacks_echoes && self.is_redundant(context, first)) {
+        // An echo quorum at this node shows nothing, because liars can echo to it alone.
+        let is_stalled = has_stalled(context, first, VOTE_TIMEOUT);
+        if !self.is_echoable(context, first) || (is_stalled && self.is_redundant(context, first)) {
             self.repair_outbox(context);
         }
     }
