@@ -94,7 +94,7 @@ Two short series on intermediate commits showed these further forms:
   decide it, and recorded a gap after 60 s ([M15](bug-M15-single-holder-before-gap.md)). The checker accepts that gap.
 
 `known_issue_m10_some_random_schedules_violate_a_promise` listed seeds, and would flip with any change of timing. Its seven seeds with a fixed cause are now `schedules_with_fixed_causes_keep_every_promise`.
-The eighth, 820823, is `known_issue_u7_copy_in_a_schedule_with_small_segments_is_a_record`. Each open cause also has a scripted expected-failure test under its own id: U7, M12 and M19.
+The eighth, 820823, is in `known_issue_m10_some_schedules_repeat_an_update`. Each open cause also has a scripted expected-failure test under its own id: U7, M12 and M19.
 
 A restart loop leaves the least slack. A member gets four handshakes at once and then one per 3 s, and retries once per second, so nine of the ten slowest schedules
 that were examined used 4.1 to 4.4 s of the limit after one. None exceeded it at 720d581, so the limit on handshakes is unchanged.
@@ -104,5 +104,5 @@ that were examined used 4.1 to 4.4 s of the limit after one. None exceeded it at
 The goal of 10,000 schedules without a violation is not met. With the fixes of M4, M22, M23, M25 and U7, 1,538 schedules from seed 940001 finished on an overloaded machine. Two had a violation:
 940992 repeats an update beyond those that its log remembers (U7), and 941313, which was not traced, has a violation of the same form. Four more failed only the simulator's outdated check of rosters at a revoked node.
 
-About 600 further schedules from seeds 950001 and 980001 had two violations: 950237 is [M38](bug-M38-echo-quorum-at-sender-blocks-it.md), and 980170, not traced, has the form of U7.
+540 further schedules from seeds 950001 and 980001 had two violations: 950237 is [M38](bug-M38-echo-quorum-at-sender-blocks-it.md), and 980170, not traced, has the form of U7.
 From 980001 on, the monitor requires that the grounds of a searching node's vote precede that vote. It had checked only that they exist at the end of the run.

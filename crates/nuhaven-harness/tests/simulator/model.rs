@@ -129,18 +129,18 @@ fn schedules_with_fixed_causes_keep_every_promise() {
     }
 }
 
+/// The small segments of these schedules remember too few pruned updates.
 #[test]
-#[should_panic(expected = "known issue U7")]
-fn known_issue_u7_copy_in_a_schedule_with_small_segments_is_a_record() {
+#[should_panic(expected = "known issue M10")]
+fn known_issue_m10_some_schedules_repeat_an_update() {
     use nuhaven_harness::checker::Promise::{NoDuplicates, NoReordering};
-    let violations = Schedule::from_seed(820823).run().unwrap().violations;
-    // A repeated update is also out of order.
-    let list_deliveries = |promise| {
-        let examples = violations.examples.iter().filter(|violation| violation.promise == promise);
-        Vec::from_iter(examples.map(|violation| violation.message.split_once(" in slot").map(|(delivery, _)| delivery)))
-    };
-    assert!(violations.counts.keys().all(|promise| [NoDuplicates, NoReordering].contains(promise)), "{violations:#?}");
-    assert_eq!(violations.counts.get(&NoReordering), violations.counts.get(&NoDuplicates));
-    assert_eq!(list_deliveries(NoReordering), list_deliveries(NoDuplicates));
-    assert!(violations.is_empty(), "known issue U7");
+    let repeat_counts = [820823, 940992, 941313].map(|seed| {
+        let mut counts = Schedule::from_seed(seed).run().unwrap().violations.counts;
+        let [repeat_count, reordered_count] =
+            [NoDuplicates, NoReordering].map(|kind| counts.remove(&kind).unwrap_or(0));
+        // A repeated update is usually also out of order.
+        assert!(counts.is_empty() && reordered_count <= repeat_count, "seed {seed} has other violations: {counts:?}");
+        repeat_count
+    });
+    assert_eq!(repeat_counts, [0; 3], "known issue M10");
 }
