@@ -108,3 +108,19 @@ Their author reports that all 30 cases show their bug at c2e6028, R5 in seven of
 | Signing again after a spare host (U6, U8) | Reported failures now pass, by the rule of U9. Two added variants keep the original assertions, and **no failing run** of them exists. |
 | Restore of a deleted update (U4) | The update has no idempotency key, since one with a key now gets 202 instead of 204. That form is no longer run. |
 | Growth in allowed steps (R7, R8, R10, M7), R6, U3, U7 | The fixes removed the set-ups. Same or more assertions. |
+
+### Corrections and later changes
+
+The same checker read the commits from 2861ea1 to 247c83a, again without running them.
+
+| Change | Verdict |
+|---|---|
+| The vote monitor requires an honest commit vote for the skipped `prev`, and a checked echo, before the vote | Corrected, with a negative case. The exemption still covers every sender of a process that has searched. |
+| The promise check rejects a copy of an update that was saved under the old roster | Corrected, with a negative case. |
+| Seven of the eight M10 seeds are an ordinary test | The eighth still fails, and was at first left out with its README row. Both are back, with two more seeds, and the test now rejects other kinds of violation. |
+| M12 and M5 reject a stall; in R18 one of ten nodes holds the original; U5 (`late`) has a test | Corrected. R18's delay of 20 s is still untested. |
+| The data directories of 0.3.0 | The gap is closed. The test of 0.2.0 has the same assertions, and no earlier fixture changed. |
+| The simulator's check of applied rosters | As in 0.3.0 again. |
+| A damaged roster backup prevents the start | The fix that the replaced test covered was undone. The new test asserts the refusal. |
+| New known issues M36 and M37 | Both have a row, and a fix would make them fail. M36 is **too broad**: it also passes if all of the holder's history is skipped. |
+| Seed 807622 and three untraced seeds in `bug-M10-fault-schedules.md` | Listed as open there, with **no test** and no README row. |
