@@ -35,7 +35,7 @@ and the query that confirmed the id then waited 1.2 s for its backoff. The searc
 | An update is repeated, reordered or marked `late` | 803347, 803651, 805052, 805423, 805624, 805648, 805841, 805976 | A roster change makes a sender sign again, and both copies are decided. A node has pruned or skipped the first when the second arrives | `known_issue_u7_copy_beyond_the_remembered_updates` |
 | About 55 s late | 802048, 812098 | A node that waited 60 s for a silent member could not vote in that chain | [Fixed](bug-M4-search-stops-quorum.md) |
 | Late while all nodes lack CPU | | See `bug-T-weakened-checks.md` | `known_issue_m10_cpu_overload_of_all_nodes_exceeds_the_totality_limit` |
-| 2 s late after a slow link recovers | 807622 at 00157bc | By reading: a peer that keeps sending gets twice the median response time, which is stale | None |
+| 2 s late after a slow link recovers | 807622 at 00157bc | A stale median response time | Fixed. With the later requester applied to that commit, the seed uses 2.7 s instead of 7.3 s. Its test is `samples_of_an_earlier_overload_count_only_while_the_link_is_loaded` |
 | Other late deliveries, mostly with pruning | 807416, 812190, 812268 | Not traced | None |
 
 Also not traced: seeds 10119, 10436, 11238, 11732 and 12889 at 33fa6cb, and the catch-up with 12,470 violations and the restart of 90 s, whose commands were not recorded.
@@ -106,3 +106,10 @@ The goal of 10,000 schedules without a violation is not met. With the fixes of M
 
 540 further schedules from seeds 950001 and 980001 had two violations: 950237 is [M38](bug-M38-echo-quorum-at-sender-blocks-it.md), and 980170, not traced, has the form of U7.
 From 980001 on, the monitor requires that the grounds of a searching node's vote precede that vote. It had checked only that they exist at the end of the run.
+
+With the fix of M38, 790 schedules from seed 990001 had three violations:
+- 990094 and 990679 repeat updates. The second repeats one that is older than its node's retention; neither was traced further.
+- 990657: after a rollback, a sender failed two restored pending updates, because a peer showed it a newer own message. The promise allows `failed`, but the simulated client does not publish a failed update again,
+  so the checker reports it as never confirmed. That is unchanged. The stated cause, that newer messages "were delivered", was inexact, since none had been.
+
+Each series was stopped with up to eight schedules still running.
