@@ -22,4 +22,5 @@
 
 **Cost.** A publish that needs an unreadable key file stalls the engine until the read succeeds; health reports `engine_stalled`. A node can exceed its size limit while pruning is postponed.
 
-**Left.** The one-time copy of an archive of format 1 still stops the node on a read error, which it names.
+**Left.** A read error in the one-time copy of an archive of format 1 fails the start. For a transient error that is the documented behavior, and for a bad sector it is
+[M39](bug-M39-bad-archive-sector-prevents-upgrade.md). An unreadable checkpoint omits a stream's progress line: [Q33](bug-Q33-unreadable-checkpoint-gives-false-410.md).

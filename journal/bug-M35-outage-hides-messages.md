@@ -12,4 +12,9 @@
 
 **Tests.** `pruning_waits_until_it_can_read_what_identifies_a_copy`, `reads_of_the_engine_wait_for_the_end_of_an_outage_or_a_shutdown`.
 
-**Cost.** These readers still take a sector for lost if it fails repeatedly while the ends of its file are readable.
+**Open.** These readers still take a sector for lost if it fails repeatedly while the ends of its file are readable. That breaks two promises, even if the sector recovers:
+
+- No duplicates: pruning does not remember the update, so a later copy is a record. `known_issue_m35_pruning_forgets_an_update_whose_sector_is_unreadable` shows the missing entry.
+- Totality and order: a sender does not sign a stranded saved update again, and its next update arrives without it. See `known_issue_m35_sender_skips_a_stranded_update_whose_sector_is_unreadable`.
+
+A pending update that becomes `failed` for this reason keeps the outbox promise.

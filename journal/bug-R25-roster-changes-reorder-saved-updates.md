@@ -24,7 +24,7 @@ saved update, and a restarted sender would drop the copies of stranded updates. 
 
 **Open.** The comparison is kept in memory: a sender that stays idle until it has pruned both chains, and then restarts, takes the highest `seq`. Only a node that catches up from
 a member with a longer retention can see that; `known_issue_r25_restart_after_pruning_forgets_the_last_saved_update` shows it. A fix needs a log record and a checkpoint field.
-By reading only: if a roster change interrupts the first copies of stranded updates, of which only some are delivered afterwards, the others are not signed again.
+A roster change that interrupts the first copies of stranded updates is [R26](bug-R26-roster-change-interrupts-stranded-copies.md).
 Chains that release 0.3.0 has signed keep their order.
 
 **Tests.** `update_ancestry` has three scripted cases, and `quick_roster_changes_keep_the_order_of_updates` checks the invariant at every node, including one that catches up.

@@ -1,6 +1,7 @@
 //! The second copy of an update is an alias even if its node has pruned the first.
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::simulator::Action;
 use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 
@@ -105,4 +106,47 @@ fn equal_update_with_an_expired_key_is_a_record() {
     });
     run.run_for(TOTALITY_MS);
     assert_eq!(run.find_delivery(0, second.id).unwrap().notes.duplicate_of, None);
+}
+
+/// Delivers an update that equals `first` and has a timestamp more than the age limit later. Returns whether node 0
+/// makes it a record.
+fn is_later_equal_update_a_record(run: &mut Run, first: &Message) -> bool {
+    let (prev, version) = (first.header().reference(), run.simulation.roster().roster().version);
+    let second = run.inject_draft(Draft {
+        slot: Slot { seq: Seq::new(version, 100_000, 0), ..prev.slot },
+        prev: Some(prev),
+        timestamp_micros: first.header().timestamp_micros() + 3 * 1000 * MAX_AGE_MS,
+        content: first.to_content(),
+        ..Draft::default()
+    });
+    run.run_for(TOTALITY_MS);
+    let delivery = run.find_delivery(0, second.id).expect("precondition: node 0 delivers the second update");
+    delivery.notes.duplicate_of.is_none()
+}
+
+#[test]
+#[should_panic(expected = "known issue U23")]
+fn known_issue_u23_node_that_was_stopped_hides_an_equal_update_after_the_age_limit() {
+    let mut run = start_run();
+    let first = sign_chain(&run, 1, None, [create_content(0, &[])]).remove(0);
+    run.send_message(&first);
+    run.run_for(1000);
+    assert!(run.find_delivery(0, first.header().id()).is_some(), "precondition: node 0 delivers the first update");
+    run.apply_operations(&[Kill], &[0]);
+    run.run_for(3 * MAX_AGE_MS);
+    run.apply_operations(&[Restart], &[0]);
+    run.run_for(1000);
+    assert!(is_later_equal_update_a_record(&mut run, &first), "known issue U23: the new update is an alias");
+}
+
+#[test]
+#[should_panic(expected = "known issue U25")]
+fn known_issue_u25_roster_change_hides_an_equal_update_after_the_age_limit() {
+    let mut run = start_run();
+    let first = sign_chain(&run, 1, None, [create_content(0, &[])]);
+    deliver_and_prune(&mut run, &first);
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    run.run_for(TOTALITY_MS);
+    assert!(is_later_equal_update_a_record(&mut run, &first[0]), "known issue U25: the new update is an alias");
 }

@@ -1,7 +1,7 @@
 //! After a roster change, a sender signs its clients' pending updates again, and nothing else.
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
-use nuhaven_harness::simulator::Action;
+use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::{FailureCause, Problem, PublishError};
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Seq, Slot};
@@ -468,4 +468,69 @@ fn retry_with_an_unresolved_link_returns_its_update_after_that_was_signed_twice_
     assert_eq!(engine.publish(Default::default(), retry).map(|published| published.reference), Ok(saved));
     let other = create_content("reply", "Detour", &[MessageRef::default()]);
     assert_eq!(engine.publish(Default::default(), other).err(), Some(PublishError::KeyReused(saved.id)));
+}
+
+/// Signs a roster version with the same members, and applies it at node 0.
+fn change_roster(run: &mut Run) {
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+}
+
+/// Drops every packet that contains the payload of `publication`.
+fn drop_publication(run: &mut Run, publication: u32) {
+    let payload = run.simulation.scenario().generate_payload(publication);
+    let filter = move |packet: &Packet| memchr::memmem::find(&packet.bytes, &payload).is_none();
+    run.simulation.set_packet_filter(Some(Box::new(filter)));
+}
+
+/// Node 0 signs two stranded updates again, and the roster changes `delay_ms` later. Until then, the network drops the
+/// second copy. Returns whether node 1 gets both updates.
+fn spreads_interrupted_copies(delay_ms: u64) -> bool {
+    let mut script = Script::new(15);
+    let expected = [0, 1000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
+    let mut run = strand_first_updates(&script);
+    while run.simulation.get_engine(0).list_pending().is_empty() {
+        assert!(run.get_time_ms() < 60_000, "precondition: node 0 signs the updates again");
+        run.run_for(10);
+    }
+    drop_publication(&mut run, expected[1]);
+    run.run_for(delay_ms);
+    change_roster(&mut run);
+    run.simulation.set_packet_filter(None);
+    run.run_for(900_000);
+    run.list_publications(1) == expected
+}
+
+#[test]
+#[should_panic(expected = "known issue R26")]
+fn known_issue_r26_roster_change_between_the_copies_of_stranded_updates_leaves_one_undelivered() {
+    let failed_delays_ms =
+        Vec::from_iter((0..500).step_by(100).filter(|&delay_ms| !spreads_interrupted_copies(delay_ms)));
+    assert!(failed_delays_ms.is_empty(), "known issue R26: failed_delays_ms {failed_delays_ms:?}");
+}
+
+/// Node 0 has room for 1,872 keys, and 300 pending updates during `change_count` roster changes. Returns its error for a
+/// new update after their delivery.
+fn publish_after_roster_changes(change_count: usize) -> Option<PublishError> {
+    let mut script = Script::new(5);
+    script.options.retention_bytes_by_node = [(0, 1 << 20)].into();
+    let expected = Vec::from_iter((0..300).map(|number| script.add_publication(100 + number, 0, &[])));
+    let mut run = script.start_run();
+    drop_publication(&mut run, expected[0]);
+    run.run_until(2000);
+    for _ in 0..change_count {
+        change_roster(&mut run);
+        run.run_for(1000);
+    }
+    run.simulation.set_packet_filter(None);
+    run.run_for(12 * TOTALITY_MS);
+    assert_eq!(run.list_publications(1), expected, "precondition: all updates are delivered");
+    run.simulation.get_engine(0).publish(Default::default(), create_content("new", "closed", &[])).err()
+}
+
+#[test]
+#[should_panic(expected = "known issue N24")]
+fn known_issue_n24_earlier_ids_of_pending_updates_overfill_the_key_share() {
+    assert_eq!(publish_after_roster_changes(0), None, "precondition: the keys of the updates leave room");
+    assert_ne!(publish_after_roster_changes(10), Some(PublishError::KeysFull), "known issue N24");
 }

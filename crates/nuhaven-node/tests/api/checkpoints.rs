@@ -8,6 +8,7 @@ use nuhaven_client::types::{Checkpoint, LogEnd, Receipt, StreamLine};
 use nuhaven_client::{Client, Event, Start, StreamOptions, Subscription, SubscriptionOptions};
 use nuhaven_proto::storage::{DeliveryNotes, Gap, Record};
 use nuhaven_proto::types::{MemberId, Seq, Slot};
+use nuhaven_store::{FileId, FileSystem, MemoryFileSystem};
 
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
 use crate::network::{Network, RequestExt, run_async};
@@ -167,4 +168,51 @@ fn storage_failure_does_not_make_the_end_of_a_recovering_log_the_present() {
     });
     node.get("/v1/checkpoint").expect_problem(503, "recovering");
     node.get("/v1/deliveries?last=0&follow=true").expect_problem(503, "recovering");
+}
+
+/// Sets the `failure_count` of the sectors that hold both copies of each segment's checkpoint.
+fn fail_checkpoint_sectors(disk: &MemoryFileSystem, failure_count: u32) {
+    for file in disk.list_files().unwrap().into_keys().filter(|file| matches!(file, FileId::Segment(_))) {
+        // Retention may have deleted the file.
+        _ = [0, disk.get_sector_size()].map(|offset| disk.fail_sector(file, offset, failure_count));
+    }
+}
+
+/// Returns whether a filtered client that stops at each record gets 410, if each of its requests meets `failure_count`
+/// read errors in the segments' checkpoints.
+fn gets_false_pruned_error(failure_count: u32) -> bool {
+    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 4);
+    network.nodes[0].file_system = MemoryFileSystem::default().with_sector_size(4096);
+    network.start_stopped_nodes();
+    let [node, map_sender] = &network.nodes[..] else { unreachable!() };
+    let (mut checkpoint, first_id) = (Checkpoint::default(), map_sender.publish("first"));
+    for _ in 0..12 {
+        (0..8).for_each(|index| node.wait_for_delivery(&map_sender.publish([index; 65_536])));
+        let alert: Receipt = node.post("/v1/messages").header("content-type", "text/plain").expect_json(201);
+        if node.resume(&checkpoint, "content_type=text/plain").send().unwrap().status() == 410 {
+            return true;
+        }
+        fail_checkpoint_sectors(&node.file_system, failure_count);
+        let record = node.resume(&checkpoint, "content_type=text/plain").read_lines().find_map(|line| match line {
+            StreamLine::Delivery(record) => Some(record),
+            StreamLine::Progress(line) => {
+                line.last_seen.iter().for_each(|seen| checkpoint.advance(seen.sender_id, seen.seq));
+                None
+            }
+            line => panic!("expected a delivery or a progress line, found {line:?}"),
+        });
+        fail_checkpoint_sectors(&node.file_system, 0);
+        let record = record.unwrap();
+        assert_eq!(record.id, alert.id);
+        checkpoint.advance(record.sender_id, record.seq);
+    }
+    node.wait_for_status(&format!("/v1/messages/{first_id}"), 404);
+    false
+}
+
+#[test]
+#[should_panic(expected = "known issue Q33")]
+fn known_issue_q33_unreadable_segment_checkpoint_gives_a_filtered_client_a_false_410() {
+    assert!(!gets_false_pruned_error(0), "precondition: the client gets no 410 without read errors");
+    assert!(!gets_false_pruned_error(u32::MAX), "known issue Q33: the client has missed no record, but gets 410");
 }

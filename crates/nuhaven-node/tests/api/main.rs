@@ -19,6 +19,7 @@ mod publish;
 mod requests;
 mod restored_updates;
 mod retries;
+mod saved_keys;
 mod stalls;
 mod upgrade;
 mod verification;

@@ -1,11 +1,12 @@
 //! Updates whose history this node has lost, has pruned or never gets.
 
-use nuhaven_client::types::Checkpoint;
+use nuhaven_client::types::{Checkpoint, MessageState, Receipt};
 use nuhaven_proto::storage::Record;
 
 use crate::aliases::create_plain;
-use crate::history::{Incarnation, append_records, get_id, write_deliveries};
-use crate::network::{Network, RequestExt};
+use crate::history::{Incarnation, append_records, find_bytes, get_id, write_deliveries};
+use crate::network::{Network, RequestExt, wait_until};
+use crate::outbox::get_entry;
 
 /// Node 0 has a pending update in `incarnation`, and the nodes from `first_holder` have delivered a newer one with a
 /// lower number. Returns whether the pending one is sent.
@@ -45,4 +46,38 @@ fn known_issue_r18_failover_repeats_an_update_whose_original_never_spreads() {
     checkpoint.advance(2, stranded.header().slot().seq.0);
     let ids = network.nodes[0].resume(&checkpoint, "").read_ids();
     assert!(ids.is_empty(), "known issue R18");
+}
+
+/// Only node 0 holds its saved update, and a sector of that fails `failure_count` reads while a later update is pending.
+/// Returns whether node 1 gets the saved update before the later one.
+fn spreads_stranded_update(failure_count: u32) -> bool {
+    let mut network = Network::create(10, |_| {});
+    let text = format!("{0}closed{0}", " ".repeat(32_000));
+    let stranded = Incarnation::new(&network, 0, 1).sign_text(&text);
+    write_deliveries(&network.nodes[0], &[create_plain(&stranded)]);
+    // These move the update out of the journal and the last block, where a read error would fail the start.
+    let mut other_sender = Incarnation::new(&network, 1, 1);
+    for digit in ["1", "2", "3"] {
+        let message = other_sender.sign_text(&digit.repeat(65_536));
+        network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&message)]));
+    }
+    let (disk, locations) = (network.nodes[0].file_system.clone(), find_bytes(&network.nodes[0], b"closed"));
+    let fail_sectors =
+        |count| locations.iter().for_each(|&(file, offset)| disk.fail_sector(file, offset, count).unwrap());
+    fail_sectors(failure_count);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let receipt: Receipt = node.post("/v1/messages?timeout_ms=50000").body("open").send().unwrap().json().unwrap();
+    fail_sectors(0);
+    wait_until("the later update", || get_entry(node, &receipt.outbox_id).receipt.state == MessageState::Saved);
+    network.nodes[1].wait_for_delivery(&get_entry(node, &receipt.outbox_id).receipt.id);
+    let first = network.nodes[1].get("/v1/deliveries").read_deliveries().find(|record| record.sender_id == 0).unwrap();
+    first.decode_payload().unwrap() == text.as_bytes()
+}
+
+#[test]
+#[should_panic(expected = "known issue M35")]
+fn known_issue_m35_sender_skips_a_stranded_update_whose_sector_is_unreadable() {
+    assert!(spreads_stranded_update(0), "precondition: a readable update is signed again");
+    assert!(spreads_stranded_update(u32::MAX), "known issue M35: the later update arrives without the saved one");
 }

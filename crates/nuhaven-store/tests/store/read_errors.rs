@@ -199,3 +199,32 @@ fn damage_that_waits_for_an_offline_member_does_not_block_other_repairs() {
     store.advance_minutes(1).unwrap();
     assert_eq!(store.reader.get_statistics().damaged_message_count, u64::from(DAMAGED_COUNT));
 }
+
+/// Returns whether the store recognizes a copy of a pruned message. With `has_read_errors`, the sector of its header fails
+/// from before its expiry until an hour after that.
+fn remembers_pruned_update(has_read_errors: bool) -> bool {
+    let (disk, messages) = (MemoryFileSystem::default().with_sector_size(SECTOR_SIZE), create_chain(0, 0..3, 30_000));
+    let open_store = |nonce| {
+        let config = Config { max_age: Duration::from_mins(2), scrub_bytes_per_second: 0, ..Config::new(nonce) };
+        TestStore::try_open(disk.clone(), config).unwrap()
+    };
+    open_store(1).deliver_messages(&messages);
+    let (mut store, header) = (open_store(2), messages[1].header());
+    let offset = find_offset(&disk, &header.signature());
+    disk.fail_sector(FileId::Segment(0), offset, if has_read_errors { u32::MAX } else { 0 }).unwrap();
+    store.advance_minutes(62).unwrap();
+    if disk.list_files().unwrap().contains_key(&FileId::Segment(0)) {
+        disk.fail_sector(FileId::Segment(0), offset, 0).unwrap();
+    }
+    store.advance_minutes(60).unwrap();
+    assert_eq!(store.reader.get_statistics().entry_count, 0, "precondition: the messages are pruned");
+    let copy = create_message(Slot { seq: Seq::new(1, 2, 0), ..header.slot() }, 1, messages[1].payload().to_vec());
+    store.writer.list_pruned_updates(copy.header()).len() == 1
+}
+
+#[test]
+#[should_panic(expected = "known issue M35")]
+fn known_issue_m35_pruning_forgets_an_update_whose_sector_is_unreadable() {
+    assert!(remembers_pruned_update(false), "precondition: the store remembers a readable update");
+    assert!(remembers_pruned_update(true), "known issue M35: a copy of the update would be a record");
+}

@@ -164,3 +164,20 @@ fn upgraded_archive_survives_the_loss_of_any_sector() {
         assert_eq!(TestStore::open(&damaged, 3).recovered.rosters, expected, "offset {offset}");
     }
 }
+
+/// With sectors of 512 bytes, the two copies of this archive's block are in different sectors, as those of a larger roster
+/// are with 4 KiB.
+#[test]
+#[should_panic(expected = "known issue M39")]
+fn known_issue_m39_one_unreadable_sector_in_an_archive_of_format_1_prevents_the_upgrade() {
+    let load_disk = || load_fixture("release-0.1.0/data").with_sector_size(512);
+    let open_store = |disk: &MemoryFileSystem, nonce| TestStore::try_open(disk.clone(), Config::new(nonce));
+    let expected = open_store(&load_disk(), 1).unwrap().recovered.rosters;
+    let (zeroed, unreadable) = (load_disk(), load_disk());
+    zeroed.write_chunks(FileId::Archive, 0, &[vec![0; 512].into()]).unwrap();
+    assert_eq!(open_store(&zeroed, 1).unwrap().recovered.rosters, expected, "precondition: the second copy suffices");
+    unreadable.fail_sector(FileId::Archive, 0, u32::MAX).unwrap();
+    let result = open_store(&unreadable, 1).or_else(|_| open_store(&unreadable, 2));
+    let store = result.unwrap_or_else(|error| panic!("known issue M39: the second start fails too: {error}"));
+    assert_eq!(store.recovered.rosters, expected);
+}
