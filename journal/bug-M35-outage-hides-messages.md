@@ -18,3 +18,9 @@
 - Totality and order: a sender does not sign a stranded saved update again, and its next update arrives without it. See `known_issue_m35_sender_skips_a_stranded_update_whose_sector_is_unreadable`.
 
 A pending update that becomes `failed` for this reason keeps the outbox promise.
+**Cost.** These readers still take a sector for lost if it fails repeatedly while the ends of its file are readable.
+
+## A regression: one unreadable segment stopped all pruning
+
+Two testers of this fix (model-labelled) made one old segment unreadable for good. The node pruned nothing more, grew to four times its limit and reported no problem.
+An outage now needs the newest other segment to be unreadable too, so a single bad file counts as lost, like a bad sector: `one_unreadable_segment_does_not_stop_pruning`.

@@ -8,6 +8,7 @@ use nuhaven_proto::types::MessageRef;
 use crate::StoreError;
 use crate::record::Location;
 use crate::shared::{Loaded, MAX_READ_MESSAGE_COUNT, Shared};
+use crate::state::Segment;
 
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -30,7 +31,7 @@ impl Shared {
         self.retries_cancelled.notify_all();
     }
 
-    /// Like [`Self::load_messages`], but fails while the whole file of a message is unreadable. A single bad sector may
+    /// Like [`Self::load_messages`], but fails while the whole log is unreadable. A single bad sector or file may
     /// never recover, so nothing waits for it.
     pub fn load_messages_unless_outage(
         &self,
@@ -59,14 +60,17 @@ impl Shared {
         Ok(headers)
     }
 
-    /// Fails if both the first and the last sector of the segment of `location` are unreadable.
+    /// Fails if the first and last sectors of the segment of `location`, and of the newest other one, are unreadable.
     fn check_file_readable(&self, location: Location) -> Result<(), StoreError> {
         let Some(segment) = self.state.read().find_segment(location.offset) else { return Ok(()) };
-        let read_byte = |offset| {
-            let result = self.file_system.read_range(segment.file(), offset..offset + 1);
-            result.map_err(|error| StoreError::from_read(segment.file(), offset, error))
+        let other = self.state.read().log.segments.iter().rfind(|other| other.offset != segment.offset).copied();
+        let read_byte = |file, offset| {
+            let result = self.file_system.read_range(file, offset..offset + 1);
+            result.map_err(|error| StoreError::from_read(file, offset, error))
         };
-        match read_byte(segment.size - 1).or_else(|_| read_byte(0)) {
+        let read_ends =
+            |segment: Segment| read_byte(segment.file(), segment.size - 1).or_else(|_| read_byte(segment.file(), 0));
+        match read_ends(segment).or_else(|error| other.map_or(Err(error), read_ends)) {
             Err(error @ StoreError::Unreadable { .. }) => Err(error),
             _ => Ok(()),
         }

@@ -326,6 +326,7 @@ fn known_issue_m36_intact_records_between_corrupt_ones_are_skipped_if_a_member_i
     run.run_for(GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
     let delivered = run.list_publications(RETURNING);
     assert_eq!(delivered.last(), intact.last(), "precondition: the search has ended");
+    assert!(delivered.len() >= 150, "precondition: the updates outside the corrupt range are delivered");
     assert_eq!(delivered, intact, "known issue M36");
 }
 

@@ -23,6 +23,10 @@ impl Default for AliasResolver {
 }
 
 impl AliasResolver {
+    pub fn covers_position(&self, position: u64) -> bool {
+        position <= self.end_position.load(Ordering::Acquire)
+    }
+
     /// Extends the bitmap by one bounded step, unless it covers `end_position`.
     pub fn extend_bitmap(&self, reader: &Reader, end_position: u64) -> Result<(), ReadError> {
         let start_position = self.end_position.load(Ordering::Acquire);
@@ -45,7 +49,7 @@ impl AliasResolver {
     pub fn resolve_id(&self, reader: &Reader, position: u64, cited: MessageRef) -> Result<MessageId, ReadError> {
         let mut id = cited.id;
         let (word, mask) = self.locate_bit(id);
-        if position <= self.end_position.load(Ordering::Acquire) && word.load(Ordering::Relaxed) & mask == 0 {
+        if self.covers_position(position) && word.load(Ordering::Relaxed) & mask == 0 {
             return Ok(id);
         }
         // An alias names another alias if the first copy was pruned before its delivery.

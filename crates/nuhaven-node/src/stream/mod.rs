@@ -409,7 +409,9 @@ impl DeliveryStream {
             stream_count,
         };
         let read_chunk = move || Chunk::read(&api.reader, &api.streams.aliases, &api.handle.get_roster(), request);
-        let is_cached = is_tail && self.api.reader.is_cached(self.cursor.position()..end.position());
+        let is_cached = is_tail
+            && (format.with_header || streams.aliases.covers_position(self.cursor.position()))
+            && self.api.reader.is_cached(self.cursor.position()..end.position());
         let chunk = Arc::new(if is_cached { read_chunk() } else { run_blocking(read_chunk).await }?);
         if is_shared {
             streams.cache.lock().insert(chunk.clone());

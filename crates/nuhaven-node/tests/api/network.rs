@@ -91,10 +91,13 @@ impl Node {
         while self.socket.recv(&mut [0]).is_ok() {}
         let api_listener = Some(self.listener.try_clone().unwrap());
         let (stop, stop_receiver) = oneshot::channel();
-        let thread = thread::spawn(move || {
-            let hooks = Hooks { socket: Some(Box::new(socket)), api_listener, ..create_hooks() };
-            nuhaven_node::run_until(&config, hooks, file_system, async { Ok(stop_receiver.await?) })
-        });
+        let thread = thread::Builder::new()
+            .name("server".into())
+            .spawn(move || {
+                let hooks = Hooks { socket: Some(Box::new(socket)), api_listener, ..create_hooks() };
+                nuhaven_node::run_until(&config, hooks, file_system, async { Ok(stop_receiver.await?) })
+            })
+            .unwrap();
         self.running = Some((stop, thread));
     }
 

@@ -123,6 +123,18 @@ fn slow_subscriber_that_waits_for_a_blocked_read_does_not_block_the_server() {
 }
 
 #[test]
+fn first_stream_at_the_end_of_an_old_log_reads_no_file_on_the_server_thread() {
+    let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    let _read_guard = node.file_system.block_reads(Some("server"));
+    let mut lines = node.get("/v1/deliveries?follow=true&last=0").timeout(Duration::from_secs(30)).read_lines();
+    assert!(matches!(lines.next(), Some(StreamLine::Heartbeat(_))));
+    let id = node.post("/v1/messages").body("new").timeout(Duration::from_secs(30)).expect_json::<Receipt>(201).id;
+    assert!(lines.any(|line| matches!(line, StreamLine::Delivery(record) if record.id == id)));
+}
+
+#[test]
 fn blocked_lookup_is_reported_until_it_ends() {
     let network = Network::start(4, |node| node.config.retention.max_size_mib = 8);
     let node = &network.nodes[0];

@@ -134,6 +134,20 @@ fn pruning_waits_until_it_can_read_what_identifies_a_copy() {
 }
 
 #[test]
+fn one_unreadable_segment_does_not_stop_pruning() {
+    let disk = MemoryFileSystem::default();
+    let open_store = |nonce| {
+        let config = Config { max_age: Duration::from_mins(2), scrub_bytes_per_second: 0, ..create_config(nonce) };
+        TestStore::try_open(disk.clone(), config).unwrap()
+    };
+    open_store(1).deliver_messages(&create_chain(0, 0..1, 5000));
+    let mut store = open_store(2);
+    disk.fail_reads(Some("0000000000000000.log"));
+    store.advance_minutes(60).unwrap();
+    assert_eq!(store.reader.get_statistics().entry_count, 0);
+}
+
+#[test]
 fn read_error_in_the_last_block_does_not_discard_it_as_torn() {
     let (disk, messages) = (MemoryFileSystem::default().with_sector_size(SECTOR_SIZE), create_chain(0, 1..2, 40_000));
     let open_store = |nonce| TestStore::try_open(disk.clone(), Config::new(nonce));
