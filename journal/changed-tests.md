@@ -111,7 +111,7 @@ Their author reports that all 30 cases show their bug at c2e6028, R5 in seven of
 
 ### Corrections and later changes
 
-The same checker read the commits from 2861ea1 to 247c83a, again without running them.
+The same checker read the commits from 2861ea1 to 2339369, again without running them.
 
 | Change | Verdict |
 |---|---|
@@ -122,5 +122,5 @@ The same checker read the commits from 2861ea1 to 247c83a, again without running
 | The data directories of 0.3.0 | The gap is closed. The test of 0.2.0 has the same assertions, and no earlier fixture changed. |
 | The simulator's check of applied rosters | As in 0.3.0 again. |
 | A damaged roster backup prevents the start | The fix that the replaced test covered was undone. The new test asserts the refusal. |
-| New known issues M36 and M37 | Both have a row, and a fix would make them fail. M36 is **too broad**: it also passes if all of the holder's history is skipped. |
-| Seed 807622 and three untraced seeds in `bug-M10-fault-schedules.md` | Listed as open there, with **no test** and no README row. |
+| New known issues M35 (two), M36, M37, M39, N22 to N24, Q33, R26, U23 to U25 | Each has a row, and a fix would make it fail. M36 at first also passed if all history was skipped, which is corrected. R26 accepts any wrong list of deliveries, and has no control of its own. |
+| Seeds 807416, 812190, 812268 (not traced) and 990657 (the simulated client does not retry a failed update) in `bug-M10-fault-schedules.md` | They have **no test** and no README row. |
