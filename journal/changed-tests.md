@@ -123,4 +123,5 @@ The same checker read the commits from 2861ea1 to 2339369, again without running
 | The simulator's check of applied rosters | As in 0.3.0 again. |
 | A damaged roster backup prevents the start | The fix that the replaced test covered was undone. The new test asserts the refusal. |
 | New known issues M35 (two), M36, M37, M39, N22 to N24, Q33, R26, U23 to U25 | Each has a row, and a fix would make it fail. M36 at first also passed if all history was skipped, which is corrected. R26 accepts any wrong list of deliveries, and has no control of its own. |
+| The script in which read errors drop a pending update (U2) ends them 5 s into the next publish, instead of after its response | Justified: the node now waits for the read, so the original could not finish. The assertion is the same, and a node that answers at once runs the original case. No run on the old code is recorded. |
 | Seeds 807416, 812190, 812268 (not traced) and 990657 (the simulated client does not retry a failed update) in `bug-M10-fault-schedules.md` | They have **no test** and no README row. |
