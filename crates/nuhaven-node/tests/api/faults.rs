@@ -320,3 +320,27 @@ fn read_error_in_the_first_copy_does_not_make_the_second_a_record() {
     let lines = Vec::from_iter(lines.filter(|line| !matches!(line, StreamLine::Heartbeat(_))).take(2));
     assert!(matches!(lines[..], [StreamLine::Delivery(_), StreamLine::Alias(_)]), "{lines:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue M41")]
+fn known_issue_m41_lookup_of_an_unknown_id_stalls_the_engine_while_a_key_file_is_unreadable() {
+    let network = Network::start(2, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    let has_key_file = node.file_system.list_files().unwrap().keys().any(|file| matches!(file, FileId::Keys(..)));
+    assert!(has_key_file, "precondition: the node has a key file");
+    node.file_system.fail_reads(Some(".keys"));
+    let id = network.nodes[1].publish("Route 9 is closed");
+    let mut deliveries = node.get("/v1/deliveries?follow=true").read_deliveries();
+    assert!(deliveries.any(|record| record.id == id), "precondition: the read errors alone stop no delivery");
+
+    let is_stalled = || node.get("/readyz").send().unwrap().text().unwrap().contains("engine_stalled");
+    let is_answered = std::thread::scope(|scope| {
+        let lookup = scope.spawn(|| node.get(&format!("/v1/messages/{UNKNOWN_ID}")).send());
+        crate::network::wait_until("a response or a stall", || lookup.is_finished() || is_stalled());
+        let is_answered = lookup.is_finished();
+        node.file_system.fail_reads(None);
+        is_answered
+    });
+    assert!(is_answered, "known issue M41: the lookup has stalled the engine");
+}
