@@ -202,6 +202,9 @@ mod tests {
         fn find_saved_key(&mut self, _: KeyHash, _: bool) -> Option<crate::storage::SavedKey> {
             None
         }
+        fn get_max_age_micros(&mut self) -> u64 {
+            u64::MAX
+        }
         fn count_free_keys(&mut self) -> u64 {
             u64::MAX
         }
@@ -216,6 +219,9 @@ mod tests {
         }
         fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
         fn cancel_lookups(&mut self, _: &[LookupOwner]) {}
+        fn is_pruned_update_expired(&mut self, _: Slot, _: u64) -> bool {
+            false
+        }
         fn get_pruned_tip(&mut self, _: MemberId) -> Option<crate::message::UpdateDigest> {
             None
         }

@@ -134,7 +134,8 @@ impl<'a> LogHistory<'a> {
     fn find_pruned_original(&mut self, header: &Header) -> Option<MessageRef> {
         let slot = header.slot();
         let prev = header.prev().filter(|prev| prev.slot.seq.roster_version() < slot.seq.roster_version())?;
-        (self.storage.get_pruned_tip(slot.sender)? == header.compute_tip_digest(prev.id)).then_some(prev)
+        let is_equal = self.storage.get_pruned_tip(slot.sender)? == header.compute_tip_digest(prev.id);
+        (is_equal && !self.storage.is_pruned_update_expired(prev.slot, header.timestamp_micros())).then_some(prev)
     }
 
     fn poll_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Poll<Option<MessageRef>> {

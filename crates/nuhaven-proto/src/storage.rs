@@ -39,6 +39,9 @@ pub trait Storage: Send {
     /// Returns how many more [`Record::SavedKey`]s fit the size limit. At 0, those that no client caused are dropped.
     fn count_free_keys(&mut self) -> u64;
 
+    /// Returns the age limit, after which a [`Record::SavedKey`] expires.
+    fn get_max_age_micros(&mut self) -> u64;
+
     /// Answers `lookup` without reading a file. The methods above may read one, and wait while it is unreadable.
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory>;
 
@@ -60,6 +63,9 @@ pub trait Storage: Send {
 
     /// Returns the digest, with its own id, of the latest message that was the last delivery of `sender` when it was pruned.
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest>;
+
+    /// Returns whether the log remembers the pruned delivery in `slot`, and its key has expired at `timestamp_micros`.
+    fn is_pruned_update_expired(&mut self, slot: Slot, timestamp_micros: u64) -> bool;
 
     /// Lists the pruned deliveries that the log remembers and that `header` may repeat, each with its content key. They
     /// have its sender and its idempotency key, unexpired at its timestamp, and belong to other incarnations.

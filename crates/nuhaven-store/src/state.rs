@@ -195,6 +195,8 @@ pub struct State {
     pub min_key_micros: u64,
     /// The number of saved keys that the size limit has room for.
     pub max_key_count: u64,
+    /// See [`crate::Config::max_age`].
+    pub max_age_micros: u64,
     /// Disjoint and ascending. They cover the retained entries of the closed segments.
     pub runs: Arc<Vec<Run>>,
     pub cache: MessageCache,

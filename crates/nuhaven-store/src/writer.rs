@@ -281,6 +281,10 @@ impl Storage for Writer {
         select_key(durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key)))
     }
 
+    fn get_max_age_micros(&mut self) -> u64 {
+        self.shared.state.read().max_age_micros
+    }
+
     fn count_free_keys(&mut self) -> u64 {
         self.evict_durable_batches();
         let state = self.shared.state.read();
@@ -338,6 +342,10 @@ impl Storage for Writer {
     fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
         let log = &self.shared.state.read().log;
         log.updates.pruned_copies.find_copy(&log.pruned_updates, slot, end)
+    }
+
+    fn is_pruned_update_expired(&mut self, slot: Slot, timestamp_micros: u64) -> bool {
+        self.shared.state.read().log.pruned_updates.is_expired(slot, timestamp_micros)
     }
 
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest> {

@@ -206,6 +206,10 @@ impl Storage for ObservedStorage {
         self.writer.find_saved_key(key_hash, may_be_retained)
     }
 
+    fn get_max_age_micros(&mut self) -> u64 {
+        self.writer.get_max_age_micros()
+    }
+
     fn count_free_keys(&mut self) -> u64 {
         self.writer.count_free_keys()
     }
@@ -216,6 +220,10 @@ impl Storage for ObservedStorage {
 
     fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
         self.writer.find_pruned_copy(slot, end)
+    }
+
+    fn is_pruned_update_expired(&mut self, slot: Slot, timestamp_micros: u64) -> bool {
+        self.writer.is_pruned_update_expired(slot, timestamp_micros)
     }
 
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<nuhaven_proto::message::UpdateDigest> {

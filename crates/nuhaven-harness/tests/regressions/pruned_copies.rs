@@ -139,14 +139,24 @@ fn known_issue_u23_node_that_was_stopped_hides_an_equal_update_after_the_age_lim
     assert!(is_later_equal_update_a_record(&mut run, &first), "known issue U23: the new update is an alias");
 }
 
-#[test]
-#[should_panic(expected = "known issue U25")]
-fn known_issue_u25_roster_change_hides_an_equal_update_after_the_age_limit() {
+/// Prunes `copy_count` copies of an update and changes the roster. Returns whether a later equal update is a record.
+fn is_equal_update_a_record_after_roster_change(copy_count: usize) -> bool {
     let mut run = start_run();
-    let first = sign_chain(&run, 1, None, [create_content(0, &[])]);
+    let first = sign_chain(&run, 1, None, vec![create_content(0, &[]); copy_count]);
     deliver_and_prune(&mut run, &first);
     run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
     run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
     run.run_for(TOTALITY_MS);
-    assert!(is_later_equal_update_a_record(&mut run, &first[0]), "known issue U25: the new update is an alias");
+    is_later_equal_update_a_record(&mut run, &first[copy_count - 1])
+}
+
+#[test]
+fn equal_update_after_the_age_limit_and_a_roster_change_is_a_record() {
+    assert!(is_equal_update_a_record_after_roster_change(1), "the new update is an alias");
+}
+
+#[test]
+#[should_panic(expected = "known issue U25")]
+fn known_issue_u25_roster_change_hides_an_update_that_equals_an_expired_alias() {
+    assert!(is_equal_update_a_record_after_roster_change(2), "known issue U25: the new update is an alias");
 }

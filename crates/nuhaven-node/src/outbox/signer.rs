@@ -94,7 +94,8 @@ impl Outbox {
         })
         .await?;
         match refusal {
-            Some((_, error)) if is_temporary(&error) => Err(error),
+            // `keys_full` can last for the whole age limit, so the update fails like a direct publish.
+            Some((_, error)) if is_temporary(&error) && error.0.code != "keys_full" => Err(error),
             Some((update, error)) => self.record_failure(&update, error).await,
             None => Ok(()),
         }

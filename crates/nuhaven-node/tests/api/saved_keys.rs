@@ -37,8 +37,9 @@ fn recover_messages(network: &mut Network, messages: &[Message]) {
     network.nodes[0].wait_for_delivery(&get_id(messages.last().unwrap()));
 }
 
-/// Returns the status of a lookup by outbox id after a disk loss. With `is_key_reused`, an expired update has the same key.
-fn look_up_after_disk_loss(is_key_reused: bool) -> u16 {
+/// Returns the status of a lookup by outbox id after a disk loss. With `is_key_reused`, an update of
+/// `first_age` has the same key.
+fn look_up_after_disk_loss(is_key_reused: bool, first_age: Duration) -> u16 {
     let mut network = create_network();
     network.start_stopped_nodes();
     // The key hash and the outbox id depend on the token, so a real request supplies them.
@@ -54,7 +55,7 @@ fn look_up_after_disk_loss(is_key_reused: bool) -> u16 {
     }
 
     let mut sender = Incarnation::new(&network, 0, 1);
-    sender.draft.timestamp_micros = compute_timestamp_micros(EXPIRED_AGE);
+    sender.draft.timestamp_micros = compute_timestamp_micros(first_age);
     let key_hash = if is_key_reused { content.key_hash } else { KeyHash::from_key(b"other") };
     let expired = sender.sign_content(Content { key_hash, payload: "open".into(), ..content.clone() });
     sender.draft.timestamp_micros = compute_timestamp_micros(Duration::ZERO);
@@ -63,10 +64,21 @@ fn look_up_after_disk_loss(is_key_reused: bool) -> u16 {
 }
 
 #[test]
+fn disk_loss_does_not_restore_the_expired_use_of_a_key() {
+    assert_eq!(look_up_after_disk_loss(false, EXPIRED_AGE), 200, "precondition: an outbox id survives a disk loss");
+    assert_eq!(look_up_after_disk_loss(true, EXPIRED_AGE), 200, "the outbox id of a saved update is unknown");
+}
+
+#[test]
 #[should_panic(expected = "known issue U24")]
-fn known_issue_u24_disk_loss_restores_the_expired_use_of_a_key() {
-    assert_eq!(look_up_after_disk_loss(false), 200, "precondition: an outbox id survives a disk loss");
-    assert_ne!(look_up_after_disk_loss(true), 404, "known issue U24: the outbox id of a saved update is unknown");
+fn known_issue_u24_disk_loss_restores_a_key_that_expired_under_a_lower_age_limit() {
+    let first_age = Duration::from_hours(24);
+    assert_eq!(look_up_after_disk_loss(false, first_age), 200, "precondition: an outbox id survives a disk loss");
+    assert_ne!(
+        look_up_after_disk_loss(true, first_age),
+        404,
+        "known issue U24: the outbox id of a saved update is unknown"
+    );
 }
 
 /// Returns whether node 0 refuses, sends or fails an update that is queued while it has `key_count` keys.
@@ -96,10 +108,9 @@ fn resolves_queued_update(key_count: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue N22")]
-fn known_issue_n22_node_without_room_for_a_key_neither_sends_nor_fails_a_queued_update() {
+fn node_without_room_for_a_key_fails_a_queued_update() {
     assert!(resolves_queued_update(EXCESS_KEY_COUNT / 2), "precondition: a node with room sends the update");
-    assert!(resolves_queued_update(EXCESS_KEY_COUNT), "known issue N22: the update stays queued");
+    assert!(resolves_queued_update(EXCESS_KEY_COUNT), "the update stays queued");
 }
 
 /// Returns whether node 0 answers `keys_full` after it has fetched `message_count` own messages whose keys have expired.
@@ -116,8 +127,7 @@ fn refuses_update_after_disk_loss(message_count: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue N23")]
-fn known_issue_n23_expired_keys_fill_their_share_after_a_disk_loss() {
+fn expired_keys_do_not_fill_their_share_after_a_disk_loss() {
     assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT / 2), "precondition: a node with room publishes");
-    assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT), "known issue N23: a new update gets keys_full");
+    assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT), "a new update gets keys_full");
 }

@@ -463,7 +463,11 @@ impl Publisher {
         }
         self.close_slot(now, limits, log, slot.seq, id);
         log.append(Record::Delivery(header, notes));
-        updates::save_key(log, header.key_hash(), digest, original.unwrap_or(header.reference()), is_from_client);
+        // Saving the key of a fetched message would restart its lifetime, even if it expired before the disk loss.
+        let age_micros = notes.delivered_at_micros.saturating_sub(header.timestamp_micros());
+        if is_from_client || age_micros <= log.storage.get_max_age_micros() {
+            updates::save_key(log, header.key_hash(), digest, original.unwrap_or(header.reference()), is_from_client);
+        }
         let new =
             original.map(|reference| Published { reference, batch: log.request_sync(), state: PublishState::Saved });
         self.events.extend(new.map(|new| Event::Replaced { old: id, new }));

@@ -87,7 +87,8 @@ impl Flusher {
     pub(super) fn update_key_limits(&self) {
         let mut state = self.shared.state.write();
         state.max_key_count = KeyFile::estimate_entry_count(self.get_max_key_bytes());
-        state.min_key_micros = state.log.extension.clock_micros.saturating_sub(self.get_max_age_micros());
+        state.max_age_micros = self.get_max_age_micros();
+        state.min_key_micros = state.log.extension.clock_micros.saturating_sub(state.max_age_micros);
     }
 
     /// Deletes one expired file, or runs one step of a merge.
