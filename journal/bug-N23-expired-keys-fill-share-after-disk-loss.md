@@ -1,4 +1,4 @@
-# N23 (open): after a disk loss, expired keys fill their share
+# N23: after a disk loss, expired keys fill their share
 
 **Found by** a tester of idempotency keys and retention (model-labelled), on real processes. It is a regression of the fix of N15.
 
@@ -7,6 +7,10 @@ for a whole age limit. So did a retry of its newest saved update, once that was 
 
 **Cause.** Each fetched own message gets a saved key with the present time. The oldest are fetched first and take the room, so the newest are dropped.
 
-**Possible fix**, not tried. Keep no key for a fetched message whose timestamp is older than the age limit.
+**Fix.** The publisher saves no key for a delivery that no client of this node caused and whose timestamp is older than the age limit. Such a message still answers a retry while it is retained.
+Reserving a part of the share for clients would still drop the newest keys, and turn their retries into second updates.
 
-**Test.** `known_issue_n23_expired_keys_fill_their_share_after_a_disk_loss` shows the refused new update.
+**Test.** `expired_keys_do_not_fill_their_share_after_a_disk_loss` failed before the fix. On four real processes, the tester's new update and retry both got 201.
+
+**Cost.** This decision uses the wall clock, since a lost disk takes the running time with it. If the clock is ahead, or the node was stopped or the update queued for long, a fetched key can
+end with its message, earlier than it would have without the disk loss. A retry after that is a new update. An unexpired fetched key still gets a whole new age limit.
