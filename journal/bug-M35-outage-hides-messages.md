@@ -18,7 +18,6 @@
 - Totality and order: a sender does not sign a stranded saved update again, and its next update arrives without it. See `known_issue_m35_sender_skips_a_stranded_update_whose_sector_is_unreadable`.
 
 A pending update that becomes `failed` for this reason keeps the outbox promise.
-**Cost.** These readers still take a sector for lost if it fails repeatedly while the ends of its file are readable.
 
 ## A regression: one unreadable segment stopped all pruning
 

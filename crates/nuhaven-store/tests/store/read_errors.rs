@@ -242,3 +242,28 @@ fn known_issue_m35_pruning_forgets_an_update_whose_sector_is_unreadable() {
     assert!(remembers_pruned_update(false), "precondition: the store remembers a readable update");
     assert!(remembers_pruned_update(true), "known issue M35: a copy of the update would be a record");
 }
+
+/// Returns the number of entries an hour after the expiry of an unreadable segment with two deliveries.
+fn count_entries_after_expiry(has_alias: bool) -> u64 {
+    let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..2, 1000));
+    let open_store = |nonce| {
+        let config = Config { max_age: Duration::from_mins(2), scrub_bytes_per_second: 0, ..Config::new(nonce) };
+        TestStore::try_open(disk.clone(), config).unwrap()
+    };
+    let mut store = open_store(1);
+    store.deliver_messages(&messages[..1]);
+    let notes = DeliveryNotes { duplicate_of: has_alias.then(|| messages[0].header().id()), ..Default::default() };
+    store.commit_records(&[Record::Message(&messages[1]), Record::Delivery(messages[1].header(), &notes)]);
+    drop(store);
+    let mut store = open_store(2);
+    disk.fail_reads(Some("0000000000000000.log"));
+    store.advance_minutes(62).unwrap();
+    store.reader.get_statistics().entry_count
+}
+
+#[test]
+#[should_panic(expected = "known issue M42")]
+fn known_issue_m42_unreadable_segment_with_an_alias_stops_all_pruning() {
+    assert_eq!(count_entries_after_expiry(false), 0, "precondition: a segment without an alias is pruned");
+    assert_eq!(count_entries_after_expiry(true), 0, "known issue M42: the segment is not pruned");
+}
