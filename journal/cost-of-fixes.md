@@ -1,6 +1,6 @@
-# What the fixes of 0.3.0 cost
+# What the fixes cost
 
-## The message path
+## The message path in 0.3.0
 
 `nuhaven-harness run --nodes 50 --rate 2000 --network wan --byzantine 0.2 --behavior mixed`, release builds, alternately, on an otherwise idle host with 32 AMD EPYC cores.
 Every run delivered all 19,983 messages everywhere without a violation.
@@ -25,3 +25,15 @@ A tester of the roster fixes (model-labelled) ran 20 processes of 2f87f10 on loo
 | Whole run | 0.24 | 2.24 |
 
 In other runs, additions had outliers of 3 to 7.6 s, which were not separated from the host's load.
+
+## The message path in 0.4.0
+
+The same command and method, on a host with the same processor. Every run delivered all 19,983 messages everywhere without a violation.
+
+| Commit | CPU per delivery, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| c2e6028 (0.2.0) | 105, 84.8, 80.7 | 799, 680, 740 | 2,281, 3,616, 2,120 |
+| 2339369 | 93.0, 87.2, 88.3 | 721, 729, 724 | 1,903, 1,343, 2,251 |
+
+Other tenants delayed the first old run. Against the other two, the new code takes about 7% more CPU per delivery, which three runs cannot confirm.
+The p99 varies too much to show a change. The other costs are wire version 4, log format 4, the 429 `keys_full`, and the waits that each bug's entry names.
