@@ -1,12 +1,14 @@
-# M42 (open): an unreadable segment that holds an alias stops all pruning
+# M42: an unreadable segment that holds an alias stops all pruning
 
 **Found by** a tester of the storage fixes (model-labelled), on real processes. It is a regression of the fix of M33, and release 0.3.0 does not have it.
 
 **Symptom.** The oldest segment held an alias and became unreadable for good. The node pruned nothing more, and grew to 49 MiB with a limit of 16 MiB.
-That run preceded the fix of the [same symptom without an alias](bug-M35-outage-hides-messages.md). The test shows that this case remains.
+That run preceded the fix of the [same symptom without an alias](bug-M35-outage-hides-messages.md). It still showed after that fix.
 
 **Cause.** `list_copy_records` returns the read error of `read_format_version` without asking `check_file_readable` whether it is an outage.
 
-**Possible fix**, not tried. Pass that error through the same check.
+**Fix.** That error passes through the same check.
 
-**Test.** `known_issue_m42_unreadable_segment_with_an_alias_stops_all_pruning`.
+**Test.** `unreadable_segment_with_an_alias_is_pruned`.
+
+**Cost.** The node forgets the aliases of such a segment, as release 0.3.0 did.

@@ -41,10 +41,10 @@ impl Shared {
         let mut results = self.load_messages(requests, with_payload);
         for (&request, result) in requests.iter().zip(&mut results).filter(|(_, result)| result.is_none()) {
             // An outage can end before the first check, or start after it.
-            self.check_file_readable(request.1)?;
+            self.check_file_readable(request.1.offset)?;
             *result = self.load_messages(&[request], with_payload).pop().flatten();
             if result.is_none() {
-                self.check_file_readable(request.1)?;
+                self.check_file_readable(request.1.offset)?;
             }
         }
         Ok(results)
@@ -60,9 +60,21 @@ impl Shared {
         Ok(headers)
     }
 
-    /// Fails if the first and last sectors of the segment of `location`, and of the newest other one, are unreadable.
-    fn check_file_readable(&self, location: Location) -> Result<(), StoreError> {
-        let Some(segment) = self.state.read().find_segment(location.offset) else { return Ok(()) };
+    /// Returns `None` if the checkpoint of `segment` is damaged or unreadable, but fails while the whole log is.
+    pub fn read_format_version_unless_outage(&self, segment: &Segment) -> Result<Option<u8>, StoreError> {
+        // An outage can end before the first check.
+        for _ in 0..2 {
+            match self.read_format_version(segment) {
+                Err(StoreError::Unreadable { .. }) => self.check_file_readable(segment.offset)?,
+                result => return Ok(result.ok()),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if the first and last sectors of the segment of `log_offset`, and of the newest other one, are unreadable.
+    fn check_file_readable(&self, log_offset: u64) -> Result<(), StoreError> {
+        let Some(segment) = self.state.read().find_segment(log_offset) else { return Ok(()) };
         let other = self.state.read().log.segments.iter().rfind(|other| other.offset != segment.offset).copied();
         let read_byte = |file, offset| {
             let result = self.file_system.read_range(file, offset..offset + 1);

@@ -274,10 +274,8 @@ impl Flusher {
         let has_aliases =
             entries.iter().filter_map(StoredEntry::as_delivery).any(|delivery| delivery.notes.duplicate_of.is_some());
         // Format 1 sets `duplicate_of` for an equal idempotency key alone.
-        match has_aliases.then(|| self.shared.read_format_version(segment)) {
-            Some(Err(error @ StoreError::Unreadable { .. })) => return Err(error),
-            Some(Ok(1) | Err(_)) => return Ok(Vec::new()),
-            _ => {}
+        if has_aliases && self.shared.read_format_version_unless_outage(segment)?.is_none_or(|version| version == 1) {
+            return Ok(Vec::new());
         }
         let state = self.shared.state.read();
         let selected = select_remembered_slots(&state, entries, self.config.segment_size);

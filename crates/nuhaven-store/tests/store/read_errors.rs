@@ -262,8 +262,7 @@ fn count_entries_after_expiry(has_alias: bool) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue M42")]
-fn known_issue_m42_unreadable_segment_with_an_alias_stops_all_pruning() {
+fn unreadable_segment_with_an_alias_is_pruned() {
     assert_eq!(count_entries_after_expiry(false), 0, "precondition: a segment without an alias is pruned");
-    assert_eq!(count_entries_after_expiry(true), 0, "known issue M42: the segment is not pruned");
+    assert_eq!(count_entries_after_expiry(true), 0, "the segment is not pruned");
 }
