@@ -3,7 +3,7 @@
 **Found by** a tester of the storage fixes (model-labelled), on real processes. It is a regression of the fix of M33, and release 0.3.0 does not have it.
 
 **Symptom.** The oldest segment held an alias and became unreadable for good. The node pruned nothing more, and grew to 49 MiB with a limit of 16 MiB.
-That run preceded the fix of the [same symptom without an alias](bug-M35-outage-hides-messages.md). It still showed after that fix.
+It still showed after the fix of the [same symptom without an alias](bug-M35-outage-hides-messages.md), also with only two bad sectors.
 
 **Cause.** `list_copy_records` returns the read error of `read_format_version` without asking `check_file_readable` whether it is an outage.
 

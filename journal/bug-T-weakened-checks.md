@@ -73,3 +73,11 @@ All runs with 300/s have the documented arguments and seed 1, on 20 shared cores
 - An upgrade from 720d581 with 5 nodes, 80/s, logs of 4 and 8 MiB and 9 roster changes passed, with an unsaturated recorder, after the second change below.
 
 The check changed twice. It ranks an update by its lowest copy, like the order check above, and it accepts one copy per roster version. Each has a test with a negative case.
+
+### On a quiet host
+
+The documented command at 830abc6, once, with an unsaturated recorder: 35,523 messages, 698,639 records, 1,288 aliases and 14 faults. It **failed**, and no other line had a violation.
+
+- `totality_time` and `recovery_time`: the node with 16 MiB needed 10.3 s after a wipe, and was killed 5.01 s after a restore, before it was ready. That matches M19, and was not traced.
+- `sender_order`, 18 reports. The one that was traced is the case above: an update that was queued after a restore failed with `outcome_unknown` at the next start, and its client's retry
+  followed newer updates. The node reported that failure, but the client never read it.

@@ -149,6 +149,31 @@ fn unverified_link_is_neither_a_link_nor_a_reply() {
 }
 
 #[test]
+#[should_panic(expected = "known issue N17")]
+fn known_issue_n17_reply_to_an_old_alias_reads_a_file_on_the_server_thread() {
+    let mut network = Network::create(1, |node| node.config.retention.max_size_mib = 8);
+    let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 0, number).sign_text("closed"));
+    write_deliveries(&network.nodes[0], &[create_plain(&first), create_copy(&second, &first)]);
+    network.start_stopped_nodes();
+    let (node, timeout) = (&network.nodes[0], std::time::Duration::from_secs(60));
+    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    let mut lines = node.get("/v1/deliveries?follow=true").timeout(timeout).read_lines();
+    assert!(lines.any(|line| matches!(line, StreamLine::Heartbeat(_))));
+    node.publish("opens a segment");
+    assert!(lines.any(|line| matches!(line, StreamLine::Delivery(_))));
+    let read_guard = node.file_system.block_reads(Some("server"));
+    // The stream reads the reply either before or after the publish is answered.
+    let request = node.post(&format!("/v1/messages?link={}", get_id(&second))).body("detour");
+    let is_answered = request.timeout(timeout / 6).send().is_ok() && {
+        std::thread::sleep(timeout / 60);
+        node.get("/livez").timeout(timeout / 6).send().is_ok()
+    };
+    drop(read_guard);
+    assert!(lines.any(|line| matches!(line, StreamLine::Delivery(record) if record.links == [get_id(&first)])));
+    assert!(is_answered, "known issue N17");
+}
+
+#[test]
 fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
     for damaged_index in [0, 1] {
         let mut network = Network::create(1, |_| {});
