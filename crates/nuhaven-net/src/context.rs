@@ -9,7 +9,7 @@ use nuhaven_proto::types::MemberId;
 
 use crate::batch::Batch;
 use crate::handshake::{Identity, MAC_SIZE};
-use crate::introduction::Introduction;
+use crate::introduction::{Introduction, WITHHELD_KEY};
 use crate::rate_limit::RateLimit;
 use crate::resolver::Resolver;
 use crate::{Config, Counters};
@@ -33,6 +33,7 @@ pub struct Context {
     pub initiations: BTreeMap<[u8; MAC_SIZE], MemberId>,
     pub rejection_limit: RateLimit,
     pub own_introduction: Introduction,
+    pub sends_invitations: bool,
     pub counters: Counters,
     pub memory: MemoryUsage,
     /// Queued bytes that wait only for the scheduler.
@@ -73,6 +74,7 @@ impl Context {
             initiations: BTreeMap::new(),
             rejection_limit: RateLimit::default(),
             own_introduction: Introduction::default(),
+            sends_invitations: false,
             counters: Counters::default(),
             memory: MemoryUsage::default(),
             uplink_backlog: 0,
@@ -87,6 +89,12 @@ impl Context {
         self.own_introduction =
             Introduction { roster_version: roster.version, transport_key: transport_key.unwrap_or_default() };
         self.update_source_names(roster);
+    }
+
+    /// Returns the introduction for a rejection. Its key would let the initiator fetch the roster, as an invitation does.
+    pub fn get_rejection_introduction(&self) -> Introduction {
+        let transport_key = if self.sends_invitations { self.own_introduction.transport_key } else { WITHHELD_KEY };
+        Introduction { transport_key, ..self.own_introduction }
     }
 
     fn update_source_names(&mut self, roster: &Roster) {

@@ -233,22 +233,34 @@ fn revoked_node_refuses_a_roster_that_it_cannot_spread() {
     testnet.spawn_client(0, "roster apply latest").expect_failure("apply it at another member");
 }
 
-#[test]
-#[should_panic(expected = "known issue R27")]
-fn known_issue_r27_member_with_a_rotated_key_spreads_a_refused_version() {
+/// Starts a member of version 3 with version 4, which `apply` has refused, and returns the founder's resulting version.
+fn start_member_with_refused_version(rotates_key: bool) -> Value {
     let testnet = start_testnet(1);
     (1..3).for_each(|index| sign_edit(&testnet, &format_addition(&testnet, index)));
     testnet.spawn_client(0, "roster apply latest").expect_success();
-    let key = testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
-    testnet.spawn_command(&format!("roster rotate --name new-1 --public-key {key} latest")).expect_success();
+    if rotates_key {
+        let key =
+            testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
+        testnet.spawn_command(&format!("roster rotate --name new-1 --public-key {key} latest")).expect_success();
+        fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("new-1/node.key")).unwrap();
+    }
     sign_edit(&testnet, &format_addition(&testnet, 3));
     testnet.spawn_client(0, "roster apply latest").expect_failure("have not caught up");
     assert_eq!(wait_for_status(&testnet, "testnet/node-0000", |_| true)["roster_version"], 3, "precondition");
-    fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("new-1/node.key")).unwrap();
-    let _rotated_node = start_new_node(&testnet, 1);
+    let _node = start_new_node(&testnet, 1);
     wait_for_status(&testnet, "new-1", |_| true);
     let deadline = Instant::now() + Duration::from_secs(45);
     let is_finished = |status: &Value| status["roster_version"] != 3 || Instant::now() >= deadline;
-    let version = &wait_for_status(&testnet, "testnet/node-0000", is_finished)["roster_version"];
-    assert_eq!(version, 3, "known issue R27: the refused version is in force");
+    wait_for_status(&testnet, "testnet/node-0000", is_finished)["roster_version"].take()
+}
+
+#[test]
+fn member_with_a_rotated_key_does_not_spread_a_refused_version() {
+    assert_eq!(start_member_with_refused_version(true), 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue R27")]
+fn known_issue_r27_member_with_an_accepted_key_spreads_a_refused_roster_file() {
+    assert_eq!(start_member_with_refused_version(false), 3, "known issue R27: the refused version is in force");
 }
