@@ -14,6 +14,7 @@ mod network;
 mod pending;
 mod prepared_log;
 mod pruned_copies;
+mod retention;
 mod roster_forks;
 mod script;
 mod searches;
