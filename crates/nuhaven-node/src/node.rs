@@ -167,7 +167,7 @@ pub fn run_until(
     runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
     let router = api::create_router(member_id, handle.clone(), reader.clone(), outbox.clone(), tokens, &server);
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
-    let result = runtime.block_on(server.serve(router, end_waits, async {
+    let serve = server.serve(router, end_waits, async {
         tokio::select! {
             result = stop => result?,
             () = handle.wait_for_exit() => {}
@@ -175,7 +175,9 @@ pub fn run_until(
         reader.cancel_read_retries();
         let _ = handle.call(|event_loop| event_loop.limit_publish_timeouts(server::CLOSE_TIMEOUT / 2)).await;
         Ok(())
-    }));
+    });
+    // This thread runs every request, so a hanging disk must not block it.
+    let result = nuhaven_store::run_without_files(|| runtime.block_on(serve));
     reader.cancel_read_retries();
     drop(runtime);
     threads.stop()?;

@@ -20,6 +20,7 @@ mod flusher;
 mod index;
 mod key_file;
 mod lookup_queue;
+mod nonblocking;
 mod outage;
 mod pruned_copies;
 mod pruned_updates;
@@ -46,6 +47,7 @@ pub use file_system::memory::{MemoryFileSystem, StringPool};
 pub use file_system::{FileId, FileSystem, disk::DiskFileSystem};
 pub use filter::Filter;
 pub use flusher::Flusher;
+pub use nonblocking::{run_without_files, try_read_from_memory};
 pub use reader::Reader;
 pub use verify::verify;
 pub use writer::Writer;
@@ -54,9 +56,9 @@ pub use writer::Writer;
 pub fn open(file_system: impl FileSystem, config: Config) -> Result<(Writer, Flusher, Reader, Recovered), StoreError> {
     config.check_limits()?;
     let (state, archive, repair_count) = recovery::recover_log(&file_system, &config)?;
-    let shared = Arc::new(shared::Shared::new(Box::new(file_system), state));
+    let shared = Arc::new(shared::Shared::new(Box::new(nonblocking::CheckedFileSystem(file_system)), state));
     shared.repair_count.store(repair_count, std::sync::atomic::Ordering::Relaxed);
     let recovered = recovery::build_recovered(&shared, archive)?;
-    let flusher = Flusher::new(shared.clone(), config)?;
+    let flusher = nonblocking::run_as_flusher(|| Flusher::new(shared.clone(), config))?;
     Ok((Writer::new(shared.clone()), flusher, Reader::new(shared), recovered))
 }

@@ -7,12 +7,12 @@ use nuhaven_proto::storage::{FinishedLookup, Found, Lookup};
 use nuhaven_proto::types::{MessageId, MessageRef, Slot};
 
 use crate::index::Key;
-use crate::record::StoredDelivery;
+use crate::record::{StoredDelivery, StoredEntry};
 use crate::shared::{Loaded, Shared};
 use crate::state::{Floors, Segment, State};
 use crate::{Cursor, Delivery, ReadError, Statistics, StoreError};
 
-/// Its methods may block on a disk read, but never on a write or an fsync.
+/// Its methods may block on a disk read, except in [`crate::run_without_files`], but never on a write or an fsync.
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) shared: Arc<Shared>,
@@ -65,10 +65,32 @@ impl Reader {
         Some(self.shared.state.read().find_retained_segment(position)?.positions())
     }
 
-    /// The frontier before the segment of `position`. `None` if that is pruned or unreadable.
-    pub fn read_segment_frontier(&self, position: u64) -> Option<Frontier> {
-        let segment = self.shared.state.read().find_retained_segment(position)?;
-        self.read_start_frontier(&segment)
+    /// The last slot of each incarnation before the segment of `position`, in ascending order. If the checkpoint of that
+    /// segment is damaged or unreadable, it adds the entries since the last readable one.
+    pub fn read_segment_frontier(&self, position: u64) -> Result<Vec<Slot>, ReadError> {
+        let (mut floors, mut position) = (Floors::default(), position);
+        loop {
+            let state = self.shared.state.read();
+            let segment = state.find_retained_segment(position);
+            let segment = segment.ok_or_else(|| ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() })?;
+            if segment.first_position == state.positions().start {
+                floors.extend(state.log.pruned_floors.last_slots());
+                break;
+            }
+            position = segment.first_position - 1;
+            let previous = state.find_retained_segment(position).expect("position is retained");
+            drop(state);
+            if let Some(frontier) = self.read_start_frontier(&segment) {
+                floors.extend(frontier.chains().map(|chain| chain.last));
+                break;
+            }
+            let Some(entries) = self.shared.read_stored_entries(previous.positions())? else {
+                position = segment.first_position;
+                continue;
+            };
+            floors.extend(entries.iter().map(StoredEntry::last_slot));
+        }
+        Ok(floors.last_slots().collect())
     }
 
     /// Records that a client waits at `cursor`, so that a commit larger than the log is not pruned before it can read.
@@ -107,17 +129,6 @@ impl Reader {
     /// Returns the retained delivery `id` if it is recent enough to be found without a file read.
     pub fn find_recent_by_id(&self, id: MessageId) -> Option<MessageRef> {
         Some(self.shared.try_find_delivery(Key::Id(id), 0).ok()??.1.reference)
-    }
-
-    /// Returns whether the entries at `positions`, which must be durable, are in memory with their messages.
-    pub fn is_cached(&self, positions: std::ops::Range<u64>) -> bool {
-        let state = self.shared.state.read();
-        let Some(start) = positions.start.checked_sub(state.active_segment().first_position) else { return false };
-        let entries =
-            state.active_index.list_entries(start as usize..(start + positions.end - positions.start) as usize);
-        entries
-            .iter()
-            .all(|entry| entry.as_delivery().is_none_or(|stored| state.cache.get(stored.location.offset).is_some()))
     }
 
     /// Returns the log format in which the delivery `id` was recorded, or `None` if it is pruned.

@@ -17,6 +17,7 @@ use crate::block::{BlockFile, BlockReader};
 use crate::file_system::sectors::read_patched_range;
 use crate::index::{Key, MemoryIndex, page::PageFile, recent::LoadedIndexes, table};
 use crate::lookup_queue::LookupQueue;
+use crate::nonblocking::{TrackedLock, is_file_access_allowed};
 use crate::record::{
     Location, LogRecord, StoredDelivery, StoredEntry, StoredMessage, decode_records, to_mirror_reference,
 };
@@ -32,8 +33,8 @@ const SEARCH_STEP_ENTRY_COUNT: u64 = 4096;
 pub struct Shared {
     pub file_system: Box<dyn FileSystem>,
     pub salt: u64,
-    pub state: RwLock<State>,
-    pub loaded_indexes: Mutex<LoadedIndexes>,
+    pub state: TrackedLock<RwLock<State>>,
+    pub loaded_indexes: TrackedLock<Mutex<LoadedIndexes>>,
     pub queue: Mutex<Queue>,
     pub queue_changed: Condvar,
     pub lookups: Mutex<LookupQueue>,
@@ -43,7 +44,7 @@ pub struct Shared {
     pub failure: OnceLock<String>,
     pub are_retries_cancelled: Mutex<bool>,
     pub retries_cancelled: Condvar,
-    pub damage: Mutex<Damage>,
+    pub damage: TrackedLock<Mutex<Damage>>,
     pub repair_count: AtomicU64,
     pub sync_count: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -132,8 +133,8 @@ impl Shared {
         Self {
             file_system,
             salt: state.salt,
-            state: state.into(),
-            loaded_indexes: Mutex::default(),
+            state: TrackedLock(state.into()),
+            loaded_indexes: TrackedLock::default(),
             queue: Mutex::default(),
             queue_changed: Condvar::new(),
             lookups: Mutex::default(),
@@ -142,7 +143,7 @@ impl Shared {
             failure: OnceLock::new(),
             are_retries_cancelled: false.into(),
             retries_cancelled: Condvar::new(),
-            damage: Mutex::default(),
+            damage: TrackedLock::default(),
             repair_count: 0.into(),
             sync_count: 0.into(),
             written_bytes: 0.into(),
@@ -461,7 +462,7 @@ impl Shared {
         let state = self.state.read();
         let is_retained = position >= state.positions().start;
         let mut damage = self.damage.lock();
-        if is_retained {
+        if is_retained && is_file_access_allowed() {
             damage.insert_message(reference, position);
             damage.requested.insert(reference);
         }
@@ -469,7 +470,7 @@ impl Shared {
     }
 
     pub fn report_damaged_index(&self, file: FileId) {
-        if self.damage.lock().index_files.insert(file) {
+        if is_file_access_allowed() && self.damage.lock().index_files.insert(file) {
             tracing::warn!(%file, "an index file is damaged or missing and will be rebuilt");
         }
     }

@@ -23,7 +23,7 @@ impl Default for AliasResolver {
 }
 
 impl AliasResolver {
-    pub fn covers_position(&self, position: u64) -> bool {
+    fn covers_position(&self, position: u64) -> bool {
         position <= self.end_position.load(Ordering::Acquire)
     }
 

@@ -1,6 +1,7 @@
 //! Runs of encoded records, and the cache through which streams at the end of the log share them.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::sync::{Arc, Weak};
+use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use nuhaven_client::types::{self, StreamLine};
@@ -8,6 +9,7 @@ use nuhaven_proto::message::Header;
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::types::{MessageId, Slot};
 use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader};
+use tokio::sync::Mutex;
 
 use super::alias::{AliasResolver, find_original};
 use super::encode::{DeliveryWriter, JsonWriter, encode_canonical_header, get_member_name};
@@ -136,6 +138,7 @@ impl Record {
 }
 
 /// What a stream reads next.
+#[derive(Clone)]
 pub struct ChunkRequest {
     pub format: Format,
     /// A shared chunk ignores it.
@@ -214,9 +217,22 @@ impl Chunk {
 pub struct ChunkCache {
     chunks: VecDeque<Arc<Chunk>>,
     byte_count: usize,
+    /// The format and the start position of each shared read in progress.
+    read_locks: Vec<(Format, u64, Weak<Mutex<()>>)>,
 }
 
 impl ChunkCache {
+    /// Returns the lock of the shared read after `after`, so that one stream runs it and the others find its chunk.
+    pub fn get_read_lock(&mut self, format: Format, after: Cursor) -> Arc<Mutex<()>> {
+        self.read_locks.retain(|(.., lock)| lock.strong_count() > 0);
+        let entry = self.read_locks.iter().find(|entry| (entry.0, entry.1) == (format, after.position()));
+        entry.and_then(|(.., lock)| lock.upgrade()).unwrap_or_else(|| {
+            let lock = Arc::default();
+            self.read_locks.push((format, after.position(), Arc::downgrade(&lock)));
+            lock
+        })
+    }
+
     pub fn find(&self, format: Format, after: Cursor) -> Option<Arc<Chunk>> {
         let mut chunks = self.chunks.iter().rev();
         chunks

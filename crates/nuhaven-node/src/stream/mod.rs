@@ -18,12 +18,12 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use chunk::{Chunk, ChunkCache, ChunkRequest};
 pub use chunk::{Format, SlotRange};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, future::OptionFuture};
 use nuhaven_client::types::{
     BLOCKED_TIMEOUT, CURSOR_HEADER, Checkpoint, END_CURSOR_HEADER, END_LINE_HEADER, Heartbeat, LastSeen, NodeState,
     Progress, StreamLine,
 };
-use nuhaven_store::{Cursor, Filter, ReadError, Reader};
+use nuhaven_store::{Cursor, Filter, ReadError, Reader, try_read_from_memory};
 use parking_lot::Mutex;
 use progress::{FrontierReport, MAX_ENTRIES_PER_LINE, list_segment_entries};
 use resume::{Action, SeenCopies, SeenSet};
@@ -368,31 +368,41 @@ impl DeliveryStream {
             seen.choose_actions(reader, shared_chunk.get_records(start..end), filter.as_deref())
         });
         let actions = actions.await.transpose()?.unwrap_or_default();
+        let remaining_count = self.remaining_count;
         let output = self.consume_chunk(&chunk, end, actions);
-        Ok(match segment.filter(|segment| segment.start > self.reported_position && !output.is_empty()) {
-            Some(segment) => self.prepend_segment_report(start, segment.start, output).await,
-            None => output,
-        })
+        match segment.filter(|segment| segment.start > self.reported_position && !output.is_empty()) {
+            Some(segment) => (self.prepend_segment_report(start, segment.start, output).await)
+                .inspect_err(|_| (self.cursor, self.remaining_count) = (start, remaining_count)),
+            None => Ok(output),
+        }
     }
 
     /// Adds the entries before `segment_start` in front of `output`, which holds the first records after `cursor`.
-    async fn prepend_segment_report(&mut self, cursor: Cursor, segment_start: u64, output: Bytes) -> Bytes {
+    async fn prepend_segment_report(
+        &mut self,
+        cursor: Cursor,
+        segment_start: u64,
+        output: Bytes,
+    ) -> Result<Bytes, ReadError> {
         let (reader, old_position) = (self.api.reader.clone(), self.reported_position);
-        let entries = run_blocking(move || list_segment_entries(&reader, old_position, segment_start)).await;
+        let entries = run_blocking(move || list_segment_entries(&reader, old_position, segment_start)).await?;
         let lines = entries.chunks(MAX_ENTRIES_PER_LINE).map(|entries| {
             let heartbeat = self.api.handle.get_heartbeat();
             let progress = Progress { heartbeat, cursor: cursor.to_string(), last_seen: entries.to_vec() };
             self.format.encode_line(cursor, &StreamLine::Progress(progress))
         });
         let bytes = lines.chain([output.clone()]).collect::<Vec<_>>().concat();
-        let Ok(lease) = self.api.memory.reserve_bytes(&self.caller, bytes.len() - output.len()) else { return output };
+        let Ok(lease) = self.api.memory.reserve_bytes(&self.caller, bytes.len() - output.len()) else {
+            return Ok(output);
+        };
         (self.reported_position, self.segment_report_lease) = (segment_start, lease);
-        bytes.into()
+        Ok(bytes.into())
     }
 
     async fn load_chunk(&self, end: Cursor) -> Result<Arc<Chunk>, ReadError> {
         let (streams, format) = (&self.api.streams, self.format);
-        if let Some(chunk) = streams.cache.lock().find(format, self.cursor) {
+        let find_cached = || streams.cache.lock().find(format, self.cursor);
+        if let Some(chunk) = find_cached() {
             return Ok(chunk);
         }
         let is_tail = self.has_reached_end && end.position() - self.cursor.position() <= MAX_TAIL_DISTANCE;
@@ -409,10 +419,15 @@ impl DeliveryStream {
             stream_count,
         };
         let read_chunk = move || Chunk::read(&api.reader, &api.streams.aliases, &api.handle.get_roster(), request);
-        let is_cached = is_tail
-            && (format.with_header || streams.aliases.covers_position(self.cursor.position()))
-            && self.api.reader.is_cached(self.cursor.position()..end.position());
-        let chunk = Arc::new(if is_cached { read_chunk() } else { run_blocking(read_chunk).await }?);
+        let read_lock = is_shared.then(|| streams.cache.lock().get_read_lock(format, self.cursor));
+        let _read_guard = OptionFuture::from(read_lock.as_ref().map(|lock| lock.lock())).await;
+        if let Some(chunk) = find_cached().filter(|_| is_shared) {
+            return Ok(chunk);
+        }
+        let chunk = Arc::new(match is_tail.then(|| try_read_from_memory(read_chunk.clone())).flatten() {
+            Some(result) => result?,
+            None => run_blocking(read_chunk).await?,
+        });
         if is_shared {
             streams.cache.lock().insert(chunk.clone());
         }

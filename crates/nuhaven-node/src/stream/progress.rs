@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use nuhaven_client::types::LastSeen;
 use nuhaven_proto::types::Slot;
-use nuhaven_store::{Cursor, Reader};
+use nuhaven_store::{Cursor, ReadError, Reader};
 
 use super::resume::SeenSet;
 use crate::api::{Api, ApiResult, Caller, Lease};
@@ -63,10 +63,14 @@ impl FrontierReport {
 }
 
 /// Lists the entries that have changed between the starts of the segments of two positions. It reads from the disk.
-pub fn list_segment_entries(reader: &Reader, old_position: u64, new_position: u64) -> Vec<LastSeen> {
-    let [old, new] =
-        [old_position, new_position].map(|position| reader.read_segment_frontier(position).unwrap_or_default());
-    new.chains().map(|chain| chain.last).filter(|&slot| !old.contains(slot)).map(create_entry).collect()
+pub fn list_segment_entries(reader: &Reader, old_position: u64, new_position: u64) -> Result<Vec<LastSeen>, ReadError> {
+    let new = match reader.read_segment_frontier(new_position) {
+        Err(ReadError::Pruned { .. }) => return Ok(Vec::new()),
+        slots => slots?,
+    };
+    // Without the old frontier, the list only has more entries.
+    let old = reader.read_segment_frontier(old_position).unwrap_or_default();
+    Ok(new.into_iter().filter(|slot| old.binary_search(slot).is_err()).map(create_entry).collect())
 }
 
 fn create_entry(slot: Slot) -> LastSeen {

@@ -149,8 +149,7 @@ fn unverified_link_is_neither_a_link_nor_a_reply() {
 }
 
 #[test]
-#[should_panic(expected = "known issue N17")]
-fn known_issue_n17_reply_to_an_old_alias_reads_a_file_on_the_server_thread() {
+fn reply_to_an_old_alias_reads_no_file_on_the_server_thread() {
     let mut network = Network::create(1, |node| node.config.retention.max_size_mib = 8);
     let [first, second] = [1, 2].map(|number| Incarnation::new(&network, 0, number).sign_text("closed"));
     write_deliveries(&network.nodes[0], &[create_plain(&first), create_copy(&second, &first)]);
@@ -170,7 +169,7 @@ fn known_issue_n17_reply_to_an_old_alias_reads_a_file_on_the_server_thread() {
     };
     drop(read_guard);
     assert!(lines.any(|line| matches!(line, StreamLine::Delivery(record) if record.links == [get_id(&first)])));
-    assert!(is_answered, "known issue N17");
+    assert!(is_answered, "the server thread waits for a read");
 }
 
 #[test]

@@ -211,8 +211,7 @@ fn gets_false_pruned_error(failure_count: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue Q33")]
-fn known_issue_q33_unreadable_segment_checkpoint_gives_a_filtered_client_a_false_410() {
+fn unreadable_segment_checkpoint_gives_a_filtered_client_no_false_410() {
     assert!(!gets_false_pruned_error(0), "precondition: the client gets no 410 without read errors");
-    assert!(!gets_false_pruned_error(u32::MAX), "known issue Q33: the client has missed no record, but gets 410");
+    assert!(!gets_false_pruned_error(u32::MAX), "the client has missed no record, but gets 410");
 }

@@ -263,7 +263,7 @@ impl Flusher {
         action: impl FnOnce(&mut Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         self.check_failure()?;
-        action(self).inspect_err(|error| {
+        crate::nonblocking::run_as_flusher(|| action(self)).inspect_err(|error| {
             self.shared.failure.get_or_init(|| error.to_string());
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Flusher;
 use crate::block::{BlockFile, FORMAT_VERSION};
 use crate::checkpoint::{Snapshot, write_checkpoint};
-use crate::file_system::sectors::{create_filler, remove_block_file};
+use crate::file_system::sectors::{create_filler, read_patched_range, remove_block_file};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
 use crate::record::encode_metadata;
 use crate::version_map::BucketKey;
@@ -48,12 +48,8 @@ impl Flusher {
         if !state.unarchived.is_empty() {
             let (offset, metadata) = (state.log.archive_size, encode_metadata(&state.unarchived));
             // Extending an archive of format 1 in place would rewrite its last sector, which a power loss can destroy.
-            let padding_size = offset.next_multiple_of(file_system.get_sector_size()) - offset;
-            if padding_size > 0 {
-                let chunks = [file_system.read_range(FileId::Archive, 0..offset)?, create_filler(padding_size)];
-                file_system.write_chunks(FileId::Temporary(0), 0, &chunks)?;
-                file_system.sync_file(FileId::Temporary(0))?;
-                file_system.rename_file(FileId::Temporary(0), FileId::Archive)?;
+            if !offset.is_multiple_of(file_system.get_sector_size()) {
+                self.pad_archive(offset)?;
             }
             let size = BlockFile::from(FileId::Archive).write_block(file_system, offset, salt, metadata, [])?;
             self.count_written_bytes(size - offset);
@@ -83,6 +79,23 @@ impl Flusher {
             state.close_segment(checkpoint_size);
         });
         Ok(())
+    }
+
+    /// Replaces the archive of `size` bytes by a copy that ends at a sector boundary.
+    fn pad_archive(&self, size: u64) -> Result<(), StoreError> {
+        let (file_system, copy) = (&*self.shared.file_system, FileId::Temporary(0));
+        let padding = create_filler(size.next_multiple_of(file_system.get_sector_size()) - size);
+        file_system.write_chunks(copy, 0, &[read_patched_range(file_system, FileId::Archive, 0..size)?, padding])?;
+        file_system.sync_file(copy)?;
+        // The copy has filler for unreadable sectors, which may have held both copies of a block.
+        let mut reader = self.shared.open_blocks(copy, 0..size);
+        let create_error = |error: StoreError| StoreError::Unreadable {
+            file: FileId::Archive.to_string(),
+            offset: 0,
+            cause: format!("its copy is incomplete: {error}"),
+        };
+        while reader.read_block().map_err(create_error)?.is_some() {}
+        Ok(file_system.rename_file(copy, FileId::Archive)?)
     }
 
     pub(super) fn start_snapshot(&mut self) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use nuhaven_proto::storage::{Found, Lookup, NotInMemory, Storage};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::MemoryFileSystem;
+use nuhaven_store::{run_without_files, try_read_from_memory};
 
 use crate::support::{TestStore, create_chain, create_key_hash, create_slot};
 
@@ -88,4 +89,20 @@ fn new_key_needs_no_read_once_maintenance_has_rebuilt_the_filter() {
     let start_time = disk.read_clock();
     assert_eq!(store.writer.find_by_key(MemberId(0), create_key_hash(1000)), None);
     assert_eq!(disk.read_clock(), start_time);
+}
+
+#[test]
+fn read_from_memory_touches_no_file_and_reports_no_damage() {
+    let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..9, 5000));
+    TestStore::open(&disk, 1).deliver_messages(&messages[..8]);
+    let mut store = TestStore::open(&disk, 2);
+    store.deliver_messages(&messages[8..]);
+    let read_guard = disk.block_reads(None);
+    let try_read = |index: usize| try_read_from_memory(|| store.reader.read_by_id(messages[index].header().id(), true));
+    assert!(try_read(0).is_none() && try_read(7).is_none());
+    assert!(matches!(try_read(8), Some(Ok(Some(_)))));
+    assert!(run_without_files(|| store.read_all_entries()).unwrap_err().is_retryable());
+    drop(read_guard);
+    store.advance_minutes(1).unwrap();
+    assert_eq!((store.writer.take_damaged(), store.reader.get_statistics().repair_count), (Vec::new(), 0));
 }

@@ -168,8 +168,7 @@ fn upgraded_archive_survives_the_loss_of_any_sector() {
 /// With sectors of 512 bytes, the two copies of this archive's block are in different sectors, as those of a larger roster
 /// are with 4 KiB.
 #[test]
-#[should_panic(expected = "known issue M39")]
-fn known_issue_m39_one_unreadable_sector_in_an_archive_of_format_1_prevents_the_upgrade() {
+fn one_unreadable_sector_in_an_archive_of_format_1_does_not_prevent_the_upgrade() {
     let load_disk = || load_fixture("release-0.1.0/data").with_sector_size(512);
     let open_store = |disk: &MemoryFileSystem, nonce| TestStore::try_open(disk.clone(), Config::new(nonce));
     let expected = open_store(&load_disk(), 1).unwrap().recovered.rosters;
@@ -178,6 +177,24 @@ fn known_issue_m39_one_unreadable_sector_in_an_archive_of_format_1_prevents_the_
     assert_eq!(open_store(&zeroed, 1).unwrap().recovered.rosters, expected, "precondition: the second copy suffices");
     unreadable.fail_sector(FileId::Archive, 0, u32::MAX).unwrap();
     let result = open_store(&unreadable, 1).or_else(|_| open_store(&unreadable, 2));
-    let store = result.unwrap_or_else(|error| panic!("known issue M39: the second start fails too: {error}"));
+    let store = result.unwrap_or_else(|error| panic!("the second start fails too: {error}"));
     assert_eq!(store.recovered.rosters, expected);
+}
+
+#[test]
+fn read_errors_during_the_upgrade_do_not_damage_an_archive_of_format_1() {
+    let load_disk = || load_fixture("release-0.1.0/data").with_sector_size(4096);
+    let open_store = |disk: &MemoryFileSystem, nonce| TestStore::try_open(disk.clone(), Config::new(nonce));
+    let (expected, disk) = (open_store(&load_disk(), 1).unwrap().recovered.rosters, load_disk());
+    // The start syncs the newest segment after it has read the archive, and before it copies it.
+    std::thread::scope(|scope| {
+        let sync_guard = disk.block_syncs();
+        let start = scope.spawn(|| open_store(&disk, 1).err());
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        disk.fail_sector(FileId::Archive, 0, u32::MAX).unwrap();
+        drop(sync_guard);
+        assert!(matches!(start.join().unwrap(), Some(StoreError::Unreadable { .. })));
+    });
+    disk.fail_sector(FileId::Archive, 0, 0).unwrap();
+    assert_eq!(open_store(&disk, 2).unwrap().recovered.rosters, expected);
 }
