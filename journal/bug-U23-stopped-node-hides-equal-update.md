@@ -1,13 +1,28 @@
-# U23 (open): a node that was stopped hides a new update that equals an expired one
+# U23 (partly fixed): a node that still has an expired update hides a new, equal one
 
 **Found by** a tester of idempotency keys and retention (model-labelled), on real processes. Release 0.3.0 has it too.
 
 **Symptom.** A sender saved "closed" and then "open". One reader was stopped for 1.5 age limits. The sender published "closed" again with the expired key, and got a new id.
-The reader made it an alias, so its clients' last record stayed "open". That breaks totality, and the rule that an equal update after the age limit is a new one.
+The reader made it an alias, so its clients' last record stayed "open". A longer `max_age_hours` at the reader does the same without any fault.
 
-**Cause.** `poll_key_use` takes any retained equal delivery for the original. Only the remembered pruned updates are compared by timestamp. Age is running time, so
-downtime keeps the first delivery retained. By reading, so do a later catch-up and a longer `max_age_hours`.
+**Cause.** A node took any retained delivery with the same digest for the original. The answer thus depended on what the node happened to retain, as in [U25](bug-U25-roster-change-hides-equal-update.md).
 
-**Possible fix**, not tried. Compare the timestamps of a retained original too, and index the new use so that its own copies are found.
+**Fix.** `history/copies.rs` decides from two fields that the sender already signs. A message that is signed again keeps its `timestamp`. One with another timestamp that descends from the earlier
+message through `prev` is new, because its sender had that message and found its key expired. Only a message that bypasses the earlier one can be a retry after a disk loss, and only within the age limit.
+Further equal updates are indexed by digest and timestamp, so that each copy finds its own original with a constant number of lookups.
 
-**Test.** `known_issue_u23_node_that_was_stopped_hides_an_equal_update_after_the_age_limit`.
+| Rejected, on paper | Why |
+|---|---|
+| Sign the sender's age limit, or a number for each use of a key | The header has no free field, and every released verifier refuses another version. The sender has also forgotten the earlier use. |
+| Put a period of the clock into the key hash | A retry after a disk loss would be a new update whenever a period ends in between, and outbox ids would change. |
+| Compare only timestamps with the receiver's age limit | It leaves the case without a fault: a receiver whose limit is longer than the sender's. |
+| Index the last use of a key | Cached lookups would go stale, and a copy of an earlier use would be missed. |
+
+**Still open.** A node that has pruned the first update by size, remembers it, and has a longer age limit than the sender hides an equal update of a later incarnation. So does any node that remembers it, if the sender's clock was set back.
+Its signed fields equal those of a retry by a sender that lost its disk and skipped the first copy in a gap, which must be an alias. Applying the rule of `prev` there would only trade the two.
+
+**Tests.** `equal_update_after_the_age_limit_is_a_record_at_a_node_that_was_stopped` and the three tests in `reused_keys.rs` failed before the fix.
+`known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_equals_a_pruned_one` shows the rest.
+
+**Cost.** A message whose key is in the log takes three more index lookups, and one header read for each incarnation since an equal one. That was not measured. A retry after a disk loss is now a record in two rare cases, by reading:
+at a node that retains the first copy but was offline for the sender's whole search, and if the node also retains earlier uses of that key, one of them a later use with the same content.

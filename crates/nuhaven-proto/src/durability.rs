@@ -219,9 +219,6 @@ mod tests {
         }
         fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
         fn cancel_lookups(&mut self, _: &[LookupOwner]) {}
-        fn is_pruned_update_expired(&mut self, _: Slot, _: u64) -> bool {
-            false
-        }
         fn get_pruned_tip(&mut self, _: MemberId) -> Option<crate::message::UpdateDigest> {
             None
         }

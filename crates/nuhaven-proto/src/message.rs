@@ -29,6 +29,10 @@ pub const MAX_CONTENT_TYPE_SIZE: usize = 255;
 pub const MAX_MESSAGE_SIZE: usize =
     FIXED_SIZE + (MAX_LINK_COUNT + 1) * REFERENCE_SIZE + MAX_CONTENT_TYPE_SIZE + MAX_PAYLOAD_SIZE;
 
+/// Signing a message again keeps its timestamp, apart from the few milliseconds at most that select its route. Two uses
+/// of an idempotency key are an age limit apart, which is at least 3.6 s.
+pub const MAX_COPY_OFFSET_MICROS: u64 = 1_000_000;
+
 const FORMAT_VERSION: u8 = 1;
 const SIGNATURE_SIZE: usize = 64;
 const FEDERATION_OFFSET: usize = 65;
@@ -233,15 +237,22 @@ impl Header {
         str::from_utf8(&self.bytes[offset..]).expect("decode accepts only ASCII content types")
     }
 
-    /// Two messages of one sender are copies of one update if, and only if, their digests are equal. `link_ids` has
-    /// the id of the first copy of each link, because copies of a reply may cite different copies of an update.
+    /// The copies of an update have equal digests, and so has a later update that repeats its expired key and content.
+    /// `link_ids` has the id of the first copy of each link, because copies of a reply may cite different copies of an update.
     pub fn compute_update_digest(&self, link_ids: impl IntoIterator<Item = MessageId>) -> UpdateDigest {
         compute_update_digest(self.key_hash(), self.payload_hash(), self.content_type(), link_ids)
     }
 
-    /// Hashes `id` and the update digest with the signed links.
-    pub fn compute_tip_digest(&self, id: MessageId) -> UpdateDigest {
-        blake3::keyed_hash(&id.0, &self.compute_update_digest(self.links().map(|link| link.id))).into()
+    /// Hashes `id`, the update digest with the signed links, and the interval of `timestamp_micros`.
+    pub fn compute_tip_digest(&self, id: MessageId, timestamp_micros: u64) -> UpdateDigest {
+        let digest = self.compute_update_digest(self.links().map(|link| link.id));
+        blake3::keyed_hash(&id.0, &bind_timestamp(digest, timestamp_micros)).into()
+    }
+
+    /// Returns the bounds of the timestamp of a message that its sender has signed again as this one, or from this one.
+    pub fn get_copy_timestamps(&self) -> [u64; 2] {
+        let micros = self.timestamp_micros();
+        [micros.saturating_sub(MAX_COPY_OFFSET_MICROS), micros.saturating_add(MAX_COPY_OFFSET_MICROS)]
     }
 
     fn read_array<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {
@@ -329,6 +340,11 @@ fn compute_update_digest(
 ) -> UpdateDigest {
     let fields = (key_hash, payload_hash, content_type, Vec::from_iter(link_ids));
     blake3::hash(&postcard::to_allocvec(&fields).expect("every length is known")).into()
+}
+
+/// Hashes `digest` with the interval of `timestamp_micros`. [`Header::get_copy_timestamps`] lie in adjacent intervals.
+pub fn bind_timestamp(digest: UpdateDigest, timestamp_micros: u64) -> UpdateDigest {
+    blake3::keyed_hash(&digest, &(timestamp_micros / (2 * MAX_COPY_OFFSET_MICROS)).to_le_bytes()).into()
 }
 
 fn compute_id(signed_header: &[u8]) -> MessageId {

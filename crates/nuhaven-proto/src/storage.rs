@@ -61,11 +61,8 @@ pub trait Storage: Send {
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
     fn get_retention_floor(&mut self, slot: Slot) -> u32;
 
-    /// Returns the digest, with its own id, of the latest message that was the last delivery of `sender` when it was pruned.
+    /// Returns [`Header::compute_tip_digest`] of the latest message that was the last delivery of `sender` when it was pruned.
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest>;
-
-    /// Returns whether the log remembers the pruned delivery in `slot`, and its key has expired at `timestamp_micros`.
-    fn is_pruned_update_expired(&mut self, slot: Slot, timestamp_micros: u64) -> bool;
 
     /// Lists the pruned deliveries that the log remembers and that `header` may repeat, each with its content key. They
     /// have its sender and its idempotency key, unexpired at its timestamp, and belong to other incarnations.
@@ -305,7 +302,8 @@ pub struct DeliveryNotes {
     pub duplicate_of: Option<MessageId>,
     /// Bit `i` is set if the id of link `i` could not be matched to a delivered message.
     pub unverified_links: u64,
-    /// The result of [`derive_content_key`], for a first copy whose idempotency key an earlier update has too.
+    /// The result of [`derive_content_key`], for a first copy whose idempotency key an earlier update has too. If an
+    /// earlier update has that content key, the digest is bound to the timestamp.
     pub content_key: Option<KeyHash>,
 }
 

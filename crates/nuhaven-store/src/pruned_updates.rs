@@ -88,19 +88,14 @@ impl PrunedUpdates {
         self.updates.get(&slot).map(|update| update.id)
     }
 
-    /// See [`nuhaven_proto::storage::Storage::is_pruned_update_expired`].
-    pub fn is_expired(&self, slot: Slot, timestamp_micros: u64) -> bool {
-        self.updates.get(&slot).is_some_and(|update| timestamp_micros > update.expires_at_micros)
-    }
-
     /// See [`nuhaven_proto::storage::Storage::list_pruned_updates`].
     pub fn list_candidates(&self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
         let (slot, key_hash) = (header.slot(), header.key_hash());
         let updates = self.updates.range(Slot::range_of(slot.sender)).filter(|(_, update)| update.key_hash == key_hash);
-        let candidates = updates.filter(|&(&other, _)| match slot.chain().cmp(&other.chain()) {
+        let candidates = updates.filter(|&(&other, update)| match slot.chain().cmp(&other.chain()) {
             Ordering::Less => true,
             Ordering::Equal => false,
-            Ordering::Greater => !self.is_expired(other, header.timestamp_micros()),
+            Ordering::Greater => header.timestamp_micros() <= update.expires_at_micros,
         });
         candidates.map(|(&slot, update)| (MessageRef { slot, id: update.id }, update.content_key)).collect()
     }

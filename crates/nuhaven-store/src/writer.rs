@@ -344,10 +344,6 @@ impl Storage for Writer {
         log.updates.pruned_copies.find_copy(&log.pruned_updates, slot, end)
     }
 
-    fn is_pruned_update_expired(&mut self, slot: Slot, timestamp_micros: u64) -> bool {
-        self.shared.state.read().log.pruned_updates.is_expired(slot, timestamp_micros)
-    }
-
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest> {
         self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
     }

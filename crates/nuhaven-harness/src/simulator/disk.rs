@@ -222,10 +222,6 @@ impl Storage for ObservedStorage {
         self.writer.find_pruned_copy(slot, end)
     }
 
-    fn is_pruned_update_expired(&mut self, slot: Slot, timestamp_micros: u64) -> bool {
-        self.writer.is_pruned_update_expired(slot, timestamp_micros)
-    }
-
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<nuhaven_proto::message::UpdateDigest> {
         self.writer.get_pruned_tip(sender)
     }

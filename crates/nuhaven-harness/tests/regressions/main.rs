@@ -15,6 +15,7 @@ mod pending;
 mod prepared_log;
 mod pruned_copies;
 mod retention;
+mod reused_keys;
 mod roster_forks;
 mod script;
 mod searches;

@@ -125,8 +125,7 @@ fn is_later_equal_update_a_record(run: &mut Run, first: &Message) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue U23")]
-fn known_issue_u23_node_that_was_stopped_hides_an_equal_update_after_the_age_limit() {
+fn equal_update_after_the_age_limit_is_a_record_at_a_node_that_was_stopped() {
     let mut run = start_run();
     let first = sign_chain(&run, 1, None, [create_content(0, &[])]).remove(0);
     run.send_message(&first);
@@ -136,7 +135,7 @@ fn known_issue_u23_node_that_was_stopped_hides_an_equal_update_after_the_age_lim
     run.run_for(3 * MAX_AGE_MS);
     run.apply_operations(&[Restart], &[0]);
     run.run_for(1000);
-    assert!(is_later_equal_update_a_record(&mut run, &first), "known issue U23: the new update is an alias");
+    assert!(is_later_equal_update_a_record(&mut run, &first), "the new update is an alias");
 }
 
 /// Prunes `copy_count` copies of an update and changes the roster. Returns whether a later equal update is a record.
@@ -156,7 +155,6 @@ fn equal_update_after_the_age_limit_and_a_roster_change_is_a_record() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U25")]
-fn known_issue_u25_roster_change_hides_an_update_that_equals_an_expired_alias() {
-    assert!(is_equal_update_a_record_after_roster_change(2), "known issue U25: the new update is an alias");
+fn update_that_equals_an_expired_alias_is_a_record_after_a_roster_change() {
+    assert!(is_equal_update_a_record_after_roster_change(2), "the new update is an alias");
 }

@@ -265,7 +265,8 @@ impl Flusher {
             entries.iter().filter_map(StoredEntry::as_delivery).filter(|delivery| is_last(delivery.reference.slot));
         let requests: Vec<_> = tips.map(|delivery| (delivery.reference, delivery.location)).collect();
         drop(state);
-        let compute_digest = |header: &Header| (header.slot().sender, header.compute_tip_digest(header.id()));
+        let compute_digest =
+            |header: &Header| (header.slot().sender, header.compute_tip_digest(header.id(), header.timestamp_micros()));
         Ok(self.shared.load_headers(&requests)?.iter().map(compute_digest).collect())
     }
 

@@ -1,5 +1,7 @@
 //! Answers questions about the log without blocking. What is not in memory goes to the log's background reader.
 
+mod copies;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
@@ -7,7 +9,7 @@ use crate::durability::Log;
 use crate::frontier::Chain;
 use crate::member_table::MemberTable;
 use crate::message::{Header, UpdateDigest};
-use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage, derive_alias_key, derive_content_key};
+use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage, derive_alias_key};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 
 /// Bounds the unfinished lookups that one sender's messages cause.
@@ -59,6 +61,8 @@ pub struct Lookups {
     results: [BTreeMap<Lookup, Outcome>; 2],
     /// The log has no delivery with the idempotency key before this position.
     key_positions: [BTreeMap<(MemberId, KeyHash), u64>; 2],
+    /// For a message and an earlier incarnation, the furthest ancestor above that incarnation that a search has reached.
+    ancestors: [BTreeMap<(Slot, Slot), Slot>; 2],
     /// The lookups in which a read has failed since the last [`Self::take_awaiting_repair`].
     unreadable: BTreeSet<Lookup>,
     /// The senders that wait for a failed read, or whose next delivery may repeat a damaged message.
@@ -91,6 +95,7 @@ impl Lookups {
     pub fn expire_results(&mut self) {
         self.results[1] = std::mem::take(&mut self.results[0]);
         self.key_positions[1] = std::mem::take(&mut self.key_positions[0]);
+        self.ancestors[1] = std::mem::take(&mut self.ancestors[0]);
     }
 }
 
@@ -128,14 +133,6 @@ impl<'a> LogHistory<'a> {
             self.storage.start_lookups(LookupOwner { purpose: self.purpose, member, number: 0 }, &[lookup]);
         }
         Poll::Pending
-    }
-
-    /// A copy in a newer roster version can be decided long after its original, if that is its `prev`.
-    fn find_pruned_original(&mut self, header: &Header) -> Option<MessageRef> {
-        let slot = header.slot();
-        let prev = header.prev().filter(|prev| prev.slot.seq.roster_version() < slot.seq.roster_version())?;
-        let is_equal = self.storage.get_pruned_tip(slot.sender)? == header.compute_tip_digest(prev.id);
-        (is_equal && !self.storage.is_pruned_update_expired(prev.slot, header.timestamp_micros())).then_some(prev)
     }
 
     fn poll_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Poll<Option<MessageRef>> {
@@ -210,26 +207,7 @@ impl History for LogHistory<'_> {
     }
 
     fn poll_key_use(&mut self, header: &Header) -> Poll<KeyUse> {
-        let sender = header.slot().sender;
-        for (original, content_key) in self.storage.list_pruned_updates(header) {
-            if derive_content_key(ready!(self.poll_update_digest(header))) == content_key {
-                return Poll::Ready(KeyUse { original: Some(original), content_key: None });
-            }
-        }
-        let Some(first) = ready!(self.poll_key(sender, header.key_hash())) else {
-            return Poll::Ready(KeyUse { original: self.find_pruned_original(header), content_key: None });
-        };
-        // A key is used again after it has expired at its sender, or by the holder of a stolen signing key. A first
-        // delivery that stays unreadable must not hide this one.
-        let (first_header, digest) = (self.poll_repaired_header(first), ready!(self.poll_update_digest(header)));
-        if let Some(first_header) = ready!(first_header)
-            && ready!(self.poll_update_digest(&first_header)) == digest
-        {
-            return Poll::Ready(KeyUse { original: Some(first), content_key: None });
-        }
-        let content_key = derive_content_key(digest);
-        let original = ready!(self.poll_key(sender, content_key)).or_else(|| self.find_pruned_original(header));
-        Poll::Ready(KeyUse { original, content_key: original.is_none().then_some(content_key) })
+        self.poll_original(header)
     }
 
     fn poll_is_late(&mut self, slot: Slot, newer_chains: &[Chain]) -> Poll<bool> {

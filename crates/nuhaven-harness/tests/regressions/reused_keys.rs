@@ -1,0 +1,103 @@
+//! An update that repeats an expired idempotency key and its content is new, and its own copies are aliases.
+
+use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
+
+use crate::script::{Run, Script, TOTALITY_MS};
+
+const SENDER: usize = 9;
+/// Nodes echo a fork only if its incarnation is clearly later than the one that it skips.
+const INCARNATION_STEP: u32 = 100_000;
+
+/// The nodes have the default age limit of 30 days. The timestamps are those of a sender with one of an hour.
+fn start_run() -> Run {
+    Script::new(10).with_byzantine(SENDER..10, "silent").start_run()
+}
+
+fn create_slot(incarnation_number: u32, index: u32) -> Slot {
+    Slot { sender: MemberId(SENDER as u16), seq: Seq::new(1, incarnation_number * INCARNATION_STEP, index) }
+}
+
+fn to_micros(hours: u64) -> u64 {
+    hours * 3_600_000_000
+}
+
+/// Every message has the same key.
+fn deliver_text(
+    run: &mut Run,
+    slot: Slot,
+    prev: Option<MessageRef>,
+    timestamp_micros: u64,
+    text: &'static str,
+) -> MessageRef {
+    let content = Content { key_hash: KeyHash::from_key(b"route-9"), payload: text.into(), ..Content::default() };
+    let reference = run.inject_draft(Draft { slot, prev, timestamp_micros, content, ..Draft::default() });
+    run.run_for(TOTALITY_MS);
+    reference
+}
+
+fn list_originals(run: &Run) -> Vec<Option<MessageId>> {
+    run.iter_deliveries(0).map(|delivery| delivery.notes.duplicate_of).collect()
+}
+
+#[test]
+fn equal_updates_are_records_at_a_node_with_a_longer_age_limit() {
+    let (mut run, mut prev) = (start_run(), None);
+    let updates = [
+        (create_slot(1, 0), "closed"),
+        (create_slot(1, 1), "closed"),
+        (create_slot(2, 0), "open"),
+        (create_slot(3, 0), "flooded"),
+        (create_slot(4, 0), "closed"),
+        (create_slot(5, 0), "open"),
+        (create_slot(5, 1), "closed"),
+    ];
+    for (number, (slot, text)) in (0..).zip(updates) {
+        prev = Some(deliver_text(&mut run, slot, prev, to_micros(2 * number), text));
+    }
+    assert_eq!(list_originals(&run), [None; 7]);
+}
+
+/// The route changes each timestamp in either direction.
+#[test]
+fn copy_of_each_use_of_a_key_is_an_alias_of_that_use() {
+    let (mut run, mut uses) = (start_run(), Vec::new());
+    for index in 0..4 {
+        let prev = uses.last().copied();
+        uses.push(deliver_text(&mut run, create_slot(1, index), prev, to_micros(2 + 2 * u64::from(index)), "closed"));
+    }
+    let mut prev = uses.last().copied();
+    for (index, offset_micros) in (0..).zip([0, 300, -300, 300]) {
+        let timestamp_micros = to_micros(2 + 2 * u64::from(index)).strict_add_signed(offset_micros);
+        prev = Some(deliver_text(&mut run, create_slot(2, index), prev, timestamp_micros, "closed"));
+    }
+    let expected = Vec::from_iter([None; 4].into_iter().chain(uses.iter().map(|first| Some(first.id))));
+    assert_eq!(list_originals(&run), expected);
+}
+
+/// The second use is lost with a disk, its retry is signed again, and then the key expires.
+#[test]
+fn retry_of_a_lost_use_is_an_alias_and_a_later_equal_update_is_a_record() {
+    let mut run = start_run();
+    let first = deliver_text(&mut run, create_slot(1, 0), None, 0, "closed");
+    let lost = deliver_text(&mut run, create_slot(1, 1), Some(first), to_micros(2), "closed");
+    let retry_micros = to_micros(2) + 60_000_000;
+    let retry = deliver_text(&mut run, create_slot(2, 0), Some(first), retry_micros, "closed");
+    let copy = deliver_text(&mut run, create_slot(3, 0), Some(retry), retry_micros, "closed");
+    deliver_text(&mut run, create_slot(3, 1), Some(copy), to_micros(4), "closed");
+    assert_eq!(list_originals(&run), [None, None, Some(lost.id), Some(lost.id), None]);
+}
+
+/// The age limit stands in for a size limit. The sender's own age limit is 3.6 s.
+#[test]
+#[should_panic(expected = "known issue U23")]
+fn known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_equals_a_pruned_one() {
+    let script = Script::new(10).with_byzantine(SENDER..10, "silent");
+    let mut run = script.with_retention(5000, &Vec::from_iter(1..SENDER)).start_run();
+    let first = deliver_text(&mut run, create_slot(1, 0), None, 0, "closed");
+    run.run_for(3 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_reader(0).find_by_id(first.id).unwrap(), None, "precondition: node 0 prunes it");
+    let second = deliver_text(&mut run, create_slot(2, 0), Some(first), 4_000_000, "closed");
+    assert_eq!(run.find_delivery(1, second.id).unwrap().notes.duplicate_of, None, "precondition: it is a new update");
+    assert_eq!(list_originals(&run), [None, None], "known issue U23");
+}

@@ -1,0 +1,138 @@
+//! Tells a copy of an update from a later update that repeats its expired idempotency key and its content.
+//!
+//! Both have the digest of the earlier message. Two signed fields show what the sender knew:
+//!
+//! | The later message | It is |
+//! |---|---|
+//! | Has the same `timestamp` | A copy: the sender has signed the update again |
+//! | Otherwise descends from the earlier one through `prev` | New: the sender had the earlier one, so its key had expired |
+//! | Otherwise | A copy, within the age limit: the sender had lost the earlier one, and a client has retried it |
+//!
+//! A sender can descend from a message that it has skipped in a gap. No member served that message, so the second row
+//! applies to a pruned one only within its incarnation.
+
+use std::task::{Poll, ready};
+
+use super::{History, KeyUse, LogHistory};
+use crate::message::{Header, MAX_COPY_OFFSET_MICROS, bind_timestamp};
+use crate::storage::{Lookup, derive_alias_key, derive_content_key};
+use crate::types::{MessageRef, Slot};
+
+impl LogHistory<'_> {
+    /// See [`History::poll_key_use`].
+    pub(super) fn poll_original(&mut self, header: &Header) -> Poll<KeyUse> {
+        let retained = ready!(self.poll_retained_original(header));
+        if let Some(original) = retained.original
+            && ready!(self.poll_reference(original.slot.sender, Lookup::DuplicateOf(original))).is_none()
+        {
+            return Poll::Ready(retained);
+        }
+        // A retained alias is the original only if the log has forgotten the first copy.
+        let pruned = ready!(self.poll_pruned_original(header));
+        let original = pruned.or(retained.original).or_else(|| self.find_pruned_tip(header));
+        Poll::Ready(KeyUse { original, content_key: retained.content_key.filter(|_| original.is_none()) })
+    }
+
+    fn poll_retained_original(&mut self, header: &Header) -> Poll<KeyUse> {
+        let sender = header.slot().sender;
+        let Some(first) = ready!(self.poll_key(sender, header.key_hash())) else {
+            return Poll::Ready(KeyUse::default());
+        };
+        // The index has the first delivery with each key: by `key_hash`, then by content, then by content and time.
+        let digest = ready!(self.poll_update_digest(header));
+        let derive_timed_key = |micros| derive_content_key(bind_timestamp(digest, micros));
+        let [min_key, max_key] = header.get_copy_timestamps().map(derive_timed_key);
+        let [by_content, by_min_key, by_max_key] =
+            [derive_content_key(digest), min_key, max_key].map(|key| self.poll_key(sender, key));
+        let by_content = ready!(by_content);
+        let mut equal_headers = Vec::new();
+        for reference in [Some(first), by_content, ready!(by_min_key), ready!(by_max_key)].into_iter().flatten() {
+            // A delivery that stays unreadable must not hide this one.
+            if let Some(other) = ready!(self.poll_repaired_header(reference))
+                && ready!(self.poll_update_digest(&other)) == digest
+            {
+                equal_headers.push(other);
+            }
+        }
+        if let Some(nearest) = equal_headers.iter().min_by_key(|other| get_offset_micros(header, other))
+            && ready!(self.poll_is_copy(header, nearest))
+        {
+            return Poll::Ready(KeyUse { original: Some(nearest.reference()), content_key: None });
+        }
+        let content_key =
+            if by_content.is_none() { derive_content_key(digest) } else { derive_timed_key(header.timestamp_micros()) };
+        Poll::Ready(KeyUse { original: None, content_key: Some(content_key) })
+    }
+
+    /// Applies the module's table to `header` and the retained delivery `other`, which has the same digest.
+    fn poll_is_copy(&mut self, header: &Header, other: &Header) -> Poll<bool> {
+        if is_signed_again(header, other) {
+            return Poll::Ready(true);
+        }
+        if get_offset_micros(header, other) > self.storage.get_max_age_micros() {
+            return Poll::Ready(false);
+        }
+        let (slot, other_slot) = (header.slot(), other.slot());
+        if slot.chain() <= other_slot.chain() {
+            return Poll::Ready(slot.chain() < other_slot.chain());
+        }
+        let (ancestor, prev) = ready!(self.poll_lowest_ancestor(header, other_slot.chain()));
+        if prev >= Some(other_slot) {
+            return Poll::Ready(false);
+        }
+        // An incarnation that bypasses `other` may have an alias of it.
+        let alias = ready!(self.poll_key(slot.sender, derive_alias_key(other.id(), ancestor.seq.roster_version())));
+        let Some(alias) = alias.filter(|alias| (ancestor.chain()..=ancestor).contains(&alias.slot)) else {
+            return Poll::Ready(true);
+        };
+        self.poll_repaired_header(alias).map(|alias| alias.is_some_and(|alias| is_signed_again(header, &alias)))
+    }
+
+    /// Follows `prev` from `header` to its last ancestor in the lowest incarnation above `chain`, as far as the log
+    /// retains them. Returns that slot, and the `prev` of its incarnation.
+    fn poll_lowest_ancestor(&mut self, header: &Header, chain: Slot) -> Poll<(Slot, Option<Slot>)> {
+        // The results of a long search would expire before its end.
+        let search = (header.slot().chain(), chain);
+        let mut reached = self.lookups.ancestors.iter().find_map(|ancestors| ancestors.get(&search)).copied();
+        loop {
+            self.lookups.ancestors[0].extend(reached.map(|slot| (search, slot)));
+            let ancestor = reached.unwrap_or(header.slot());
+            let prev = if ancestor.chain() == header.slot() {
+                header.prev()
+            } else if let Some(first) = ready!(self.poll_reference(chain.sender, Lookup::Id(ancestor.chain()))) {
+                ready!(self.poll_repaired_header(first)).and_then(|first| first.prev())
+            } else {
+                None
+            };
+            match prev.map(|prev| prev.slot) {
+                Some(prev) if prev.chain() > chain => reached = Some(prev),
+                prev => return Poll::Ready((ancestor, prev)),
+            }
+        }
+    }
+
+    fn poll_pruned_original(&mut self, header: &Header) -> Poll<Option<MessageRef>> {
+        for (original, content_key) in self.storage.list_pruned_updates(header).into_iter().rev() {
+            if derive_content_key(ready!(self.poll_update_digest(header))) == content_key {
+                return Poll::Ready(Some(original));
+            }
+        }
+        Poll::Ready(None)
+    }
+
+    /// A copy in a newer roster version can be decided long after its original, if that is its `prev`.
+    fn find_pruned_tip(&mut self, header: &Header) -> Option<MessageRef> {
+        let slot = header.slot();
+        let prev = header.prev().filter(|prev| prev.slot.seq.roster_version() < slot.seq.roster_version())?;
+        let digests = header.get_copy_timestamps().map(|micros| header.compute_tip_digest(prev.id, micros));
+        digests.contains(&self.storage.get_pruned_tip(slot.sender)?).then_some(prev)
+    }
+}
+
+fn is_signed_again(header: &Header, other: &Header) -> bool {
+    get_offset_micros(header, other) <= MAX_COPY_OFFSET_MICROS
+}
+
+fn get_offset_micros(header: &Header, other: &Header) -> u64 {
+    header.timestamp_micros().abs_diff(other.timestamp_micros())
+}
