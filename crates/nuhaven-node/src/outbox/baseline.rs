@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use nuhaven_proto::types::Seq;
 
-use super::directory::Directory;
+use super::directory::{Directory, add_file_name, is_read_error};
 
 pub const FILE_NAME: &str = "baseline";
 
@@ -22,8 +22,12 @@ impl Baseline {
     /// `log_seq` is the log's last own message, or `None` if no update is waiting.
     pub fn open(directory: Directory, log_seq: Option<Seq>) -> io::Result<Self> {
         let has_file = directory.list_names()?.iter().any(|name| name == FILE_NAME);
-        // If the file is unreadable, every own message counts as newer than the queue.
-        let is_outdated = has_file && Some(directory.read_file::<Seq>(FILE_NAME).unwrap_or_default()) < log_seq;
+        let is_outdated = has_file
+            && match directory.read_file::<Seq>(FILE_NAME) {
+                Err(error) if is_read_error(&error) => return Err(add_file_name(error, FILE_NAME)),
+                // If the file is damaged, every own message counts as newer than the queue.
+                seq => Some(seq.unwrap_or_default()) < log_seq,
+            };
         Ok(Self { directory, has_file: has_file.into(), is_outdated })
     }
 

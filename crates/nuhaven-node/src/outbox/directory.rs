@@ -19,6 +19,16 @@ pub const DIRECTORY_NAME: &str = "outbox";
 /// Runs before each write, sync, rename and removal in the outbox directory. Its error fails that operation.
 pub type OperationHook = Arc<dyn Fn() -> io::Result<()> + Send + Sync>;
 
+/// Returns whether `error` is a failed system call, which shows neither damage nor absence and may not recur.
+pub fn is_read_error(error: &io::Error) -> bool {
+    error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound
+}
+
+/// Names the file `name` in an `error` that prevents the start.
+pub fn add_file_name(error: io::Error, name: &str) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot read {DIRECTORY_NAME}/{name}: {error}"))
+}
+
 /// Only one thread at a time may write. Every change is durable when its method returns.
 #[derive(Clone)]
 pub struct Directory {
@@ -49,13 +59,14 @@ impl Directory {
     }
 
     /// Returns `None` if the file system records no such time. A copy of a file has a new one.
-    pub fn get_creation_time(&self, name: &str) -> Option<SystemTime> {
-        fs::metadata(self.path.join(name)).ok()?.created().ok()
+    pub fn get_creation_time(&self, name: &str) -> io::Result<Option<SystemTime>> {
+        Ok(fs::metadata(self.path.join(name))?.created().ok())
     }
 
     pub fn read_file<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
         let [(_, first), (_, second)] = self.read_halves(name)?;
-        Ok(serde_json::from_slice(&first.or(second)?)?)
+        let json = first.or_else(|error| if is_read_error(&error) { second.or(Err(error)) } else { second })?;
+        Ok(serde_json::from_slice(&json)?)
     }
 
     /// Returns the file offset and the JSON document of each half.
@@ -85,7 +96,7 @@ impl Directory {
         let temporary_path = self.path.join(TEMPORARY_NAME);
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(temporary_path)?;
         let mut body = vec![FORMAT_VERSION];
-        serde_json::to_writer(&mut body, &create_value(self.get_creation_time(TEMPORARY_NAME)))?;
+        serde_json::to_writer(&mut body, &create_value(self.get_creation_time(TEMPORARY_NAME)?))?;
         body.resize((blake3::OUT_LEN + body.len()).next_multiple_of(BLOCK_SIZE) - blake3::OUT_LEN, b' ');
         let half = [blake3::hash(&body).as_bytes(), &body[..]].concat();
         self.run_operation(|| file.write_all(&half.repeat(2)))?;

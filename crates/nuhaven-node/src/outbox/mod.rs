@@ -16,8 +16,8 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 
 use baseline::Baseline;
 use bytes::Bytes;
-use directory::Directory;
 pub use directory::OperationHook;
+use directory::{Directory, is_read_error};
 pub use id::get_outbox_id;
 use id::{create_key_only_id, create_outbox_id, is_matching_id, parse_outbox_id};
 pub use lookup::{find_failed, get_failed_outbox_id};
@@ -87,7 +87,7 @@ impl StoredOutbox {
         let log_seq = engine.get_last_recovered_seq().filter(|_| queue.has_waiting_update());
         let baseline = Baseline::open(directory.clone(), log_seq)?;
         let result = recovery_result.and_then(|()| if baseline.is_outdated { Ok(()) } else { baseline.remove_file() });
-        Ok(Self { queue, replacements: Replacements::open(directory), baseline, write_error: result.err() })
+        Ok(Self { queue, replacements: Replacements::open(directory)?, baseline, write_error: result.err() })
     }
 }
 
@@ -163,7 +163,9 @@ impl Outbox {
         run_blocking(move || {
             let Some(update) = outbox.find_queued(update.outbox_id) else { return Ok(None) };
             match outbox.queue.read_payload(&update) {
-                Err(error) if update.is_waiting() => Err(create_damage_error(&error)),
+                Err(error) if update.is_waiting() || is_read_error(&error) && update.source != Source::DamagedFile => {
+                    Err(create_damage_error(&error))
+                }
                 // The error of a failed update reports the damage.
                 result => Ok(Some(result.unwrap_or_default())),
             }

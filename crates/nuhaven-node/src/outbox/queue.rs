@@ -1,6 +1,6 @@
 //! The updates that are not signed yet. Each is one file, and memory holds all but its payload.
 //!
-//! A file that was once unreadable gets the extension `damaged`. That fails the update without overwriting its content.
+//! A file that was once damaged gets the extension `damaged`. That fails the update without overwriting its content.
 
 use std::collections::{BTreeMap, HashMap};
 use std::{io, sync::Arc, time::SystemTime};
@@ -12,7 +12,7 @@ use nuhaven_proto::types::{KeyHash, MessageId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::directory::Directory;
+use super::directory::{Directory, add_file_name, is_read_error};
 use super::{create_key_only_id, create_outbox_id, create_unresolved_link};
 use crate::api::{ApiError, ApiResult};
 
@@ -78,7 +78,7 @@ struct Index {
 }
 
 impl Queue {
-    /// An unreadable file becomes a failed update, and does not prevent the start.
+    /// A damaged file becomes a failed update. A read error fails the start, because the file may be intact.
     pub fn open(directory: Directory) -> io::Result<Self> {
         let queue = Self { directory, index: Mutex::default(), min_new_number: 0 };
         let mut files: Vec<_> = queue.directory.list_names()?.iter().filter_map(|name| parse_file_name(name)).collect();
@@ -91,6 +91,9 @@ impl Queue {
     fn load_update(&self, mut update: QueuedUpdate) -> io::Result<()> {
         let (file, payload) = match self.read_file(&update) {
             Ok(content) => content,
+            Err(error) if is_read_error(&error) && update.source != Source::DamagedFile => {
+                return Err(add_file_name(error, &update.get_file_name()));
+            }
             Err(error) => return self.mark_damaged(update, &error),
         };
         update.metadata = file.metadata;
@@ -98,7 +101,7 @@ impl Queue {
         if update.source == Source::DamagedFile {
             return self.mark_damaged(update, &io::Error::other("an earlier read has failed"));
         }
-        let creation_times = file.creation_time.zip(self.directory.get_creation_time(&update.get_file_name()));
+        let creation_times = file.creation_time.zip(self.directory.get_creation_time(&update.get_file_name())?);
         if creation_times.is_some_and(|(original, actual)| original != actual) {
             update.source = Source::CopiedFile;
         }
@@ -158,7 +161,7 @@ impl Queue {
         self.index_update(update)
     }
 
-    /// Fails `update`, whose file gave the read error `error`.
+    /// Fails `update`, whose file is damaged or missing, as `error` shows.
     pub fn mark_damaged(&self, mut update: QueuedUpdate, error: &io::Error) -> io::Result<()> {
         let name = update.get_file_name();
         if std::mem::replace(&mut update.source, Source::DamagedFile) != Source::DamagedFile {

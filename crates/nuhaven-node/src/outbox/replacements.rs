@@ -6,7 +6,7 @@ use std::{collections::HashMap, io};
 use nuhaven_proto::types::MessageId;
 use parking_lot::Mutex;
 
-use super::directory::Directory;
+use super::directory::{Directory, add_file_name, is_read_error};
 
 pub const FILE_NAME: &str = "replacements";
 
@@ -16,16 +16,20 @@ pub struct Replacements {
 }
 
 impl Replacements {
-    /// Starts empty if the file is unreadable. Idempotency keys do not depend on it.
-    pub fn open(directory: Directory) -> Self {
-        let pairs: Vec<[String; 2]> = directory.read_file(FILE_NAME).unwrap_or_else(|error| {
-            if error.kind() != io::ErrorKind::NotFound {
-                tracing::warn!(%error, "cannot read the earlier ids of messages that were signed again");
+    /// Starts empty if the file is damaged. Idempotency keys do not depend on it.
+    pub fn open(directory: Directory) -> io::Result<Self> {
+        let pairs: Vec<[String; 2]> = match directory.read_file(FILE_NAME) {
+            Ok(pairs) => pairs,
+            Err(error) if is_read_error(&error) => return Err(add_file_name(error, FILE_NAME)),
+            Err(error) => {
+                if error.kind() != io::ErrorKind::NotFound {
+                    tracing::warn!(%error, "cannot read the earlier ids of messages that were signed again");
+                }
+                Vec::new()
             }
-            Vec::new()
-        });
+        };
         let new_ids = pairs.iter().filter_map(|[old, new]| old.parse().ok().zip(new.parse().ok())).collect();
-        Self { directory, new_ids: Mutex::new(new_ids) }
+        Ok(Self { directory, new_ids: Mutex::new(new_ids) })
     }
 
     /// The pairs are durable when this returns.

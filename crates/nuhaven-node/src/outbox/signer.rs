@@ -6,7 +6,8 @@ use nuhaven_proto::engine::{NodeState, PublishError, PublishState, Published};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::types::MessageId;
 
-use super::queue::{QueuedUpdate, Source};
+use super::directory::is_read_error;
+use super::queue::{QueuedUpdate, Source, create_damage_error};
 use super::{Outbox, find_failed};
 use crate::api::{ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
 use crate::driver::EventLoop;
@@ -38,10 +39,18 @@ impl Outbox {
     pub async fn run_signer(self: Arc<Self>) {
         // Removes the files of the job that a crash has interrupted. Their keys could expire during a long recovery.
         let _ = self.change_queue(async |outbox| outbox.sign_updates(History::Unchecked).await).await;
+        let mut had_read_error = false;
         loop {
-            if let Err(ApiError(problem)) = self.sign_queue().await {
-                tracing::trace!(cause = problem.detail, "the queued updates must wait");
+            let problem = self.sign_queue().await.err().map(|ApiError(problem)| problem);
+            let has_read_error = problem.as_ref().is_some_and(|problem| problem.code == "damaged");
+            match problem {
+                Some(problem) if has_read_error && !had_read_error => {
+                    tracing::warn!(cause = problem.detail, "the queued updates wait for a failed read");
+                }
+                Some(problem) => tracing::trace!(cause = problem.detail, "the queued updates must wait"),
+                None => {}
             }
+            had_read_error = has_read_error;
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
@@ -72,12 +81,16 @@ impl Outbox {
             updates.take(MAX_UPDATES_PER_JOB).map(|update| (outbox.queue.read_payload(&update), update)).collect()
         })
         .await;
-        let mut requests = Vec::new();
+        let (mut requests, mut read_result) = (Vec::new(), Ok(()));
         for (payload, update) in payloads {
             match payload {
                 Ok(payload) => {
                     let content = self.resolve_delivered_links(update.to_content(payload)).await?;
                     requests.push((update, content));
+                }
+                Err(error) if is_read_error(&error) => {
+                    read_result = Err(create_damage_error(&error));
+                    break;
                 }
                 Err(error) => {
                     self.change_files(move |outbox| outbox.queue.mark_damaged((*update).clone(), &error)).await?
@@ -97,7 +110,7 @@ impl Outbox {
             // `keys_full` can last for the whole age limit, so the update fails like a direct publish.
             Some((_, error)) if is_temporary(&error) && error.0.code != "keys_full" => Err(error),
             Some((update, error)) => self.record_failure(&update, error).await,
-            None => Ok(()),
+            None => read_result,
         }
     }
 
@@ -105,7 +118,11 @@ impl Outbox {
         tracing::warn!(error = problem.detail, "a queued update cannot be sent");
         let mut update = update.clone();
         update.metadata.error = Some(*problem);
-        self.change_files(|outbox| match outbox.queue.read_payload(&update) {
+        let payload = match self.read_payload(Arc::new(update.clone())).await {
+            Err(error) if is_read_error(&error) => return Err(create_damage_error(&error)),
+            payload => payload,
+        };
+        self.change_files(|outbox| match payload {
             Ok(payload) => outbox.queue.write_update(update, &payload),
             Err(error) => outbox.queue.mark_damaged(update, &error),
         })

@@ -129,6 +129,55 @@ fn queued_update_that_was_once_unreadable_stays_failed_and_keeps_its_payload() {
     assert_eq!(read_texts(node), ["open again"]);
 }
 
+/// Makes every read of the first queued file of `node` fail with `ELOOP`. The result restores the file.
+fn fail_queue_reads(node: &Node) -> impl FnOnce() + use<> {
+    let path = list_queue_files(node).remove(0);
+    let [original, symlink] = ["original", "symlink"].map(|name| node.config.data_directory.with_file_name(name));
+    fs::hard_link(&path, &original).unwrap();
+    std::os::unix::fs::symlink(&path, &symlink).unwrap();
+    fs::rename(symlink, &path).unwrap();
+    || fs::rename(original, path).unwrap()
+}
+
+#[test]
+fn queued_updates_wait_in_order_for_the_end_of_a_read_error() {
+    let mut network = start_recovering_node();
+    let ids = ["closed", "open"].map(|text| queue_update(&network.nodes[0], text));
+    let restore_file = fail_queue_reads(&network.nodes[0]);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    assert_eq!(Vec::from_iter(list_receipts(node).iter().map(|receipt| receipt.state)), [MessageState::Queued; 2]);
+    node.post("/v1/messages").body("overtakes").expect_problem(503, "damaged");
+    restore_file();
+    assert_eq!(ids.map(|id| wait_for_outcome(node, &id)), [None, None]);
+    assert_eq!(read_texts(node), ["closed", "open"]);
+}
+
+#[test]
+fn queued_update_that_stays_unreadable_can_be_deleted() {
+    let mut network = start_recovering_node();
+    let [unreadable, next] = ["closed", "open"].map(|text| queue_update(&network.nodes[0], text));
+    let _ = fail_queue_reads(&network.nodes[0]);
+    network.start_stopped_nodes();
+    create_delete_request(&network.nodes[0], &unreadable).expect_status(202);
+    assert_eq!(wait_for_outcome(&network.nodes[0], &next), None);
+}
+
+#[test]
+fn read_error_at_the_start_does_not_fail_a_queued_update() {
+    let mut network = start_recovering_node();
+    let node = &mut network.nodes[0];
+    let id = queue_update(node, "closed");
+    node.stop();
+    let restore_file = fail_queue_reads(node);
+    node.start();
+    wait_until("the end of the start", || !node.is_running());
+    assert!(format!("{:#}", node.try_stop().unwrap_err()).contains("cannot read outbox/0000000000-"));
+    restore_file();
+    network.start_stopped_nodes();
+    assert_eq!(wait_for_outcome(&network.nodes[0], &id), None);
+}
+
 #[test]
 fn failed_write_in_the_outbox_is_a_storage_failure() {
     let mut network = start_recovering_node();
