@@ -102,6 +102,13 @@ impl Broadcast {
         history: &mut impl History,
         effects: &mut Vec<Effect>,
     ) -> bool {
+        // Compaction has freed the tally, and this node sends no query to itself.
+        if let Version { index, votes, .. } = chain.versions[position]
+            && index < chain.uncounted_end
+            && !votes.is_empty()
+        {
+            chain.count_own_votes(position, &self.samples, self.member_id, votes);
+        }
         let version = &chain.versions[position];
         let needs_echo = permission == Permission::All && !version.votes.contains(Votes::ECHO);
         let mut facts = self.collect_vote_facts(chain, position);

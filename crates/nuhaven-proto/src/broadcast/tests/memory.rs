@@ -63,6 +63,26 @@ fn votes_that_compaction_has_freed_are_queried_again() {
     assert_eq!((stall.voter_count, stall.needs_all_votes), (1, true));
 }
 
+/// Returns a node that has echoed a chain of three messages, and has compacted it.
+fn compact_echoed_chain() -> (TestNode, Vec<Header>) {
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 3, 0));
+    node.store_headers(&create_chain(create_slot(2, 1, 0), None, LONG_CHAIN_LENGTH, 0));
+    node.store_headers(&chain);
+    node.apply_rules();
+    release_memory_at(&mut node, 6);
+    assert!(node.broadcast.get_chain(chain[0].slot()).unwrap().is_compacted, "precondition: the chain is compacted");
+    (node, chain)
+}
+
+#[test]
+fn own_echo_counts_after_compaction() {
+    let (mut node, chain) = compact_echoed_chain();
+    let (voters, thresholds) = (node.list_voters(), node.broadcast.samples().current().thresholds);
+    assert_eq!(count_votes(&mut node, &voters, &chain[0], Votes::COMMIT), [chain[0].reference()]);
+    count_votes(&mut node, &voters[..usize::from(thresholds.echo_threshold) - 1], &chain[2], Votes::ECHO);
+    assert!(chain[1..].iter().all(|header| node.broadcast.has_echo_quorum(header.reference())));
+}
+
 /// The sender withholds the tenth message of a long chain, and supplies one of the earlier ones every 2 s.
 fn advance_long_chain_slowly() -> (TestNode, Vec<Header>) {
     let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, LONG_CHAIN_LENGTH, 0));
