@@ -1,11 +1,11 @@
 //! An honest node's client: it publishes its share of the workload and follows the delivery log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use nuhaven_proto::engine::{Engine, Event, PublishError, PublishState, Published};
+use nuhaven_proto::engine::{Engine, Event, FailedUpdate, PublishError, PublishState, Published};
 use nuhaven_proto::message::{Content, Header};
-use nuhaven_proto::storage::Gap;
+use nuhaven_proto::storage::{FailureCause, Gap};
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
 use nuhaven_store::{Cursor, Delivery, EntryBody, ReadError, ReadOptions, Reader};
 
@@ -39,6 +39,9 @@ pub struct Client {
     cursor: Option<Cursor>,
     /// The cursor at the time of the data directory's snapshot.
     snapshot_cursor: Option<Cursor>,
+    /// The unconfirmed publications at that time, and those of them that a rollback has restored and that have not failed.
+    snapshot_publications: BTreeSet<u32>,
+    restored_publications: BTreeSet<u32>,
     /// For each publication, the catalog index of the first copy that this client received.
     versions: Vec<Option<u32>>,
     last_byzantine: Option<MessageRef>,
@@ -77,11 +80,14 @@ impl Client {
 
     pub fn take_snapshot(&mut self) {
         self.snapshot_cursor = self.cursor;
+        let accepted = self.accepted.iter().map(|request| request.publication);
+        self.snapshot_publications = self.iter_unconfirmed().chain(accepted).collect();
         self.history.record_snapshot();
     }
 
     pub fn restore_snapshot(&mut self, at: Duration) {
         self.cursor = self.snapshot_cursor;
+        self.restored_publications = self.snapshot_publications.clone();
         self.waiting.append(&mut self.accepted);
         self.history.record_rollback(at);
     }
@@ -140,7 +146,26 @@ impl Client {
                     self.pending.insert(new.reference.id, (request, *new));
                 }
             }
-            Event::Failed(_) | Event::RosterChanged(_) => {}
+            Event::Failed(update) => self.handle_failure(update),
+            Event::RosterChanged(_) => {}
+        }
+    }
+
+    /// A restored pending update may fail once, because the node's other data directory may have sent it or newer ones.
+    /// The client publishes it again, unless its outcome is pruned. Every other failure leaves its request unconfirmed.
+    fn handle_failure(&mut self, update: &FailedUpdate) {
+        let has_key =
+            |request: &Request| request.content.as_ref().is_some_and(|content| content.key_hash == update.key_hash);
+        let is_expected = matches!(update.cause, FailureCause::Overtaken | FailureCause::UnknownOutcome);
+        let mut is_restored = |request: &Request| {
+            is_expected && has_key(request) && self.restored_publications.remove(&request.publication)
+        };
+        let mut requests = Vec::from_iter(self.accepted.extract_if(.., |request| is_restored(request)));
+        let pending = self.pending.extract_if(.., |_, (request, _)| is_restored(request));
+        requests.extend(pending.map(|(_, (request, _))| request));
+        if update.cause == FailureCause::Overtaken {
+            self.waiting.append(&mut requests);
+            self.waiting.sort_by_key(|request| request.publication);
         }
     }
 

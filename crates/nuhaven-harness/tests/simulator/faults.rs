@@ -3,6 +3,7 @@
 use nuhaven_harness::scenario::Operation::*;
 use nuhaven_harness::simulator::{Action, Packet, Simulation};
 use nuhaven_proto::engine::NodeState;
+use nuhaven_proto::message::Header;
 use nuhaven_proto::types::Class;
 use nuhaven_store::{ReadError, ReadOptions};
 
@@ -188,6 +189,30 @@ fn node_restored_from_a_backup_publishes_again_without_equivocating() {
     simulation.apply_operation_at(3030, Restart, [0]);
     assert_eq!(count_incarnations(&mut simulation, 0), 3);
     assert_eq!(simulation.assert_all_delivered().history_counters.get("evidence_records"), 0);
+}
+
+/// No quorum gets the copy that node 0 signs after its snapshot, and a second roster version makes that unusable.
+#[test]
+fn restored_update_that_fails_is_delivered_once_after_a_retry() {
+    let mut simulation = Script::new().with_load(1000..1050, 0..1).start();
+    let payload = simulation.scenario().generate_payload(0);
+    simulation.set_packet_filter(Some(Box::new(move |packet| {
+        packet.receiver.index() < 11 || memchr::memmem::find(&packet.bytes, &payload).is_none()
+    })));
+    simulation.apply_operation_at(2000, Snapshot, [0]);
+    simulation.apply_operation_at(2000, Restart, [0]);
+    for at_ms in [4000, 6000] {
+        simulation.apply_at(at_ms, Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+        simulation.apply_at(at_ms, Action::ApplyRoster { node: 1 });
+    }
+    simulation.apply_operation_at(6000, Rollback, [0]);
+    simulation.apply_operation_at(7000, Restart, [0]);
+    let restored_timestamp = simulation.get_engine(0).list_pending()[0].timestamp_micros();
+    simulation.run_until_ms(15_000);
+    let is_copy = |header: &Header| header.timestamp_micros().abs_diff(restored_timestamp) < 1_000_000;
+    assert!(!simulation.get_engine(0).list_pending().iter().any(is_copy), "precondition: the restored update fails");
+    simulation.set_packet_filter(None);
+    simulation.assert_all_delivered();
 }
 
 #[test]
