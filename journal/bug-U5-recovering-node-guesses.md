@@ -24,7 +24,7 @@ The node votes meanwhile, so a cold start cannot deadlock. The test is `saved_up
 **Failed pulls ended that wait.** In the simulator, six other members of ten commit an update, its sender loses its disk, and three of the six become unreachable. If no voter served the update for about 3 s,
 it counted as unavailable, and the next update overtook it without any liar. A control of the test below showed it. That exit exists for superseded messages, which honest members release, and now applies only to those.
 The test is `saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters_are_unreachable`. It was not tried on real processes.
-The sender now stays `recovering` until a holder serves the update. If every copy is destroyed while an honest commit vote remains, as with a disk loss and a damaged record in a federation of two, that wait has no end.
+The sender now stays `recovering` until a holder serves the update. If every copy is destroyed, that wait ends after 10 minutes ([M44](bug-M44-lost-committed-message-blocks-recovery.md)).
 
 **Open: denied votes.** If two of the three reachable voters deny their votes, the sender sees one commit vote and waits only 1.5 s: `known_issue_u5_late_if_members_deny_their_commit_votes`.
 Waiting for every single vote would let one liar block each recovery.

@@ -244,7 +244,7 @@ pub enum FailureCause {
     LostLink(MessageId),
     #[error("the history that would show whether it was delivered is pruned")]
     UnknownOutcome,
-    #[error("newer messages of this member were delivered while this data directory was not in use")]
+    #[error("this member has signed messages with another data directory, and they may be newer")]
     Overtaken,
 }
 

@@ -8,6 +8,7 @@ use nuhaven_proto::storage::FailureCause;
 use nuhaven_proto::types::{Class, KeyHash, MessageRef};
 
 use crate::script::{Run, Script, TOTALITY_MS};
+use crate::stranded_replies::HOLDER_TIMEOUT_MS;
 
 const SENDER: usize = 1;
 
@@ -83,6 +84,65 @@ fn saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters
     for pull_outage_ms in [2000, 5000, 100_000] {
         assert!(!is_saved_update_overtaken(&[], pull_outage_ms), "pull_outage_ms {pull_outage_ms}");
     }
+}
+
+/// [`SENDER`] loses its disk, and fetches a saved update that cannot be decided until `outage_end_ms`. The roster changes
+/// at `change_ms`. Returns whether the next update follows the saved one.
+fn follows_undecided_update(change_ms: u64, outage_end_ms: u64) -> bool {
+    let mut script = Script::new(10);
+    let expected = [1000, 15_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
+    let mut run = save_at_sender_only(&script, &[0, 2, 3]);
+    let saved = run.get_publication(SENDER, expected[0]).header.reference();
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.apply_operations(&[Kill], &[5, 6, 7]);
+    run.set_reachability(|sender, receiver| sender == SENDER || receiver == SENDER);
+    run.run_until(change_ms);
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::SpreadRoster);
+    run.run_until(30_000);
+    // From here on, the sender sees no quorum.
+    run.apply_operations(&[Kill], &[0]);
+    run.run_until(outage_end_ms);
+    assert!(run.list_publications(SENDER).is_empty(), "precondition: the saved update is undecided");
+    assert_eq!(run.simulation.get_engine(SENDER).list_pending().len(), 1, "precondition: the next update is pending");
+    run.simulation.set_packet_filter(None);
+    run.apply_operations(&[Restart], &[0, 5, 6, 7]);
+    run.run_for(4 * TOTALITY_MS);
+    (0..10).all(|node| run.list_publications(node) == expected)
+        && run.get_publication(0, expected[1]).header.prev() == Some(saved)
+}
+
+#[test]
+fn next_update_follows_a_committed_one_after_a_disk_loss_and_a_roster_change() {
+    let cases = [(2000, 30_000), (12_000, 30_000), (20_000, 30_000), (2000, HOLDER_TIMEOUT_MS + 30_000)];
+    let failed_cases = cases.into_iter().filter(|&(change_ms, end_ms)| !follows_undecided_update(change_ms, end_ms));
+    assert_eq!(Vec::from_iter(failed_cases), [], "pairs of change_ms and outage_end_ms");
+}
+
+/// Nodes 2 to 4 vote for an update without its payload. Then [`SENDER`] loses its disk, and all holders are revoked.
+#[test]
+fn recovery_ends_if_no_member_holds_a_committed_own_message() {
+    const HOLDERS: [usize; 6] = [0, 5, 6, 7, 8, 9];
+    let mut script = Script::new(10);
+    let [lost, next] = [1000, 20_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
+    let mut run = script.start_run();
+    let payload = run.simulation.scenario().generate_payload(lost);
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        !(2..5).contains(&packet.receiver.index()) || memchr::memmem::find(&packet.bytes, &payload).is_none()
+    })));
+    run.run_until(10_000);
+    assert_eq!(run.list_publications(SENDER), [lost], "precondition: the update is saved");
+    run.apply_operations(&[Kill], &HOLDERS);
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: HOLDERS.to_vec() });
+    (1..5).for_each(|node| run.simulation.apply_action(&Action::ApplyRoster { node }));
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_for(HOLDER_TIMEOUT_MS - TOTALITY_MS);
+    assert!(!run.is_ready(SENDER), "precondition: the recovery waits for a holder");
+    run.run_for(12 * TOTALITY_MS);
+    assert_eq!(run.list_publications(2), [next]);
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.run_for(4 * TOTALITY_MS);
+    assert!(run.is_ready(SENDER), "the next recovery waits again");
 }
 
 #[test]
@@ -206,4 +266,32 @@ fn pending_update_of_a_backup_fails_after_a_recovery_that_outlasts_the_discard_t
             run.run_for(TOTALITY_MS);
         }
     }
+}
+
+/// The lost message is older than the pending update, but reaches [`SENDER`] only after a restart.
+#[test]
+#[should_panic(expected = "known issue U26")]
+fn known_issue_u26_older_lost_message_fails_a_pending_update_after_a_restart() {
+    let mut run = Script::new(10).start_run();
+    run.run_until(1000);
+    let drop_update = |run: &mut Run, is_sender_reachable: bool| {
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            (is_sender_reachable || packet.receiver.index() != SENDER)
+                && memchr::memmem::find(&packet.bytes, b"Route 9 is open").is_none()
+        })));
+    };
+    drop_update(&mut run, false);
+    let pending = publish_text(&mut run, "Route 9 is open");
+    let lost = run.inject_message(SENDER, pending.slot.seq.incarnation() - 72_000, Content::default());
+    run.run_for(TOTALITY_MS);
+    assert!(run.find_delivery(0, lost.id).is_some(), "precondition: the lost message is delivered");
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    drop_update(&mut run, true);
+    run.run_for(2 * TOTALITY_MS);
+    run.simulation.set_packet_filter(None);
+    let failures = Vec::from_iter(run.simulation.get_engine(SENDER).list_failed().iter().map(|update| update.cause));
+    publish_text(&mut run, "Route 9 is open");
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.iter_deliveries(0).count(), 2, "precondition: a retry is delivered once");
+    assert_eq!(failures, [], "known issue U26");
 }

@@ -483,30 +483,90 @@ fn drop_publication(run: &mut Run, publication: u32) {
     run.simulation.set_packet_filter(Some(Box::new(filter)));
 }
 
-/// Node 0 signs two stranded updates again, and the roster changes `delay_ms` later. Until then, the network drops the
-/// second copy. Returns whether node 1 gets both updates.
-fn spreads_interrupted_copies(delay_ms: u64) -> bool {
-    let mut script = Script::new(15);
-    let expected = [0, 1000].map(|at_ms| script.add_publication(at_ms, 0, &[]));
-    let mut run = strand_first_updates(&script);
+fn restart_sender(run: &mut Run) {
+    run.apply_operations(&[Kill, Restart], &[0]);
+}
+
+/// Runs until node 0 has signed its stranded updates again.
+fn run_until_copies_are_pending(run: &mut Run) {
+    let end_ms = run.get_time_ms() + 60_000;
     while run.simulation.get_engine(0).list_pending().is_empty() {
-        assert!(run.get_time_ms() < 60_000, "precondition: node 0 signs the updates again");
+        assert!(run.get_time_ms() < end_ms, "precondition: node 0 signs the updates again");
         run.run_for(10);
     }
+}
+
+/// Node 0 signs two stranded updates again, and `interrupt` runs `delay_ms` later. Until then, the network drops the
+/// second copy. Returns whether node 1 gets both updates, and with `has_later_update` a third one after them.
+fn spreads_interrupted_copies(delay_ms: u64, has_later_update: bool, interrupt: impl Fn(&mut Run)) -> bool {
+    let mut script = Script::new(15);
+    let mut expected = Vec::from([0, 1000].map(|at_ms| script.add_publication(at_ms, 0, &[])));
+    expected.extend(has_later_update.then(|| script.add_publication(20_000, 0, &[])));
+    let mut run = strand_first_updates(&script);
+    run_until_copies_are_pending(&mut run);
     drop_publication(&mut run, expected[1]);
     run.run_for(delay_ms);
-    change_roster(&mut run);
+    interrupt(&mut run);
     run.simulation.set_packet_filter(None);
-    run.run_for(900_000);
+    run.run_for(90_000);
     run.list_publications(1) == expected
 }
 
+fn assert_interrupted_copies_spread(interrupt: impl Fn(&mut Run)) {
+    let cases = (0..500).step_by(100).flat_map(|delay_ms| [(delay_ms, false), (delay_ms, true)]);
+    let failed_cases =
+        cases.filter(|&(delay_ms, has_later)| !spreads_interrupted_copies(delay_ms, has_later, &interrupt));
+    assert_eq!(Vec::from_iter(failed_cases), [], "pairs of delay_ms and has_later_update");
+}
+
 #[test]
-#[should_panic(expected = "known issue R26")]
-fn known_issue_r26_roster_change_between_the_copies_of_stranded_updates_leaves_one_undelivered() {
-    let failed_delays_ms =
-        Vec::from_iter((0..500).step_by(100).filter(|&delay_ms| !spreads_interrupted_copies(delay_ms)));
-    assert!(failed_delays_ms.is_empty(), "known issue R26: failed_delays_ms {failed_delays_ms:?}");
+fn stranded_updates_spread_after_a_roster_change_between_their_copies() {
+    assert_interrupted_copies_spread(change_roster);
+}
+
+#[test]
+fn stranded_updates_spread_after_a_restart_between_their_copies() {
+    assert_interrupted_copies_spread(restart_sender);
+}
+
+#[test]
+fn stranded_updates_spread_after_a_roster_change_and_a_restart_between_their_copies() {
+    assert_interrupted_copies_spread(|run| {
+        change_roster(run);
+        run.run_for(1000);
+        restart_sender(run);
+    });
+}
+
+/// The first copies are never delivered, so the log's replacement of the cited update leads to no delivered message.
+#[test]
+fn reply_to_a_stranded_update_cites_the_copy_of_the_second_attempt() {
+    let mut script = Script::new(15);
+    let expected = [script.add_publication(0, 0, &[]), script.add_publication(60_000, 0, &[0])];
+    let mut run = strand_first_updates(&script);
+    drop_publication(&mut run, expected[0]);
+    run_until_copies_are_pending(&mut run);
+    change_roster(&mut run);
+    run.run_for(1000);
+    run.simulation.set_packet_filter(None);
+    run.run_until(90_000);
+    assert_eq!(run.list_publications(1), expected);
+}
+
+/// The last stranded update cites a revoked sender, so it has no copy and stays the end of the saved updates.
+#[test]
+fn restart_does_not_repeat_the_delivered_copy_of_a_stranded_update() {
+    let mut script = Script::new(15);
+    let [question, first] = [14, 0].map(|sender| script.add_publication(0, sender, &[]));
+    script.add_publication(1000, 0, &[question]);
+    let later = script.add_publication(90_000, 0, &[]);
+    let mut run = strand_first_updates(&script);
+    run.run_until(40_000);
+    assert_eq!(run.list_publications(1), [first], "precondition: the first update has a copy");
+    restart_sender(&mut run);
+    run.run_until(120_000);
+    assert_eq!(run.list_publications(1), [first, later]);
+    assert_eq!(run.iter_deliveries(1).count(), 2, "node 1 has delivered an alias");
 }
 
 /// Node 0 has room for 1,872 keys, and 300 pending updates during `change_count` roster changes. Returns its error for a

@@ -9,7 +9,7 @@ const REPLYING: usize = 0;
 const CITED: usize = 1;
 const LACKING: usize = 2;
 /// The longest time for which other updates wait behind such a reply.
-const HOLDER_TIMEOUT_MS: u64 = 600_000;
+pub const HOLDER_TIMEOUT_MS: u64 = 600_000;
 
 /// Only [`REPLYING`] and the offline [`CITED`] hold publication 0 and its reply 1. With `later_at_ms`, [`REPLYING`] then
 /// publishes the unrelated publication 2.

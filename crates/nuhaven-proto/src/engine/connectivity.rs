@@ -9,7 +9,7 @@ use super::{Engine, NodeState};
 use crate::broadcast::{Broadcast, Permission};
 use crate::flow::Allowances;
 use crate::message::Header;
-use crate::publisher::Publisher;
+use crate::publisher::{HOLDER_TIMEOUT, Publisher};
 use crate::repair::Queries;
 use crate::sample::Voter;
 use crate::sync::{Progress, Recovery};
@@ -120,12 +120,21 @@ impl Engine {
         }
         *(if self.state() == NodeState::Ready { &mut self.timers.ready_at } else { &mut self.timers.degraded_at }) =
             now;
+        if self.liveness.voting_count() < self.get_required_voter_count() {
+            self.publisher.record_missing_quorum(now);
+        }
         let (members, nonce) =
             self.liveness.poll_probes(now, self.member_id, self.broadcast.samples(), self.following.is_following());
         let (roster, stream) = (self.get_roster_summary(), self.announcer.stream());
         let probe = Packet::Probe(Probe { nonce, roster, stream, is_recovering: self.recovery.is_some() });
         self.counters.probes += members.len() as u64;
         members.into_iter().for_each(|member| self.send_packet(member, &probe));
+    }
+
+    /// Returns how many members of the sample must vote for a new message to be delivered.
+    pub(super) fn get_required_voter_count(&self) -> usize {
+        let thresholds = self.broadcast.samples().current().thresholds;
+        thresholds.echo_threshold.max(thresholds.ready_threshold).into()
     }
 
     /// Restarts the timeouts that a partition or a pause has distorted.
@@ -261,18 +270,23 @@ impl Engine {
 
     /// Returns whether an own message with an honest commit vote is missing from the outbox, and may still be delivered
     /// or fetched. Another data directory may have confirmed it as saved, so the next update must follow it.
-    /// Honest members release such a message only if it is superseded. Otherwise failed pulls do not end the wait.
+    /// Honest members release such a message only if it is superseded. Otherwise failed pulls end the wait only after
+    /// [`HOLDER_TIMEOUT`], because every copy may be destroyed or held by revoked members.
     fn awaits_committed_messages(&self, recovery: &mut Recovery) -> bool {
         let (broadcast, frontier) = (&self.broadcast, self.broadcast.frontier());
         let tips = recovery.committed_tips.get_or_insert_with(|| {
             let is_pending = |tip| self.publisher.iter_sendable_headers().any(|header| header.slot() == tip);
             broadcast.list_committed_tips(self.member_id).filter(|&tip| !is_pending(tip)).collect()
         });
+        let now = self.now.monotonic;
+        let has_unavailable = tips.iter().any(|&tip| broadcast.awaits_unavailable_message(tip));
+        recovery.unavailable_since = has_unavailable.then(|| recovery.unavailable_since.unwrap_or(now));
+        let is_overdue = recovery.unavailable_since.is_some_and(|since| now >= since + HOLDER_TIMEOUT);
         tips.iter().any(|&tip| {
             let mut slots = (frontier.get_next_index(tip)..tip.end()).map(|index| tip.with_index(index));
             is_delivery_awaited(broadcast, &self.queries, self.member_id, tip)
                 || (slots.any(|slot| broadcast.find_target(slot).is_some())
-                    && !(broadcast.is_superseded(tip) && broadcast.awaits_unavailable_message(tip)))
+                    && !((is_overdue || broadcast.is_superseded(tip)) && broadcast.awaits_unavailable_message(tip)))
         })
     }
 

@@ -115,9 +115,8 @@ impl Engine {
     }
 
     fn list_problems(&self) -> Vec<Problem> {
-        let thresholds = self.broadcast.samples().current().thresholds;
         let (voting_count, sample_size) = (self.liveness.voting_count(), self.sample().len());
-        let required_count = thresholds.echo_threshold.max(thresholds.ready_threshold).into();
+        let required_count = self.get_required_voter_count();
         let has_window_room =
             self.broadcast.has_window_room(*Slot::range_of(self.member_id).end(), self.publisher.signing_key());
         let problems = [

@@ -55,7 +55,8 @@ impl Publisher {
         // Peers that have delivered the original of a copy cannot check its `prev` once they have pruned that.
         // An echo quorum at this node shows nothing, because liars can echo to it alone.
         let is_stalled = has_stalled(context, first, VOTE_TIMEOUT);
-        if !self.is_echoable(context, first) || (is_stalled && self.is_redundant(context, first)) {
+        let needs_repair = !self.is_echoable(context, first) || (is_stalled && self.is_redundant(context, first));
+        if needs_repair && !self.list_committed_messages(context).contains(&first.header.slot().seq) {
             self.repair_outbox(context);
         }
     }
@@ -173,17 +174,21 @@ impl Publisher {
         }
     }
 
-    /// Returns the chain that ends at the last pending message, if it can be echoed and is needed. An outdated update
-    /// stays only if it is decided, or is an ancestor of a message that stays.
+    /// Returns the chain that ends at the last pending message, if it can be delivered and is needed, or else the
+    /// committed messages. An outdated update stays only if it is committed, or is an ancestor of a message that stays.
     fn list_kept_messages(&self, context: &mut Context<'_>) -> BTreeSet<Seq> {
-        let get_prev = |pending: &&Pending| self.outbox.find_by_id(pending.header.prev()?.id);
-        let last = (self.outbox.range(..))
-            .rfind(|pending| !self.is_outdated(pending) || context.broadcast.is_decided(pending.header.reference()));
-        let chain: Vec<_> = std::iter::successors(last, get_prev).collect();
-        if !chain.iter().all(|pending| self.is_echoable(context, pending))
-            || chain.last().is_some_and(|first| self.is_redundant(context, first))
+        let committed = self.list_committed_messages(context);
+        let is_committed = |pending: &Pending| committed.contains(&pending.header.slot().seq);
+        let last = (self.outbox.range(..)).rfind(|pending| {
+            !self.is_outdated(pending)
+                || is_committed(pending)
+                || context.broadcast.is_decided(pending.header.reference())
+        });
+        let chain: Vec<_> = self.outbox.iter_chain(last).collect();
+        if !chain.iter().all(|pending| is_committed(pending) || self.is_echoable(context, pending))
+            || chain.last().is_some_and(|first| !is_committed(first) && self.is_redundant(context, first))
         {
-            return BTreeSet::new();
+            return committed;
         }
         chain.iter().map(|pending| pending.header.slot().seq).collect()
     }
@@ -223,6 +228,10 @@ impl Publisher {
             let slot = saved.reference.slot;
             let needs_copy = stranded.is_above_fork(slot)
                 || (slot < header.slot() && !broadcast.frontier().precedes_latest_chain(slot));
+            // The network may still deliver some of the dropped copies, so the stranded updates must be checked again.
+            if !needs_copy && self.dependency_check.bypassed_chains.contains(&slot.chain()) {
+                (self.dependency_check, self.signer.is_last_saved_stale) = (Default::default(), true);
+            }
             if needs_copy && let Err(cause) = &content {
                 tracing::error!(id = %saved.reference.id, %cause, "cannot sign a saved update again; members may lack it");
             }
@@ -317,7 +326,10 @@ fn read_content(
                 *link = Some(new).filter(|new| !stranded.contains(new.slot)).ok_or(lost_link)?;
                 break;
             }
-            *link = find_replacement(context.log, link.id).filter(|new| new.slot > link.slot).ok_or(lost_link)?;
+            // The log keeps the first replacement of a stranded message, which may never be delivered.
+            let alias = stranded.contains(link.slot).then(|| find_later_alias(context, *link)).flatten();
+            let new = alias.or_else(|| find_replacement(context.log, link.id));
+            *link = new.filter(|new| new.slot > link.slot).ok_or(lost_link)?;
         }
     }
     Ok(content)

@@ -6,6 +6,7 @@
 //! | `outbox` | The undelivered messages |
 //! | `send_window` | How many of them are in the network |
 //! | `chain_repair` | Keeps them one chain that can be echoed, across disk losses and roster changes |
+//! | `committed` | Keeps those that may have been saved before a disk loss |
 //! | `updates` | Finds the message that carries an update |
 //! | `requests` | Recognizes a retry whose links no longer resolve |
 //! | `saved_tip` | Finds the `prev` that keeps the order of updates that were signed several times |
@@ -14,6 +15,7 @@
 //! | `stranded` | Detects a `prev` or link that is delivered here and that the others cannot deliver |
 
 mod chain_repair;
+mod committed;
 mod failures;
 mod outbox;
 mod outdated;
@@ -33,6 +35,7 @@ use send_window::SendWindow;
 pub use send_window::estimate_idle_latency;
 pub use signer::MAX_RANDOM_STEP;
 use signer::Signer;
+pub use stranded::HOLDER_TIMEOUT;
 pub use updates::find_replacement;
 
 use crate::broadcast::Broadcast;
@@ -111,6 +114,7 @@ pub struct Publisher {
     dependency_check: stranded::DependencyCheck,
     /// The last delivery of an own message, or the time at which the outbox was last empty.
     advanced_at: Duration,
+    quorum_missing_at: Duration,
     /// Delivered messages of clients, and the batches that make the deliveries durable.
     closed_client_ids: VecDeque<(u64, MessageId)>,
     /// The messages below this have a second copy.
@@ -152,6 +156,7 @@ impl Publisher {
             failed_updates: BTreeMap::new(),
             dependency_check: Default::default(),
             advanced_at: now.monotonic,
+            quorum_missing_at: now.monotonic,
             closed_client_ids: VecDeque::new(),
             next_mirror_seq: Seq(0),
             last_recovered_seq: None,
@@ -448,6 +453,7 @@ impl Publisher {
         (original, digest): (Option<MessageRef>, UpdateDigest),
     ) {
         let MessageRef { slot, id } = header.reference();
+        self.dependency_check.lower_tip = None;
         let has_failed = self.failed_updates.get(&header.key_hash()).is_some_and(|failed| failed.reference.id == id);
         let is_from_client = has_failed || self.is_from_client(id);
         // A message that is not superseded was checked when it was stored.
@@ -483,6 +489,7 @@ impl Publisher {
         last: Seq,
         last_id: Option<MessageId>,
     ) {
+        self.dependency_check.lower_tip = None;
         let pending_id = self.outbox.get_mut(last).map(|pending| pending.header.id());
         self.check_origin(log, Slot { sender: self.member_id, seq: last }, last_id.or(pending_id));
         // An id covers its ancestors.

@@ -133,6 +133,11 @@ impl Outbox {
         self.messages.get(self.by_id.get(&id)?)
     }
 
+    /// Iterates over `last` and its pending ancestors, in descending order.
+    pub fn iter_chain<'a>(&'a self, last: Option<&'a Pending>) -> impl Iterator<Item = &'a Pending> {
+        std::iter::successors(last, |pending| self.find_by_id(pending.header.prev()?.id))
+    }
+
     pub fn range(&self, range: impl RangeBounds<Seq>) -> impl DoubleEndedIterator<Item = &Pending> {
         self.messages.range(range).map(|(_, pending)| pending)
     }

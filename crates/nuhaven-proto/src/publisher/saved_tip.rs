@@ -29,7 +29,8 @@ impl Publisher {
     /// Compares the chains while they are retained. The next incarnation may be opened after they are pruned.
     pub(super) fn refresh_last_saved(&mut self, context: &mut Context<'_>) {
         if std::mem::take(&mut self.signer.is_last_saved_stale) {
-            self.signer.last_saved = self.find_saved_tip(context).or(self.signer.last_saved);
+            self.dependency_check.lower_tip = self.find_saved_tip(context);
+            self.signer.last_saved = self.dependency_check.lower_tip.or(self.signer.last_saved);
         }
     }
 
@@ -93,7 +94,7 @@ impl Publisher {
     }
 }
 
-fn get_last_reference(chain: &Chain) -> Option<MessageRef> {
+pub(super) fn get_last_reference(chain: &Chain) -> Option<MessageRef> {
     Some(MessageRef { slot: chain.last, id: chain.last_id? })
 }
 

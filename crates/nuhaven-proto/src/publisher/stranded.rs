@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::outbox::Pending;
+use super::saved_tip::get_last_reference;
 use super::{
     Context, MAX_OUTBOX_BYTES, MAX_OUTBOX_MESSAGES, Publisher, STALL_TIMEOUT, VOTE_TIMEOUT, get_delivered_id,
     has_stalled,
@@ -17,8 +18,9 @@ use crate::wire::Answer;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// A pruned message cannot be copied, so bypassing it reorders the updates if its holders return. The sender waits this
-/// long for them, and for another sender to copy a stranded message that a saved update cites.
-const HOLDER_TIMEOUT: Duration = Duration::from_mins(10);
+/// long for them, for another sender to copy a stranded message that a saved update cites, and after a disk loss for a
+/// committed own message.
+pub const HOLDER_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Asks the sample for the dependencies of one message.
 #[derive(Default)]
@@ -30,8 +32,10 @@ pub struct DependencyCheck {
     timer: Timer,
     /// The last incarnation that this process has opened to bypass stranded messages.
     pub forked_chain: Option<Slot>,
-    /// This node's chains whose last message is stranded.
+    /// This node's chains whose last message is stranded, and whose updates have a copy or cannot get one.
     pub bypassed_chains: BTreeSet<Slot>,
+    /// The end of the saved updates, if it is below the latest chain and no own message has been delivered since.
+    pub lower_tip: Option<MessageRef>,
 }
 
 /// A member's answers for one slot since it has been voting.
@@ -162,7 +166,7 @@ impl Publisher {
     }
 
     /// Returns the slot, `prev` and links of a first pending message that lacks echoes. Without a pending message, it
-    /// returns the last delivered one if a roster change has followed it.
+    /// returns the `prev` of the next one if a roster change has followed it.
     fn find_dependencies(&self, context: &Context<'_>) -> Option<(Slot, Option<MessageRef>, Vec<MessageRef>)> {
         if let Some(first @ Pending { header, .. }) = self.outbox.range(..).next() {
             let lacks_echoes =
@@ -170,12 +174,12 @@ impl Publisher {
             return lacks_echoes.then(|| (header.slot(), header.prev(), header.links().collect()));
         }
         let chain = context.broadcast.frontier().chains_of(self.member_id).next_back()?;
-        let tip = MessageRef { slot: chain.last, id: chain.last_id? };
+        let tip = self.dependency_check.lower_tip.or_else(|| get_last_reference(chain))?;
         (tip.slot.seq.roster_version() < context.rosters.current_version()).then_some((tip.slot, Some(tip), Vec::new()))
     }
 
-    /// Signs this node's stranded messages up to `prev` again, followed by the pending ones. An update that cites a
-    /// stranded message of another sender fails.
+    /// Signs this node's stranded messages up to `prev` again, from the last one with a delivered copy, followed by the
+    /// pending ones. An update that cites a stranded message of another sender fails.
     fn bypass_stranded(
         &mut self,
         context: &mut Context<'_>,
@@ -190,10 +194,19 @@ impl Publisher {
         if message_count == 0 {
             self.advanced_at = now;
         }
-        let mut orphans = Vec::new();
+        let (mut orphans, mut delivered_copy) = (Vec::new(), None);
         while let Some(saved) = prev.take_if(|saved| stranded.contains(saved.slot)) {
             stranded.fork_slot = Some(saved.slot);
-            self.dependency_check.bypassed_chains.insert(saved.slot.chain());
+            let check = &mut self.dependency_check;
+            check.lower_tip = None;
+            check.bypassed_chains.insert(saved.slot.chain());
+            // A copy descends from copies of all earlier updates.
+            delivered_copy =
+                find_later_alias(context, saved).filter(|copy| !check.bypassed_chains.contains(&copy.slot.chain()));
+            if delivered_copy.is_some() {
+                prev = Some(saved);
+                break;
+            }
             let has_room = message_count < 2 * MAX_OUTBOX_MESSAGES && byte_count < 2 * MAX_OUTBOX_BYTES;
             let Some(message) = context.log.storage.read_message(saved).filter(|_| has_room) else { break };
             let header = message.header();
@@ -215,6 +228,7 @@ impl Publisher {
         if stranded.fork_slot.is_some() || is_forked {
             let first_own_slot = *Slot::range_of(self.member_id).start();
             stranded.fork_slot = Some(prev.map_or(first_own_slot, |prev| prev.slot));
+            let prev = delivered_copy.or(prev);
             self.signer.prepare_fork(prev.filter(|prev| get_delivered_id(context, prev.slot) == Some(prev.id)));
         }
         self.replace_orphans(context, orphans, &stranded);

@@ -4,8 +4,8 @@
 //! 2. It delivers what an honest member reported as delivered.
 //! 3. It asks once more for what single members reported or voted for, and for its own messages that they hold. One of
 //!    those may have been confirmed as saved, and a fork would reorder it.
-//! 4. It gets the own messages that an honest member has committed, however long that takes. A saved one is among them.
-//!    It votes meanwhile, because they may need its vote.
+//! 4. It gets the own messages that an honest member has committed. A saved one is among them. It votes meanwhile, because
+//!    they may need its vote, and continues without one that no member serves for [`crate::publisher::HOLDER_TIMEOUT`].
 //! 5. The result is on disk, and so readable by clients.
 //!
 //! If phase 2 waits only for pruned history, the process fetches what single members vote for, and then already votes.
@@ -38,6 +38,8 @@ pub struct Recovery {
     pub claimed_tips: Option<Vec<(MemberId, Slot)>>,
     /// The slots of phase 4.
     pub committed_tips: Option<Vec<Slot>>,
+    /// The time since which one of those slots has awaited a message that no member serves, without an outage of this node.
+    pub unavailable_since: Option<Duration>,
     pub final_batch: Option<u64>,
     /// Set once every pending target of phase 2 waits for pruned history, or phase 4 waits.
     pub may_vote: bool,
