@@ -347,6 +347,12 @@ pub fn bind_timestamp(digest: UpdateDigest, timestamp_micros: u64) -> UpdateDige
     blake3::keyed_hash(&digest, &(timestamp_micros / (2 * MAX_COPY_OFFSET_MICROS)).to_le_bytes()).into()
 }
 
+/// Identifies an update and the messages that sign it again, by the fields that the log keeps apart from its header.
+pub fn compute_fallback_digest(key_hash: KeyHash, payload_size: usize, timestamp_micros: u64) -> UpdateDigest {
+    let digest = blake3::hash(&[&key_hash.0[..], &(payload_size as u64).to_le_bytes()].concat());
+    bind_timestamp(digest.into(), timestamp_micros)
+}
+
 fn compute_id(signed_header: &[u8]) -> MessageId {
     MessageId(blake3::hash(&signed_header[SIGNATURE_SIZE..]).into())
 }

@@ -1,12 +1,13 @@
 //! Reads whose callers cannot report a read error. A failed read shows neither damage nor absence, so they wait.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use nuhaven_proto::message::Header;
-use nuhaven_proto::types::MessageRef;
+use nuhaven_proto::types::{MessageRef, Slot};
 
 use crate::StoreError;
-use crate::record::Location;
+use crate::index::terms::find_timestamp_micros;
+use crate::record::{Location, LogRecord, decode_records};
 use crate::shared::{Loaded, MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::Segment;
 
@@ -72,20 +73,43 @@ impl Shared {
         Ok(None)
     }
 
+    /// Returns the timestamps of the deliveries in `segment`, as far as its delivery records are readable. Those are
+    /// stored twice, unlike the headers. Fails while the whole log is unreadable.
+    pub fn scan_timestamps(&self, segment: &Segment) -> Result<BTreeMap<Slot, u64>, StoreError> {
+        let (mut timestamps, mut reader) = (BTreeMap::new(), self.open_blocks(segment.file(), 0..segment.size));
+        // A search for a block in an unreadable file would try every sector.
+        if self.read_either_end(segment).is_ok() && reader.read_block().is_ok() {
+            while let Ok(Some(block)) = reader.read_block() {
+                for record in decode_records(block.version(), &block.metadata).into_iter().flatten() {
+                    if let LogRecord::Delivery(delivery, _, terms) = record {
+                        timestamps
+                            .extend(find_timestamp_micros(&terms).map(|micros| (delivery.reference.slot, micros)));
+                    }
+                }
+            }
+        }
+        self.check_file_readable(segment.offset).map(|()| timestamps)
+    }
+
     /// Fails if the first and last sectors of the segment of `log_offset`, and of the newest other one, are unreadable.
     fn check_file_readable(&self, log_offset: u64) -> Result<(), StoreError> {
         let Some(segment) = self.state.read().find_segment(log_offset) else { return Ok(()) };
         let other = self.state.read().log.segments.iter().rfind(|other| other.offset != segment.offset).copied();
-        let read_byte = |file, offset| {
-            let result = self.file_system.read_range(file, offset..offset + 1);
-            result.map_err(|error| StoreError::from_read(file, offset, error))
-        };
-        let read_ends =
-            |segment: Segment| read_byte(segment.file(), segment.size - 1).or_else(|_| read_byte(segment.file(), 0));
-        match read_ends(segment).or_else(|error| other.map_or(Err(error), read_ends)) {
+        match self
+            .read_either_end(&segment)
+            .or_else(|error| other.map_or(Err(error), |other| self.read_either_end(&other)))
+        {
             Err(error @ StoreError::Unreadable { .. }) => Err(error),
             _ => Ok(()),
         }
+    }
+
+    fn read_either_end(&self, segment: &Segment) -> Result<(), StoreError> {
+        let read_byte = |offset| {
+            let result = self.file_system.read_range(segment.file(), offset..offset + 1);
+            result.map(drop).map_err(|error| StoreError::from_read(segment.file(), offset, error))
+        };
+        read_byte(segment.size - 1).or_else(|_| read_byte(0))
     }
 
     /// Returns false if the retries are cancelled or the store has failed.

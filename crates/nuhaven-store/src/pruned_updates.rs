@@ -7,7 +7,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::message::Header;
+use nuhaven_proto::message::{Header, compute_fallback_digest};
 use nuhaven_proto::storage::derive_content_key;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ const MAX_ENCODED_ENTRY_SIZE: u64 = 87;
 pub struct PrunedUpdate {
     pub id: MessageId,
     pub key_hash: KeyHash,
+    /// From [`compute_fallback_digest`] if the header was damaged or unreadable.
     pub content_key: KeyHash,
     /// Its timestamp plus the age limit. A later message with a higher timestamp reuses an expired key.
     pub expires_at_micros: u64,
@@ -124,17 +125,31 @@ impl PrunedUpdates {
             delivery.notes.duplicate_of.is_none() && selected.contains(&delivery.reference.slot)
         };
         let added = entries.iter().filter_map(StoredEntry::as_delivery).filter(is_added);
-        let requests = Vec::from_iter(added.map(|delivery| (delivery.reference, delivery.location)));
+        let requests = Vec::from_iter(added.clone().map(|delivery| (delivery.reference, delivery.location)));
+        let mut unread = BTreeMap::from_iter(added.map(|delivery| (delivery.reference.slot, delivery)));
+        let mut add_update = |delivery: &StoredDelivery, digest, timestamp_micros: u64| {
+            let update = PrunedUpdate {
+                id: delivery.reference.id,
+                key_hash: delivery.key_hash,
+                content_key: derive_content_key(digest),
+                expires_at_micros: timestamp_micros.saturating_add(max_age_micros),
+            };
+            changes.push((delivery.reference.slot, Some(update)));
+        };
         for header in shared.load_headers(&requests)? {
             let link_ids = header.links().map(|link| Ok(shared.find_duplicate_of(link)?.unwrap_or(link.id)));
             let digest = header.compute_update_digest(link_ids.collect::<Result<Vec<_>, StoreError>>()?);
-            let update = PrunedUpdate {
-                id: header.id(),
-                key_hash: header.key_hash(),
-                content_key: derive_content_key(digest),
-                expires_at_micros: header.timestamp_micros().saturating_add(max_age_micros),
-            };
-            changes.push((header.slot(), Some(update)));
+            if let Some(delivery) = unread.remove(&header.slot()) {
+                add_update(delivery, digest, header.timestamp_micros());
+            }
+        }
+        if !unread.is_empty() {
+            let segment = shared.state.read().retained_segments()[0];
+            for (slot, micros) in shared.scan_timestamps(&segment)? {
+                let Some(delivery) = unread.get(&slot) else { continue };
+                let payload_size = (delivery.location.get_size(true) - delivery.location.get_size(false)) as usize;
+                add_update(delivery, compute_fallback_digest(delivery.key_hash, payload_size, micros), micros);
+            }
         }
         Ok(changes)
     }

@@ -9,6 +9,7 @@ use nuhaven_proto::storage::{DeliveryNotes, Origin, Record};
 use nuhaven_proto::types::{KeyHash, MemberId, Seq, Slot};
 use nuhaven_store::{FileId, FileSystem};
 
+use crate::aliases::create_plain;
 use crate::history::{Incarnation, append_records, damage_bytes, find_bytes, get_id, write_deliveries};
 use crate::network::{Network, RequestExt, UNKNOWN_ID};
 
@@ -343,4 +344,48 @@ fn known_issue_m41_lookup_of_an_unknown_id_stalls_the_engine_while_a_key_file_is
         is_answered
     });
     assert!(is_answered, "known issue M41: the lookup has stalled the engine");
+}
+
+/// Node 0 prunes an update while the sector of its header fails `failure_count` reads. It then gets a message with the same key and
+/// `text`, whose timestamp is `offset_micros` later. Returns whether that one is a record.
+fn is_record_after_unreadable_pruning(text: &str, offset_micros: u64, failure_count: u32) -> bool {
+    let mut network = Network::create(4, |_| {});
+    let first = Incarnation::new(&network, 1, 1).sign_text(&"open".repeat(8000));
+    let mut sender = Incarnation::new(&network, 1, 2);
+    sender.draft.timestamp_micros = offset_micros;
+    let second = sender.sign_content(Content { payload: text.repeat(8000).into(), ..first.to_content() });
+    let mut other_sender = Incarnation::new(&network, 2, 1);
+    let fillers = Vec::from_iter((0..96).map(|index| other_sender.sign_text(&format!("{index:60000}"))));
+    let node = &mut network.nodes[0];
+    write_deliveries(node, &[&fillers[0], &first, &fillers[1]].map(create_plain));
+    write_deliveries(node, &Vec::from_iter(fillers[2..].iter().map(create_plain)));
+    for (file, offset) in find_bytes(node, &first.header().signature()[..]) {
+        node.file_system.fail_sector(file, offset, failure_count).unwrap();
+    }
+    node.config.retention.max_size_mib = 4;
+    node.start();
+    node.get("/livez").expect_status(200);
+    let is_pruned = !node.file_system.list_files().unwrap().contains_key(&FileId::Segment(0));
+    assert!(is_pruned, "precondition: the start applies the lowered limit");
+    network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[(&second, DeliveryNotes::default())]));
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    node.wait_for_delivery(&get_id(&second));
+    node.get("/v1/deliveries").read_ids().contains(&get_id(&second))
+}
+
+#[test]
+fn copy_of_an_update_that_was_pruned_while_unreadable_is_an_alias() {
+    assert!(!is_record_after_unreadable_pruning("open", 300, u32::MAX), "the copy is a record");
+    assert!(is_record_after_unreadable_pruning("shut", 60_000_000, u32::MAX), "a reuse of the key is hidden");
+}
+
+#[test]
+#[should_panic(expected = "known issue M35")]
+fn known_issue_m35_retry_repeats_an_update_that_was_pruned_while_unreadable() {
+    assert!(
+        !is_record_after_unreadable_pruning("open", 60_000_000, 0),
+        "precondition: a readable update is remembered"
+    );
+    assert!(!is_record_after_unreadable_pruning("open", 60_000_000, u32::MAX), "known issue M35");
 }

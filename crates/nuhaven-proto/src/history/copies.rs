@@ -14,7 +14,7 @@
 use std::task::{Poll, ready};
 
 use super::{History, KeyUse, LogHistory};
-use crate::message::{Header, MAX_COPY_OFFSET_MICROS, bind_timestamp};
+use crate::message::{Header, MAX_COPY_OFFSET_MICROS, bind_timestamp, compute_fallback_digest};
 use crate::storage::{Lookup, derive_alias_key, derive_content_key};
 use crate::types::{MessageRef, Slot};
 
@@ -113,7 +113,11 @@ impl LogHistory<'_> {
 
     fn poll_pruned_original(&mut self, header: &Header) -> Poll<Option<MessageRef>> {
         for (original, content_key) in self.storage.list_pruned_updates(header).into_iter().rev() {
-            if derive_content_key(ready!(self.poll_update_digest(header))) == content_key {
+            let fallback_digests = (header.get_copy_timestamps())
+                .map(|micros| compute_fallback_digest(header.key_hash(), header.payload_size(), micros));
+            if fallback_digests.map(derive_content_key).contains(&content_key)
+                || derive_content_key(ready!(self.poll_update_digest(header))) == content_key
+            {
                 return Poll::Ready(Some(original));
             }
         }

@@ -237,10 +237,9 @@ fn remembers_pruned_update(has_read_errors: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue M35")]
-fn known_issue_m35_pruning_forgets_an_update_whose_sector_is_unreadable() {
+fn pruning_remembers_an_update_whose_sector_is_unreadable() {
     assert!(remembers_pruned_update(false), "precondition: the store remembers a readable update");
-    assert!(remembers_pruned_update(true), "known issue M35: a copy of the update would be a record");
+    assert!(remembers_pruned_update(true), "a copy of the update would be a record");
 }
 
 /// Returns the number of entries an hour after the expiry of an unreadable segment with two deliveries.
