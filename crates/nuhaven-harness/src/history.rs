@@ -173,6 +173,8 @@ pub struct NodeHistory {
     pub resign_times: Vec<Duration>,
     /// For sampled publications, the time from `delivered_at` in the record until the client had it.
     pub stream_delays: HashMap<u32, Duration>,
+    /// The age limit, if the simulator has set one. This node's idempotency keys expire after it.
+    pub max_age: Option<Duration>,
     /// Whether the fault schedule has corrupted this node's disk.
     pub has_damaged_disk: bool,
     /// The oldest message in the stored log at, or just after, each of these ascending times.

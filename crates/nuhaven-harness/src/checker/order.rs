@@ -17,8 +17,10 @@ struct Context<'a> {
     publications: Vec<Option<u32>>,
     /// For each version, the catalog index of each of [`list_dependencies`].
     dependencies: Vec<Vec<Option<u32>>>,
-    /// For each publication, the lowest `seq` of its copies.
+    /// For each version, the lowest `seq` of its copies. A retry after the expiry of its key is no copy.
     first_seqs: Vec<Seq>,
+    /// For each member, the lifetime of its idempotency keys.
+    max_age_micros: Vec<u64>,
     /// For each member, whether it is honest and has never lost data.
     is_intact: Vec<bool>,
     confirmed_ids: HashSet<MessageId>,
@@ -66,12 +68,20 @@ pub(super) fn check_order(scenario: &Scenario, history: &History, violations: &m
 impl<'a> Context<'a> {
     fn new(scenario: &'a Scenario, history: &'a History) -> Self {
         let (versions, publications) = (history.catalog.versions(), map_publications(scenario, history));
-        let mut first_seqs = vec![Seq(u64::MAX); scenario.publications.len()];
-        for (version, publication) in versions.iter().zip(&publications) {
-            if let Some(first_seq) = publication.map(|publication| &mut first_seqs[publication as usize]) {
-                *first_seq = version.slot.seq.min(*first_seq);
-            }
+        let mut max_age_micros = vec![u64::MAX; scenario.node_count()];
+        for node in &history.nodes {
+            max_age_micros[node.node] = node.max_age.map_or(u64::MAX, |age| age.as_micros() as u64);
         }
+        let mut copies = vec![Vec::new(); scenario.publications.len()];
+        for (version, publication) in versions.iter().zip(&publications) {
+            publication.iter().for_each(|&publication| copies[publication as usize].push(version));
+        }
+        let find_first_seq = |(version, publication): (&Version, &Option<u32>)| {
+            let copies = publication.iter().flat_map(|&publication| &copies[publication as usize]);
+            let unexpired = copies.filter(|copy| is_within_key_lifetime(&max_age_micros, version, copy));
+            unexpired.map(|copy| copy.slot.seq).fold(version.slot.seq, Seq::min)
+        };
+        let first_seqs = versions.iter().zip(&publications).map(find_first_seq).collect();
         let mut is_intact: Vec<_> = (0..scenario.node_count()).map(|node| scenario.is_honest(node)).collect();
         let disk_losses =
             scenario.faults.iter().filter(|fault| matches!(fault.operation, Operation::Wipe | Operation::Rollback));
@@ -84,11 +94,17 @@ impl<'a> Context<'a> {
             publications,
             dependencies: versions.iter().map(resolve).collect(),
             first_seqs,
+            max_age_micros,
             is_intact,
             confirmed_ids: list_confirmed_ids(scenario, history),
             is_pruning: scenario.arguments.retention_bytes.is_some(),
         }
     }
+}
+
+/// Returns whether two messages of one publication were written within their sender's age limit of each other.
+fn is_within_key_lifetime(max_age_micros: &[u64], first: &Version, second: &Version) -> bool {
+    first.timestamp_micros.abs_diff(second.timestamp_micros) <= max_age_micros[first.slot.sender.index()]
 }
 
 /// Returns the saved messages that must never be late. A request that spans a disk loss or a second signing is exempt,
@@ -172,8 +188,7 @@ impl LogChecker<'_> {
         }
         // Signing a chain again keeps the order of its updates, whichever copy of each a node delivers first.
         let is_intact = context.is_intact[slot.sender.index()];
-        let publication = context.publications[index].filter(|_| is_intact);
-        let seq = publication.map_or(slot.seq, |publication| context.first_seqs[publication as usize]);
+        let seq = if is_intact { context.first_seqs[index] } else { slot.seq };
         let is_after_newer_message = update_seqs.last().is_some_and(|(highest, _)| seq < *highest);
         update_seqs.insert((seq, *id));
         let is_after_newer_gap = || {
@@ -204,11 +219,19 @@ impl LogChecker<'_> {
                 (context.versions[other].slot.sender, context.publications[other]) == (version.slot.sender, publication)
             })
         };
+        // The client has retried after its key had expired at the sender, and no copy of that retry is delivered.
+        let is_new_update = || {
+            let mut earlier = self.log.deliveries[..self.position].iter().map(|delivery| delivery.version as usize);
+            !earlier.any(|other| {
+                context.publications[other] == publication
+                    && is_within_key_lifetime(&context.max_age_micros, version, &context.versions[other])
+            })
+        };
         let is_valid = match marks.duplicate_of {
             actual if actual == expected => true,
             // A node that has pruned the first copy can name only a later one.
             Some(id) => (context.is_pruning || publication.is_none()) && is_earlier_copy(id),
-            None => context.is_pruning && !context.is_intact[version.slot.sender.index()],
+            None => (context.is_pruning && !context.is_intact[version.slot.sender.index()]) || is_new_update(),
         };
         if !is_valid {
             let actual = marks.duplicate_of;

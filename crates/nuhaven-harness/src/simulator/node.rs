@@ -112,6 +112,7 @@ impl Node {
         let Environment { scenario, options, .. } = environment;
         let defaults = Config::new(self.rng.random());
         let max_age = options.max_age_by_node.get(&self.member.index()).copied().or(options.max_age);
+        self.client.iter_mut().for_each(|client| client.history.max_age = max_age);
         let retention_bytes =
             options.retention_bytes_by_node.get(&self.member.index()).copied().or(scenario.arguments.retention_bytes);
         let config = Config {

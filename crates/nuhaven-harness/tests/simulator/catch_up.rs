@@ -84,8 +84,9 @@ fn wiped_node_fetches_long_pruned_chains_from_few_holders() {
     }
 }
 
-#[test]
-fn retry_that_its_sender_has_pruned_is_an_alias_where_the_original_is_retained() {
+/// Node 0 repeats its first update after that key has expired, with a timestamp `offset_micros` later. Returns whether a
+/// node that retains the first makes it an alias.
+fn is_repeat_an_alias(offset_micros: u64) -> bool {
     const HOLDER: usize = 5;
     let mut script = Script::new().with_retention(2000).with_load(0..12_000, 0..1);
     script.options.max_age_by_node.insert(HOLDER, Duration::from_secs(3600));
@@ -94,13 +95,24 @@ fn retry_that_its_sender_has_pruned_is_an_alias_where_the_original_is_retained()
     let content_type = nuhaven_harness::scenario::format_content_type(0);
     let (key_hash, payload) = (KeyHash::from_key(content_type.as_bytes()), simulation.scenario().generate_payload(0));
     let content = Content { key_hash, content_type, payload, ..Content::default() };
-    let retry = simulation.get_engine(0).publish(Default::default(), content).unwrap().reference;
+    let first = simulation.list_deliveries(HOLDER).remove(0);
+    let timestamp_micros = first.timestamp_micros + offset_micros;
+    let retry =
+        simulation.get_engine(0).publish_written_at(Default::default(), content, timestamp_micros).unwrap().reference;
     simulation.run_for(Duration::from_secs(2));
     let (_, delivery) = simulation.get_reader(HOLDER).read_by_id(retry.id, false).unwrap().unwrap();
-    assert_eq!(
-        (retry.slot.index(), delivery.notes.duplicate_of),
-        (240, Some(simulation.list_deliveries(HOLDER)[0].id))
-    );
+    assert_eq!(retry.slot.index(), 240);
+    delivery.notes.duplicate_of.inspect(|id| assert_eq!(*id, first.id)).is_some()
+}
+
+#[test]
+fn copy_that_its_sender_has_pruned_is_an_alias_where_the_original_is_retained() {
+    assert!(is_repeat_an_alias(0));
+}
+
+#[test]
+fn update_with_an_expired_key_is_a_record_where_the_first_is_retained() {
+    assert!(!is_repeat_an_alias(12_000_000));
 }
 
 #[test]
