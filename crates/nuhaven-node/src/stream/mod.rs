@@ -25,7 +25,7 @@ use nuhaven_client::types::{
 };
 use nuhaven_store::{Cursor, Filter, ReadError, Reader, try_read_from_memory};
 use parking_lot::Mutex;
-use progress::{FrontierReport, MAX_ENTRIES_PER_LINE, list_segment_entries};
+use progress::{FrontierReport, MAX_ENTRIES_PER_LINE, create_entry, is_unseen, list_segment_entries};
 use resume::{Action, SeenCopies, SeenSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep};
@@ -101,6 +101,8 @@ pub struct DeliveryStream {
     frontier_report: Option<FrontierReport>,
     /// The client's checkpoint covers the segments before the one that holds this position.
     reported_position: u64,
+    /// Besides `seen`, the client's checkpoint names only records before this position. An earlier frontier could lower it.
+    covered_position: u64,
     /// Covers the last output of [`Self::prepend_segment_report`].
     segment_report_lease: Option<Lease>,
     log_end: watch::Receiver<Cursor>,
@@ -149,6 +151,7 @@ impl DeliveryStream {
             pruned_alias_report: None,
             frontier_report: None,
             reported_position: range.start.position(),
+            covered_position: range.start.position(),
             segment_report_lease: None,
             log_end: api.handle.watch_log_end(),
             has_reached_end: false,
@@ -237,7 +240,11 @@ impl DeliveryStream {
             }
             let end = self.end.unwrap_or_else(|| *self.log_end.borrow_and_update());
             if position < end.position() {
-                output = self.read_records(end).await?;
+                let due_cursor = self.frontier_report.as_ref().and_then(FrontierReport::get_due_cursor).unwrap_or(end);
+                output = self.read_records(std::cmp::min_by_key(end, due_cursor, |cursor| cursor.position())).await?;
+                if !output.is_empty() {
+                    self.covered_position = self.cursor.position();
+                }
             } else if !std::mem::replace(&mut self.has_reached_end, true) {
                 self.maintain_checkpoint().await;
                 output = self.encode_heartbeat(Vec::new());
@@ -293,15 +300,21 @@ impl DeliveryStream {
     /// Frees the part of the checkpoint that the stream has passed, and renews the frontier report if it is due.
     async fn maintain_checkpoint(&mut self) {
         let cursor = self.cursor;
-        self.update_seen_set(move |seen, reader| seen.remove_passed_entries(reader, cursor)).await;
+        if self.update_seen_set(move |seen, reader| seen.remove_passed_entries(reader, cursor)).await == Some(true) {
+            self.covered_position = cursor.position();
+        }
         if self
             .frontier_report
             .as_ref()
             .is_some_and(|report| report.is_stale(&self.api.reader, cursor, self.start_time))
-            && let Ok(report) = FrontierReport::new(&self.api, &self.caller, None)
+            && let Ok(report) = FrontierReport::new(&self.api, &self.caller, self.get_seen_set())
         {
             self.frontier_report = Some(report);
         }
+    }
+
+    fn get_seen_set(&self) -> Option<&SeenSet> {
+        self.seen.as_ref().map(|(seen, _)| seen)
     }
 
     /// Runs `function` off the HTTP thread, unless the stream has passed its checkpoint.
@@ -370,7 +383,9 @@ impl DeliveryStream {
         let actions = actions.await.transpose()?.unwrap_or_default();
         let remaining_count = self.remaining_count;
         let output = self.consume_chunk(&chunk, end, actions);
-        match segment.filter(|segment| segment.start > self.reported_position && !output.is_empty()) {
+        match segment.filter(|segment| {
+            segment.start > self.reported_position && segment.start >= self.covered_position && !output.is_empty()
+        }) {
             Some(segment) => (self.prepend_segment_report(start, segment.start, output).await)
                 .inspect_err(|_| (self.cursor, self.remaining_count) = (start, remaining_count)),
             None => Ok(output),
@@ -385,7 +400,9 @@ impl DeliveryStream {
         output: Bytes,
     ) -> Result<Bytes, ReadError> {
         let (reader, old_position) = (self.api.reader.clone(), self.reported_position);
-        let entries = run_blocking(move || list_segment_entries(&reader, old_position, segment_start)).await?;
+        let slots = run_blocking(move || list_segment_entries(&reader, old_position, segment_start)).await?;
+        let entries: Vec<_> =
+            slots.into_iter().filter(|&slot| is_unseen(self.get_seen_set(), slot)).map(create_entry).collect();
         let lines = entries.chunks(MAX_ENTRIES_PER_LINE).map(|entries| {
             let heartbeat = self.api.handle.get_heartbeat();
             let progress = Progress { heartbeat, cursor: cursor.to_string(), last_seen: entries.to_vec() };

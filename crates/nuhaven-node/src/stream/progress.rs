@@ -35,10 +35,15 @@ impl FrontierReport {
         frontier: (Cursor, Vec<Slot>),
     ) -> ApiResult<Self> {
         let (cursor, mut slots) = frontier;
-        slots.retain(|&slot| seen.is_none_or(|seen| seen.find_unseen(slot.into()).is_some()));
+        slots.retain(|&slot| is_unseen(seen, slot));
         slots.shrink_to_fit();
         let lease = api.memory.reserve_bytes(caller, size_of_val(&slots[..]))?;
         Ok(Self { cursor, creation_time: Instant::now(), unsent: (!slots.is_empty()).then_some((slots, lease)) })
+    }
+
+    /// Returns the cursor beyond which a stream may send no record before the entries, which would be lower than it.
+    pub fn get_due_cursor(&self) -> Option<Cursor> {
+        self.unsent.is_some().then_some(self.cursor)
     }
 
     /// Returns the entries of the next line, if a stream at `position` may send one.
@@ -63,16 +68,21 @@ impl FrontierReport {
 }
 
 /// Lists the entries that have changed between the starts of the segments of two positions. It reads from the disk.
-pub fn list_segment_entries(reader: &Reader, old_position: u64, new_position: u64) -> Result<Vec<LastSeen>, ReadError> {
+pub fn list_segment_entries(reader: &Reader, old_position: u64, new_position: u64) -> Result<Vec<Slot>, ReadError> {
     let new = match reader.read_segment_frontier(new_position) {
         Err(ReadError::Pruned { .. }) => return Ok(Vec::new()),
         slots => slots?,
     };
     // Without the old frontier, the list only has more entries.
     let old = reader.read_segment_frontier(old_position).unwrap_or_default();
-    Ok(new.into_iter().filter(|slot| old.binary_search(slot).is_err()).map(create_entry).collect())
+    Ok(new.into_iter().filter(|slot| old.binary_search(slot).is_err()).collect())
 }
 
-fn create_entry(slot: Slot) -> LastSeen {
+/// Returns whether an entry for `slot` would advance the checkpoint `seen`.
+pub fn is_unseen(seen: Option<&SeenSet>, slot: Slot) -> bool {
+    seen.is_none_or(|seen| seen.find_unseen(slot.into()).is_some())
+}
+
+pub fn create_entry(slot: Slot) -> LastSeen {
     LastSeen { sender_id: slot.sender.0, seq: slot.seq.0 }
 }

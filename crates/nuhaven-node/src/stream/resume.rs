@@ -98,8 +98,10 @@ impl SeenSet {
         (next_index <= last.index()).then_some(SlotRange { first_index: first_index.max(next_index), last })
     }
 
-    /// Removes the entries that the previous call found in the log, once `cursor` has passed them.
-    pub fn remove_passed_entries(&mut self, reader: &Reader, cursor: Cursor) {
+    /// Removes the entries that the previous call found in the log, once `cursor` has passed them. Returns whether
+    /// it has removed any.
+    pub fn remove_passed_entries(&mut self, reader: &Reader, cursor: Cursor) -> bool {
+        let old_count = self.entries.len();
         if cursor.position() >= self.delivered_end {
             self.entries.retain(|entry| !entry.is_delivered);
             self.entries.shrink_to_fit();
@@ -107,6 +109,7 @@ impl SeenSet {
             self.delivered_end = reader.get_end_cursor().position();
             self.seen_ends = HashMap::new();
         }
+        self.entries.len() < old_count
     }
 
     /// Returns the action of each record, up to the first that must wait.

@@ -211,6 +211,29 @@ fn gets_false_pruned_error(failure_count: u32) -> bool {
 }
 
 #[test]
+fn filtered_stream_sends_no_entry_below_the_checkpoint() {
+    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 16);
+    network.start_stopped_nodes();
+    let [node, map_sender] = &network.nodes[..] else { unreachable!() };
+    for _ in 0..4 {
+        node.post("/v1/messages").header("content-type", "text/plain").expect_status(201);
+        (0..24).for_each(|index| node.wait_for_delivery(&map_sender.publish([index; 65_536])));
+    }
+    // The client has read every map at a node that delivered them before the alerts.
+    let LogEnd { checkpoint: end, .. } = node.get("/v1/checkpoint").expect_json(200);
+    let (mut checkpoint, maps) = (Checkpoint::default(), end.entries().find(|entry| entry.sender_id == 1).unwrap());
+    checkpoint.advance(maps.sender_id, maps.seq);
+    let mut record_count = 0;
+    for line in node.resume(&checkpoint, "content_type=text/plain").read_lines() {
+        match line {
+            StreamLine::Progress(line) => assert!(line.last_seen.iter().all(|seen| seen.sender_id != 1), "{line:?}"),
+            _ => record_count += 1,
+        }
+    }
+    assert_eq!(record_count, 4);
+}
+
+#[test]
 fn unreadable_segment_checkpoint_gives_a_filtered_client_no_false_410() {
     assert!(!gets_false_pruned_error(0), "precondition: the client gets no 410 without read errors");
     assert!(!gets_false_pruned_error(u32::MAX), "the client has missed no record, but gets 410");
