@@ -3,6 +3,7 @@
 /** @import { LastSeen, StreamLine } from "./types.js" */
 
 import { ApiError, getJson } from "./api.js";
+import { oldestCursor } from "./health.js";
 
 /** The low bits of `seq` are the index within an incarnation. */
 const INDEX_BIT_COUNT = 18n;
@@ -15,6 +16,8 @@ export class Checkpoint {
   /** @type {string | undefined} */
   #federation;
   #refreshTime = -Infinity;
+  /** The `oldestCursor` before the last refresh. */
+  #logStart = "";
 
   /** Whether the checkpoint also covers the records that precede the feed's first page. */
   get isInitialized() {
@@ -22,17 +25,20 @@ export class Checkpoint {
   }
 
   /**
-   * Calls `readToEnd`, and advances past its lines. Periodically it also advances past the records that were skipped.
+   * Calls `readToEnd`, and advances past its lines. Periodically, and whenever the node has pruned, it also advances
+   * past the records that were skipped, so that retention does not overtake it.
    * @template {{ lines: StreamLine[] }} Page
    * @param {() => Promise<Page>} readToEnd Accounts for every record up to the end of the log.
    */
   async trackRead(readToEnd) {
-    const isRefreshDue = performance.now() - this.#refreshTime >= REFRESH_INTERVAL_MS;
+    const logStart = oldestCursor;
+    const isRefreshDue = logStart !== this.#logStart || performance.now() - this.#refreshTime >= REFRESH_INTERVAL_MS;
     const logEnd = isRefreshDue && (await getJson("v1/checkpoint?provisional=true").catch(ignoreUnavailable));
     const page = await readToEnd();
     if (logEnd) {
       this.#federation = logEnd.checkpoint.federation;
       this.#refreshTime = performance.now();
+      this.#logStart = logStart;
       this.#addEntries(logEnd.checkpoint.last_seen);
     }
     this.addLines(page.lines);

@@ -109,17 +109,30 @@ export function encodeText(text) {
 }
 
 /**
- * Decodes the payload in its declared charset, by default UTF-8. Returns undefined for binary data or an unknown charset.
+ * Decodes the payload in its declared charset, by default UTF-8. Returns undefined for binary data.
  * @param {Content} content
  */
 export function decodeText(content) {
   const mediaType = getMediaType(content);
   const isTextType = mediaType.startsWith("text/") || STRUCTURED_TEXT_TYPE.test(mediaType);
   try {
-    const text = new TextDecoder(findCharset(content), { fatal: !isTextType }).decode(decodeBytes(content));
+    const text = createDecoder(findCharset(content), !isTextType).decode(decodeBytes(content));
     return text.includes("\0") ? undefined : text;
   } catch {
     return undefined;
+  }
+}
+
+/**
+ * With a charset that the browser lacks, only valid UTF-8 is text.
+ * @param {string | undefined} charset
+ * @param {boolean} fatal
+ */
+function createDecoder(charset, fatal) {
+  try {
+    return new TextDecoder(charset, { fatal });
+  } catch {
+    return new TextDecoder("utf-8", { fatal: true });
   }
 }
 

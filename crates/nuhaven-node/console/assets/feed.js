@@ -170,7 +170,12 @@ export class Feed {
     const item = this.#getItem(omission);
     item.replaceChildren(isSearch ? "Searching…" : "Loading…");
     try {
-      const page = await readPage(this.filter, omission, recordCount);
+      const page = await readPage(this.filter, omission, recordCount).catch((error) => {
+        if (!hasErrorCode(error, "pruned") || !omission.after) throw error;
+        // The rest of the range starts at the oldest retained record.
+        this.#lossText = "Some messages may have expired unread";
+        return readPage(this.filter, { before: omission.before }, recordCount);
+      });
       const index = this.#rows.indexOf(omission);
       if (this.#isStopped || index < 0) return;
       const loadedRows = this.#removeDuplicates(page.rows);

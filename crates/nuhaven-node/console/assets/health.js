@@ -15,6 +15,8 @@ const MAX_LAG_MS = 2000;
 
 let reportedEvidenceCount = -1;
 let renderedEvidenceCount = -1;
+/** The start of the node's log at the last status. It changes whenever the node prunes. */
+export let oldestCursor = "";
 
 /** A blocked engine thread delays the evidence and the peers but not the status, so they are polled separately. */
 export function runHealthMonitor() {
@@ -33,6 +35,7 @@ async function refreshStatus() {
     /** @type {Status} */
     const status = await getJson("v1/status");
     reportedEvidenceCount = status.evidence_count;
+    oldestCursor = status.storage.oldest_cursor;
     renderStatus(status);
   } catch (error) {
     const explanation = `This page is out of date: ${describeError(error)}.`;

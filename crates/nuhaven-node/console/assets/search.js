@@ -9,6 +9,9 @@ import { decodeReferences } from "./markup.js";
 /** With the letters, accents and primes that serve as apostrophes. */
 const QUOTATION_MARKS = /[\p{Quotation_Mark}`´ʻʼ′″]/gu;
 const JSON_ESCAPES = /(?:\\(?:u\p{ASCII_Hex_Digit}{4}|["\\/bfnrt]))+/gu;
+/** Compares letters without their accents, including the strokes that Unicode does not decompose. */
+const BASE_COLLATOR = new Intl.Collator("en", { sensitivity: "base" });
+const ASCII_LETTERS = [..."ABCDEFGHIJKLMNOPQRSTUVWXYZ"];
 
 /** @param {string} text */
 export function parseTerms(text) {
@@ -41,5 +44,17 @@ function normalizeText(text) {
     .normalize("NFKD")
     .toUpperCase()
     .replace(/(?=\p{Diacritic})\p{Mn}|\p{Cf}/gu, "")
+    .replace(/(?![A-Z])\p{Script=Latin}/gu, findBaseLetter)
     .replace(/\p{Dash}/gu, "-");
+}
+
+/** @type {Map<string, string>} */
+const baseLetters = new Map();
+
+/** @param {string} letter */
+function findBaseLetter(letter) {
+  const base =
+    baseLetters.get(letter) ?? ASCII_LETTERS.find((base) => BASE_COLLATOR.compare(letter, base) === 0) ?? letter;
+  baseLetters.set(letter, base);
+  return base;
 }

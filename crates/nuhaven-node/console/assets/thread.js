@@ -17,8 +17,10 @@ const list = getElement("thread", HTMLOListElement);
 const moreButton = getElement("thread-more", HTMLButtonElement);
 
 export class Thread {
-  /** @type {Map<string, { delivery: Delivery, replyCursor?: string, item?: HTMLLIElement }>} By message id. */
+  /** @type {Map<string, { delivery: Delivery, item?: HTMLLIElement }>} By message id. */
   #entries = new Map();
+  /** @type {Map<string, string | undefined>} The last reply of each message in the thread, including pruned messages. */
+  #replyCursors = new Map();
   /** @type {Set<string>} Cited ids that have been requested. */
   #requestedIds = new Set();
   /** @type {Set<string>} */
@@ -46,7 +48,7 @@ export class Thread {
   async #runPolling() {
     while (!this.#isStopped) {
       const errorText = await this.#loadMessages().catch((error) => {
-        if (isCursorError(error)) for (const entry of this.#entries.values()) entry.replyCursor = undefined;
+        if (isCursorError(error)) for (const id of this.#replyCursors.keys()) this.#replyCursors.set(id, undefined);
         return `Not loaded: ${describeError(error)}`;
       });
       if (this.#isStopped) return;
@@ -55,7 +57,7 @@ export class Thread {
       setText("thread-summary", errorText ?? summary, errorText ? "error" : "muted fill");
       moreButton.hidden = this.#replyCount < this.#limit && this.#citedIds.size <= this.#limit;
       await new Promise((resolve) => {
-        sleep(POLL_INTERVAL_MS + POLL_INTERVAL_PER_MESSAGE_MS * this.#entries.size).then(resolve);
+        sleep(POLL_INTERVAL_MS + POLL_INTERVAL_PER_MESSAGE_MS * this.#replyCursors.size).then(resolve);
         moreButton.onclick = (event) => {
           this.#limit += PAGE_MESSAGE_COUNT;
           this.#needsSorting = moreButton.hidden = true;
@@ -80,17 +82,18 @@ export class Thread {
       const message = await getMessage(id).catch(ignoreNotFound);
       this.#requestedIds.add(id);
       if (message && "payload" in message) this.#addAncestor(message);
+      else this.#replyCursors.set(id, undefined);
     }
-    for (const [id, entry] of this.#entries) {
+    for (const [id, cursor] of this.#replyCursors) {
       if (this.#isStopped || this.#replyCount >= this.#limit) break;
       const query = new URLSearchParams({ limit: String(PAGE_MESSAGE_COUNT) });
-      if (entry.replyCursor) query.set("after", entry.replyCursor);
+      if (cursor) query.set("after", cursor);
       const page = await getRecords(`v1/messages/${id}/replies?${query}`).catch(ignoreNotFound);
       for (const record of page?.records ?? []) {
-        entry.replyCursor = record.cursor;
+        this.#replyCursors.set(id, record.cursor);
         this.#hasLostReply ||= !("id" in record);
         if (!("id" in record) || this.#entries.has(record.id)) continue;
-        this.#entries.set(record.id, { delivery: record });
+        this.#addEntry(record);
         this.#replyCount++;
       }
     }
@@ -98,8 +101,14 @@ export class Thread {
   }
 
   /** @param {Delivery} delivery */
+  #addEntry(delivery) {
+    this.#entries.set(delivery.id, { delivery });
+    this.#replyCursors.set(delivery.id, undefined);
+  }
+
+  /** @param {Delivery} delivery */
   #addAncestor(delivery) {
-    if (!this.#entries.has(delivery.id)) this.#entries.set(delivery.id, { delivery });
+    if (!this.#entries.has(delivery.id)) this.#addEntry(delivery);
     for (const id of delivery.links) this.#citedIds.add(id);
   }
 

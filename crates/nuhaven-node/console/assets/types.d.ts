@@ -71,7 +71,7 @@ export interface Status {
   evidence_count: number;
   sample: { size: number; responsive: number; required: number };
   buffers: { outbox_messages: number; cache_bytes: number };
-  storage: { disk_bytes: number; error: string | null };
+  storage: { disk_bytes: number; oldest_cursor: string; error: string | null };
 }
 
 export interface Peer {

@@ -4,7 +4,7 @@
 
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
-import { listFeedIds, localNode, nodes, remoteNode, testPage } from "./browser.js";
+import { getButton, listFeedIds, localNode, nodes, remoteNode, testPage, thirdNode } from "./browser.js";
 import { TIMEOUT_MS, waitUntil } from "./testnet.js";
 
 /** A node may search this long for a message before it records a gap. */
@@ -63,4 +63,64 @@ testPage("reports the messages that its node pruned while the page was offline",
   await page.context().setOffline(false);
   await page.locator(`#message-${await remoteNode.publishMessage("After the outage")}`).waitFor();
   await page.locator("#feed-summary", { hasText: "Some messages expired unread" }).waitFor();
+});
+
+/**
+ * Publishes maps until `localNode` has pruned `id`.
+ * @param {string} id
+ */
+async function pruneMessage(id) {
+  while (await localNode.fetchJson(`/v1/messages/${id}`).then(Boolean, () => false)) {
+    await localNode.publishMessage(Buffer.alloc(65536), { contentType: "image/png" });
+  }
+}
+
+/** Fills about a third of the small log, so that what precedes it is pruned long before what follows. */
+async function publishMaps() {
+  for (let index = 0; index < 24; index++) {
+    await localNode.publishMessage(Buffer.alloc(65536), { contentType: "image/png" });
+  }
+}
+
+testPage("lists the replies to a pruned message in their thread", async (page) => {
+  await restartWithSmallRetention(localNode);
+  const closureId = await localNode.publishMessage("Route 9 is closed.");
+  await publishMaps();
+  const replyIds = await localNode.publishMessages(2, { links: [closureId] });
+  await pruneMessage(closureId);
+  await page.goto(`${localNode.api}/#message=${replyIds[0]}`);
+  await page.getByText("2 messages, oldest first").waitFor();
+});
+
+testPage("loads skipped messages after the row below them is pruned", async (page) => {
+  await restartWithSmallRetention(localNode);
+  await page.goto(`${localNode.api}/#content_type=text/plain`);
+  const oldId = await localNode.publishMessage("Route 9 is closed.");
+  await page.locator(`#message-${oldId}`).waitFor();
+  await page.context().setOffline(true);
+  await page.locator("#feed-summary", { hasText: "Not updating" }).waitFor();
+  await publishMaps();
+  const skippedId = await localNode.publishMessage("Route 4 is closed.");
+  await localNode.publishMessages(500);
+  await page.context().setOffline(false);
+  const button = getButton(page, "Load skipped messages");
+  await button.waitFor();
+  await pruneMessage(oldId);
+  await button.click();
+  await page.locator(`#message-${skippedId}`).waitFor();
+});
+
+testPage("marks nothing as missing after a disk loss if its filter has skipped the pruned messages", async (page) => {
+  for (const node of nodes) await restartWithSmallRetention(node);
+  await page.goto(`${localNode.api}/#content_type=text/csv`);
+  await page.locator(`#message-${await thirdNode.publishMessage("a,b", { contentType: "text/csv" })}`).waitFor();
+  await publishUntilPruned([...nodes]);
+  // The page has read the status after the pruning, and has then read the log to its end.
+  for (const path of ["status", "status", "deliveries", "deliveries"]) await page.waitForResponse(`**/v1/${path}*`);
+  await page.locator(`#message-${await thirdNode.publishMessage("c,d", { contentType: "text/csv" })}`).waitFor();
+  await localNode.killProcess();
+  localNode.deleteData();
+  await localNode.startProcess();
+  await page.locator(`#message-${await thirdNode.publishMessage("e,f", { contentType: "text/csv" })}`).waitFor();
+  assert.deepEqual(await page.locator("#feed .error").allTextContents(), []);
 });

@@ -63,6 +63,8 @@ const SEARCH_CASES = [
   ],
   ["UTF-8 that declares UTF-16", CAP_TYPE, createAlert("Tempête", "utf-16"), ["tempête"]],
   ["an unsupported XML encoding", CAP_TYPE, createAlert("Landslide", "IBM850"), ["landslide"]],
+  ["stroked letters", "text/plain", "Tromsø, Łódź and Đà Nẵng", ["Tromso Lodz Da Nang", "tromsø łódź"]],
+  ["an unknown charset label", "text/plain; charset=latin-1", "Ferry is cancelled", ["ferry"]],
 ];
 
 for (const [name, contentType, payload, queries] of SEARCH_CASES) {
