@@ -7,9 +7,10 @@ The others stayed pending until the run ended, although all four honest members 
 
 **Cause.** The flood made the nodes compact the stalled chain, which frees the tallies behind its head. After the head's delivery a node queries its sample for those votes.
 It does not query itself, so the votes that it had cast before were never counted again. That matters only when a quorum needs every voter.
+The trace showed a second fault: a compacted chain reported the slot after its head as missing although it was stored, and a chain that is fetching sends no queries.
 
-**Fix.** The rules count this node's own votes again for each version whose tally was freed.
+**Fix.** The rules count this node's own votes again for each version whose tally was freed. A compacted chain without a commit vote reports only its head as missing.
 
-**Test.** `own_echo_counts_after_compaction`, which failed without the fix.
+**Tests.** `own_echo_counts_after_compaction` and `compacted_chain_reports_no_stored_message_as_missing`, which failed without the fix.
 
-**Cost.** One more tally update per evaluation of such a version.
+**Cost.** One more tally update per evaluation of such a version. A compacted chain is queried like any other stalled one.

@@ -221,16 +221,15 @@ impl Broadcast {
     fn describe_stall(&self, chain: &Chain) -> Stall {
         // A compacted chain counts only the votes for its head.
         let is_head_signed = chain.versions.range(chain.find_slot(chain.next_index)).any(|version| version.is_signed);
-        let signed_end = if chain.is_compacted && chain.ends.committed <= chain.next_index {
-            chain.next_index + u32::from(is_head_signed)
+        let (signed_end, scanned_end) = if chain.is_compacted && chain.ends.committed <= chain.next_index {
+            (chain.next_index + u32::from(is_head_signed), chain.scanned_end.min(chain.next_index + 1))
         } else {
-            chain.get_signed_end()
+            (chain.get_signed_end(), chain.scanned_end)
         };
         // The slots that a suspended chain has yet to fetch may be pruned while it waits.
         let is_tip_decided =
             || chain.versions.range(chain.find_slot(signed_end.wrapping_sub(1))).any(|version| version.is_decided);
-        let has_missing =
-            signed_end < chain.scanned_end.max(chain.floor) || (chain.is_fetch_suspended && is_tip_decided());
+        let has_missing = signed_end < scanned_end.max(chain.floor) || (chain.is_fetch_suspended && is_tip_decided());
         let complete = chain
             .versions
             .iter()

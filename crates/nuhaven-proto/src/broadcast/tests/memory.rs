@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{count_votes, list_references};
-use crate::broadcast::Broadcast;
+use crate::broadcast::{Broadcast, Ends};
 use crate::message::Header;
 use crate::roster::{Quota, Roster};
 use crate::sample::Samples;
@@ -81,6 +81,17 @@ fn own_echo_counts_after_compaction() {
     assert_eq!(count_votes(&mut node, &voters, &chain[0], Votes::COMMIT), [chain[0].reference()]);
     count_votes(&mut node, &voters[..usize::from(thresholds.echo_threshold) - 1], &chain[2], Votes::ECHO);
     assert!(chain[1..].iter().all(|header| node.broadcast.has_echo_quorum(header.reference())));
+}
+
+/// A chain with a missing slot is not queried for votes.
+#[test]
+fn compacted_chain_reports_no_stored_message_as_missing() {
+    let (mut node, chain) = compact_echoed_chain();
+    node.broadcast.set_lookahead(1000);
+    node.broadcast.raise_ends(chain[0].slot(), Ends { voted: 3, ..Ends::default() });
+    node.apply_rules();
+    let stall = node.broadcast.list_stalls(Duration::ZERO).find(|stall| stall.head == chain[0].slot()).unwrap();
+    assert_eq!(stall.first_missing, None);
 }
 
 /// The sender withholds the tenth message of a long chain, and supplies one of the earlier ones every 2 s.
