@@ -14,5 +14,6 @@ Copies that name their originals were worked through as a new message format, an
 
 Skipping the wait once the checkpoint covers as many messages of the later chain as it has undelivered originals is exact for copies at a roster change. It is not for a retry after a disk loss,
 which can have any index, so it would trade the wait for a repeat. What is left: the node could fetch the signed headers of the checkpoint's undelivered slots from their sender, and compare them.
+That is exact only if checkpoints also name ids: a hostile sender can sign a second header for such a slot, and so hide an update from the client. It was not built.
 
 **Test.** `known_issue_r18_failover_repeats_an_update_whose_original_never_spreads`.

@@ -9,7 +9,7 @@ delivered only the first update, also after 15 minutes, and the sender reported 
 had its ready votes and was delivered afterwards. The idle sender then asked its sample only for that copy, its highest `seq`, and its next update skipped the originals because they counted as bypassed.
 
 **Fix.** An idle sender checks the message that its next update would follow, which `saved_tip.rs` derives from the log. Dropping the copy of a bypassed update ends the bypass,
-so the check runs again. Neither needs stored state, so a restart changes nothing.
+so the check runs again. Neither needs stored state, so they also cover a restart ([R28](bug-R28-restart-interrupts-stranded-copies.md)).
 
 The tests showed two more faults on that path:
 

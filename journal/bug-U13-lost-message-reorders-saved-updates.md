@@ -12,7 +12,8 @@ found the other chain, so it can tell the two apart.
 
 **Open.** The order is still lost if the lost message first reaches the node after a restart, or if the node loses its disk again before its next update.
 Only a message with two predecessors would be right in every case. A link would change the client's update, and copies of the lower chain would repeat updates at nodes that have pruned them.
-Continuing from a saved tip after every restart would be wrong for a backup whose member has since continued from the higher chain.
+Continuing from a saved tip after every restart was built. It passes the open test, and fails `restored_backup_does_not_fork_below_the_successors_of_a_lost_message`: a backup whose member has since
+continued from the higher chain then forks below those saved updates. Choosing by timestamps was only reasoned: outside a short race, a lost message has the higher incarnation and gets echoes only after the clock has stepped back.
 "Closed" is also marked `late` at a node that delivers the lost message first.
 
 **Tests.** `lost_message_with_a_higher_incarnation_does_not_separate_saved_updates`, `lost_message_does_not_separate_saved_updates_across_a_restart`, and

@@ -14,7 +14,7 @@ Revocations can leave such a message with too few ready votes, so it is given up
 **Rejected.** A longer recovery misses a roster change that comes after it. Copies would let a new key sign what a stolen one has signed ([R5](bug-R5-new-key-signs-forged-message.md)).
 
 **Test.** `next_update_follows_a_committed_one_after_a_disk_loss_and_a_roster_change` changes the roster during the recovery, after it, and after the next update, and has one outage of over 10 minutes.
-All four cases failed without the fix.
+All four cases failed without the fix. The tester's script showed the bug with release 0.4.0, and not in two runs with the fix.
 
 **Cost.** If the members that were ready for such a message are revoked, its sender's updates wait for 10 minutes. No format changes.
 The saved update is still `late` if for that long a quorum answers the sender while its members cannot reach each other; a first version of the test showed it. Without the timeout, liars could block the sender for good.

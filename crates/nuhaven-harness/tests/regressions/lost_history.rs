@@ -169,6 +169,24 @@ fn known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separate
     assert_eq!(run.get_publication(0, open).header.prev(), Some(saved), "known issue U13");
 }
 
+/// The restored log equals that of the preceding test, but saved updates have since followed the lost message.
+#[test]
+fn restored_backup_does_not_fork_below_the_successors_of_a_lost_message() {
+    let mut script = Script::new(10);
+    let [closed, open, last] = [0, 15_000, 25_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
+    let mut run = script.start_run();
+    run.run_for(TOTALITY_MS);
+    let saved = run.get_publication(0, closed).header.slot();
+    run.apply_operations(&[Snapshot, Restart], &[SENDER]);
+    run.inject_message(SENDER, saved.seq.incarnation() + 72_000, Default::default());
+    run.run_until(10_000);
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_until(20_000);
+    run.apply_operations(&[Wipe, Rollback, Restart], &[SENDER]);
+    run.run_until(30_000);
+    assert_eq!(run.get_publication(0, last).header.prev(), Some(run.get_publication(0, open).header.reference()));
+}
+
 #[test]
 fn message_that_is_lost_with_a_newer_roster_does_not_follow_a_saved_update_unmarked() {
     const MINORITY: [usize; 3] = [2, 3, 4];

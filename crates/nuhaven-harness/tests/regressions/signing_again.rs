@@ -529,6 +529,20 @@ fn stranded_updates_spread_after_a_restart_between_their_copies() {
     assert_interrupted_copies_spread(restart_sender);
 }
 
+/// No copy is delivered until the recovery is complete, because the other members reach only node 0.
+#[test]
+fn stranded_updates_spread_after_a_restart_before_their_first_copy_is_delivered() {
+    assert_interrupted_copies_spread(|run| {
+        let payload = run.simulation.scenario().generate_payload(1);
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            (packet.sender.index() == 0 || packet.receiver.index() == 0)
+                && memchr::memmem::find(&packet.bytes, &payload).is_none()
+        })));
+        restart_sender(run);
+        run.run_for(2 * TOTALITY_MS);
+    });
+}
+
 #[test]
 fn stranded_updates_spread_after_a_roster_change_and_a_restart_between_their_copies() {
     assert_interrupted_copies_spread(|run| {
