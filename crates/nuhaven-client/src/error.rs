@@ -46,8 +46,8 @@ impl Error {
     pub fn is_outcome_unknown(&self) -> bool {
         match self {
             Self::InvalidArgument(_) => false,
-            // A proxy answers with 502 or 504 if it has lost the node's response.
-            Self::Refused(problem) => problem.status >= 500 && problem.status != 503,
+            // A proxy answers with 502, 503 or 504 if it has lost the node's response. Only the node's 503 has a code.
+            Self::Refused(problem) => problem.status >= 500 && (problem.status != 503 || problem.code.is_empty()),
             Self::Transport(error) => !error.is_connect(),
             _ => true,
         }

@@ -178,9 +178,12 @@ async fn publish_does_not_retry_permanent_error() {
 
 #[tokio::test]
 async fn refusal_after_a_lost_response_has_an_unknown_outcome() {
-    for (first_reply, expected) in
-        [(Reply::Disconnect, true), (create_refusal(500), true), (create_refusal(503), false)]
-    {
+    for (first_reply, expected) in [
+        (Reply::Disconnect, true),
+        (create_refusal(500), true),
+        (create_refusal(503), true),
+        (create_node_unavailable(), false),
+    ] {
         let node = MockNode::start(vec![first_reply, create_refusal(401)]).await;
         let error = node.client.publish_with_retry(&Publication::new("payload")).await.unwrap_err();
         assert_eq!((error.is_outcome_unknown(), error.problem().is_none()), (expected, expected), "{error}");

@@ -156,6 +156,7 @@ impl EventLoop {
     pub(super) fn refresh_snapshot(&mut self) {
         let mut snapshot = Snapshot::new(self.protocol.engine(), &self.endpoint, self.now.monotonic);
         snapshot.heartbeat = self.create_heartbeat(&snapshot.engine);
+        problems::add_failed_updates(&mut snapshot.engine, self.shared.count_failed.get().map_or(0, |count| count()));
         snapshot.problems = self.list_problems(&snapshot.engine);
         self.shared.health.lock().snapshot = snapshot;
     }

@@ -107,6 +107,11 @@ impl Handle {
         self.shared.roster_backup_error.send_replace(error);
     }
 
+    /// Sets the function that counts the failed updates of which the engine knows nothing. It must not block.
+    pub fn set_failed_counter(&self, count_failed: impl Fn() -> usize + Send + Sync + 'static) {
+        self.shared.count_failed.get_or_init(|| Box::new(count_failed));
+    }
+
     pub fn get_roster(&self) -> Arc<Roster> {
         self.shared.roster.borrow().clone()
     }
@@ -175,6 +180,7 @@ pub fn start(
         storage_failure: OnceLock::new(),
         sender_status: parking_lot::Mutex::new(SenderStatus::new(protocol.engine())),
         roster_backup_error: watch::Sender::new(None),
+        count_failed: OnceLock::new(),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
         health: parking_lot::Mutex::new(Health {
@@ -210,6 +216,7 @@ struct Shared {
     storage_failure: OnceLock<StorageFailure>,
     sender_status: parking_lot::Mutex<SenderStatus>,
     roster_backup_error: watch::Sender<Option<String>>,
+    count_failed: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     roster: watch::Sender<Arc<Roster>>,
     clock: Clock,
     health: parking_lot::Mutex<Health>,

@@ -96,7 +96,10 @@ impl Outbox {
         let StoredOutbox { queue, replacements, baseline, write_error } = stored;
         let outbox = Self { handle, reader, queue, replacements, baseline, queue_lock: Mutex::new(()) };
         write_error.iter().for_each(|error| outbox.report_write_error(error));
-        Arc::new(outbox)
+        let outbox = Arc::new(outbox);
+        let weak_outbox = Arc::downgrade(&outbox);
+        outbox.handle.set_failed_counter(move || weak_outbox.upgrade().map_or(0, |outbox| outbox.queue.count_failed()));
+        outbox
     }
 
     pub async fn publish(self: &Arc<Self>, request: PublishRequest) -> ApiResult<Accepted> {

@@ -117,6 +117,10 @@ impl Queue {
         self.index.lock().updates.values().cloned().collect()
     }
 
+    pub fn count_failed(&self) -> usize {
+        self.index.lock().updates.values().filter(|update| !update.is_waiting()).count()
+    }
+
     pub fn has_waiting_update(&self) -> bool {
         self.index.lock().updates.values().any(|update| update.is_waiting())
     }

@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use nuhaven_client::Publication;
-use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Receipt};
+use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Receipt, Status};
 use nuhaven_node::files::read_roster;
 use nuhaven_proto::storage::Record;
 use reqwest::Method;
@@ -211,4 +211,24 @@ fn updates_of_a_revoked_member_are_failed() {
     let states: Vec<_> =
         list_receipts(node).into_iter().map(|receipt| (receipt.state, receipt.error.unwrap().code)).collect();
     assert_eq!(states, vec![(MessageState::Failed, "revoked".to_owned()); 2]);
+}
+
+#[test]
+fn failed_queued_update_is_a_problem_until_it_is_deleted() {
+    let mut network = start_recovering_node();
+    let receipt: Receipt = create_request(&network.nodes[0], "reply", &format!("link={UNKNOWN_ID}")).expect_json(202);
+    let has_problem = |node: &Node| {
+        let status: Status = node.get("/v1/status").expect_json(200);
+        status.problems.iter().any(|problem| problem.kind == "failed_updates")
+    };
+    assert!(!has_problem(&network.nodes[0]));
+    network.start_stopped_nodes();
+    for _ in 0..2 {
+        wait_until("the status reports the failure", || has_problem(&network.nodes[0]));
+        network.nodes[0].stop();
+        network.start_stopped_nodes();
+    }
+    let node = &network.nodes[0];
+    node.request(Method::DELETE, &format!("/v1/outbox/{}", receipt.id)).send().unwrap().error_for_status().unwrap();
+    wait_until("the problem has ended", || !has_problem(node));
 }

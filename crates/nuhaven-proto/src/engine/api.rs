@@ -170,7 +170,7 @@ pub enum Problem {
         "message {0}, the oldest in the outbox, does not advance although a quorum votes; later updates wait behind it"
     )]
     OutboxStalled(MessageId),
-    #[error("{0} signed updates have failed; read their errors in the outbox, and publish them again or delete them")]
+    #[error("{0} updates have failed; read their errors in the outbox, and publish them again or delete them")]
     FailedUpdates(usize),
 }
 
