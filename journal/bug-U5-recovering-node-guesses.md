@@ -26,8 +26,12 @@ it counted as unavailable, and the next update overtook it without any liar. A c
 The test is `saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters_are_unreachable`. It was not tried on real processes.
 The sender now stays `recovering` until a holder serves the update. If every copy is destroyed, that wait ends after 10 minutes ([M44](bug-M44-lost-committed-message-blocks-recovery.md)).
 
-**Open: denied votes.** If two of the three reachable voters deny their votes, the sender sees one commit vote and waits only 1.5 s: `known_issue_u5_late_if_members_deny_their_commit_votes`.
-Waiting for every single vote would let one liar block each recovery.
+**Denied votes.** If two of the three reachable voters denied their votes, the sender saw one commit vote and waited only 1.5 s. Waiting for every single vote would let one liar block each recovery.
+A member that claims a commit vote for a missing own message now does not count toward the recovery's quorum, for up to 10 minutes, and is asked until it serves that message. A liar gains nothing, since it could stay silent instead.
+The test is `saved_update_precedes_the_next_one_after_a_disk_loss_while_one_voter_admits_its_commit_vote`. It was not tried on real processes.
+
+**Open: every vote denied.** If all three deny their votes, the sender gets the same answers as in a federation in which three members have crashed and it has never sent the update. It must publish there:
+`known_issue_u5_late_if_every_reachable_voter_denies_its_commit_vote`.
 
 **Open.** With an empty disk and no reachable witness of the last incarnation, only the clock and the random step of up to 16,384 ticks separate two incarnations. They can collide if the clock went back,
 or has advanced by less than that step, which is 68 minutes. The chance is then at most 1 in 16,384: `known_issue_u5_seq_can_repeat_after_a_disk_loss_and_a_clock_step_back`.
@@ -39,3 +43,4 @@ or has advanced by less than that step, which is 68 minutes. The chance is then 
 | A quorum stores each incarnation before its first message is sent | It would fix it, and a cut-off node could still sign. It needs a signed reservation in a new wire version and in every peer's log, and was not built. |
 
 **Cost.** After every restart, `/v1/messages/{id}` gives 503 instead of 202 until the recovery ends. After a disk loss, the recovery lasts until the committed own messages have arrived.
+With a bare quorum online, a claimed commit vote whose message nobody serves prolongs the recovery until another member answers, or for 10 minutes.

@@ -146,9 +146,16 @@ fn recovery_ends_if_no_member_holds_a_committed_own_message() {
 }
 
 #[test]
+fn saved_update_precedes_the_next_one_after_a_disk_loss_while_one_voter_admits_its_commit_vote() {
+    for pull_outage_ms in [2000, 100_000] {
+        assert!(!is_saved_update_overtaken(&[8, 9], pull_outage_ms), "pull_outage_ms {pull_outage_ms}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue U5")]
-fn known_issue_u5_late_if_members_deny_their_commit_votes() {
-    assert!(!is_saved_update_overtaken(&[8, 9], 2000), "known issue U5: the saved update is late");
+fn known_issue_u5_late_if_every_reachable_voter_denies_its_commit_vote() {
+    assert!(!is_saved_update_overtaken(&[4, 8, 9], 2000), "known issue U5: the saved update is late");
 }
 
 #[test]

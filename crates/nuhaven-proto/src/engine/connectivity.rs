@@ -151,16 +151,20 @@ impl Engine {
     fn count_answers(&self) -> (u16, u16, bool) {
         let (mut committee_count, mut sample_count, mut has_stragglers) = (0, 0, false);
         for &voter in self.broadcast.samples().voters() {
-            let (has_state, has_votes) =
-                if voter.member == self.member_id { (true, true) } else { self.subscriptions.get_progress(voter) };
+            let has_state = voter.member == self.member_id || self.subscriptions.get_progress(voter).0;
             committee_count += u16::from(has_state && voter.is_in_committee);
-            // Only a probe reply shows that the member is on this node's branch of the roster.
-            let has_votes = has_votes && (voter.member == self.member_id || self.liveness.has_replied(voter.member));
-            let has_votes = has_votes && !self.binder.has_dropped_commits(voter);
+            let has_votes = self.has_all_votes(voter);
             sample_count += u16::from(has_votes);
             has_stragglers |= !has_votes && self.liveness.has_answered(self.now.monotonic, voter.member);
         }
         (committee_count, sample_count, has_stragglers)
+    }
+
+    fn has_all_votes(&self, voter: Voter) -> bool {
+        // Only a probe reply shows that the member is on this node's branch of the roster.
+        let has_answered = voter.member == self.member_id
+            || (self.subscriptions.get_progress(voter).1 && self.liveness.has_replied(voter.member));
+        has_answered && !self.binder.has_dropped_commits(voter)
     }
 
     /// Returns how many of the voters whose frames this node receives include an honest one.
@@ -247,7 +251,7 @@ impl Engine {
         if is_complete && recovery.final_batch.is_none() {
             let hints = self.list_hints(None, recovery.list_own_tips().collect());
             if self.poll_hints(&mut recovery, true, hints) {
-                if !self.awaits_committed_messages(&mut recovery) {
+                if !self.awaits_committed_messages(&mut recovery) && !self.awaits_claimed_commits(&mut recovery) {
                     self.run_publisher(Publisher::restore_from_peers);
                     recovery.final_batch = Some(self.durability.log().request_sync());
                 } else if !std::mem::replace(&mut recovery.may_vote, true) {
@@ -288,6 +292,30 @@ impl Engine {
                 || (slots.any(|slot| broadcast.find_target(slot).is_some())
                     && !((is_overdue || broadcast.is_superseded(tip)) && broadcast.awaits_unavailable_message(tip)))
         })
+    }
+
+    /// Returns whether the quorum that has answered needs members that claim a commit vote for a missing own message,
+    /// too few to include an honest one. The others that have committed it may be unreachable or deny it. A liar gains
+    /// nothing by such a claim, because it could withhold its answer instead.
+    fn awaits_claimed_commits(&self, recovery: &mut Recovery) -> bool {
+        let (broadcast, now) = (&self.broadcast, self.now.monotonic);
+        let claims = self.binder.list_claims().filter(|&(_, chain, ends)| {
+            let first_index = broadcast.frontier().get_next_index(chain).max(broadcast.get_ends(chain).committed);
+            chain.sender == self.member_id
+                && !broadcast.is_superseded(chain)
+                && (first_index..ends.committed).any(|index| broadcast.find_target(chain.with_index(index)).is_some())
+        });
+        let claimants = BTreeSet::from_iter(claims.map(|(member, ..)| member));
+        let is_counted = |voter: &&Voter| self.has_all_votes(**voter) && !claimants.contains(&voter.member);
+        let answer_count = broadcast.samples().voters().iter().filter(is_counted).count();
+        let lacks_quorum =
+            !claimants.is_empty() && answer_count < broadcast.samples().current().thresholds.commit_threshold.into();
+        recovery.claimed_since = lacks_quorum.then(|| recovery.claimed_since.unwrap_or(now));
+        let is_waiting = recovery.claimed_since.is_some_and(|since| now < since + HOLDER_TIMEOUT);
+        if is_waiting {
+            recovery.repeat_hints();
+        }
+        is_waiting
     }
 
     fn find_chains_awaiting_pruned(&self) -> BTreeSet<Slot> {

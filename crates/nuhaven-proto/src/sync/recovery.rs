@@ -6,6 +6,7 @@
 //!    those may have been confirmed as saved, and a fork would reorder it.
 //! 4. It gets the own messages that an honest member has committed. A saved one is among them. It votes meanwhile, because
 //!    they may need its vote, and continues without one that no member serves for [`crate::publisher::HOLDER_TIMEOUT`].
+//!    A member that claims a commit vote for another one counts toward the quorum of phase 1 only once that has arrived.
 //! 5. The result is on disk, and so readable by clients.
 //!
 //! If phase 2 waits only for pruned history, the process fetches what single members vote for, and then already votes.
@@ -40,6 +41,8 @@ pub struct Recovery {
     pub committed_tips: Option<Vec<Slot>>,
     /// The time since which one of those slots has awaited a message that no member serves, without an outage of this node.
     pub unavailable_since: Option<Duration>,
+    /// The time since which the quorum has needed members that claim a commit vote for a missing own message.
+    pub claimed_since: Option<Duration>,
     pub final_batch: Option<u64>,
     /// Set once every pending target of phase 2 waits for pruned history, or phase 4 waits.
     pub may_vote: bool,
@@ -57,8 +60,12 @@ impl Recovery {
     /// Phase 3 runs in full once phase 2 is complete, even if it has already run while that waited for pruned history.
     pub fn start_hints(&mut self, are_targets_delivered: bool) {
         if std::mem::replace(&mut self.were_targets_delivered, are_targets_delivered) != are_targets_delivered {
-            (self.hints_started_at, self.hints_sent_at, self.hint_attempts, self.claimed_tips) = Default::default();
+            self.repeat_hints();
         }
+    }
+
+    pub fn repeat_hints(&mut self) {
+        (self.hints_started_at, self.hints_sent_at, self.hint_attempts, self.claimed_tips) = Default::default();
     }
 
     pub fn list_own_tips(&self) -> impl Iterator<Item = (Slot, MemberId)> + '_ {
