@@ -1,6 +1,6 @@
-# M36: A holder's corrupt records stalled a search, and intact updates became a gap (partly fixed)
+# M36: A holder's corrupt or unreadable records stalled a search, and intact updates became a gap
 
-A tester of catch-up found it (model-labelled). Release 0.3.0 has it too.
+A tester of catch-up found it (model-labelled). Release 0.3.0 has it too, and 0.4.0 fixed only cause 1.
 
 ## How it showed
 
@@ -8,32 +8,33 @@ One of four nodes retained 300 updates that the others had pruned. With one flip
 got 150 of 301 updates, while the holder's clients read 298. With a backlog above a quarter of the returning node's size limit, the stall grew with the backlog:
 117 s for 300 updates of 60 kB at 8 MiB, and over 280 s for 1,000.
 
-## Cause
+## Causes and fixes
 
-1. The holder refused the pulls of those records, but its answers to the search still claimed them, so the node waited 60 s for it.
-2. The 60 s for which fetched runs wait for reports ran at the same time, although a run gets reports only once it is at the head. One gap then covered all runs between the corrupt records.
-3. With a small limit, later messages are held as headers and count as missing. Trial pulls fetched two per second, and each restarted the holder's 60 s.
+| | Cause | Fix |
+|---|---|---|
+| 1 | The holder refused the pulls of corrupt records, but its answers to the search still claimed them, so the node waited 60 s for it. | It omits such a slot from its answers, until its repair or for 60 s. |
+| 2 | The 60 s for which fetched runs wait for reports ran during any other wait, although only the run at the head is queried. One gap then covered all runs between the bad records. | A gap ends before a run that enough holders may report. That run's timeout starts when it reaches the head. A holder that has been silent for 60 s is not awaited. |
+| 3 | With a small limit, later messages are held as headers and counted as missing. Trial pulls fetched two per second, and each restarted the holder's 60 s. | Payloads without room are *deferred*: they get no trial pull, and a gap ends before them if any member claims them. |
+| 4 | By reading: a holder that had failed for one record counted as failed for slots that it had never been asked for. | A holder that has ever served gets the whole timeout again when a search gains missing slots. Repeated trial pulls choose among all missing runs, not only the last. |
+| 5 | Found with the test of M37: each later message that the holder served restarted its timeout for an unreadable one, which under load may never end. | The holder omits a slot whose reads have failed for 60 s. The searching node asks even serving holders again once its head is that old. |
 
-## Fix
+## What was rejected
 
-A holder that has refused a pull because the record is corrupt omits that slot from its answers. The searching node already asks again after a refusal, so the wire format is unchanged.
-The slot is claimed again after its repair or after 60 s, so that a later search has it read again. A record that is merely unreadable stays claimed, since a read error is never a gap.
-
-Adding these slots to `list_dropped_indexes` was rejected, because the holder would then stop retrying their repair. So was omitting the unrepairable records,
-which include unreadable ones and need an answer from every member.
-
-## What stays open
-
-Cause 2 remains whenever something else makes the search wait for 60 s, such as an offline member. Causes 2 and 3 remain, by reading, for a holder with unreadable records or an earlier release.
-A separate timeout for each fetched run would remove cause 2, but holders that withhold their reports could then cost 60 s per run. It was not built for lack of time.
+- Adding corrupt slots to `list_dropped_indexes`: the holder would stop retrying their repair.
+- A timeout per slot at the searching node, for cause 5. It cannot tell an unreadable record from one that waits at a slow holder, and would bring back M1.
+- A new timeout per search for holders that have never served. A liar would then cost 60 s for every rise of the floor.
 
 ## Tests
 
-`only_the_corrupt_records_of_a_holder_become_gaps_and_without_a_timeout` delivers 298 of 301 updates within 5 s. Without the fix its scenario has 75 then, and 150 after the timeout.
-`known_issue_m36_intact_records_between_corrupt_ones_are_skipped_if_a_member_is_offline` delivers 150.
+Each failed without its fix.
 
-On real processes, in one run each, the node is now ready after 1 s with 298 of 301 updates (three corrupt records) or 300 (one), and after 7 s with 1,000 large updates at 8 MiB.
+- `only_the_corrupt_records_of_a_holder_become_gaps_and_without_a_timeout`: cause 1.
+- `intact_records_between_corrupt_ones_are_delivered_if_a_member_is_offline`: cause 2; 298 instead of 150 of 301 updates.
+- `intact_records_between_unreadable_ones_are_delivered`: causes 2 to 4, with 1 GiB and with 8 MiB.
+- `unreadable_segment_becomes_a_gap_while_its_holder_serves_later_history`: cause 5.
 
 ## Cost
 
-One map entry per corrupt record that a peer has pulled in the last 60 s.
+- Hostile holders that answer searches but withhold their reports can cost 60 s per run of an honest holder, in that chain and its dependents.
+- With a backlog above a quarter of the size limit, each unreadable record can cost its own 60 s.
+- One map entry per bad record that a peer has pulled in the last 60 s.

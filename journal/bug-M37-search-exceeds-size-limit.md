@@ -1,4 +1,4 @@
-# M37: A search for pruned history exceeds the size limit (open)
+# M37: A search for pruned history exceeded the size limit
 
 A tester of catch-up found it (model-labelled). Release 0.3.0 fills the disk too.
 
@@ -10,15 +10,27 @@ On a disk of 48 MiB the node was `storage_failed` after 40 s, and again after re
 
 ## Cause
 
-Found by reading. The bound of [M13](bug-M13-catch-up-exceeds-size-limit.md) only stops pushes of later messages. A searching node votes, so it pulls each new message at its first vote:
-`try_start_pull` allows every slot that is not yet delivered elsewhere. None of them can be delivered or pruned before the gap. The doubling is probably their relocation when segments are pruned.
+The bound of [M13](bug-M13-catch-up-exceeds-size-limit.md) only stops pushes of later messages. A searching node votes, so it stores each new message.
+None of them can be delivered or pruned before the gap.
 
-## Why it is open
+## Fix
 
-It was found too late for a tested fix, and none was built. Refusing those pulls once `is_full_of_later_messages` holds would bound the disk, but the node would stop voting for
-that sender. If the others need its vote, all of them would then wait for its search, which `searching_node_votes_for_the_sender_whose_history_it_lacks` forbids.
-A fix has to keep the votes and release the payloads of the messages that are delivered elsewhere, and fetch them again after the gap. Peers may have pruned them by then.
+The node still stores each message and votes. Once the backlog exceeds 3/8 of the limit, it releases the payloads of the newest decided messages of the senders that wait for the search,
+and pulls them again when they have room. It keeps its own messages, the next ones to deliver, and any for which it has cast only an echo, since the log releases the echo with the payload.
 
-## Test
+A chain without room had also stopped pulling new messages, so a lost push ended the node's votes in it. Such a chain now pulls the slots beyond the last delivery elsewhere, and that
+last slot if its id is unknown.
 
-`known_issue_m37_search_that_waits_for_an_offline_member_exceeds_the_size_limit`, which first checks the same load with all members online. The peak is 0.9 times the limit then, and 8.5 times with one offline.
+Refusing the new messages was rejected: if the others need this node's vote, all of them would wait for its search.
+
+## Tests
+
+Both failed without the fix.
+
+- `search_that_waits_for_an_offline_member_keeps_the_size_limit`: the peak was 8.5 times the limit.
+- `searching_node_with_a_full_backlog_keeps_voting_and_fetches_the_released_payloads_again`: the others need every vote, a second sender cites the first, and every tenth push is lost.
+
+## Cost
+
+Released payloads are transferred twice. If every member prunes one before the search ends, it becomes a gap, as for a node that was offline.
+A decided message keeps its sender's copy and those of the voters that are not searching. It could be lost only if all honest voters search with a full backlog and its sender loses its disk.

@@ -320,14 +320,48 @@ fn only_the_corrupt_records_of_a_holder_become_gaps_and_without_a_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M36")]
-fn known_issue_m36_intact_records_between_corrupt_ones_are_skipped_if_a_member_is_offline() {
+fn intact_records_between_corrupt_ones_are_delivered_if_a_member_is_offline() {
     let (mut run, intact) = start_search_at_corrupt_holder(&[3]);
     run.run_for(GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
     let delivered = run.list_publications(RETURNING);
     assert_eq!(delivered.last(), intact.last(), "precondition: the search has ended");
     assert!(delivered.len() >= 150, "precondition: the updates outside the corrupt range are delivered");
-    assert_eq!(delivered, intact, "known issue M36");
+    assert_eq!(delivered, intact);
+}
+
+#[test]
+fn intact_records_between_unreadable_ones_are_delivered() {
+    // With 8 MiB, the node has only the headers of most messages until they are the next to deliver.
+    for (max_bytes, timeout_count) in [(1 << 30, 1), (8 << 20, CORRUPT_PUBLICATIONS.len() as u64)] {
+        let mut script = create_script(HELD_COUNT.into(), &[RETURNING, 2]);
+        script.arguments.node_count = 4;
+        script.set_payload_size(60_000);
+        script.add_publication(RESTART_MS - 1000, 1, &[]);
+        script.options.retention_bytes_by_node.insert(RETURNING, max_bytes);
+        let mut run = run_until_pruned(&script);
+        // A holder claims an unreadable record, and neither serves nor refuses it.
+        run.simulation.set_packet_filter(Some(Box::new(|packet| {
+            let is_unreadable = |header: Header| CORRUPT_PUBLICATIONS.contains(&header.slot().index());
+            packet.class != Class::Pull || !Header::decode(packet.bytes.clone()).is_ok_and(is_unreadable)
+        })));
+        run.apply_operations(&[Restart], &[RETURNING]);
+        run.run_for(timeout_count * (GAP_TIMEOUT_MS + 2 * TOTALITY_MS));
+        let intact = Vec::from_iter((0..=HELD_COUNT).filter(|index| !CORRUPT_PUBLICATIONS.contains(index)));
+        assert_eq!(run.list_publications(RETURNING), intact, "max_bytes {max_bytes}");
+    }
+}
+
+/// The retained message decides the id of the last pruned one, whose header decides all others.
+#[test]
+fn full_backlog_fetches_the_header_of_a_decided_id() {
+    let mut script = create_script(HELD_COUNT.into(), &[HOLDER, RETURNING]);
+    script.set_payload_size(60_000);
+    script.add_publication(RESTART_MS - 1000, 1, &[]);
+    script.options.retention_bytes_by_node.insert(RETURNING, 8 << 20);
+    let mut run = run_until_pruned(&script);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.list_publications(RETURNING), Vec::from_iter(0..=HELD_COUNT));
 }
 
 /// Returns the peak disk usage of [`RETURNING`], in units of its size limit, while it searches under load.
@@ -351,10 +385,53 @@ fn measure_disk_usage_of_search(offline_nodes: &[usize]) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue M37")]
-fn known_issue_m37_search_that_waits_for_an_offline_member_exceeds_the_size_limit() {
+fn search_that_waits_for_an_offline_member_keeps_the_size_limit() {
     let usage = measure_disk_usage_of_search(&[]);
     assert!(usage <= 2.0, "precondition: usage {usage} with all members online");
     let usage = measure_disk_usage_of_search(&[HOLDER]);
-    assert!(usage <= 2.0, "known issue M37: usage {usage}");
+    assert!(usage <= 2.0, "usage {usage}");
+}
+
+/// The other members need every vote of [`RETURNING`]. Member 4 serves all but the first message, and member 2 cites the searched sender.
+#[test]
+fn searching_node_with_a_full_backlog_keeps_voting_and_fetches_the_released_payloads_again() {
+    const MAX_BYTES: u64 = 8 << 20;
+    const MESSAGE_COUNT: u32 = 600;
+    let start_ms = RESTART_MS + TOTALITY_MS;
+    for loses_pushes in [false, true] {
+        let mut script = create_script(1, &[4]);
+        let first = script.add_publication(start_ms - 2000, 1, &[]);
+        for index in 0..MESSAGE_COUNT {
+            script.add_publication(
+                start_ms + 60 * u64::from(index),
+                1 + index as usize % 2,
+                &[first][..usize::from(index == 1)],
+            );
+        }
+        script.set_payload_size(65_536);
+        script.options.retention_bytes_by_node.insert(RETURNING, MAX_BYTES);
+        script.options.monitor = true;
+        let mut run = run_until_pruned(&script);
+        run.apply_operations(&[Kill], &[4, 5, 6]);
+        corrupt_publication(&run, 4, 0);
+        run.apply_operations(&[Restart], &[4, RETURNING]);
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            let is_lost = |slot: Slot| loses_pushes && slot.index() % 10 == 9;
+            packet.receiver.index() != RETURNING
+                || !matches!(packet.class, Class::Inject | Class::Push)
+                || !wire::RoutedMessage::decode(packet.bytes.clone())
+                    .is_some_and(|routed| is_lost(routed.message.header().slot()))
+        })));
+        while run.get_time_ms() < start_ms + 60 * u64::from(MESSAGE_COUNT) + TOTALITY_MS {
+            run.run_for(500);
+            let used_bytes = run.simulation.get_file_system(RETURNING).get_used_bytes();
+            assert!(used_bytes <= 2 * MAX_BYTES, "used_bytes {used_bytes} at {} ms", run.get_time_ms());
+        }
+        assert!(run.list_publications(RETURNING).is_empty(), "precondition: the search waits for the offline members");
+        assert_eq!(run.list_publications(3).len() as u32, 2 + MESSAGE_COUNT, "loses_pushes {loses_pushes}");
+        run.run_for(GAP_TIMEOUT_MS);
+        let mut delivered = run.list_publications(RETURNING);
+        delivered.sort_unstable();
+        assert_eq!(delivered, Vec::from_iter(1..2 + MESSAGE_COUNT), "loses_pushes {loses_pushes}");
+    }
 }

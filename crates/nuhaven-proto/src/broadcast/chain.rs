@@ -117,6 +117,8 @@ pub struct Chain {
     pub scanned_end: u32,
     /// Those below this have been reported as committed.
     pub scanned_committed_end: u32,
+    /// The same for the slots beyond the backlog, which a node votes for while it awaits pruned history.
+    pub scanned_voting_end: u32,
     pub extra_lookahead: u32,
     /// The end of the backlog that has been requested.
     pub pulled_end: u32,

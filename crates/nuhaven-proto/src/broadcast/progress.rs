@@ -96,6 +96,15 @@ impl Chain {
         (self.ends.delivered > self.next_index).then(|| self.first.with_index(self.ends.delivered - 1))
     }
 
+    /// Returns the first slot that this node needs for its votes on new messages. With `is_unrecovered`, a decided `prev`
+    /// counts as voted for, so it needs the id of the last delivery elsewhere too.
+    pub(super) fn get_first_voting_index(&self, is_unrecovered: bool) -> u32 {
+        let lacks_id = |&index: &u32| {
+            is_unrecovered && !self.versions.range(self.find_slot(index)).any(|version| version.is_decided)
+        };
+        self.ends.delivered.checked_sub(1).filter(lacks_id).unwrap_or(self.ends.delivered)
+    }
+
     fn find_complete_head(&self) -> Option<&Version> {
         self.versions.range(self.find_slot(self.next_index)).find(|version| version.is_decided && version.is_stored())
     }
@@ -160,6 +169,14 @@ impl Broadcast {
         let committed_start = std::mem::replace(&mut chain.scanned_committed_end, chain.ends.committed);
         for index in start.max(committed_start)..chain.ends.committed.min(chain.scanned_end) {
             self.changes.missing.extend(chain.find_target(index).map(|target| (target.slot, Certainty::Committed)));
+        }
+        // These may be beyond the lookahead, or the room in the log.
+        if self.unrecovered_senders.contains(&chain.first.sender) {
+            let first_index = chain.get_first_voting_index(true).max(start).max(chain.scanned_end);
+            for index in first_index.max(chain.scanned_voting_end)..chain.ends.voted {
+                self.changes.missing.extend(chain.find_target(index).map(|target| (target.slot, Certainty::Voted)));
+            }
+            chain.scanned_voting_end = chain.ends.voted;
         }
         if chain.ends.voted <= start.max(chain.scanned_end)
             || (chain.is_fetch_suspended && chain.scanned_end > start + chain.extra_lookahead)

@@ -15,6 +15,8 @@ pub struct PrunedHistory {
     pub range: SlotRange,
     /// The indexes to pull, in ascending order.
     pub missing: Vec<Range<u32>>,
+    /// The indexes with a decided header whose payloads are pulled only once the log has room, in ascending order.
+    pub deferred: Vec<Range<u32>>,
     /// The last slot that an honest member has delivered.
     pub backlog_tip: Slot,
     /// The number of missing slots that the chain may request at once.
@@ -35,13 +37,20 @@ impl Chain {
         self.floor > self.next_index
     }
 
-    fn list_missing_runs(&self) -> Vec<Range<u32>> {
-        let (mut runs, mut start) = (Vec::new(), self.next_index);
-        let indexes = self.versions.iter().map(|version| version.index).take_while(|&index| index < self.floor);
-        for index in indexes.filter(|&index| self.find_target(index).is_none()).chain([self.floor]) {
-            push_run(&mut runs, std::mem::replace(&mut start, index + 1)..index);
+    /// Returns the missing and the deferred runs of [`PrunedHistory`]. The log has room for the slots below `room_end`.
+    fn list_missing_runs(&self, room_end: u32) -> (Vec<Range<u32>>, Vec<Range<u32>>) {
+        let (mut missing, mut deferred, mut start) = (Vec::new(), Vec::new(), self.next_index);
+        for version in self.versions.iter().take_while(|version| version.index < self.floor) {
+            let is_deferred = version.has_decided_header() && !version.is_stored() && version.index >= room_end;
+            if is_deferred {
+                push_run(&mut deferred, version.index..version.index + 1);
+            }
+            if is_deferred || self.find_target(version.index).is_none() {
+                push_run(&mut missing, std::mem::replace(&mut start, version.index + 1)..version.index);
+            }
         }
-        runs
+        push_run(&mut missing, start..self.floor);
+        (missing, deferred)
     }
 }
 
@@ -60,14 +69,19 @@ impl Broadcast {
         self.get_chain(slot).is_some_and(|chain| (chain.next_index..chain.floor).contains(&slot.index()))
     }
 
-    pub fn list_pruned_histories(&self) -> Vec<PrunedHistory> {
-        let describe_history = |chain: &Chain| PrunedHistory {
-            range: SlotRange { first: chain.head(), end: chain.floor },
-            missing: chain.list_missing_runs(),
-            backlog_tip: chain.first.with_index(chain.ends.delivered - 1),
-            lookahead_count: self.backlog.get_lookahead(chain.backlog.voted) as usize,
+    pub fn list_pruned_histories(&mut self) -> Vec<PrunedHistory> {
+        let describe_history = |chain: &mut Chain| {
+            let room_end = self.backlog_size.find_room_end(chain);
+            let (missing, deferred) = chain.list_missing_runs(room_end);
+            PrunedHistory {
+                range: SlotRange { first: chain.head(), end: chain.floor },
+                missing,
+                deferred,
+                backlog_tip: chain.first.with_index(chain.ends.delivered - 1),
+                lookahead_count: self.backlog.get_lookahead(chain.backlog.voted) as usize,
+            }
         };
-        self.chains.values().flatten().filter(|chain| chain.is_head_pruned()).map(describe_history).collect()
+        self.chains.values_mut().flatten().filter(|chain| chain.is_head_pruned()).map(describe_history).collect()
     }
 
     /// Returns the gap at the head of the chain of `slot`, given that no member serves the slots below `unserved_end`. It ends

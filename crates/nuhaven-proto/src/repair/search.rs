@@ -32,13 +32,20 @@ const BYTES_PER_REQUEST: usize = 80;
 const MAX_TRIAL_PULLS: usize = 4;
 
 /// The search for one range of a chain.
+#[derive(Default)]
 struct Search {
     end: u32,
     nonce: u32,
     /// The start of the search, or the last arrival of one of its messages.
     progressed_at: Duration,
-    /// The indexes that this node lacks, in ascending order.
+    /// The start of the search, or the last time that `missing` gained an index.
+    extended_at: Duration,
+    /// The chain's first undelivered index, and since when it is that. Only the run at the head is queried for reports.
+    head_index: u32,
+    head_since: Duration,
+    /// See [`PrunedHistory`].
     missing: Vec<Range<u32>>,
+    deferred: Vec<Range<u32>>,
     holdings: BTreeMap<MemberId, SmallVec<[Range<u32>; 2]>>,
 }
 
@@ -48,7 +55,24 @@ impl Search {
         intersect_runs(&self.missing, run.clone())
     }
 
-    /// Iterates over the runs from `start` on that this node has.
+    /// Iterates over the members that claim a missing slot.
+    fn iter_claimants(&self) -> impl Iterator<Item = MemberId> {
+        let has_missing = |runs: &[Range<u32>]| runs.iter().any(|run| self.iter_missing(run).next().is_some());
+        self.holdings.iter().filter(move |(_, runs)| has_missing(runs)).map(|(&member, _)| member)
+    }
+
+    fn set_history(&mut self, now: Duration, first: Slot, history: &PrunedHistory) {
+        let missing = Vec::from_iter(intersect_runs(&history.missing, first.index()..self.end));
+        if missing.iter().any(|run| self.iter_missing(run).next().as_ref() != Some(run)) {
+            self.extended_at = now;
+        }
+        if std::mem::replace(&mut self.head_index, history.range.first.index()) != self.head_index {
+            self.head_since = now;
+        }
+        (self.missing, self.deferred) = (missing, intersect_runs(&history.deferred, first.index()..self.end).collect());
+    }
+
+    /// Iterates over the runs from `start` on of which this node has the headers.
     fn iter_fetched(&self, start: u32) -> impl Iterator<Item = Range<u32>> {
         let starts = [start].into_iter().chain(self.missing.iter().map(move |run| run.end.max(start)));
         let ends = self.missing.iter().map(|run| run.start).chain([self.end]);
@@ -100,8 +124,14 @@ struct Peer {
 }
 
 impl Peer {
-    fn has_failed_to_serve(&self, now: Duration) -> bool {
+    /// A member that has served may be unable to read single records, so it gets the whole timeout for further slots.
+    fn has_failed_to_serve(&self, now: Duration, search: &Search) -> bool {
         self.pulled_since.is_some_and(|since| now >= since + GAP_TIMEOUT)
+            && (!self.has_served || now >= search.extended_at + GAP_TIMEOUT)
+    }
+
+    fn is_silent(&self, now: Duration) -> bool {
+        self.silent_since.is_some_and(|since| now >= since + GAP_TIMEOUT)
     }
 }
 
@@ -135,7 +165,8 @@ impl Searches {
         }
         let peer_times = self.peers.values_mut().flat_map(|peer| [&mut peer.silent_since, &mut peer.pulled_since]);
         let request_times = self.requests.values_mut().map(|request| &mut request.asked_at);
-        let search_times = self.searches.values_mut().map(|search| &mut search.progressed_at);
+        let search_times = (self.searches.values_mut())
+            .flat_map(|search| [&mut search.progressed_at, &mut search.extended_at, &mut search.head_since]);
         // A response can arrive during an outage.
         let times = peer_times.chain(request_times).flatten().chain(search_times);
         times.for_each(|time| *time = now.min(*time + outage_time));
@@ -180,13 +211,14 @@ impl Searches {
             let first_slots = ranges.iter().map(|range| range.first).collect();
             self.requests.insert(self.last_nonce, Request { first_slots, ..Request::default() });
             for &SlotRange { first, end } in ranges {
-                let (nonce, (missing, holdings)) = (self.last_nonce, Default::default());
-                self.searches.insert(first, Search { end, nonce, progressed_at: now, missing, holdings });
+                let nonce = self.last_nonce;
+                self.searches.insert(first, Search { end, nonce, progressed_at: now, ..Search::default() });
             }
         }
-        for PrunedHistory { range, missing, .. } in histories {
-            for (first, search) in self.searches.range_mut(range.first.chain()..=range.first.with_index(u32::MAX)) {
-                search.missing = intersect_runs(missing, first.index()..search.end).collect();
+        for history in histories {
+            let head = history.range.first;
+            for (&first, search) in self.searches.range_mut(head.chain()..=head.with_index(u32::MAX)) {
+                search.set_history(now, first, history);
             }
         }
     }
@@ -197,15 +229,14 @@ impl Searches {
         self.backlog_tips.insert(head.chain(), history.backlog_tip);
         let (mut start, mut is_fetching) = (head.index(), false);
         for (_, search) in self.searches.range(head.chain()..=head.with_index(u32::MAX)) {
-            is_fetching |= now < search.progressed_at + MAX_RETRY_INTERVAL
-                && search.holdings.values().flatten().any(|run| search.iter_missing(run).next().is_some());
+            is_fetching |= now < search.progressed_at + MAX_RETRY_INTERVAL && search.iter_claimants().next().is_some();
             start = search.end;
         }
         (start < floor && !is_fetching).then(|| SlotRange { first: head.with_index(start), end: floor })
     }
 
     /// Returns the due requests. They are repeated to members that have not answered, and to holders that do not serve,
-    /// which may have pruned the messages since their answer.
+    /// which may have pruned the messages since their answer. One that serves may have given up reading the head.
     pub fn poll_requests(&mut self, now: Duration, limits: &Limits) -> Vec<(MemberId, SlotRanges)> {
         let rate = Rate::new(limits.uplink_rate * UPLINK_SHARE, limits.uplink_rate * UPLINK_SHARE / 4.0);
         let mut due: Vec<_> = self.requests.iter_mut().filter(|(_, request)| request.due_at <= now).collect();
@@ -216,8 +247,11 @@ impl Searches {
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
                 let is_serving = peer.has_served && peer.pulled_since.is_none() && now < peer.trial_due_at;
+                let may_be_outdated = |search: &Search| {
+                    search.holdings.contains_key(&member) && (!is_serving || now >= search.head_since + GAP_TIMEOUT)
+                };
                 if !request.answered.contains(member.index())
-                    || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
+                    || searches.iter().any(|(_, search)| may_be_outdated(search))
                 {
                     let ranges = list_request_ranges(&searches, member);
                     if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
@@ -290,18 +324,13 @@ impl Searches {
     pub fn poll_trial_pulls(&mut self, now: Duration) -> Vec<(MemberId, Slot)> {
         let mut claims = BTreeMap::new();
         for (&first, search) in &self.searches {
-            let has_source = search.holdings.keys().any(|&member| self.peers[member].has_served);
+            let has_source = search.iter_claimants().any(|member| self.peers[member].has_served);
             if has_source && now < search.progressed_at + MIN_RETRY_INTERVAL {
                 continue;
             }
-            for (&member, runs) in &search.holdings {
-                if let Some(part) = runs.iter().rev().find_map(|run| search.iter_missing(run).last()) {
-                    claims
-                        .entry(member)
-                        .or_insert_with(Vec::new)
-                        .push(SlotRange { first: first.with_index(part.start), end: part.end });
-                }
-            }
+            search
+                .iter_claimants()
+                .for_each(|member| claims.entry(member).or_insert_with(Vec::new).push((first, search)));
         }
         for member in self.members.iter().filter(|member| !claims.contains_key(member)) {
             self.peers[*member].pulled_since = None;
@@ -309,18 +338,23 @@ impl Searches {
         let mut due: Vec<_> =
             claims.into_iter().filter(|(member, _)| now >= self.peers[*member].trial_due_at).collect();
         due.sort_by_key(|(member, _)| self.peers[*member].trial_due_at);
-        let start_trial = |(turn, (member, parts)): (usize, (MemberId, Vec<SlotRange>))| {
-            let (peer, SlotRange { first, end }) = (&mut self.peers[member], parts[turn % parts.len()]);
+        let start_trial = |(turn, (member, searches)): (usize, (MemberId, Vec<_>))| {
+            let (first, search): (Slot, &Search) = searches[turn % searches.len()];
+            let peer = &mut self.peers[member];
+            let parts = Vec::from_iter(search.holdings[&member].iter().flat_map(|run| search.iter_missing(run)));
+            // The last part is the least likely to be pruned since the answer.
+            let offset = peer.pulled_since.map_or(0, |_| turn / searches.len() % parts.len());
+            let part = &parts[parts.len() - 1 - offset];
             peer.trial_due_at = get_retry_time(now, *peer.pulled_since.get_or_insert(now));
-            (member, first.with_index(end - 1 - turn as u32 % (end - first.index())))
+            (member, first.with_index(part.end - 1 - turn as u32 % (part.end - part.start)))
         };
-        // The slot varies, since an honest holder may have a damaged copy of one.
+        // The part and the slot vary, since an honest holder may be unable to read some.
         let turns = (crate::topology::mix(self.update_count as u64) as u32 as usize..).take(MAX_TRIAL_PULLS);
         turns.zip(due).map(start_trial).collect()
     }
 
-    fn is_source(&self, now: Duration, member: MemberId) -> bool {
-        self.peers[member].has_served && !self.peers[member].has_failed_to_serve(now)
+    fn is_source(&self, now: Duration, member: MemberId, search: &Search) -> bool {
+        self.peers[member].has_served && !self.peers[member].has_failed_to_serve(now, search)
     }
 
     /// Lists the first missing slots of each run of one holder that has served. The holders take turns, so that a false
@@ -328,11 +362,9 @@ impl Searches {
     pub fn list_served_slots(&self, now: Duration, history: &PrunedHistory) -> Vec<Slot> {
         let (head, mut slots) = (history.range.first, Vec::new());
         for (_, search) in self.searches.range(head.chain()..=head.with_index(u32::MAX)) {
-            let has_missing = |runs: &[Range<u32>]| runs.iter().any(|run| search.iter_missing(run).next().is_some());
-            let holdings = search.holdings.iter();
-            let sources: Vec<_> =
-                holdings.filter(|(member, runs)| self.is_source(now, **member) && has_missing(runs)).collect();
-            let Some((_, runs)) = sources.get(self.update_count % sources.len().max(1)) else { continue };
+            let sources = Vec::from_iter(search.iter_claimants().filter(|&member| self.is_source(now, member, search)));
+            let Some(source) = sources.get(self.update_count % sources.len().max(1)) else { continue };
+            let runs = &search.holdings[source];
             let indexes = runs.iter().flat_map(|run| search.iter_missing(run).flatten().take(history.lookahead_count));
             slots.extend(indexes.map(|index| head.with_index(index)));
         }
@@ -343,17 +375,14 @@ impl Searches {
     pub fn list_holders(&self, now: Duration, slot: Slot) -> Vec<MemberId> {
         let Some((_, search)) = self.searches.range(slot.chain()..=slot).next_back() else { return Vec::new() };
         let holders = search.holdings.iter().filter(|(_, runs)| runs.iter().any(|run| run.contains(&slot.index())));
-        holders.map(|(&member, _)| member).filter(|&member| self.is_source(now, member)).collect()
+        holders.map(|(&member, _)| member).filter(|&member| self.is_source(now, member, search)).collect()
     }
 
     /// Returns whether every member has been asked, and has answered or has been silent for [`GAP_TIMEOUT`]: to all
     /// requests, or to the repetitions of this one.
     fn is_complete(&self, now: Duration, request: &Request) -> bool {
         let Some(asked_at) = request.asked_at else { return false };
-        let is_silent = |member: MemberId| {
-            let silent_since = self.peers[member].silent_since;
-            silent_since.is_some_and(|since| now >= (since + GAP_TIMEOUT).max(asked_at + MIN_RETRY_INTERVAL))
-        };
+        let is_silent = |member: MemberId| self.peers[member].is_silent(now) && now >= asked_at + MIN_RETRY_INTERVAL;
         request.retried_time >= GAP_TIMEOUT
             || self.members.iter().all(|&member| request.answered.contains(member.index()) || is_silent(member))
     }
@@ -376,21 +405,28 @@ impl Searches {
             }
             // The holders of a message that this node has fetched are awaited too, if their reports can decide it.
             let is_stalled = now >= search.progressed_at + GAP_TIMEOUT;
+            let are_reports_overdue = is_stalled && now >= search.head_since + GAP_TIMEOUT;
             let may_be_decided = |fetched: &Range<u32>| {
+                let is_at_head = fetched.start == head.index() && search.head_index == head.index();
                 let holders = search
                     .holdings
                     .iter()
                     .filter(|(_, runs)| runs.iter().any(|run| run.start < fetched.end && fetched.start < run.end));
-                !is_stalled && holders.filter(|(member, _)| may_report(**member)).count() >= report_threshold.into()
+                let reporters =
+                    holders.filter(|(member, _)| may_report(**member) && !self.peers[**member].is_silent(now));
+                !(is_at_head && are_reports_overdue) && reporters.count() >= report_threshold.into()
             };
             let served_starts = (search.holdings.iter())
-                .filter(|(member, _)| !self.peers[**member].has_failed_to_serve(now))
+                .filter(|(member, _)| !self.peers[**member].has_failed_to_serve(now, search))
                 .filter_map(|(_, runs)| {
                     runs.iter().find(|run| run.end > head.index() && search.iter_missing(run).next().is_some())
                 })
                 .map(|run| run.start);
-            let awaited_start =
-                served_starts.chain(search.iter_fetched(end).find(may_be_decided).map(|run| run.start)).min();
+            // No member has been asked for a deferred message.
+            let deferred = (search.holdings.values().flatten())
+                .filter_map(|run| intersect_runs(&search.deferred, run.start.max(end)..run.end).next());
+            let unasked_starts = deferred.chain(search.iter_fetched(end).find(may_be_decided)).map(|run| run.start);
+            let awaited_start = served_starts.chain(unasked_starts).min();
             (end, has_timed_out) = (awaited_start.unwrap_or(search.end), has_timed_out && is_stalled);
             if awaited_start.is_some() {
                 break;
@@ -423,7 +459,13 @@ mod tests {
     fn create_history(sender: u16, floor: u32) -> PrunedHistory {
         let (first, missing) = (create_slot(sender, 1, 0), Vec::from_iter(std::iter::once(0..floor)));
         let backlog_tip = first.with_index(floor);
-        PrunedHistory { range: SlotRange { first, end: floor }, missing, backlog_tip, lookahead_count: 4 }
+        PrunedHistory {
+            range: SlotRange { first, end: floor },
+            missing,
+            deferred: Vec::new(),
+            backlog_tip,
+            lookahead_count: 4,
+        }
     }
 
     /// Runs one step, in which each member answers with the part of a range from `get_first_held` on.
@@ -543,6 +585,15 @@ mod tests {
             let is_awaited = searches.find_unserved_end(now, histories[0].range.first, 1, |_| true).is_none();
             assert_eq!(is_awaited, now < GAP_TIMEOUT, "now {now:?}");
         }
+    }
+
+    #[test]
+    fn source_that_claims_no_missing_slot_does_not_delay_the_trial_of_another_holder() {
+        let (mut searches, source, holder) = (Searches::default(), MemberId(1), MemberId(2));
+        let histories = [PrunedHistory { missing: Vec::from_iter(std::iter::once(0..1)), ..create_history(1, 100) }];
+        run_step(&mut searches, Duration::ZERO, &histories, 3, |member| Some(u32::from(member == source)));
+        searches.peers[source].has_served = true;
+        assert_eq!(searches.poll_trial_pulls(STEP), [(holder, histories[0].range.first)]);
     }
 
     #[test]
