@@ -21,6 +21,10 @@ const MAX_PARALLEL_ADDRESSES: usize = 3;
 /// Each responder runs `RESPONSE_BURST` key exchanges at once, and then one per `RESPONSE_INTERVAL`.
 const RESPONSE_BURST: u32 = 4;
 const RESPONSE_INTERVAL: Duration = Duration::from_secs(3);
+/// All members share this further limit, which takes about 2% of a core. Only the retry of a refused initiation uses it, so
+/// that it goes to the process that is still running.
+const SHARED_RESPONSE_BURST: u32 = 100;
+const SHARED_RESPONSE_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits a handshake's round-trip sample, which a busy peer inflates.
 const MAX_INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(750);
 /// A mismatch of keys or wire versions explains the failed attempts of this long after it was seen.
@@ -51,6 +55,8 @@ pub struct Connector {
 #[derive(Default)]
 struct Responder {
     rate_limit: RateLimit,
+    /// The timestamp of the last initiation that exceeded `rate_limit`, and the time of its first copy.
+    refused: Option<(u64, Duration)>,
     pending: Option<Box<PendingSession>>,
 }
 
@@ -130,7 +136,17 @@ impl Connector {
         // A refused initiation counts too. After a restart, replays in ascending order would otherwise all be fresh.
         self.min_fresh_timestamp = self.min_fresh_timestamp.max(timestamp);
         let responder = &mut self.responders[usize::from(is_fresh)];
-        responder.rate_limit.try_take_token(context.now, RESPONSE_INTERVAL, RESPONSE_BURST).then_some(())?;
+        if !responder.rate_limit.try_take_token(context.now, RESPONSE_INTERVAL, RESPONSE_BURST) {
+            responder.refused.take_if(|(refused_timestamp, _)| *refused_timestamp != timestamp);
+            let (_, refusal_time) = *responder.refused.get_or_insert((timestamp, context.now));
+            // An earlier copy is a replay, or has taken another route. One member thus cannot exhaust the shared limit.
+            let is_retry = context.now >= refusal_time + Duration::from_millis(RETRY_TIMEOUTS_MILLIS[0] / 2);
+            let shared_limit = &mut context.shared_response_limit;
+            (is_fresh
+                && is_retry
+                && shared_limit.try_take_token(context.now, SHARED_RESPONSE_INTERVAL, SHARED_RESPONSE_BURST))
+            .then_some(())?;
+        }
         context.key_exchange_count += 1;
         let (response, cipher) = peer_key.create_response(&mut context.identity, &initiation)?;
         context.batch.push_copy(route, &response);

@@ -32,6 +32,9 @@ pub struct Context {
     /// The peer of each unanswered initiation, by its MAC.
     pub initiations: BTreeMap<[u8; MAC_SIZE], MemberId>,
     pub rejection_limit: RateLimit,
+    pub shared_response_limit: RateLimit,
+    /// The bytes that have arrived in frames of pull responses, from all peers.
+    pub response_byte_count: u64,
     pub own_introduction: Introduction,
     pub sends_invitations: bool,
     pub counters: Counters,
@@ -73,6 +76,8 @@ impl Context {
             source_resolver: Resolver::default(),
             initiations: BTreeMap::new(),
             rejection_limit: RateLimit::default(),
+            shared_response_limit: RateLimit::default(),
+            response_byte_count: 0,
             own_introduction: Introduction::default(),
             sends_invitations: false,
             counters: Counters::default(),

@@ -265,6 +265,10 @@ impl SendQueues for Endpoint {
             .is_some_and(|peer| peer.has_partial_packet(nuhaven_proto::types::Class::Pull))
     }
 
+    fn get_response_byte_count(&self) -> u64 {
+        self.table.context.response_byte_count
+    }
+
     fn get_uplink_backlog(&self) -> usize {
         self.table.context.uplink_backlog
     }

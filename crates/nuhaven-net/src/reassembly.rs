@@ -115,6 +115,7 @@ impl Reassembly {
             self.last_sequenced_time = context.now;
             self.undelivered_ids.is_missing(frame.packet_id).then_some(())?;
         }
+        context.response_byte_count += if frame.class == Class::Pull { frame.bytes.len() as u64 } else { 0 };
         let key = (is_sequenced, frame.packet_id, frame.class, frame.packet_size);
         let index = match self.partials.binary_search_by_key(&key, |partial| partial.key) {
             Ok(index) => Some(index),

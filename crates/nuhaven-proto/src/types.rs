@@ -239,6 +239,9 @@ pub trait SendQueues {
     /// Returns whether part of a [`Class::Pull`] packet from `peer` has arrived.
     fn has_partial_response(&self, peer: MemberId) -> bool;
 
+    /// Returns the bytes of [`Class::Pull`] packets that have arrived from all peers, including incomplete packets.
+    fn get_response_byte_count(&self) -> u64;
+
     /// Returns the uplink's backlog once the transport has got `transmits` too.
     fn add_to_backlog(&self, transmits: &[Transmit]) -> usize {
         self.get_uplink_backlog() + transmits.iter().map(|transmit| transmit.bytes.len()).sum::<usize>()
@@ -255,6 +258,10 @@ impl SendQueues for EmptyQueues {
 
     fn has_partial_response(&self, _: MemberId) -> bool {
         false
+    }
+
+    fn get_response_byte_count(&self) -> u64 {
+        0
     }
 
     fn get_uplink_backlog(&self) -> usize {

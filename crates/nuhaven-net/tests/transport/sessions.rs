@@ -53,6 +53,18 @@ fn restarted_peer_reconnects_within_two_round_trips_from_either_side() {
 }
 
 #[test]
+fn peer_reconnects_at_its_first_retry_after_a_restart_loop() {
+    let mut network = Network::new_connected(2, Config::default());
+    for _ in 0..8 {
+        network.restart_node(1);
+        network.send_packet(1, 0, Class::Control, 100);
+        network.run_for(5);
+    }
+    network.restart_node(1);
+    network.assert_delivery(1, 0, 250 + 2 * ROUND_TRIP_MILLIS);
+}
+
+#[test]
 fn returning_peer_gets_no_pushes_from_its_outage() {
     let mut network = Network::new_connected(2, Config::default());
     network.endpoints.remove(&1);

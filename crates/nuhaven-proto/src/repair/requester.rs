@@ -135,6 +135,9 @@ pub struct Requester {
     in_flight_bytes: usize,
     window: PullWindow,
     polled_at: Duration,
+    /// The last result of [`SendQueues::get_response_byte_count`], and the time at which it last changed.
+    response_byte_count: u64,
+    received_at: Duration,
     /// The time of the last push from each parent, and the share of its pushes that are late. It can replay any number.
     pushers: BTreeMap<MemberId, (Duration, f64)>,
     are_most_pushers_late: bool,
@@ -285,10 +288,13 @@ impl Requester {
         let (mut expired, mut overdue_bytes) = (Vec::new(), 0);
         // At the end of a backlog the link has room again, so the slowest peers are not waited for.
         let is_draining = self.queued_committed.is_empty() && self.window.is_draining(self.in_flight_bytes);
+        // A partial response may wait behind others. On an idle link it is abandoned, as by a peer that has crashed.
+        let is_receiving = now < self.received_at + self.timeout;
         for (&peer, source) in
             self.sources.iter_mut().filter(|(_, source)| source.requested_bytes + source.overdue_bytes > 0)
         {
-            let is_silent = now >= source.responded_at + self.timeout && !queues.has_partial_response(peer);
+            let is_silent =
+                now >= source.responded_at + self.timeout && !(is_receiving && queues.has_partial_response(peer));
             let is_straggler = is_draining
                 && (source.requested_bytes > self.window.get_served_bytes(peer)
                     || self.in_flight_bytes < INITIAL_WINDOW);
@@ -379,6 +385,11 @@ impl Requester {
         mut plan_pull: impl FnMut(Slot, Certainty) -> PullPlan,
     ) -> BTreeMap<MemberId, Vec<Target>> {
         self.polled_at = now;
+        if std::mem::replace(&mut self.response_byte_count, queues.get_response_byte_count())
+            != self.response_byte_count
+        {
+            self.received_at = now;
+        }
         let mut overdue_bytes = 0;
         if !self.pulls.is_empty() || self.in_flight_count > 0 || self.timeout.is_zero() {
             let outstanding_bytes: usize =
@@ -541,5 +552,55 @@ impl Requester {
             source.expired_requests.shrink_to_fit();
             source.response_time.is_some() || !source.requests.is_empty() || !source.expired_requests.is_empty()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_slot;
+
+    /// Every peer has a partial response.
+    struct PartialResponses {
+        byte_count: u64,
+    }
+
+    impl SendQueues for PartialResponses {
+        fn get_queued_bytes(&self, _: MemberId) -> usize {
+            0
+        }
+
+        fn get_uplink_backlog(&self) -> usize {
+            0
+        }
+
+        fn has_partial_response(&self, _: MemberId) -> bool {
+            true
+        }
+
+        fn get_response_byte_count(&self) -> u64 {
+            self.byte_count
+        }
+    }
+
+    /// Returns whether a pull is repeated within one second, after an overload with response times of 2.5 s.
+    fn is_pull_repeated(bytes_per_step: u64) -> bool {
+        let (mut requester, round_trip_time) = (Requester::default(), Duration::from_millis(100));
+        (0..100).for_each(|_| requester.queued_response_times.record_sample(Duration::ZERO, 25 * round_trip_time));
+        (0..100)
+            .for_each(|index| requester.add_missing(Duration::ZERO, create_slot(1, 1, index), Certainty::Committed));
+        for step in 0..10 {
+            let limits = PullLimits { round_trip_time, max_window_bytes: usize::MAX, uplink_rate: 1e7 };
+            let queues = PartialResponses { byte_count: bytes_per_step * u64::from(step) };
+            let peers = Vec::from_iter((1..4).map(|index| (round_trip_time, MemberId(index))));
+            let plan_pull = |slot, _| PullPlan::Request(Target { slot, id: None }, None);
+            requester.poll_requests(step * round_trip_time, limits, &queues, peers, plan_pull);
+        }
+        requester.timeout_count > 0
+    }
+
+    #[test]
+    fn partial_response_prolongs_a_timeout_only_while_responses_arrive() {
+        assert_eq!([1000, 0].map(is_pull_repeated), [false, true]);
     }
 }
