@@ -1,6 +1,7 @@
 //! A node that has accepted another roster than its peers.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -70,6 +71,25 @@ fn forked_node_starts_with_a_rotated_key_and_sends_its_pending_update() {
     let _node = start_node();
     let last_id = testnet.publish_message(0, b"after the fork");
     assert_eq!(testnet.wait_for_deliveries(1, 3).read_fields("id")[2], last_id);
+}
+
+#[test]
+#[should_panic(expected = "known issue R29")]
+fn known_issue_r29_fork_that_rotates_the_key_of_its_only_node_is_not_reported() {
+    let testnet = start_testnet();
+    let key = testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
+    sign_edit(&testnet, "minority", &format!("rotate --name node-0000 --public-key {key}"));
+    testnet.kill_node(0);
+    apply_edit(&testnet, 1, "majority", "budget --messages-per-second 2000");
+    (1..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
+    fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("testnet/node-0000/node.key")).unwrap();
+    fs::copy(testnet.resolve_path("minority"), testnet.nodes[0].data_directory.with_added_extension("roster")).unwrap();
+    let _node = testnet.spawn_client(0, "run");
+    let has_fork = |index| testnet.spawn_client(index, "status").expect_success().read_stdout().contains("roster_fork");
+    wait_for_status(&testnet, 0, |text| text.contains("key_mismatch") || text.contains("roster_fork"));
+    let deadline = Instant::now() + Duration::from_secs(20);
+    wait_until("a node reports the fork, or the deadline", || (0..5).any(has_fork) || Instant::now() >= deadline);
+    assert!((0..5).any(has_fork), "known issue R29: no node reports the fork");
 }
 
 fn start_testnet() -> Testnet {
