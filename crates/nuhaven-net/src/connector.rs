@@ -119,7 +119,7 @@ impl Connector {
             self.mismatch = (version != wire::VERSION).then_some((context.now, version));
         }
         let Some(initiation) = initiation.filter(|_| version == wire::VERSION) else {
-            let introduction = (version == wire::VERSION).then(|| context.get_rejection_introduction());
+            let introduction = (version == wire::VERSION).then_some(context.own_introduction);
             rejection::send_rejection(context, route, datagram, introduction);
             return None;
         };

@@ -9,7 +9,7 @@ use nuhaven_proto::types::MemberId;
 
 use crate::batch::Batch;
 use crate::handshake::{Identity, MAC_SIZE};
-use crate::introduction::{Introduction, WITHHELD_KEY};
+use crate::introduction::Introduction;
 use crate::rate_limit::RateLimit;
 use crate::resolver::Resolver;
 use crate::{Config, Counters};
@@ -36,7 +36,6 @@ pub struct Context {
     /// The bytes that have arrived in frames of pull responses, from all peers.
     pub response_byte_count: u64,
     pub own_introduction: Introduction,
-    pub sends_invitations: bool,
     pub counters: Counters,
     pub memory: MemoryUsage,
     /// Queued bytes that wait only for the scheduler.
@@ -79,7 +78,6 @@ impl Context {
             shared_response_limit: RateLimit::default(),
             response_byte_count: 0,
             own_introduction: Introduction::default(),
-            sends_invitations: false,
             counters: Counters::default(),
             memory: MemoryUsage::default(),
             uplink_backlog: 0,
@@ -94,12 +92,6 @@ impl Context {
         self.own_introduction =
             Introduction { roster_version: roster.version, transport_key: transport_key.unwrap_or_default() };
         self.update_source_names(roster);
-    }
-
-    /// Returns the introduction for a rejection. Its key would let the initiator fetch the roster, as an invitation does.
-    pub fn get_rejection_introduction(&self) -> Introduction {
-        let transport_key = if self.sends_invitations { self.own_introduction.transport_key } else { WITHHELD_KEY };
-        Introduction { transport_key, ..self.own_introduction }
     }
 
     fn update_source_names(&mut self, roster: &Roster) {

@@ -74,6 +74,7 @@ impl Endpoint {
             scheduler: Scheduler::new(config.uplink_bytes_per_second),
             timers: BTreeSet::new(),
             accepts_invitations: false,
+            sends_invitations: false,
             inviter: None,
         };
         Ok(Self { socket, table, plaintext: Vec::new() })
@@ -107,10 +108,9 @@ impl Endpoint {
         self.table.accepts_invitations = accepts_invitations;
     }
 
-    /// Sets whether this node offers its roster to a member with an older version that rejects its handshake, or whose
-    /// handshake it rejects.
+    /// Sets whether this node offers its roster to a member that rejects its handshake and names an older version.
     pub fn set_sends_invitations(&mut self, sends_invitations: bool) {
-        self.table.context.sends_invitations = sends_invitations;
+        self.table.sends_invitations = sends_invitations;
     }
 
     /// Queues a packet until the next [`Self::flush`], and opens a session if there is none.
@@ -283,6 +283,7 @@ struct PeerTable {
     /// Each peer's `scheduled_deadline`.
     timers: BTreeSet<(Duration, MemberId)>,
     accepts_invitations: bool,
+    sends_invitations: bool,
     /// The sender of the last accepted invitation. Any host can send one, so only one is in effect at a time.
     inviter: Option<MemberId>,
 }
@@ -391,7 +392,7 @@ impl PeerTable {
                     peer.connector.handle_rejection(now, version);
                     introduction.into_iter().for_each(|introduction| peer.handle_introduction(context, introduction));
                 });
-                if self.context.sends_invitations
+                if self.sends_invitations
                     && introduction.is_some_and(|other| other.roster_version < self.roster.version)
                 {
                     send_invitation(&mut self.context, route);
@@ -399,7 +400,7 @@ impl PeerTable {
             } else if let Some((id, introduction)) = parse_invitation(datagram) {
                 self.handle_invitation(id, introduction);
             } else if accepted_count.is_none() {
-                let introduction = self.accepts_invitations.then(|| self.context.get_rejection_introduction());
+                let introduction = self.accepts_invitations.then_some(self.context.own_introduction);
                 rejection::send_rejection(&mut self.context, route, datagram, introduction);
             }
         }

@@ -13,9 +13,6 @@ use crate::context::Context;
 use crate::socket::Route;
 use crate::wire;
 
-/// The `transport_key` of a member that names only its roster version.
-pub const WITHHELD_KEY: [u8; 32] = [0; 32];
-
 #[derive(Clone, Copy, Default)]
 pub struct Introduction {
     pub roster_version: u16,

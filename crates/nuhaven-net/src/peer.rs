@@ -12,7 +12,7 @@ use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
 use crate::connector::Connector;
 use crate::context::{Context, find_earliest};
 use crate::handshake::PeerKey;
-use crate::introduction::{Introduction, WITHHELD_KEY, is_roster_request, is_roster_response};
+use crate::introduction::{Introduction, is_roster_request, is_roster_response};
 use crate::liveness::PEER_TIMEOUT;
 use crate::queue::{Lane, LaneSet, PeerQueues};
 use crate::reassembly::Reassembly;
@@ -109,7 +109,7 @@ impl Peer {
     /// Continues the handshakes with the introduced key, if the listed one fails and the peer claims a newer roster.
     pub fn handle_introduction(&mut self, context: &mut Context, introduction: Introduction) {
         if introduction.roster_version > context.own_introduction.roster_version
-            && ![WITHHELD_KEY, self.member.keys.transport].contains(&introduction.transport_key)
+            && introduction.transport_key != self.member.keys.transport
             && self.introduced_key.is_none()
             && self.connector.has_failed_repeatedly()
         {

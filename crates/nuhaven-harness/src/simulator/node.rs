@@ -150,10 +150,8 @@ impl Node {
         let transport_config =
             nuhaven_net::Config { mtu: options.mtu.into(), uplink_bytes_per_second: pacing_rate, ..Default::default() };
         let socket = Box::new(self.interface.bind_socket());
-        let mut endpoint =
+        let endpoint =
             Endpoint::new_seeded(socket, &self.key, self.member, roster, transport_config, self.rng.random())?;
-        // The simulator applies every roster that it signs, so none is a refused one.
-        endpoint.set_sends_invitations(true);
         let settings = scenario.get_settings(self.member.index());
         let setup = Setup {
             settings: Settings {

@@ -15,7 +15,6 @@ fn start_with_rotated_peer() -> Network {
     network.edit_member(1, |member| member.keys = create_key(9).public_keys());
     Arc::make_mut(&mut network.roster).version += 1;
     network.start_node(1, &create_key(9), get_address(1));
-    network.endpoints.get_mut(&1).unwrap().set_sends_invitations(true);
     assert!(!network.try_delivery(0, 1, 2000));
     network
 }
