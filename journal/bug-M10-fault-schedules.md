@@ -113,3 +113,19 @@ With the fix of M38, 790 schedules from seed 990001 had three violations:
   so the checker reports it as never confirmed. That is unchanged. The stated cause, that newer messages "were delivered", was inexact, since none had been.
 
 Each series was stopped with up to eight schedules still running.
+
+## The reorderings at a069a57
+
+Each seed was traced in a build that logs every signature and delivery. The fixes were then applied to that commit.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 1100170, 1101002, 1101753, 1101974, 1102066, 1102884, 1103333, 1103409, 1105927, 820823, 940992, 941313; by its violation alone 1103729 | A repeated update is also out of order. The node had forgotten the first copy | [U7](bug-U7-update-identity.md#a-larger-memory); these pass |
+| 1102723 | Gaps in the originals and their copies | [M52](bug-M52-gap-wait-ends-early.md), fixed |
+| 1102199 | A chain of copies omitted an update | [R30](bug-R30-copies-omit-saved-update.md), fixed |
+| 1101219 | An original was decided after a gap over its copy | [M53](bug-M53-original-decided-after-gap.md), open |
+| 1103218 | The client retried 10 s after the delivery, at a node whose keys expire after 3 s. The promises make that a new update | The checker was wrong |
+| 990657 | The simulated client ignored a failure after a rollback | [M43](bug-M43-simulated-client-ignores-failure.md) |
+| 807416, 812190, 812268 | Not traced | They pass at a069a57, which shows no fix |
+
+`known_issue_m10_some_schedules_repeat_an_update` is now `schedules_with_late_copies_keep_every_promise`.

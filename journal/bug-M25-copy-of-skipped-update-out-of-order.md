@@ -40,6 +40,6 @@ It was not run on real processes.
 
 The first message after a gap waits until the heads of its sender's other chains are fetched and decided, or skipped. Nothing was measured.
 
-The node can wait only for chains that it knows to be delivered elsewhere. It also stops waiting if the other chain depends on the waiting message, or on a gap that must follow it.
-A copy can then still be out of order, or an update marked `late`. So it can if the sender's clock went back between the two heads, or if a fork makes the sender copy only some saved updates.
-No schedule has shown these, and they have no test.
+The node can wait only for chains that it knows to be delivered elsewhere. It also stops waiting if the other chain depends on the waiting message.
+A copy can then still be out of order, or an update marked `late`. So it can if the sender's clock went back between the two heads.
+Later schedules showed [M52](bug-M52-gap-wait-ends-early.md), [R30](bug-R30-copies-omit-saved-update.md) and [M53](bug-M53-original-decided-after-gap.md).

@@ -22,12 +22,14 @@ A fork from `last_saved` is tried once per roster version instead of once, since
 **Rejected.** Signing no copy of a saved update that the new `prev` already follows would end the repeated copies. But it would more often leave the highest chain without the last
 saved update, and a restarted sender would drop the copies of stranded updates. The repeated copies are aliases and affect no order.
 
-**Open.** The comparison is kept in memory: a sender that stays idle until it has pruned both chains, and then restarts, takes the highest `seq`. Only a node that catches up from
-a member with a longer retention can see that; `known_issue_r25_restart_after_pruning_forgets_the_last_saved_update` shows it. A fix needs a log record and a checkpoint field.
+**After a restart.** Release 0.4.0 kept the comparison in memory, so a sender that stayed idle until it had pruned both chains, and then restarted, took the highest `seq`. Log format 5 records the result
+with the sender's highest delivered slot, and a start uses it while that slot is still the highest. An alias that arrives after the pruning no longer replaces it.
+`new_update_follows_all_saved_ones_after_they_are_pruned_and_the_sender_restarts` was the expected-failure test, and `copy_that_is_delivered_after_the_saved_updates_are_pruned_does_not_become_the_prev` covers the alias.
+It costs one record at each comparison that finds a lower chain. It was not run on real processes. Two further causes are [R30](bug-R30-copies-omit-saved-update.md).
 A roster change that interrupts the first copies of stranded updates is [R26](bug-R26-roster-change-interrupts-stranded-copies.md).
 Chains that release 0.3.0 has signed keep their order.
 
 **Tests.** `update_ancestry` has three scripted cases, and `quick_roster_changes_keep_the_order_of_updates` checks the invariant at every node, including one that catches up.
 Of its schedules, 2 of 42 failed without the fix (seeds 13 and 24), and 0 of 300 with it. The tester's script showed the bug without the fix, and no skipped update in 3 runs with it.
 
-**Cost.** One read per retained incarnation of the sender, and a few lookups per retained fork, at each comparison. One key lookup for each own delivery that is not in the outbox. No format changes.
+**Cost.** One read per retained incarnation of the sender, and a few lookups per retained fork, at each comparison. One key lookup for each own delivery that is not in the outbox.

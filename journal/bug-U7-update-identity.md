@@ -43,6 +43,25 @@ segments in a retention test, which showed that such a flush copied open message
 
 The retry that cited a pruned alias is fixed with [U8](bug-U8-wrong-422-and-lost-ids.md).
 
+## A larger memory
+
+Thirteen of the fault schedules that were traced at a069a57 repeated an update for one reason ([M10](bug-M10-fault-schedules.md)). The remembered deliveries were in every checkpoint, so they had 1/16 of a segment.
+That was divided evenly among all senders, whether they needed it or not, and left 0 to 2 each in those schedules. No sender got more than 256, although 16,384 updates can be pending.
+
+**Fix.** They are now in the snapshot, and a checkpoint has only the changes. They get 1/32 of the size limit, which is eight times as much in a real log, up to 8 MiB. One ranking serves all senders:
+each gets its nearest delivery, then its second nearest, and so on. With only this applied to a069a57, none of those schedules has a violation.
+
+| Rejected, on paper | Why |
+|---|---|
+| The same budget in every checkpoint | Checkpoints would be half of a small log |
+| Files like the key files, with no bound from memory | It would remove the limit at 3,000 senders, and is the one left to try. But a file takes at least 16 KiB, so a log of 1 MiB would gain nothing |
+| A timestamp below that of a pruned delivery marks a copy | A clock step would hide new updates, and `duplicate_of` needs the id |
+
+**Tests.** `copies_of_the_end_of_a_pruned_incarnation_are_aliases` now has the 300 copies of the expected-failure test, which runs at a size limit of 1 MiB instead.
+`small_log_remembers_more_updates_than_fit_its_checkpoints`, and `pruned_updates.rs` in the store, which includes a power loss at every third write.
+
+**Cost.** Log format 5. By calculation, up to 3/16 of a size limit under 256 MiB, and about 25 MB of memory. A pruning reads the header of each delivery that it remembers, and ranks up to 96,000. Neither was measured.
+
 ## Open
 
 Each has an expected-failure test.

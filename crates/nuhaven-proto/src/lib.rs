@@ -32,3 +32,5 @@ mod votes;
 pub mod wire;
 
 pub use relay::topology;
+
+pub use publisher::MAX_OUTBOX_MESSAGES;

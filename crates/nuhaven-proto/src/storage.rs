@@ -55,7 +55,8 @@ pub trait Storage: Send {
     /// Returns the end of the last gap in the incarnation of `slot`, even if that gap is pruned, or 0. It reads no file.
     fn get_gap_floor(&mut self, slot: Slot) -> u32;
 
-    /// Lists the pruned or skipped indexes in the incarnation of `slot`, in ascending order. It reads no file.
+    /// Lists the pruned indexes in the incarnation of `slot`, which may be none, and then its retained gaps in ascending
+    /// order. It reads no file.
     fn list_dropped_indexes(&mut self, slot: Slot) -> Vec<std::ops::Range<u32>>;
 
     /// Returns one more than the highest pruned or skipped index in the incarnation of `slot`, or 0 if there is none.
@@ -217,6 +218,16 @@ pub enum Record<'a> {
     SavedKey(SavedKey),
     /// The last one is kept forever.
     Outdated(OutdatedUpdates),
+    /// The last one is kept forever.
+    SavedTip(SavedTip),
+}
+
+/// The delivered message of this node that follows all of its saved updates, if that is not in its latest chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedTip {
+    pub tip: MessageRef,
+    /// This node's highest delivered slot. The record is outdated once there is another.
+    pub latest_slot: Slot,
 }
 
 /// The unsaved updates that were accepted before the log got a message that its member signed with another data directory.
@@ -385,6 +396,7 @@ pub struct Recovered {
     pub rosters: Vec<Bytes>,
     pub last_incarnation: Option<Seq>,
     pub outdated_updates: Option<OutdatedUpdates>,
+    pub saved_tip: Option<SavedTip>,
 }
 
 impl Recovered {

@@ -74,7 +74,7 @@ impl History for HeaderLog {
         Poll::Ready(Default::default())
     }
 
-    fn poll_is_late(&mut self, _: Slot, newer_chains: &[crate::frontier::Chain]) -> Poll<bool> {
+    fn poll_is_late(&mut self, _: &Header, newer_chains: &[crate::frontier::Chain]) -> Poll<bool> {
         Poll::Ready(!newer_chains.is_empty())
     }
 }

@@ -34,7 +34,7 @@ use crate::{FileId, FileSystem, StoreError};
 
 pub const FRAME_SIZE: u64 = 50;
 const FORMAT_1_FRAME_SIZE: u64 = 42;
-pub const FORMAT_VERSION: u8 = 4;
+pub const FORMAT_VERSION: u8 = 5;
 pub const MAGIC: &[u8; 4] = b"NUHL";
 /// Lets one system call read both copies of a block's metadata and the next block's frame.
 const READ_AHEAD_SIZE: u64 = 16 << 10;

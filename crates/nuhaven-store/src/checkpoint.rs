@@ -2,22 +2,22 @@
 //!
 //! Its metadata is the frontier, the open versions that differ from the [`Snapshot`], the serialized fields of
 //! [`Checkpoint`], its [`Extension`], the versions of the snapshot that a discard has changed, its [`Updates`], its
-//! [`OutdatedUpdates`] and its [`PrunedUpdates`]. Format 1 lacks the last five, format 2 the last three, and format 3 the
-//! last two.
+//! [`OutdatedUpdates`], the [`PrunedUpdates`] that the snapshot lacks, those that only the snapshot has, and its
+//! [`SavedTip`]. Format 1 lacks the last seven, format 2 the last five, format 3 the last four, and format 4 the last two.
 
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::storage::OutdatedUpdates;
-use nuhaven_proto::types::MessageRef;
+use nuhaven_proto::storage::{OutdatedUpdates, SavedTip};
+use nuhaven_proto::types::{MessageRef, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, BlockFile, BlockReader};
-use crate::pruned_updates::PrunedUpdates;
+use crate::pruned_updates::{CheckpointUpdates, PrunedUpdate, PrunedUpdates};
 use crate::record::encode_metadata;
 use crate::state::{Checkpoint, Extension, Updates};
 use crate::version_map::StoredVersion;
 use crate::{FileId, FileSystem, StoreError};
 
-/// A file whose blocks list open versions. It is written in steps and serves many checkpoints, so that closing a
+/// A file whose blocks list open versions and, since format 5, pruned updates. It is written in steps and serves many checkpoints, so that closing a
 /// segment takes no time in proportion to the versions that stay open. Snapshot 0 is empty and has no file.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -41,7 +41,8 @@ pub fn write_checkpoint(
 ) -> Result<u64, StoreError> {
     let (versions, discards) = log.open_versions.list_changes(log.extension.snapshot);
     let format_3 = (&log.frontier, versions, log, &log.extension, discards, &log.updates);
-    let metadata = encode_metadata(&(format_3, (log.outdated_updates, &log.pruned_updates)));
+    let (pruned_updates, removed_slots) = log.pruned_updates.list_changes();
+    let metadata = encode_metadata(&(format_3, (log.outdated_updates, pruned_updates), removed_slots, log.saved_tip));
     let target = BlockFile { file: FileId::Temporary(0), ..file.into() };
     let size = target.write_block(file_system, 0, salt, metadata, [])?;
     file_system.rename_file(target.file, file)?;
@@ -53,20 +54,20 @@ pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Ch
     type Format1 = (Frontier, Vec<StoredVersion>, Checkpoint);
     type Format2 = (Format1, Extension, Vec<MessageRef>);
     type Format3 = (Format2, Updates);
-    let (format_3, (outdated_updates, pruned_updates)): (Format3, (Option<OutdatedUpdates>, PrunedUpdates)) =
-        match block.version() {
-            1 => {
-                (((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default()), Default::default())
-            }
-            2 => ((block.decode_metadata()?, Updates::default()), Default::default()),
-            3 => (block.decode_metadata()?, Default::default()),
-            _ => block.decode_metadata()?,
-        };
+    type Format4 = (Format3, (Option<OutdatedUpdates>, CheckpointUpdates));
+    let from_format_3 = |format_3| ((format_3, Default::default()), Default::default());
+    let (format_4, (removed_slots, saved_tip)): (Format4, (Vec<Slot>, Option<SavedTip>)) = match block.version() {
+        1 => from_format_3(((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default())),
+        2 => from_format_3((block.decode_metadata()?, Updates::default())),
+        3 => from_format_3(block.decode_metadata()?),
+        4 => (block.decode_metadata()?, Default::default()),
+        _ => block.decode_metadata()?,
+    };
+    let (format_3, (outdated_updates, pruned_updates)) = format_4;
     let (((frontier, versions, mut log), extension, discards), updates) = format_3;
     let snapshot = extension.snapshot;
     (log.frontier, log.extension, log.updates, log.outdated_updates) = (frontier, extension, updates, outdated_updates);
-    log.pruned_updates = pruned_updates;
-    log.updates.pruned_copies.move_format_3_updates(&mut log.pruned_updates);
+    log.saved_tip = saved_tip;
     if !log.is_valid() {
         return Err(block.to_error());
     }
@@ -76,13 +77,19 @@ pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Ch
     }
     log.open_versions.restore_discards(snapshot, discards);
     let mut reader = BlockReader::new(file_system, snapshot.file().into(), 0..snapshot.size, Some(block.salt()));
+    let mut snapshot_updates = Vec::new();
     while let Some(block) = reader.read_block()? {
-        for version in block.decode_metadata::<Vec<StoredVersion>>()? {
+        let (versions, updates): (Vec<StoredVersion>, Vec<(Slot, PrunedUpdate)>) =
+            if block.version() < 5 { (block.decode_metadata()?, Vec::new()) } else { block.decode_metadata()? };
+        snapshot_updates.extend(updates);
+        for version in versions {
             if !log.frontier.contains(version.0.slot) {
                 log.open_versions.restore_version(snapshot, version);
             }
         }
     }
     versions.into_iter().for_each(|version| log.open_versions.update_version(&log.frontier, version));
+    log.pruned_updates = PrunedUpdates::from_snapshot(snapshot_updates, pruned_updates, removed_slots);
+    log.updates.pruned_copies.move_format_3_updates(&mut log.pruned_updates);
     Ok(log)
 }

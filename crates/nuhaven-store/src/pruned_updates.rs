@@ -1,11 +1,13 @@
 //! The identities of pruned deliveries, by which the engine recognizes a copy that it delivers later.
 //!
 //! A sender signs the end of one incarnation again as the start of a later one. Either copy can be decided at any time
-//! after the other, so the log remembers the deliveries nearest to those ends, within a share of each checkpoint.
+//! after the other, so the log remembers the deliveries nearest to those ends, within a share of its size limit.
+//! The snapshot has them once they are too many for each checkpoint, which then has only the changes.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
+use nuhaven_proto::MAX_OUTBOX_MESSAGES;
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::{Header, compute_fallback_digest};
 use nuhaven_proto::storage::derive_content_key;
@@ -17,13 +19,14 @@ use crate::record::{StoredDelivery, StoredEntry};
 use crate::shared::Shared;
 use crate::state::State;
 
-/// Bounds what one sender can add to each selection, and thereby to every checkpoint.
+/// Bounds the aliases of one sender, the deliveries that its stored messages select, and the candidates for one message.
 pub const MAX_COPIES_PER_SENDER: u32 = 256;
-/// Each of the two selections of deliveries without a stored copy takes at most the segment size divided by this, and at
-/// most `MAX_BOUNDARY_BYTES`.
-const BOUNDARY_DIVISOR: u64 = 16;
-const MAX_BOUNDARY_BYTES: u64 = 4 << 20;
-const MAX_ENCODED_ENTRY_SIZE: u64 = 87;
+/// The deliveries without a stored copy take at most the size limit divided by this, and at most `MAX_BOUNDARY_BYTES`.
+const BOUNDARY_DIVISOR: u64 = 32;
+const MAX_BOUNDARY_BYTES: u64 = 8 << 20;
+/// A sender signs its pending messages again, so no copy is further from an end of its incarnation.
+const MAX_DISTANCE: u32 = MAX_OUTBOX_MESSAGES as u32;
+pub const MAX_ENCODED_ENTRY_SIZE: u64 = 87;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrunedUpdate {
@@ -35,10 +38,21 @@ pub struct PrunedUpdate {
     pub expires_at_micros: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct PrunedUpdates {
     updates: BTreeMap<Slot, PrunedUpdate>,
+    slots_by_key: BTreeSet<(KeyHash, Slot)>,
+    /// The slots that are in either `updates` or the last complete snapshot, but not in both.
+    changed_slots: BTreeSet<Slot>,
     /// By [`Slot::chain`], the incarnations that have discarded messages, or that their sender has left at a roster change.
+    forks: BTreeMap<Slot, Fork>,
+}
+
+/// The part of [`PrunedUpdates`] that a checkpoint of format 4 or later has.
+#[derive(Default, Serialize, Deserialize)]
+pub struct CheckpointUpdates {
+    /// Those that the snapshot lacks.
+    added: BTreeMap<Slot, PrunedUpdate>,
     forks: BTreeMap<Slot, Fork>,
 }
 
@@ -54,6 +68,44 @@ struct Fork {
 pub type PrunedUpdateChanges = Vec<(Slot, Option<PrunedUpdate>)>;
 
 impl PrunedUpdates {
+    /// Takes the entries of a snapshot, and the results of [`Self::list_changes`] for it.
+    pub fn from_snapshot(
+        entries: Vec<(Slot, PrunedUpdate)>,
+        CheckpointUpdates { added, forks }: CheckpointUpdates,
+        removed: Vec<Slot>,
+    ) -> Self {
+        let mut updates = Self { forks, ..Self::default() };
+        updates.apply_changes(entries.into_iter().map(|(slot, update)| (slot, Some(update))));
+        updates.changed_slots.clear();
+        updates.apply_changes(removed.into_iter().map(|slot| (slot, None)));
+        updates.apply_changes(added.into_iter().map(|(slot, update)| (slot, Some(update))));
+        updates
+    }
+
+    /// Returns what a checkpoint adds to the last complete snapshot, and the slots that it removes from it.
+    pub fn list_changes(&self) -> (CheckpointUpdates, Vec<Slot>) {
+        let added = self.changed_slots.iter().filter_map(|slot| Some((*slot, *self.updates.get(slot)?))).collect();
+        let removed = self.changed_slots.iter().filter(|slot| !self.updates.contains_key(slot));
+        (CheckpointUpdates { added, forks: self.forks.clone() }, removed.copied().collect())
+    }
+
+    pub fn list_entries(&self) -> Vec<(Slot, PrunedUpdate)> {
+        self.updates.iter().map(|(&slot, &update)| (slot, update)).collect()
+    }
+
+    /// Records that the last complete snapshot has the present [`Self::list_entries`].
+    pub fn clear_changes(&mut self) {
+        self.changed_slots.clear();
+    }
+
+    pub fn count_entries(&self) -> u64 {
+        self.updates.len() as u64
+    }
+
+    pub fn count_changes(&self) -> u64 {
+        self.changed_slots.len() as u64
+    }
+
     /// Records the delivery of `first`, which opens an incarnation after `prev`.
     pub fn record_fork(&mut self, first: Slot, prev: Slot) {
         if prev.seq.roster_version() < first.seq.roster_version() {
@@ -92,7 +144,10 @@ impl PrunedUpdates {
     /// See [`nuhaven_proto::storage::Storage::list_pruned_updates`].
     pub fn list_candidates(&self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
         let (slot, key_hash) = (header.slot(), header.key_hash());
-        let updates = self.updates.range(Slot::range_of(slot.sender)).filter(|(_, update)| update.key_hash == key_hash);
+        let (min_slot, max_slot) = Slot::range_of(slot.sender).into_inner();
+        let slots = self.slots_by_key.range((key_hash, min_slot)..=(key_hash, max_slot));
+        let latest_slots = Vec::from_iter(slots.rev().take(MAX_COPIES_PER_SENDER as usize));
+        let updates = latest_slots.into_iter().rev().map(|(_, other)| (other, &self.updates[other]));
         let candidates = updates.filter(|&(&other, update)| match slot.chain().cmp(&other.chain()) {
             Ordering::Less => true,
             Ordering::Equal => false,
@@ -103,10 +158,17 @@ impl PrunedUpdates {
 
     pub fn apply_changes(&mut self, changes: impl IntoIterator<Item = (Slot, Option<PrunedUpdate>)>) {
         for (slot, update) in changes {
-            match update {
+            let previous = match update {
                 Some(update) => self.updates.insert(slot, update),
                 None => self.updates.remove(&slot),
             };
+            if let Some(previous) = previous {
+                self.slots_by_key.remove(&(previous.key_hash, slot));
+            }
+            self.slots_by_key.extend(update.map(|update| (update.key_hash, slot)));
+            if previous.is_some() != update.is_some() && !self.changed_slots.remove(&slot) {
+                self.changed_slots.insert(slot);
+            }
         }
     }
 
@@ -157,7 +219,7 @@ impl PrunedUpdates {
 
 /// Selects the deliveries to remember, among the remembered ones and `entries`. It includes aliases, because the two
 /// copies of a reply have equal digests only if the aliases that they cite are resolved.
-pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], segment_size: u64) -> BTreeSet<Slot> {
+pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], max_bytes: u64) -> BTreeSet<Slot> {
     let (log, mut open_ends) = (&state.log, BTreeMap::new());
     for slot in log.open_versions.messages().map(|(reference, _)| reference.slot) {
         open_ends.entry(slot.chain()).and_modify(|end| *end = slot.end().max(*end)).or_insert(slot.end());
@@ -169,33 +231,33 @@ pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], segment_s
         .collect();
     slots.sort_unstable();
     slots.dedup();
-    let sender_count =
-        Vec::from_iter(log.frontier.chains().map(|chain| chain.last.sender)).chunk_by(|a, b| a == b).count();
-    let entry_count = (segment_size / BOUNDARY_DIVISOR).min(MAX_BOUNDARY_BYTES) / MAX_ENCODED_ENTRY_SIZE;
-    let boundary_count = (entry_count as usize / sender_count.max(1)).min(MAX_COPIES_PER_SENDER as usize);
-    let mut selected = BTreeSet::new();
+    let (mut selected, mut ranked) = (BTreeSet::new(), Vec::new());
     for slots in slots.chunk_by(|slot, next| slot.sender == next.sender) {
         let get_open_distance = |slot| get_open_copy_distance(&log.frontier, &open_ends, slot);
-        selected.extend(select_nearest(slots, MAX_COPIES_PER_SENDER as usize, get_open_distance));
+        selected.extend(sort_by_distance(slots, get_open_distance).take(MAX_COPIES_PER_SENDER as usize));
         // An entry of format 3 would hide an equal update however long after its key has expired.
         let can_expire =
             |slot| log.pruned_updates.updates.get(&slot).is_none_or(|update| update.expires_at_micros < u64::MAX);
         let get_distance = |slot| get_boundary_distance(&log.frontier, slot).filter(|_| can_expire(slot));
-        selected.extend(select_nearest(slots, boundary_count, get_distance));
         let copies = slots.iter().rev().filter(|&&slot| log.pruned_updates.may_repeat_discarded(&log.frontier, slot));
-        selected.extend(copies.take(boundary_count));
+        ranked.extend(sort_by_distance(slots, get_distance).enumerate().chain(copies.copied().enumerate()));
+    }
+    // Each sender gets an equal share, and those that need more divide what the others leave.
+    ranked.sort_unstable();
+    let max_count =
+        selected.len() + ((max_bytes / BOUNDARY_DIVISOR).min(MAX_BOUNDARY_BYTES) / MAX_ENCODED_ENTRY_SIZE) as usize;
+    for (_, slot) in ranked {
+        if selected.len() < max_count {
+            selected.insert(slot);
+        }
     }
     selected
 }
 
-fn select_nearest(
-    slots: &[Slot],
-    max_count: usize,
-    get_distance: impl Fn(Slot) -> Option<u32>,
-) -> impl Iterator<Item = Slot> {
+fn sort_by_distance(slots: &[Slot], get_distance: impl Fn(Slot) -> Option<u32>) -> impl Iterator<Item = Slot> {
     let mut ranked = Vec::from_iter(slots.iter().filter_map(|&slot| Some((get_distance(slot)?, Reverse(slot)))));
     ranked.sort_unstable();
-    ranked.into_iter().take(max_count).map(|(_, Reverse(slot))| slot)
+    ranked.into_iter().map(|(_, Reverse(slot))| slot)
 }
 
 fn count_successors(frontier: &Frontier, delivered: Slot) -> u32 {
@@ -208,7 +270,7 @@ fn count_deliveries_between(frontier: &Frontier, chain: Slot, delivered: Slot) -
     let later = &chains[chains.partition_point(|other| other.last.chain() <= chain)..];
     let lengths = later.iter().take_while(|other| other.last < delivered).map(|other| other.last.end());
     let mut counts = std::iter::once(delivered.index()).chain(lengths);
-    counts.try_fold(0, |sum, count| Some(sum + count).filter(|&sum| sum < MAX_COPIES_PER_SENDER))
+    counts.try_fold(0, |sum, count| Some(sum + count).filter(|&sum| sum < MAX_DISTANCE))
 }
 
 /// Returns the distance to the nearer end of the incarnation, weighted so that the later incarnations keep more slots.
@@ -216,7 +278,7 @@ fn get_boundary_distance(frontier: &Frontier, delivered: Slot) -> Option<u32> {
     let chains = frontier.get_chains(delivered.sender);
     let weight = chains.len() - chains.partition_point(|chain| chain.last < delivered);
     let distance = delivered.index().min(count_successors(frontier, delivered));
-    (distance < MAX_COPIES_PER_SENDER).then(|| (distance + 1).saturating_mul(weight as u32))
+    (distance < MAX_DISTANCE).then(|| (distance + 1).saturating_mul(weight as u32))
 }
 
 /// Returns the number of deliveries between `delivered` and stored messages of another incarnation that may repeat it.

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message, UpdateDigest};
-use nuhaven_proto::storage::{DeliveryNotes, Gap, OutdatedUpdates, SavedKey, UnsavedUpdate};
+use nuhaven_proto::storage::{DeliveryNotes, Gap, OutdatedUpdates, SavedKey, SavedTip, UnsavedUpdate};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ pub enum LogRecord {
     Outdated(OutdatedUpdates),
     /// The changes that the next [`Self::Prune`] requires.
     PrunedUpdates(PrunedUpdateChanges),
+    /// Format 4 lacks this variant.
+    SavedTip(SavedTip),
 }
 
 /// Votes for a version that is already open: sender, `seq`, the first two bytes of the id, and the votes.

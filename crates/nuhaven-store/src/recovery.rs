@@ -188,6 +188,7 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
     recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
     recovered.frontier = state.log.frontier.clone();
     recovered.unsaved_updates = state.log.updates.unsaved.clone();
+    recovered.saved_tip = state.log.saved_tip;
     recovered.outdated_updates = state.log.outdated_updates;
     recovered.last_incarnation = state.log.last_incarnation;
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {

@@ -8,7 +8,7 @@ use std::{
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::{Message, UpdateDigest};
-use nuhaven_proto::storage::{OutdatedUpdates, UnsavedUpdate};
+use nuhaven_proto::storage::{OutdatedUpdates, SavedTip, UnsavedUpdate};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ const UNDATED_BIT: u64 = 1 << 63;
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// These six are encoded separately. See [`crate::checkpoint`].
+    /// These seven are encoded separately. See [`crate::checkpoint`].
     #[serde(skip)]
     pub frontier: Frontier,
     #[serde(skip)]
@@ -48,6 +48,8 @@ pub struct Checkpoint {
     pub pruned_updates: PrunedUpdates,
     #[serde(skip)]
     pub outdated_updates: Option<OutdatedUpdates>,
+    #[serde(skip)]
+    pub saved_tip: Option<SavedTip>,
     /// Ascending, and contiguous unless pruned. In a [`State`], the last one is the active segment and the others are closed.
     pub segments: Vec<Segment>,
     pub pruned_floors: Floors,
@@ -416,6 +418,7 @@ impl State {
             LogRecord::Permanent(record) => self.unarchived.push(record),
             LogRecord::Incarnation(seq) => self.log.last_incarnation = Some(seq),
             LogRecord::Outdated(updates) => self.log.outdated_updates = Some(updates),
+            LogRecord::SavedTip(tip) => self.log.saved_tip = Some(tip),
             LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
             LogRecord::PrunedTips(tips) => self.log.extension.pruned_tips.extend(tips),
             LogRecord::PrunedCopies(mut copies) => {

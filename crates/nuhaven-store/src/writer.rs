@@ -219,6 +219,7 @@ impl Storage for Writer {
                 overlay.saved_keys.entry((key.key_hash, key.is_from_client)).or_insert((batch, key));
                 Operation::Record(LogRecord::SavedKey(key))
             }
+            Record::SavedTip(tip) => Operation::Record(LogRecord::SavedTip(tip)),
             Record::Outdated(updates) => Operation::Record(LogRecord::Outdated(updates)),
             Record::Incarnation(seq) => Operation::Record(LogRecord::Incarnation(seq)),
         };

@@ -7,7 +7,7 @@ use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire::Packet;
 use nuhaven_store::{EntryBody, ReadOptions};
 
-use crate::script::{Run, Script, TOTALITY_MS};
+use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
 
 pub const GAP_TIMEOUT_MS: u64 = 60_000;
 const RESTART_MS: u64 = 250_000;
@@ -290,14 +290,19 @@ fn open_chain_in_new_roster(run: &mut Run, prev: Option<MessageRef>, payload: &'
     reference
 }
 
+fn drop_message(run: &mut Run, message: MessageRef, receiver: usize) {
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        packet.class <= Class::Control
+            || packet.receiver.index() != receiver
+            || !Header::decode(packet.bytes.clone()).is_ok_and(|header| header.id() == message.id)
+    })));
+}
+
 /// Restarts [`RETURNING`] once "first" is pruned and its `copy` is not, and delays the fetch of `copy`.
 #[track_caller]
 fn assert_copy_precedes_second_update(mut run: Run, copy: MessageRef) {
     run.run_until(15_000);
-    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
-        packet.class <= Class::Control
-            || !Header::decode(packet.bytes.clone()).is_ok_and(|header| header.id() == copy.id)
-    })));
+    drop_message(&mut run, copy, RETURNING);
     run.apply_operations(&[Restart], &[RETURNING]);
     run.run_for(2500);
     run.simulation.set_packet_filter(None);
@@ -344,21 +349,172 @@ fn older_of_two_updates_that_follow_a_gap_is_delivered_first() {
     assert_copy_precedes_second_update(run, copy);
 }
 
+/// Returns the deliveries of [`INJECTED_SENDER`] at [`RETURNING`] that are no aliases, each with its `late` mark.
+fn list_injected_records(run: &Run) -> Vec<(KeyHash, bool)> {
+    let deliveries = run.iter_deliveries(RETURNING).filter(|delivery| {
+        delivery.notes.duplicate_of.is_none() && delivery.header.slot().sender.index() == INJECTED_SENDER
+    });
+    deliveries.map(|delivery| (delivery.header.key_hash(), delivery.notes.is_late)).collect()
+}
+
+#[test]
+fn copy_precedes_the_successor_of_its_original_while_its_link_waits_for_an_earlier_chain() {
+    const CITED: usize = 8;
+    const HOLDER: usize = 1;
+    let mut run = Script::new(10).with_retention(10_000, &[HOLDER]).start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    let earlier = run.inject_message(CITED, 1, create_update("earlier"));
+    run.run_for(1000);
+    run.apply_operations(&[Kill], &[HOLDER]);
+    let slot = Slot { seq: Seq::new(1, 100_000, 0), ..earlier.slot };
+    let link =
+        run.inject_draft(Draft { slot, prev: Some(earlier), content: create_update("link"), ..Draft::default() });
+    let reply = Content { links: vec![link], ..create_update("first") };
+    let first = run.inject_message(INJECTED_SENDER, 1, reply.clone());
+    run.run_until(8000);
+    run.inject_successor(first, create_update("second"));
+    run.run_for(1000);
+    let copy = run.inject_message(INJECTED_SENDER, 100_000, reply);
+    run.inject_successor(copy, create_update("second"));
+    run.run_until(15_000);
+    drop_message(&mut run, earlier, RETURNING);
+    run.apply_operations(&[Restart], &[RETURNING, HOLDER]);
+    run.run_for(2500);
+    assert!(
+        run.list_gaps(RETURNING).iter().map(|gap| gap.last).eq([first.slot]),
+        "precondition: only first is skipped"
+    );
+    run.simulation.set_packet_filter(None);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(list_injected_records(&run), ["first", "second"].map(|key| (create_update(key).key_hash, false)));
+}
+
+/// The originals are "first", "second" and "third". Node 1 delivers "third" late, so it is the only one that is retained
+/// when [`RETURNING`] restarts. The copy of "first" is pruned. With `has_second_copy`, that of "second" is retained.
+fn list_records_after_two_gaps(has_second_copy: bool) -> Vec<(KeyHash, bool)> {
+    let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    let inject_update = |run: &mut Run, prev: MessageRef, payload, timestamp_micros| {
+        let (slot, content) = (prev.slot.with_index(prev.slot.end()), create_update(payload));
+        run.inject_draft(Draft { slot, prev: Some(prev), content, timestamp_micros, ..Draft::default() })
+    };
+    let first = run.inject_message(INJECTED_SENDER, 1, create_update("first"));
+    let second = inject_update(&mut run, first, "second", 1_000_000);
+    run.run_for(1000);
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        packet.receiver.index() != 1 || memchr::memmem::find(&packet.bytes, b"third").is_none()
+    })));
+    inject_update(&mut run, second, "third", 2_000_000);
+    run.run_for(1000);
+    let copy = run.inject_message(INJECTED_SENDER, 100_000, create_update("first"));
+    run.run_until(9000);
+    run.simulation.set_packet_filter(None);
+    if has_second_copy {
+        inject_update(&mut run, copy, "second", 1_000_000);
+    }
+    run.run_until(16_000);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(TOTALITY_MS);
+    let gap_ends = Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last));
+    assert_eq!(gap_ends, [second.slot, copy.slot], "precondition: both chains start with a gap");
+    list_injected_records(&run)
+}
+
+#[test]
+fn copy_after_a_gap_precedes_a_newer_original_after_a_gap() {
+    assert_eq!(list_records_after_two_gaps(true), ["second", "third"].map(|key| (create_update(key).key_hash, false)));
+}
+
+#[test]
+fn original_is_not_late_after_a_gap_over_all_of_a_later_chain() {
+    assert_eq!(list_records_after_two_gaps(false), [(create_update("third").key_hash, false)]);
+}
+
+#[test]
+fn original_is_not_late_after_a_copy_of_its_skipped_prev() {
+    let (mut run, first) = start_with_first_update();
+    let (slot, content) = (first.slot.with_index(1), create_update("second"));
+    run.inject_draft(Draft { slot, prev: Some(first), content, timestamp_micros: 1_000_000, ..Draft::default() });
+    run.run_for(1000);
+    let copy = open_chain_in_new_roster(&mut run, None, "first");
+    assert_copy_precedes_second_update(run, copy);
+}
+
+/// The original lacks one echo until [`VOTER`] restarts. By then, [`RETURNING`] has skipped its copy and has delivered a
+/// newer update, and it cannot tell the original from a message that was lost with a disk.
+#[test]
+#[should_panic(expected = "known issue M10")]
+fn known_issue_m10_some_original_is_late_if_it_is_decided_after_a_gap_over_its_copy() {
+    const VOTER: usize = 1;
+    let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    let voter_count = usize::from(run.simulation.roster().roster().thresholds.echo_threshold);
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let has_original = packet.class > Class::Control && packet.receiver.index() > voter_count;
+        packet.sender.index() != VOTER && !has_original
+    })));
+    let original = run.inject_message(INJECTED_SENDER, 1, create_update("first"));
+    run.run_for(1000);
+    run.apply_operations(&[Kill], &[VOTER]);
+    let slot = Slot { seq: Seq::new(1, 100_000, 0), ..original.slot };
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        packet.class <= Class::Control || Header::decode(packet.bytes.clone()).unwrap().id() != original.id
+    })));
+    let copy = run.inject_draft(Draft { slot, content: create_update("first"), ..Draft::default() });
+    run.run_until(15_000);
+    let (slot, content) = (slot.with_index(1), create_update("second"));
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(TOTALITY_MS);
+    run.inject_draft(Draft { slot, prev: Some(copy), content, timestamp_micros: 15_000_000, ..Draft::default() });
+    run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+    run.simulation.set_packet_filter(None);
+    run.apply_operations(&[Restart], &[VOTER]);
+    run.run_for(4 * TOTALITY_MS);
+    let alias = run.find_delivery(2, original.id).expect("precondition: the original is decided");
+    assert_eq!(alias.notes.duplicate_of, Some(copy.id), "precondition: it is an alias elsewhere");
+    assert!(list_injected_records(&run).iter().all(|&(_, is_late)| !is_late), "known issue M10: the original is late");
+}
+
+const SENDER: usize = 1;
+
+/// Drops the messages of roster versions above `max_sent_version`, and without `receives_votes` the votes to [`SENDER`].
+fn set_filter(run: &mut Run, max_sent_version: u16, receives_votes: bool) {
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| match packet.class {
+        Class::Vote => receives_votes || packet.receiver.index() != SENDER,
+        Class::Control => {
+            let has_votes = matches!(Packet::decode(&packet.bytes), Some(Packet::MergedFrame(_) | Packet::Answers(_)));
+            receives_votes || packet.receiver.index() != SENDER || !has_votes
+        }
+        _ => Header::decode(packet.bytes.clone()).unwrap().slot().seq.roster_version() <= max_sent_version,
+    })));
+}
+
+/// A node with a gap before the last chain would deliver the second update, from another chain, after the third.
+#[test]
+fn chain_of_copies_omits_no_saved_update_between_two_others() {
+    let mut script = Script::new(10);
+    let [first, second, third] = [100, 4000, 8000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
+    let mut run = script.start_run();
+    set_filter(&mut run, 2, false);
+    run.run_until(2000);
+    change_roster(&mut run);
+    run.run_until(6000);
+    change_roster(&mut run);
+    set_filter(&mut run, 1, true);
+    run.run_until(11_000);
+    let saved = [first, second].map(|update| run.get_publication(SENDER, update).header.slot().seq.roster_version());
+    assert_eq!(saved, [1, 2], "precondition: the roster versions of the first deliveries");
+    change_roster(&mut run);
+    run.simulation.set_packet_filter(None);
+    run.run_for(TOTALITY_MS);
+    let copies = run.iter_deliveries(3).filter(|delivery| delivery.header.slot().seq.roster_version() == 4);
+    let copies = Vec::from_iter(copies.filter_map(get_publication_index));
+    assert!(!copies.is_empty() && [first, second, third].ends_with(&copies), "the last chain has updates {copies:?}");
+}
+
 /// A node with a gap over both originals would deliver a copy of only the first after a copy of the second.
 #[test]
 fn saved_update_of_an_earlier_incarnation_is_not_copied_without_its_successors() {
-    const SENDER: usize = 1;
-    let set_filter = |run: &mut Run, max_sent_version: u16, receives_votes: bool| {
-        run.simulation.set_packet_filter(Some(Box::new(move |packet| match packet.class {
-            Class::Vote => receives_votes || packet.receiver.index() != SENDER,
-            Class::Control => {
-                let has_votes =
-                    matches!(Packet::decode(&packet.bytes), Some(Packet::MergedFrame(_) | Packet::Answers(_)));
-                receives_votes || packet.receiver.index() != SENDER || !has_votes
-            }
-            _ => Header::decode(packet.bytes.clone()).unwrap().slot().seq.roster_version() <= max_sent_version,
-        })));
-    };
     let count_signed = |run: &mut Run| run.simulation.get_engine(SENDER).get_counters().published_messages;
     let mut script = Script::new(10);
     let expected = [100, 4000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));

@@ -12,7 +12,13 @@ const MAX_AGE_MS: u64 = 5000;
 
 /// Only node 0 prunes, so the others can check every `prev`.
 fn start_run() -> Run {
-    let script = Script::new(10).with_byzantine(SENDER..10, "silent");
+    start_limited_run(None)
+}
+
+/// `max_bytes` is the size limit of node 0.
+fn start_limited_run(max_bytes: Option<u64>) -> Run {
+    let mut script = Script::new(10).with_byzantine(SENDER..10, "silent");
+    script.options.retention_bytes_by_node.extend(max_bytes.map(|max_bytes| (0, max_bytes)));
     script.with_retention(MAX_AGE_MS, &Vec::from_iter(1..SENDER)).start_run()
 }
 
@@ -53,8 +59,8 @@ fn list_ids(messages: &[Message]) -> Vec<Option<MessageId>> {
 }
 
 /// Returns whether node 0 marks the copies of the last `copy_count` of 400 updates, after a restart.
-fn marks_late_copies(copy_count: usize) -> bool {
-    let mut run = start_run();
+fn marks_late_copies(copy_count: usize, max_bytes: Option<u64>) -> bool {
+    let mut run = start_limited_run(max_bytes);
     let originals = sign_chain(&run, 1, None, (0..400).map(|number| create_content(number, &[])));
     deliver_and_prune(&mut run, &originals);
     run.apply_operations(&[Kill, Restart], &[0]);
@@ -67,13 +73,19 @@ fn marks_late_copies(copy_count: usize) -> bool {
 
 #[test]
 fn copies_of_the_end_of_a_pruned_incarnation_are_aliases() {
-    assert!(marks_late_copies(100));
+    assert!(marks_late_copies(100, None));
+    assert!(marks_late_copies(300, None));
+}
+
+#[test]
+fn small_log_remembers_more_updates_than_fit_its_checkpoints() {
+    assert!(marks_late_copies(150, Some(1 << 20)));
 }
 
 #[test]
 #[should_panic(expected = "known issue U7")]
 fn known_issue_u7_copy_beyond_the_remembered_updates_is_a_record() {
-    assert!(marks_late_copies(300), "known issue U7");
+    assert!(marks_late_copies(300, Some(1 << 20)), "known issue U7");
 }
 
 #[test]

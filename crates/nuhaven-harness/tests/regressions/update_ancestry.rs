@@ -27,8 +27,13 @@ fn change_roster(run: &mut Run, node: usize) {
 fn deliver_chain(run: &mut Run, prev: Option<MessageRef>, keys: &[u8]) -> MessageRef {
     change_roster(run, 0);
     run.run_for(2000);
+    deliver_incarnation(run, 100_000 * u32::from(run.simulation.roster().roster().version), prev, keys)
+}
+
+/// Like [`deliver_chain`], under the current roster version.
+fn deliver_incarnation(run: &mut Run, incarnation: u32, prev: Option<MessageRef>, keys: &[u8]) -> MessageRef {
     let version = run.simulation.roster().roster().version;
-    let first_slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(version, 100_000 * u32::from(version), 0) };
+    let first_slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(version, incarnation, 0) };
     let last = (0..).zip(keys).fold(prev, |prev, (index, &key)| {
         let content = Content { key_hash: KeyHash([key; 16]), ..Content::default() };
         Some(run.inject_draft(Draft { slot: first_slot.with_index(index), prev, content, ..Draft::default() }))
@@ -62,9 +67,23 @@ fn new_update_follows_the_last_saved_one_whose_chain_has_no_copy_of_the_latest_d
     assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved));
 }
 
+#[test]
+fn new_update_follows_the_last_saved_one_after_several_copies_in_one_roster_version() {
+    let mut script = Script::new(NODE_COUNT);
+    let publication = script.add_publication(13_000, SENDER, &[]);
+    let mut run = script.start_run();
+    deliver_incarnation(&mut run, 100_000, None, &[1]);
+    deliver_incarnation(&mut run, 200_000, None, &[1]);
+    let last_saved = deliver_incarnation(&mut run, 300_000, None, &[1, 2]);
+    deliver_chain(&mut run, None, &[1]);
+    run.run_until(13_000 + TOTALITY_MS);
+    assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved));
+}
+
 /// [`SENDER`] delivers a partial copy of its last chain, and restarts at `restart_ms`. It prunes both chains after 60 s,
-/// and then signs a new update under two roster versions. Returns whether that follows the last saved update.
-fn follows_pruned_updates(restart_ms: u64) -> bool {
+/// and then signs a new update under two roster versions. Returns whether that follows the last saved update. With
+/// `has_late_copy`, it delivers another partial copy just before the restart.
+fn follows_pruned_updates(restart_ms: u64, has_late_copy: bool) -> bool {
     let mut script = Script::new(NODE_COUNT).with_retention(60_000, &[0]);
     script.add_publication(0, SENDER, &[]);
     let publication = script.add_publication(200_000, SENDER, &[]);
@@ -73,9 +92,14 @@ fn follows_pruned_updates(restart_ms: u64) -> bool {
     let first = run.get_publication(0, 0).header.reference();
     let last_saved = deliver_chain(&mut run, Some(first), &[1, 2]);
     deliver_chain(&mut run, Some(first), &[1]);
+    if has_late_copy {
+        run.run_until(restart_ms - 5000);
+        deliver_chain(&mut run, Some(first), &[1]);
+    }
     run.run_until(restart_ms);
     run.apply_operations(&[Kill, Restart], &[SENDER]);
     run.run_until(200_001);
+    assert!(run.is_ready(SENDER), "precondition: the sender has recovered");
     assert_ne!(run.simulation.get_engine(SENDER).list_pending(), [], "precondition: the update is pending");
     change_roster(&mut run, SENDER);
     run.run_for(TOTALITY_MS);
@@ -84,13 +108,17 @@ fn follows_pruned_updates(restart_ms: u64) -> bool {
 
 #[test]
 fn new_update_follows_all_saved_ones_after_they_are_pruned() {
-    assert!(follows_pruned_updates(10_000), "prev is not the last saved update");
+    assert!(follows_pruned_updates(10_000, false), "prev is not the last saved update");
 }
 
 #[test]
-#[should_panic(expected = "known issue R25")]
-fn known_issue_r25_restart_after_pruning_forgets_the_last_saved_update() {
-    assert!(follows_pruned_updates(190_000), "known issue R25: prev is not the last saved update");
+fn new_update_follows_all_saved_ones_after_they_are_pruned_and_the_sender_restarts() {
+    assert!(follows_pruned_updates(190_000, false), "prev is not the last saved update");
+}
+
+#[test]
+fn copy_that_is_delivered_after_the_saved_updates_are_pruned_does_not_become_the_prev() {
+    assert!(follows_pruned_updates(190_000, true), "prev is not the last saved update");
 }
 
 /// Asserts that `node` has delivered exactly `expected` from `sender`, in order and without a `late` mark, and that each

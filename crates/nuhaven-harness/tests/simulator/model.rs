@@ -129,18 +129,11 @@ fn schedules_with_fixed_causes_keep_every_promise() {
     }
 }
 
-/// The small segments of these schedules remember too few pruned updates.
+/// These seeds have repeated or reordered an update. See `pruned_copies.rs` and `gaps.rs` for the scripted tests.
 #[test]
-#[should_panic(expected = "known issue M10")]
-fn known_issue_m10_some_schedules_repeat_an_update() {
-    use nuhaven_harness::checker::Promise::{NoDuplicates, NoReordering};
-    let repeat_counts = [820823, 940992, 941313].map(|seed| {
-        let mut counts = Schedule::from_seed(seed).run().unwrap().violations.counts;
-        let [repeat_count, reordered_count] =
-            [NoDuplicates, NoReordering].map(|kind| counts.remove(&kind).unwrap_or(0));
-        // A repeated update is usually also out of order.
-        assert!(counts.is_empty() && reordered_count <= repeat_count, "seed {seed} has other violations: {counts:?}");
-        repeat_count
-    });
-    assert_eq!(repeat_counts, [0; 3], "known issue M10");
+fn schedules_with_late_copies_keep_every_promise() {
+    for seed in [820823, 940992, 941313, 1102199, 1102723] {
+        let report = Schedule::from_seed(seed).run().unwrap();
+        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
+    }
 }

@@ -378,7 +378,7 @@ impl Broadcast {
         let (slot, chains) = (header.slot(), self.frontier.get_chains(header.slot().sender));
         let newer_chains = &chains[chains.partition_point(|delivered| delivered.last.chain() <= slot.chain())..];
         let is_late =
-            if key_use.original.is_some() { Poll::Ready(false) } else { history.poll_is_late(slot, newer_chains) };
+            if key_use.original.is_some() { Poll::Ready(false) } else { history.poll_is_late(header, newer_chains) };
         let own_digest = if slot.sender == self.member_id {
             history.poll_update_digest(header).map(Some)
         } else {

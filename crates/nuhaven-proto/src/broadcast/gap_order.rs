@@ -3,6 +3,8 @@
 //! Another chain of the sender can hold copies of the skipped updates. They are this node's first records of those
 //! updates, so the message after the gap waits for that chain, as long as that chain does not wait for it.
 
+use std::collections::BTreeSet;
+
 use super::Broadcast;
 use super::chain::Chain;
 use crate::history::History;
@@ -23,6 +25,10 @@ pub enum GapWait {
 impl Chain {
     fn has_backlog(&self) -> bool {
         self.get_last_delivered_elsewhere().is_some()
+    }
+
+    fn get_wait_timestamp(&self) -> Option<u64> {
+        if let GapWait::Waiting { timestamp_micros } = self.gap_wait { Some(timestamp_micros) } else { None }
     }
 }
 
@@ -45,38 +51,62 @@ impl Broadcast {
         true
     }
 
-    /// Ends one wait of each sender whose other chains cannot advance without that. Returns whether it has ended any.
-    pub fn finish_gap_waits(&mut self) -> bool {
-        let mut has_finished = false;
-        for sender in std::mem::take(&mut self.gap_wait_senders) {
-            let chains = &self.chains[sender];
-            let Some(first) = find_oldest_wait(chains) else { continue };
-            if !chains.iter().any(|chain| chain.has_backlog() && self.can_advance(chain)) {
-                let index = self.mark_changed(first);
-                (self.chains[sender][index].gap_wait, has_finished) = (GapWait::Finished, true);
-            }
-            self.gap_wait_senders.insert(sender);
-        }
-        has_finished
+    /// Returns whether the gap of `slot` must wait. A sender's chains are closed in order, or a message of an earlier one
+    /// could be delivered after later ones. That does not apply to a waiting head, which may be the later update.
+    pub fn is_gap_blocked(&self, slot: Slot) -> bool {
+        self.iter_gap_blockers(slot).next().is_some()
     }
 
-    fn can_advance(&self, chain: &Chain) -> bool {
-        self.find_awaited_chain(chain.first).is_some_and(|awaited| {
-            // The gap of a chain is recorded only after its sender's earlier chains, one of which may be waiting.
-            let awaits_earlier_chain = awaited.is_head_pruned() && self.has_earlier_backlog(awaited.first);
-            !(matches!(awaited.gap_wait, GapWait::Waiting { .. })
-                || awaited.is_head_unavailable
-                || awaits_earlier_chain)
+    fn iter_gap_blockers(&self, slot: Slot) -> impl Iterator<Item = &Chain> {
+        let earlier = self.chains[slot.sender].iter().filter(move |chain| chain.first < slot.chain());
+        earlier.filter(|chain| {
+            chain.has_backlog() && chain.get_wait_timestamp().is_none() && !self.awaits_unavailable_message(chain.first)
         })
+    }
+
+    /// Ends the waits that no other chain can end by advancing, as few as possible. Returns whether it has ended any.
+    pub fn finish_gap_waits(&mut self) -> bool {
+        let mut blocked_waits = Vec::new();
+        for sender in std::mem::take(&mut self.gap_wait_senders) {
+            let Some((timestamp_micros, first)) = find_oldest_wait(&self.chains[sender]) else { continue };
+            blocked_waits.extend(self.count_blocked_chains(first).map(|count| (count, timestamp_micros, first)));
+            self.gap_wait_senders.insert(sender);
+        }
+        // A wait that depends on another one, and not the reverse, has the higher count.
+        blocked_waits.sort_unstable();
+        for &(_, _, first) in &blocked_waits {
+            if self.count_blocked_chains(first).is_some() {
+                let index = self.mark_changed(first);
+                self.chains[first.sender][index].gap_wait = GapWait::Finished;
+            }
+        }
+        !blocked_waits.is_empty()
+    }
+
+    /// Counts the chain of `first` and those that it depends on, directly or not. Returns `None` if one of them can advance.
+    fn count_blocked_chains(&self, first: Slot) -> Option<usize> {
+        let (mut visited, mut unvisited) = (BTreeSet::new(), vec![self.get_chain(first)?]);
+        while let Some(chain) = unvisited.pop() {
+            if !visited.insert(chain.first) {
+                continue;
+            }
+            let Some(awaited) = self.find_awaited_chain(chain.first) else { continue };
+            if awaited.first != chain.first {
+                unvisited.push(awaited);
+            } else if chain.get_wait_timestamp().is_some() {
+                unvisited.extend(self.chains[chain.first.sender].iter().filter(|other| other.has_backlog()));
+            } else if chain.is_head_pruned() && self.is_gap_blocked(chain.first) {
+                unvisited.extend(self.iter_gap_blockers(chain.first));
+            } else if !chain.is_head_unavailable {
+                return None;
+            }
+        }
+        Some(visited.len())
     }
 }
 
 /// Returns the waiting chain whose head is the oldest update. A copy has the timestamp of its original, and no slot
 /// shows which of two gaps ends with the later update.
-fn find_oldest_wait(chains: &[Chain]) -> Option<Slot> {
-    let waiting = chains.iter().filter_map(|chain| match chain.gap_wait {
-        GapWait::Waiting { timestamp_micros } => Some((timestamp_micros, chain.first)),
-        _ => None,
-    });
-    waiting.min().map(|(_, first)| first)
+fn find_oldest_wait(chains: &[Chain]) -> Option<(u64, Slot)> {
+    chains.iter().filter_map(|chain| Some((chain.get_wait_timestamp()?, chain.first))).min()
 }

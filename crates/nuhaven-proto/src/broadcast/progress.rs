@@ -321,14 +321,6 @@ impl Broadcast {
         since.map_or(Duration::ZERO, |since| self.now.saturating_sub(since))
     }
 
-    /// Returns whether an earlier chain of the slot's sender lacks messages that are delivered elsewhere.
-    pub fn has_earlier_backlog(&self, slot: Slot) -> bool {
-        self.chains[slot.sender]
-            .iter()
-            .filter(|chain| chain.first < slot.chain() && chain.ends.delivered > chain.next_index)
-            .any(|chain| !self.awaits_unavailable_message(chain.first))
-    }
-
     /// Byzantine votes can decide a superseded message after every honest member has released it. It is still
     /// searched for, but is no history that this node lacks. A `slot` beyond the head clears the mark.
     pub fn set_head_unavailable(&mut self, slot: Slot, is_unavailable: bool) {

@@ -398,8 +398,7 @@ impl Engine {
                     .get_voter(member)
                     .is_some_and(|voter| !self.queries.is_undelivered_at(head, voter))
             };
-            // A sender's chains are closed in order, or a message of an earlier one could be delivered after later ones.
-            if !self.broadcast.has_earlier_backlog(head)
+            if !self.broadcast.is_gap_blocked(head)
                 && let Some((end, has_timed_out)) =
                     self.searches.find_unserved_end(self.now.monotonic, head, report_threshold, may_report)
                 && let Some(gap) = self.broadcast.find_gap(head, end, has_timed_out)

@@ -8,7 +8,7 @@ use std::task::{Poll, ready};
 use crate::durability::Log;
 use crate::frontier::Chain;
 use crate::member_table::MemberTable;
-use crate::message::{Header, UpdateDigest};
+use crate::message::{Header, MAX_COPY_OFFSET_MICROS, UpdateDigest};
 use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage, derive_alias_key};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 
@@ -35,9 +35,9 @@ pub trait History {
     /// Compares `header`, whose links are delivered, with the deliveries that have its sender and idempotency key.
     fn poll_key_use(&mut self, header: &Header) -> Poll<KeyUse>;
 
-    /// Returns whether `newer_chains`, the delivered incarnations above `slot`, have an update that was first signed
-    /// after `slot`. They have none while they only repeat its ancestors.
-    fn poll_is_late(&mut self, slot: Slot, newer_chains: &[Chain]) -> Poll<bool>;
+    /// Returns whether `newer_chains`, the delivered incarnations above `header`, have an update that was first signed
+    /// after it. They have none while they only repeat its ancestors.
+    fn poll_is_late(&mut self, header: &Header, newer_chains: &[Chain]) -> Poll<bool>;
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -157,6 +157,28 @@ impl<'a> LogHistory<'a> {
             .map(|alias| alias.is_some_and(|alias| alias.slot < end))
     }
 
+    /// Returns the last and the first slot of `chain` that are not inside a retained gap.
+    fn find_delivered_ends(&mut self, chain: &Chain) -> Option<[Slot; 2]> {
+        let (dropped, chain_end) = (self.storage.list_dropped_indexes(chain.last), chain.last.end());
+        let gaps = dropped.get(1..).unwrap_or_default();
+        let start = gaps.first().filter(|gap| gap.start == 0).map_or(0, |gap| gap.end);
+        let end = gaps.last().filter(|gap| gap.end == chain_end).map_or(chain_end, |gap| gap.start);
+        (start < end).then(|| [end - 1, start].map(|index| chain.last.with_index(index)))
+    }
+
+    /// Returns whether the delivered `slot` is a copy of an ancestor of `header` that is inside a gap. Only the timestamp
+    /// shows that, which a copy keeps.
+    fn poll_repeats_skipped_ancestor(&mut self, slot: Slot, header: &Header) -> Poll<bool> {
+        if header.prev().is_none_or(|prev| self.storage.get_gap_floor(prev.slot) == 0) {
+            return Poll::Ready(false);
+        }
+        let Some(reference) = ready!(self.poll_reference(slot.sender, Lookup::Id(slot))) else {
+            return Poll::Ready(false);
+        };
+        let max_timestamp_micros = header.timestamp_micros().saturating_add(MAX_COPY_OFFSET_MICROS);
+        self.poll_header(reference).map(|copy| copy.is_some_and(|copy| copy.timestamp_micros() <= max_timestamp_micros))
+    }
+
     /// Like [`History::poll_header`], but waits for the repair of a delivered message that is damaged.
     fn poll_repaired_header(&mut self, reference: MessageRef) -> Poll<Option<Header>> {
         let header = ready!(self.poll_header(reference));
@@ -210,11 +232,15 @@ impl History for LogHistory<'_> {
         self.poll_original(header)
     }
 
-    fn poll_is_late(&mut self, slot: Slot, newer_chains: &[Chain]) -> Poll<bool> {
-        // A sender signs its copies before any new update, so both ends of a chain show what lies between them.
-        for newer in newer_chains.iter().flat_map(|chain| [chain.last, chain.last.chain()]) {
-            if !ready!(self.poll_has_copy_below(newer, slot)) {
-                return Poll::Ready(true);
+    fn poll_is_late(&mut self, header: &Header, newer_chains: &[Chain]) -> Poll<bool> {
+        for chain in newer_chains {
+            // A sender signs its copies before any new update, so both ends of a chain show what lies between them.
+            for newer in self.find_delivered_ends(chain).into_iter().flatten() {
+                if !ready!(self.poll_has_copy_below(newer, header.slot()))
+                    && !ready!(self.poll_repeats_skipped_ancestor(newer, header))
+                {
+                    return Poll::Ready(true);
+                }
             }
         }
         Poll::Ready(false)

@@ -225,8 +225,10 @@ impl Publisher {
         }
         if let Some(saved) = saved_copy {
             // If the new chain does not descend from the saved message, only a copy keeps the order of the updates.
+            // Once it has a copy, a node with a gap before that copy needs every later update in it too.
             let slot = saved.reference.slot;
-            let needs_copy = stranded.is_above_fork(slot)
+            let needs_copy = self.signer.tail.is_some()
+                || stranded.is_above_fork(slot)
                 || (slot < header.slot() && !broadcast.frontier().precedes_latest_chain(slot));
             // The network may still deliver some of the dropped copies, so the stranded updates must be checked again.
             if !needs_copy && self.dependency_check.bypassed_chains.contains(&slot.chain()) {

@@ -49,7 +49,7 @@ use crate::roster::{Quota, RosterHistory};
 use crate::storage::{DeliveryNotes, FailureCause, Origin, OutdatedUpdates, Record, Recovered, UnsavedUpdate};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
-const MAX_OUTBOX_MESSAGES: usize = 16_384;
+pub const MAX_OUTBOX_MESSAGES: usize = 16_384;
 const MAX_OUTBOX_BYTES: usize = 128 << 20;
 /// For this long after an overload, an outbox of so many send windows grows only at this rate.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
@@ -186,10 +186,7 @@ impl Publisher {
         let unreadable = publisher.damaged_messages.values().map(|&(slot, _)| slot);
         publisher.last_recovered_seq = delivered.chain(readable).chain(unreadable).map(|slot| slot.seq).max();
         publisher.restore_unsaved_updates(recovered);
-        let mut saved_chains = recovered.frontier.chains_of(member_id).rev();
-        publisher.signer.last_saved = saved_chains
-            .find(|chain| Some(chain.last.chain().seq) <= recovered.last_incarnation)
-            .and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
+        publisher.restore_last_saved(recovered);
         publisher
     }
 
@@ -465,7 +462,7 @@ impl Publisher {
             self.discard_failed(log, header.key_hash());
         }
         if self.outbox.find_by_id(id).is_none() {
-            self.record_replaced_delivery(log, header.reference());
+            self.record_replaced_delivery(log, header.reference(), original.is_some());
         }
         self.close_slot(now, limits, log, slot.seq, id);
         log.append(Record::Delivery(header, notes));
@@ -495,7 +492,11 @@ impl Publisher {
         // An id covers its ancestors.
         let is_saved = last_id.is_some_and(|id| self.outbox.find_by_id(id).is_some());
         if let Some(id) = last_id.filter(|_| !is_saved) {
-            self.record_replaced_delivery(log, MessageRef { slot: Slot { sender: self.member_id, seq: last }, id });
+            self.record_replaced_delivery(
+                log,
+                MessageRef { slot: Slot { sender: self.member_id, seq: last }, id },
+                false,
+            );
         }
         let closed = self.outbox.range(first..=last).filter(|pending| !pending.is_displaced);
         for (header, is_from_client) in

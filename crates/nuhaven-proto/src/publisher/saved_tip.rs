@@ -10,27 +10,45 @@
 
 use std::collections::BTreeMap;
 
-use super::{Context, Publisher, find_replacement};
+use super::{Context, MAX_OUTBOX_MESSAGES, Publisher, find_replacement};
 use crate::durability::Log;
 use crate::frontier::Chain;
-use crate::storage::{Storage, derive_alias_key};
+use crate::storage::{Record, Recovered, SavedTip, Storage, derive_alias_key};
 use crate::types::{MessageRef, Slot};
 
 impl Publisher {
-    /// Records the delivery of an own `message` that is not in the outbox. The network can deliver a message after this
-    /// node has replaced it.
-    pub(super) fn record_replaced_delivery(&mut self, log: &mut Log, message: MessageRef) {
-        if find_replacement(log, message.id).is_some() {
-            self.signer.last_saved = self.signer.last_saved.max(Some(message));
-            self.signer.is_last_saved_stale = true;
-        }
+    /// Sets `last_saved` from the log's [`SavedTip`], or else from the last chain that this log has signed.
+    pub(super) fn restore_last_saved(&mut self, recovered: &Recovered) {
+        let chains = recovered.frontier.get_chains(self.member_id);
+        let recorded =
+            recovered.saved_tip.filter(|saved| chains.last().is_some_and(|chain| chain.last == saved.latest_slot));
+        let signed = chains.iter().rfind(|chain| Some(chain.last.chain().seq) <= recovered.last_incarnation);
+        self.signer.last_saved = recorded.map(|saved| saved.tip).or_else(|| get_last_reference(signed?));
     }
 
-    /// Compares the chains while they are retained. The next incarnation may be opened after they are pruned.
+    /// Records the delivery of an own `message` that is not in the outbox. The network can deliver a message after this
+    /// node has replaced it, or has lost it with a disk.
+    pub(super) fn record_replaced_delivery(&mut self, log: &mut Log, message: MessageRef, is_alias: bool) {
+        let is_pruned = |saved: MessageRef| saved.slot.index() < log.storage.get_retention_floor(saved.slot);
+        // A pruned `last_saved` cannot be compared again, and an alias adds no update that it lacks.
+        let keeps_last_saved = is_alias && self.signer.last_saved.is_some_and(is_pruned);
+        if !keeps_last_saved && find_replacement(log, message.id).is_some() {
+            self.signer.last_saved = self.signer.last_saved.max(Some(message));
+        }
+        self.signer.is_last_saved_stale = true;
+    }
+
+    /// Compares the chains while they are retained. The next incarnation may be opened after they are pruned, and after
+    /// a restart.
     pub(super) fn refresh_last_saved(&mut self, context: &mut Context<'_>) {
         if std::mem::take(&mut self.signer.is_last_saved_stale) {
             self.dependency_check.lower_tip = self.find_saved_tip(context);
             self.signer.last_saved = self.dependency_check.lower_tip.or(self.signer.last_saved);
+            let latest = context.broadcast.frontier().get_chains(self.member_id).last();
+            if let Some((tip, latest)) = self.dependency_check.lower_tip.zip(latest) {
+                context.log.append(Record::SavedTip(SavedTip { tip, latest_slot: latest.last }));
+                context.log.request_sync();
+            }
         }
     }
 
@@ -126,8 +144,24 @@ impl Ancestors {
         versions.dedup();
         // Each lookup may read a file, and most copies are in an adjacent version.
         versions.sort_by_key(|version| version.abs_diff(first.slot.seq.roster_version()));
-        (versions.into_iter())
-            .filter_map(|version| storage.find_by_key(first.slot.sender, derive_alias_key(first.id, version)))
-            .any(|alias| self.contains(alias.slot))
+        versions.into_iter().any(|version| {
+            let alias = storage.find_by_key(first.slot.sender, derive_alias_key(first.id, version));
+            alias.is_some_and(|alias| self.contains(alias.slot) || self.has_further_alias(storage, first, alias.slot))
+        })
+    }
+
+    /// Searches the other chains in the roster version of `indexed`, because the index has one alias of `first` for each
+    /// version. A chain starts with its copies, which are at most an outbox.
+    fn has_further_alias(&self, storage: &mut dyn Storage, first: MessageRef, indexed: Slot) -> bool {
+        let mut last_slots = self.last_slots.values().filter(|last| {
+            last.seq.roster_version() == indexed.seq.roster_version()
+                && ![indexed.chain(), first.slot.chain()].contains(&last.chain())
+        });
+        last_slots.any(|last| {
+            (0..last.end()).take(MAX_OUTBOX_MESSAGES).map(|index| last.with_index(index)).any(|slot| {
+                let id = storage.get_delivered_id(slot);
+                id.and_then(|id| storage.find_duplicate_of(MessageRef { slot, id })) == Some(first.id)
+            })
+        })
     }
 }

@@ -13,7 +13,7 @@ use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, Step, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
 use crate::key_file::KeyFile;
-use crate::pruned_updates::{PrunedUpdates, select_remembered_slots};
+use crate::pruned_updates::{MAX_ENCODED_ENTRY_SIZE, PrunedUpdates, select_remembered_slots};
 use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
 use crate::state::{Floors, Segment, State};
 use crate::writer::Operation;
@@ -133,7 +133,10 @@ impl Flusher {
     /// Frees the space for a sync of `sync_size` bytes. It copies just enough open messages to keep up with such syncs,
     /// and at least `min_budget` bytes.
     pub(super) fn enforce_max_bytes(&mut self, sync_size: u64, min_budget: u64) -> Result<(), StoreError> {
-        self.free_space(sync_size, min_budget.max((MAX_COPY_RATIO + 1) * sync_size))
+        self.free_space(sync_size, min_budget.max((MAX_COPY_RATIO + 1) * sync_size))?;
+        // One flush can write many checkpoints, each with all that has been pruned since the last snapshot.
+        let is_outdated = self.has_outdated_pruned_updates(&self.shared.state.read().log.pruned_updates);
+        if is_outdated { self.advance_snapshot() } else { Ok(()) }
     }
 
     fn free_space(&mut self, sync_size: u64, mut relocation_budget: u64) -> Result<(), StoreError> {
@@ -217,8 +220,11 @@ impl Flusher {
 
     fn get_reserve_target(&self, state: &State, message_bytes: u64) -> u64 {
         let max_copied_size = self.config.segment_size / (MAX_COPY_RATIO + 1) * MAX_COPY_RATIO;
+        // Pruning precedes the deletion, and may record each entry as a pruned update.
+        let pruning_size = state.retained_segments()[0].entry_count * MAX_ENCODED_ENTRY_SIZE * 2;
         let min_size = 2
             * (self.estimate_closing_size(state)
+                + pruning_size
                 + (self.estimate_relocation_size(state) + message_bytes).min(max_copied_size));
         let size = if state.reserve_size < min_size { min_size + min_size / 4 } else { state.reserve_size };
         size.min(self.config.max_bytes / RESERVE_DIVISOR)
@@ -228,7 +234,10 @@ impl Flusher {
         let state = self.shared.state.read();
         let open = state.log.open_versions.totals();
         let version_bytes = open.version_count * RECORD_SIZE;
-        let snapshot_size = if open.version_count > self.config.min_snapshot_change_count { version_bytes } else { 0 };
+        let update_count = state.log.pruned_updates.count_entries();
+        let needs_snapshot = open.version_count > self.config.min_snapshot_change_count
+            || update_count > self.get_max_checkpoint_update_count();
+        let snapshot_size = if needs_snapshot { version_bytes + 2 * update_count * MAX_ENCODED_ENTRY_SIZE } else { 0 };
         let growth_size = self.get_max_journal_size().saturating_sub(state.journal_size)
             + self.get_reserve_target(&state, 0).saturating_sub(state.reserve_size)
             + self.get_max_run_size()
@@ -279,7 +288,7 @@ impl Flusher {
             return Ok(Vec::new());
         }
         let state = self.shared.state.read();
-        let selected = select_remembered_slots(&state, entries, self.config.segment_size);
+        let selected = select_remembered_slots(&state, entries, self.config.max_bytes);
         let mut copies = state.log.updates.pruned_copies.clone();
         copies.add_aliases(&state, entries, &selected);
         let copies = (copies != state.log.updates.pruned_copies).then_some(LogRecord::PrunedCopies(copies));

@@ -7,6 +7,7 @@ use crate::block::{BlockFile, FORMAT_VERSION};
 use crate::checkpoint::{Snapshot, write_checkpoint};
 use crate::file_system::sectors::{create_filler, read_patched_range, remove_block_file};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
+use crate::pruned_updates::{MAX_ENCODED_ENTRY_SIZE, PrunedUpdates};
 use crate::record::encode_metadata;
 use crate::version_map::BucketKey;
 use crate::{FileId, StoreError};
@@ -15,6 +16,8 @@ use crate::{FileId, StoreError};
 const SNAPSHOT_STEP_VERSION_COUNT: u64 = 4096;
 /// A snapshot is replaced once it is wrong for one in this many versions, which bounds the rewrites per change.
 const VERSIONS_PER_CHANGE: u64 = 8;
+/// The pruned updates in a checkpoint may take the segment size divided by this.
+const CHECKPOINT_UPDATES_DIVISOR: u64 = 64;
 
 pub struct SnapshotWriter {
     snapshot: Snapshot,
@@ -121,22 +124,43 @@ impl Flusher {
         {
             self.shared.state.write().log.open_versions.save_bucket(snapshot, key, &mut versions);
         }
-        if !versions.is_empty() {
+        // They must not change between this block and the completion of the snapshot.
+        let is_last_block = unwritten_buckets.is_empty();
+        let updates =
+            if is_last_block { self.shared.state.read().log.pruned_updates.list_entries() } else { Vec::new() };
+        if !versions.is_empty() || !updates.is_empty() {
             let (target, offset) = (BlockFile::from(snapshot.file()), snapshot.size);
-            snapshot.size =
-                target.write_block(file_system, offset, self.shared.salt, encode_metadata(&versions), [])?;
+            snapshot.size = target.write_block(
+                file_system,
+                offset,
+                self.shared.salt,
+                encode_metadata(&(&versions, updates)),
+                [],
+            )?;
             snapshot.version_count += versions.len() as u64;
             self.count_written_bytes(snapshot.size - offset);
         }
-        if !unwritten_buckets.is_empty() {
+        if !is_last_block {
             self.snapshot_writer = Some(SnapshotWriter { snapshot, unwritten_buckets });
             return Ok(());
         }
-        let previous = std::mem::replace(&mut self.shared.state.write().log.extension.snapshot, snapshot);
+        let mut state = self.shared.state.write();
+        state.log.pruned_updates.clear_changes();
+        let previous = std::mem::replace(&mut state.log.extension.snapshot, snapshot);
+        drop(state);
         if previous != self.shared.state.read().required_snapshot {
             file_system.remove_file(previous.file())?;
         }
         Ok(file_system.sync_directory()?)
+    }
+
+    pub(super) fn get_max_checkpoint_update_count(&self) -> u64 {
+        self.config.segment_size / CHECKPOINT_UPDATES_DIVISOR / MAX_ENCODED_ENTRY_SIZE
+    }
+
+    pub(super) fn has_outdated_pruned_updates(&self, updates: &PrunedUpdates) -> bool {
+        updates.count_changes()
+            > self.get_max_checkpoint_update_count().max(updates.count_entries() / VERSIONS_PER_CHANGE)
     }
 
     fn is_snapshot_outdated(&self) -> bool {
@@ -148,5 +172,6 @@ impl Flusher {
         // An obsolete version costs only space and start-up time, so more of them are tolerated.
         unsaved_count > min_count.max(version_count / VERSIONS_PER_CHANGE)
             || obsolete_count > min_count.max(version_count)
+            || self.has_outdated_pruned_updates(&log.pruned_updates)
     }
 }

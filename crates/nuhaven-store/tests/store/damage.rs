@@ -153,8 +153,8 @@ fn lost_metadata_is_an_error_and_changes_no_file() {
 #[test]
 fn a_later_format_version_is_refused() {
     let disk = MemoryFileSystem::default();
-    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x05".into(), vec![1; 100].into()]).unwrap();
-    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 5, .. })));
+    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x06".into(), vec![1; 100].into()]).unwrap();
+    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 6, .. })));
 }
 
 #[test]

@@ -3,25 +3,26 @@
 use std::path::Path;
 use std::time::Duration;
 
-use nuhaven_proto::storage::{DeliveryNotes, OutdatedUpdates, Record, Storage};
+use nuhaven_proto::storage::{DeliveryNotes, OutdatedUpdates, Record, SavedTip, Storage};
 use nuhaven_store::*;
 
 use crate::support::*;
 
 /// A failure means that the format has changed. That needs a new format version and a new fixture beside this one.
 #[test]
-fn format_version_4_matches_its_fixture() {
+fn format_version_5_matches_its_fixture() {
     let directory = tempfile::tempdir().unwrap();
     let config = Config { segment_size: 12_000, min_snapshot_change_count: 0, ..create_config(1) };
     let mut store = TestStore::try_open(DiskFileSystem::open(directory.path()).unwrap(), config).unwrap();
     let open_reference = store.write_sample_log()[7].header().reference();
     let outdated_updates = OutdatedUpdates { last_incarnation: Some(open_reference.slot.chain().seq), queue_end: 300 };
-    store.commit_records(&[Record::Outdated(outdated_updates)]);
+    let saved_tip = SavedTip { tip: open_reference, latest_slot: create_slot(0, 9) };
+    store.commit_records(&[Record::Outdated(outdated_updates), Record::SavedTip(saved_tip)]);
     store.advance_minutes(1).unwrap();
     store.deliver_messages(&create_chain(2, 0..1, 12_000));
     store.commit_records(&[Record::Votes(open_reference, nuhaven_proto::types::Votes::READY)]);
     drop(store);
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-4");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-5");
     let read_files = |path: &Path| read_files(&DiskFileSystem::open_read_only(path).unwrap());
     assert!(read_files(directory.path()) == read_files(&fixture), "{:?} differs from {fixture:?}", directory.keep());
     let report = verify(DiskFileSystem::open_read_only(&fixture).unwrap()).unwrap();

@@ -7,6 +7,7 @@ mod disk;
 mod model;
 mod open_versions;
 mod pending_updates;
+mod pruned_updates;
 mod read_errors;
 mod reads;
 mod retention;

@@ -125,10 +125,13 @@ fn is_remembered(store: &mut TestStore, delivered: &Message, copy: &Message) -> 
     store.writer.list_pruned_updates(copy.header()) == [(delivered.header().reference(), content_key)]
 }
 
-/// Index 100 is too far from both ends to be remembered without a stored copy.
+/// At this size limit, index 100 is too far from both ends to be remembered without a stored copy.
 #[test]
 fn pruned_delivery_is_remembered_while_its_copy_is_undelivered() {
     let chains = [1, 2].map(|incarnation| create_incarnation(incarnation, 0..200, 0));
+    let open_store = |disk: &MemoryFileSystem, nonce| {
+        TestStore::try_open(disk.clone(), Config { max_bytes: 512 << 10, ..create_config(nonce) }).unwrap()
+    };
     for (delivered, open) in [(&chains[0], &chains[1]), (&chains[1], &chains[0])] {
         let disk = MemoryFileSystem::default();
         let mut store = open_store(&disk, 1);

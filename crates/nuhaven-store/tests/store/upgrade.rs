@@ -1,4 +1,4 @@
-//! Directories of log formats 1 to 3.
+//! Directories of log formats 1 to 4.
 //!
 //! `format-1` is [`TestStore::write_sample_log`]. `release-0.1.0` is the directory of one of four nodes of that release,
 //! which was restarted once and killed with two pending messages, and what its API had returned.
@@ -104,8 +104,14 @@ fn segments_of_format_1_expire_and_keep_their_open_messages_and_rosters() {
     store.deliver_messages(&create_chain(2, 0..1, 10));
     store.advance_minutes(59).unwrap();
     assert_eq!(store.read_all_entries().unwrap().len(), 9);
+    let earlier_files = disk.list_files().unwrap();
     store.advance_minutes(4).unwrap();
-    assert_eq!((store.read_all_entries().unwrap().len(), store.reader.get_statistics().segment_count), (0, 1));
+    assert_eq!(store.read_all_entries().unwrap(), []);
+    let is_earlier_segment = |file: &FileId| matches!(file, FileId::Segment(_)) && earlier_files.contains_key(file);
+    let remaining_files = Vec::from_iter(disk.list_files().unwrap().into_keys().filter(is_earlier_segment));
+    // Only the segment that was active, and had no entry, may remain.
+    let active_file = earlier_files.keys().rfind(|file| is_earlier_segment(file));
+    assert!(remaining_files.iter().all(|file| Some(file) == active_file), "{remaining_files:?}");
     let recovered = TestStore::open(&disk, 3).recovered;
     assert_eq!((recovered.messages, recovered.votes), (store.recovered.messages, store.recovered.votes));
     assert_eq!(recovered.rosters, ["first roster", "second roster", "third roster"]);
@@ -144,13 +150,25 @@ fn directory_of_format_3_opens_with_the_state_of_format_4() {
 }
 
 #[test]
+fn directory_of_format_4_opens_with_the_state_of_format_5() {
+    let (disk, mut expected) = (load_fixture("format-4"), TestStore::open(&load_fixture("format-5"), 2));
+    assert!(expected.recovered.saved_tip.take().is_some());
+    for nonce in [2, 3] {
+        let store = TestStore::open(&disk, nonce);
+        assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
+        assert_eq!(store.read_all_entries().unwrap(), expected.read_all_entries().unwrap());
+        assert_eq!(verify(disk.clone()).unwrap().problems, []);
+    }
+}
+
+#[test]
 fn delivery_keeps_the_format_version_of_its_segment() {
-    for version in [1, 2, 3] {
+    for version in [1, 2, 3, 4] {
         let mut store = TestStore::open(&load_fixture(&format!("format-{version}")), 2);
         store.deliver_messages(&create_chain(3, 0..1, 10));
         let ids = list_ids(&store.read_all_entries().unwrap());
         let versions = ids.last_chunk::<2>().unwrap().map(|id| store.reader.find_format_version(id).unwrap());
-        assert_eq!(versions, [Some(version), Some(4)]);
+        assert_eq!(versions, [Some(version), Some(5)]);
     }
 }
 

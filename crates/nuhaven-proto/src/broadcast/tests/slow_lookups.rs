@@ -52,8 +52,8 @@ impl History for SlowLog {
         HeaderLog::default().poll_key_use(header)
     }
 
-    fn poll_is_late(&mut self, slot: Slot, newer_chains: &[Chain]) -> Poll<bool> {
-        HeaderLog::default().poll_is_late(slot, newer_chains)
+    fn poll_is_late(&mut self, header: &Header, newer_chains: &[Chain]) -> Poll<bool> {
+        HeaderLog::default().poll_is_late(header, newer_chains)
     }
 }
 

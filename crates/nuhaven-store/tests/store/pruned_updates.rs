@@ -1,0 +1,74 @@
+//! The pruned deliveries that a log remembers, in its checkpoints and its snapshot.
+
+use nuhaven_proto::message::Message;
+use nuhaven_proto::storage::{DeliveryNotes, Record, Storage};
+use nuhaven_store::*;
+
+use crate::support::*;
+
+const MAX_BYTES: u64 = 4 << 20;
+
+fn try_open_store(disk: &MemoryFileSystem, nonce: u64) -> Result<TestStore, StoreError> {
+    TestStore::try_open(disk.clone(), Config { max_bytes: MAX_BYTES, ..Config::new(nonce) })
+}
+
+/// Counts the `messages` that a copy in the next incarnation would be compared with.
+fn count_remembered(store: &mut TestStore, messages: &[Message]) -> usize {
+    let is_remembered = |message: &&Message| {
+        let mut slot = message.header().slot();
+        slot.seq = nuhaven_proto::types::Seq::new(slot.seq.roster_version(), slot.seq.incarnation() + 1, 0);
+        let content = message.to_content();
+        let copy = nuhaven_proto::message::Draft { slot, content, ..Default::default() };
+        let copy = copy.sign(&nuhaven_proto::keys::NodeKey::from_seed([1; 32])).unwrap();
+        let mut candidates = store.writer.list_pruned_updates(copy.header()).into_iter();
+        candidates.any(|(reference, _)| reference == message.header().reference())
+    };
+    messages.iter().filter(is_remembered).count()
+}
+
+#[test]
+fn sender_gets_the_share_that_the_others_leave_and_a_flood_takes_only_its_own() {
+    let (disk, chain) = (MemoryFileSystem::default(), create_chain(0, 0..400, 10));
+    let mut store = try_open_store(&disk, 1).unwrap();
+    store.deliver_messages(&chain);
+    (1..50).for_each(|sender| store.deliver_messages(&create_chain(sender, 0..1, 10)));
+    store.deliver_messages(&create_chain(50, 0..8000, 1000));
+    assert!(store.reader.get_oldest_cursor().position() > 3000, "precondition: the flood exceeds the budget");
+    assert!(disk.get_used_bytes() <= MAX_BYTES);
+    assert_eq!(count_remembered(&mut store, &chain), chain.len());
+    assert_eq!(count_remembered(&mut try_open_store(&disk, 2).unwrap(), &chain), chain.len());
+}
+
+#[test]
+fn power_loss_at_any_step_of_pruning_forgets_no_update() {
+    let (original, chain) = (MemoryFileSystem::default(), create_chain(0, 0..200, 4000));
+    let mut store = try_open_store(&original, 1).unwrap();
+    store.deliver_messages(&chain);
+    drop(store);
+    let later_messages = create_chain(1, 0..70, 60_000);
+    for operation_count in (0..).step_by(3) {
+        let disk = original.take_snapshot();
+        let mut store = try_open_store(&disk, 2).unwrap();
+        disk.set_operation_limit(Some(operation_count));
+        for message in &later_messages {
+            store.writer.append(Record::Message(message));
+            store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
+        }
+        store.writer.start_sync();
+        let is_finished = store.flusher.flush_batches().is_ok();
+        disk.lose_power(operation_count);
+        disk.set_operation_limit(None);
+        let mut store = try_open_store(&disk, 3).unwrap();
+        let pruned_count = chain.len().min(store.reader.get_oldest_cursor().position() as usize);
+        assert_eq!(
+            count_remembered(&mut store, &chain[..pruned_count]),
+            pruned_count,
+            "operation_count {operation_count}"
+        );
+        if is_finished {
+            assert_eq!(pruned_count, chain.len(), "precondition: the flush prunes the chain");
+            assert!(disk.list_files().unwrap().keys().any(|file| matches!(file, FileId::Snapshot(_))));
+            return;
+        }
+    }
+}
