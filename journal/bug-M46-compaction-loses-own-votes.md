@@ -12,5 +12,6 @@ The trace showed a second fault: a compacted chain reported the slot after its h
 **Fix.** The rules count this node's own votes again for each version whose tally was freed. A compacted chain without a commit vote reports only its head as missing.
 
 **Tests.** `own_echo_counts_after_compaction` and `compacted_chain_reports_no_stored_message_as_missing`, which failed without the fix.
+With only the count of own votes applied to a069a57, the seed has no violation.
 
 **Cost.** One more tally update per evaluation of such a version. A compacted chain is queried like any other stalled one.

@@ -4,7 +4,8 @@ use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::{FailureCause, Problem, PublishError};
 use nuhaven_proto::message::{Content, Draft};
-use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::types::{Class, KeyHash, MessageId, MessageRef, Seq, Slot};
+use nuhaven_proto::wire;
 
 use crate::script::{Run, Script, TOTALITY_MS};
 
@@ -550,6 +551,29 @@ fn stranded_updates_spread_after_a_roster_change_and_a_restart_between_their_cop
         run.run_for(1000);
         restart_sender(run);
     });
+}
+
+/// After a pause, the answers that show an update as stranded arrive before the merged frames that let node 0 sign again.
+#[test]
+fn stranded_update_spreads_after_a_pause_during_its_check() {
+    let mut script = Script::new(15);
+    let expected = [script.add_publication(0, 0, &[])];
+    let mut run = strand_first_updates(&script);
+    run.run_for(TOTALITY_MS);
+    assert!(run.list_publications(1).is_empty(), "precondition: the check is in progress");
+    run.apply_operations(&[Pause], &[0]);
+    run.set_reachability(|_, receiver| receiver != 0);
+    run.simulation.get_engine(2).publish(Default::default(), Content::default()).unwrap();
+    run.run_for(2 * TOTALITY_MS);
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        packet.class != Class::Control
+            || !matches!(wire::Packet::decode(&packet.bytes), Some(wire::Packet::MergedFrame(_)))
+    })));
+    run.apply_operations(&[Resume], &[0]);
+    run.run_for(TOTALITY_MS);
+    run.simulation.set_packet_filter(None);
+    run.run_for(8 * TOTALITY_MS);
+    assert_eq!(run.list_publications(1), expected);
 }
 
 /// The first copies are never delivered, so the log's replacement of the cited update leads to no delivered message.

@@ -132,7 +132,10 @@ impl Publisher {
         stranded.is_overdue = stranded.is_overdue
             && self.outbox.range(..).any(|pending| !pending.header.links().any(|link| stranded.contains(link.slot)));
         let is_due = !check.reports.is_empty() && check.timer.try_fire(context.now.monotonic, QUERY_INTERVAL);
-        if !stranded.first_slots.is_empty() && !self.is_copy_awaited(context, prev, &stranded) {
+        if !stranded.first_slots.is_empty()
+            && !self.is_copy_awaited(context, prev, &stranded)
+            && self.can_sign_again(context)
+        {
             self.dependency_check.reports.clear();
             self.bypass_stranded(context, prev, stranded);
             return Vec::new();
@@ -186,9 +189,6 @@ impl Publisher {
         mut prev: Option<MessageRef>,
         mut stranded: StrandedSlots,
     ) {
-        if !self.can_sign_again(context) {
-            return;
-        }
         tracing::warn!(slots = ?stranded.first_slots, "too few members hold messages that this node has delivered");
         let (now, (mut message_count, mut byte_count)) = (context.now.monotonic, self.get_outbox_size());
         if message_count == 0 {
