@@ -120,7 +120,10 @@ impl Client {
                 }
                 None => self.waiting.push(request),
                 Some(Err(
-                    error @ (PublishError::Invalid(_) | PublishError::Equivocated | PublishError::KeyReused(_)),
+                    error @ (PublishError::Invalid(_)
+                    | PublishError::Equivocated
+                    | PublishError::KeyReused(_)
+                    | PublishError::UnverifiableRetry { .. }),
                 )) => {
                     let (node, index) = (self.history.node, request.publication);
                     violations.add(Promise::Liveness, format_args!("node {node} refused publication {index}: {error}"));

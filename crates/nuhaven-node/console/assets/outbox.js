@@ -168,7 +168,7 @@ function applyLookup(update, result) {
 /** @param {Update} update */
 function getRowState({ state, seq, error, absence }) {
   if (absence || !error) return absence ?? state;
-  if (error.code === "outcome_unknown") return "outcomeUnknown";
+  if (["outcome_unknown", "unverifiable_retry"].includes(error.code)) return "outcomeUnknown";
   // Peers may hold a signed or damaged update, and a new key lets the node send those that its old key blocks.
   return seq || ["damaged", "revoked", "equivocated"].includes(error.code) ? "stopped" : state;
 }

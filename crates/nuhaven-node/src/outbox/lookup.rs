@@ -29,7 +29,7 @@ impl Outbox {
     /// Returns whether a client has published the failed `update` again. Its file is then obsolete.
     pub fn is_published_again(&self, engine: &mut Engine, update: &QueuedUpdate) -> bool {
         !update.is_waiting()
-            && !update.has_error_code("key_reused")
+            && !update.has_key_conflict()
             && engine.find_published(update.key_hash).is_some_and(|published| {
                 published.state != PublishState::Restored
                     && self.read_outbox_id(engine, published.reference.id) == Some(update.outbox_id)

@@ -205,7 +205,8 @@ impl Outbox {
                 || queued.is_waiting() && queued.source != Source::Request
                 || queued.source == Source::DamagedFile
                 || queued.has_error_code("outcome_unknown")
-                || matches!(copy, Err(PublishError::Damaged(_)));
+                || queued.has_error_code("unverifiable_retry")
+                || matches!(copy, Err(PublishError::Damaged(_) | PublishError::UnverifiableRetry { .. }));
             (is_signed || !is_unknown).then_some(is_signed)
         });
         let deletion = match search.await? {
@@ -220,7 +221,7 @@ impl Outbox {
     async fn remove_failed_update(self: &Arc<Self>, key_hash: KeyHash) {
         let find_replaced = move |outbox: &Self| {
             let update = outbox.queue.find_update(key_hash);
-            update.filter(|update| !update.is_waiting() && !update.has_error_code("key_reused"))
+            update.filter(|update| !update.is_waiting() && !update.has_key_conflict())
         };
         if find_replaced(self).is_some() {
             let remove_file = move |outbox: &Self| outbox.queue.remove_updates(find_replaced(outbox).as_slice());

@@ -209,6 +209,11 @@ impl QueuedUpdate {
         self.metadata.error.is_none()
     }
 
+    /// Returns whether it has failed because its key belongs to a message that is, or may be, another update.
+    pub fn has_key_conflict(&self) -> bool {
+        self.has_error_code("key_reused") || self.has_error_code("unverifiable_retry")
+    }
+
     pub fn has_error_code(&self, code: &str) -> bool {
         self.metadata.error.as_ref().is_some_and(|error| error.code == code)
     }

@@ -1,12 +1,14 @@
 //! An identical retry returns the same update, whatever has become of the messages that it cites.
 
-use nuhaven_client::types::Receipt;
+use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_proto::message::Message;
 use nuhaven_proto::storage::Record;
+use reqwest::Method;
 
 use crate::aliases::{create_copy, create_plain};
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
 use crate::network::{Network, Node, RequestExt, wait_until};
-use crate::outbox::create_request;
+use crate::outbox::{create_request, get_entry, read_texts};
 
 fn create_network() -> Network {
     Network::create(2, |node| node.config.retention.max_size_mib = 1)
@@ -80,4 +82,84 @@ fn node_without_room_for_a_key_refuses_new_updates_and_answers_retries() {
     network.nodes[0].config.retention.max_size_mib = 2;
     network.start_stopped_nodes();
     network.nodes[0].publish("reopened");
+}
+
+/// Returns an incarnation of node 0 whose keys have not expired when the node fetches its messages.
+fn create_recent_incarnation(network: &Network, number: u32) -> Incarnation {
+    let mut incarnation = Incarnation::new(network, 0, number);
+    incarnation.draft.timestamp_micros = jiff::Timestamp::now().as_microsecond() as u64;
+    incarnation
+}
+
+/// Node 0 has lost its disk. Node 1 holds its update and a reply, which were both signed again. Returns the stopped
+/// network, the first id of the update, and the delivered update and reply.
+fn create_thread_with_lost_ids() -> (Network, String, [Message; 2]) {
+    let network = create_network();
+    let first_id = get_id(&create_recent_incarnation(&network, 1).sign_text("closed"));
+    let mut incarnation = create_recent_incarnation(&network, 2);
+    let closed = incarnation.sign_text("closed");
+    let reply = incarnation.sign_reply("detour", &[&closed]);
+    write_deliveries(&network.nodes[1], &[create_plain(&closed), create_plain(&reply)]);
+    (network, first_id, [closed, reply])
+}
+
+#[test]
+fn retry_that_cites_an_id_which_was_lost_with_the_disk_is_neither_refused_nor_confirmed() {
+    let (mut network, first_id, [closed, reply]) = create_thread_with_lost_ids();
+    network.start_stopped_nodes();
+    let (node, query) = (&network.nodes[0], format!("link={first_id}"));
+    node.wait_for_delivery(&get_id(&reply));
+    create_request(node, "detour", &query).expect_problem(500, "unverifiable_retry");
+    create_request(node, "detour", &query).body("other").expect_problem(422, "key_reused");
+    create_request(node, "detour", &format!("{query}&link={}", get_id(&closed))).expect_problem(422, "key_reused");
+    create_request(node, "detour", &format!("link={}", get_id(&reply))).expect_problem(422, "key_reused");
+    assert_eq!(publish_reply(node, &get_entry(node, &get_id(&closed)).receipt.outbox_id), get_id(&reply));
+    assert_eq!(read_texts(node), ["closed", "detour"]);
+    prune_message(node, &get_id(&reply));
+    create_request(node, "detour", &query).expect_problem(500, "unverifiable_retry");
+}
+
+#[test]
+fn queued_retry_that_cites_an_id_which_was_lost_with_the_disk_fails_as_unverifiable() {
+    let (mut network, first_id, _) = create_thread_with_lost_ids();
+    network.nodes[0].start();
+    let queued: Receipt = create_request(&network.nodes[0], "detour", &format!("link={first_id}")).expect_json(202);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    node.publish("open");
+    let receipt = get_entry(node, &queued.outbox_id).receipt;
+    let error_code = receipt.error.map(|error| error.code);
+    assert_eq!((receipt.state, error_code.as_deref()), (MessageState::Failed, Some("unverifiable_retry")));
+    node.request(Method::DELETE, &format!("/v1/outbox/{}", queued.outbox_id)).expect_status(202);
+}
+
+#[test]
+#[should_panic(expected = "known issue U38")]
+fn known_issue_u38_retry_that_cites_an_id_which_was_lost_with_the_disk_returns_no_update() {
+    let (mut network, first_id, [_, reply]) = create_thread_with_lost_ids();
+    network.start_stopped_nodes();
+    network.nodes[0].wait_for_delivery(&get_id(&reply));
+    let response = create_request(&network.nodes[0], "detour", &format!("link={first_id}")).send().unwrap();
+    assert_eq!(response.status(), 201, "known issue U38");
+}
+
+#[test]
+fn retry_after_a_disk_loss_that_cites_a_pruned_alias_returns_its_update() {
+    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 8);
+    let [first, alias] = [1, 2].map(|number| Incarnation::new(&network, 1, number).sign_text("closed"));
+    let reply = create_recent_incarnation(&network, 1).sign_reply("detour", &[&alias]);
+    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&first), create_copy(&alias, &first)]));
+    // These put the reply in a later segment than the alias.
+    let mut other_sender = Incarnation::new(&network, 1, 3);
+    for index in 0..64 {
+        let message = other_sender.sign_text(&format!("{index:65000}"));
+        network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&message)]));
+    }
+    write_deliveries(&network.nodes[1], &[create_plain(&reply)]);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    node.wait_for_delivery(&get_id(&reply));
+    prune_message(node, &get_id(&alias));
+    node.get(&format!("/v1/messages/{}", get_id(&reply))).expect_status(200);
+    assert_eq!(publish_reply(node, &get_id(&alias)), get_id(&reply));
 }

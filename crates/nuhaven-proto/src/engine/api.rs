@@ -105,6 +105,12 @@ pub enum PublishError {
     #[error("the idempotency key belongs to message {0}, which is damaged on disk, so its content cannot be compared")]
     Damaged(MessageId),
     #[error(
+        "the idempotency key belongs to message {id}, which this node has fetched from its peers, and link \
+         {unknown_link} is unknown, so the node cannot tell whether that message is this update; compare them, or cite \
+         the outbox_id or the delivered id"
+    )]
+    UnverifiableRetry { id: MessageId, unknown_link: MessageId },
+    #[error(
         "this member has used a whole day of its quota of {messages_per_second} messages/s and {bytes_per_second} bytes/s"
     )]
     QuotaExceeded { messages_per_second: u32, bytes_per_second: u64, retry_after: Duration },

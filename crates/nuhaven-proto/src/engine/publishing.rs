@@ -60,7 +60,7 @@ impl Engine {
 
     /// Returns this node's saved or pending copy of `content`, or `None` if its idempotency key is unused.
     pub fn find_same_update(&mut self, content: &Content) -> Result<Option<Published>, PublishError> {
-        self.publisher.find_same_update(self.durability.log(), content)
+        self.publisher.find_requested_update(self.durability.log(), self.broadcast.frontier(), content)
     }
 
     /// Returns this node's saved or pending message with the idempotency key.

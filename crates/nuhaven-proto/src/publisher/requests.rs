@@ -5,7 +5,8 @@
 
 use super::updates::find_reference;
 use crate::durability::Log;
-use crate::message::{Header, UpdateDigest};
+use crate::engine::{PublishError, Published};
+use crate::message::{Content, Header, UpdateDigest};
 use crate::storage::{Record, SavedKey, derive_content_key};
 use crate::types::{KeyHash, MessageId, MessageRef};
 
@@ -28,6 +29,28 @@ pub fn has_request(log: &mut Log, request_digest: UpdateDigest, mut message: Mes
         message = predecessor;
     }
     true
+}
+
+/// Compares `content`, which cites `unknown_link`, with the message `fetched`, whose request this log has not recorded.
+/// Returns `None` if they differ. A lost disk may have resolved `unknown_link` to any message, so other link ids prove
+/// no difference.
+pub fn match_fetched(
+    log: &mut Log,
+    content: &Content,
+    unknown_link: MessageId,
+    fetched: Published,
+) -> Result<Option<Published>, PublishError> {
+    if let Some(message) = log.storage.read_message(fetched.reference) {
+        let link_ids = Vec::from_iter(message.header().links().map(|link| link.id));
+        let digest = message.header().compute_update_digest(link_ids.iter().copied());
+        if content.request_digest == Some(digest) {
+            return Ok(Some(fetched));
+        }
+        if content.links.len() != link_ids.len() || content.compute_update_digest(link_ids) != digest {
+            return Ok(None);
+        }
+    }
+    Err(PublishError::UnverifiableRetry { id: fetched.reference.id, unknown_link })
 }
 
 fn save_reference(log: &mut Log, key_hash: KeyHash, reference: MessageRef) {

@@ -45,6 +45,38 @@ impl Publisher {
         }
     }
 
+    /// Like [`Self::find_same_update`], for a client's request, whose links may be unknown.
+    pub fn find_requested_update(
+        &self,
+        log: &mut Log,
+        frontier: &Frontier,
+        content: &Content,
+    ) -> Result<Option<Published>, PublishError> {
+        let result = self.find_same_update(log, content);
+        let is_unknown =
+            |link: &&MessageRef| !frontier.contains(link.slot) && self.outbox.find_by_id(link.id).is_none();
+        if matches!(result, Ok(None) | Err(PublishError::KeyReused(_)))
+            && let Some(unknown_link) = content.links.iter().find(is_unknown)
+            && let Some(fetched) = self.find_fetched(log, content.key_hash)
+            && let Some(copy) = requests::match_fetched(log, content, unknown_link.id, fetched)?
+        {
+            return Ok(Some(copy));
+        }
+        result
+    }
+
+    /// Returns the message with `key_hash` if peers have supplied it, so that the log has no record of its request.
+    fn find_fetched(&self, log: &mut Log, key_hash: KeyHash) -> Option<Published> {
+        let pending = self.outbox.find_by_key(key_hash).map(Pending::to_published);
+        if pending.is_some_and(|pending| pending.state == PublishState::Pending) {
+            return None;
+        }
+        match self.find_saved(log, key_hash) {
+            Some((saved, _)) => find_reference(log, key_hash).is_none().then_some(saved),
+            None => pending,
+        }
+    }
+
     /// Records that `message` answers the request for `content`, unless its saved key will show that.
     pub(super) fn save_request(&self, log: &mut Log, content: &Content, message: MessageRef) {
         let Some(request_digest) = content.request_digest else { return };
