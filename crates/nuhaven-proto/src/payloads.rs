@@ -20,9 +20,17 @@ pub struct Arrival {
     pub routed: RoutedMessage,
 }
 
+/// The response to a pull of a header.
+pub struct HeaderArrival {
+    pub peer: MemberId,
+    pub signing_key: [u8; 32],
+    pub header: Header,
+}
+
 pub struct Payloads {
     verifier: Box<dyn Verifier>,
     arrivals: Vec<Arrival>,
+    header_arrivals: Vec<HeaderArrival>,
     banned_until: MemberTable<Duration>,
     /// Whether the peer has advertised this node's current roster. Until then it may be on a branch with other keys, under
     /// which it has verified what is invalid here.
@@ -34,6 +42,7 @@ impl Payloads {
         Self {
             verifier,
             arrivals: Vec::new(),
+            header_arrivals: Vec::new(),
             banned_until: MemberTable::default(),
             has_same_roster: MemberTable::default(),
         }
@@ -62,6 +71,7 @@ impl Payloads {
 
     pub fn clear_arrivals(&mut self) {
         self.arrivals.clear();
+        self.header_arrivals.clear();
     }
 
     /// Returns whether `header`, which this node has verified earlier, is still valid under `rosters`.
@@ -72,15 +82,27 @@ impl Payloads {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.arrivals.is_empty()
+        self.arrivals.is_empty() && self.header_arrivals.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.arrivals.len() >= MAX_BATCH_SIZE
+        self.arrivals.len() + self.header_arrivals.len() >= MAX_BATCH_SIZE
     }
 
     pub fn push_arrival(&mut self, arrival: Arrival) {
         self.arrivals.push(arrival);
+    }
+
+    pub fn push_header_arrival(&mut self, arrival: HeaderArrival) {
+        self.header_arrivals.push(arrival);
+    }
+
+    /// Returns each header arrival, in order, and whether its signature is valid.
+    pub fn verify_header_batch(&mut self) -> impl Iterator<Item = (HeaderArrival, bool)> + use<> {
+        let arrivals = std::mem::take(&mut self.header_arrivals);
+        let items = Vec::from_iter(arrivals.iter().map(|arrival| (arrival.signing_key, &arrival.header)));
+        let results = if items.is_empty() { Vec::new() } else { self.verifier.verify_signatures(&items) };
+        arrivals.into_iter().zip(results)
     }
 
     /// Returns each arrival, in order, and whether its signature and payload are valid.

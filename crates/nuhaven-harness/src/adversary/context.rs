@@ -273,9 +273,13 @@ impl Context {
             Class::Vote => "dropped_vote_frames",
             Class::Inject | Class::Push | Class::Pull => "dropped_payloads",
             Class::Control => match Packet::decode(&transmit.bytes) {
-                Some(Packet::MergedFrame(_) | Packet::Answers(_) | Packet::Unavailable(_) | Packet::Evidence(..)) => {
-                    "dropped_replies"
-                }
+                Some(
+                    Packet::MergedFrame(_)
+                    | Packet::Answers(_)
+                    | Packet::Chains(_)
+                    | Packet::Unavailable(_)
+                    | Packet::Evidence(..),
+                ) => "dropped_replies",
                 Some(Packet::ProbeReply(reply)) => {
                     let position = self.votes.get_position(transmit.peer).or(reply.position);
                     let bytes = Packet::ProbeReply(ProbeReply { position, is_voting: true, ..reply }).encode();

@@ -236,6 +236,9 @@ impl Monitor {
                 Some(wire::Packet::Answers(answers)) => {
                     answers.iter().for_each(|answer| self.check_explicit_votes(&answer.votes));
                 }
+                Some(wire::Packet::Chains(references)) => {
+                    self.check_explicit_votes(&Vec::from_iter(references.iter().map(|&last| (last, Votes::DELIVERED))));
+                }
                 Some(wire::Packet::Search(_)) => self.has_searched = true,
                 Some(_) => {}
                 None => self.add_violation(Promise::Liveness, format_args!("sent a malformed control packet")),

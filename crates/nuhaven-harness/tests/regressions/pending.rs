@@ -72,8 +72,7 @@ fn node_without_a_quorum_of_votes_delivers_from_reports_once_its_roster_is_confi
 }
 
 #[test]
-#[should_panic(expected = "known issue M20")]
-fn known_issue_m20_catch_up_takes_a_round_trip_per_restart_of_a_sender() {
+fn catch_up_takes_no_round_trip_per_restart_of_a_sender() {
     const RESTART_COUNT: u64 = 15;
     let mut script = Script::new(5);
     script.arguments.satellite = 0.2;
@@ -92,5 +91,5 @@ fn known_issue_m20_catch_up_takes_a_round_trip_per_restart_of_a_sender() {
     let timely_count = run.list_publications(reader).len() as u64;
     run.run_for(10 * TOTALITY_MS);
     assert_eq!(run.list_publications(reader).len() as u64, RESTART_COUNT);
-    assert_eq!(timely_count, RESTART_COUNT, "known issue M20");
+    assert_eq!(timely_count, RESTART_COUNT);
 }

@@ -1,5 +1,7 @@
 //! The search for pruned history waits for every member that may hold it, and for nothing else.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
@@ -351,6 +353,30 @@ fn intact_records_between_unreadable_ones_are_delivered() {
     }
 }
 
+#[test]
+fn unreadable_segment_becomes_a_gap_while_its_holder_serves_later_history() {
+    let mut script = create_script(1500, &[HOLDER]);
+    script.set_payload_size(2000);
+    script.options.segment_size = Some(16 << 10);
+    let mut run = run_until_pruned(&script);
+    run.apply_operations(&[Kill, Restart], &[HOLDER]);
+    run.run_for(TOTALITY_MS);
+    run.simulation.get_file_system(HOLDER).fail_reads(Some("0000000000000000.log"));
+    let throttle = Throttle::Link { downlink: 1_000_000, uplink: 25_000 };
+    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], Some(throttle)));
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(GAP_TIMEOUT_MS - 1000);
+    assert_eq!(run.list_gaps(RETURNING), []);
+    run.run_for(4 * TOTALITY_MS);
+    assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts the gap timeout");
+    assert!(!run.list_gaps(RETURNING).is_empty(), "the unreadable records are still awaited");
+    run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], None));
+    run.run_for(2 * TOTALITY_MS);
+    // A segment holds at most eight of the messages.
+    let delivered = run.list_publications(RETURNING);
+    assert!(delivered.ends_with(&Vec::from_iter(8..1500)), "delivered {delivered:?}");
+}
+
 /// The retained message decides the id of the last pruned one, whose header decides all others.
 #[test]
 fn full_backlog_fetches_the_header_of_a_decided_id() {
@@ -360,8 +386,30 @@ fn full_backlog_fetches_the_header_of_a_decided_id() {
     script.options.retention_bytes_by_node.insert(RETURNING, 8 << 20);
     let mut run = run_until_pruned(&script);
     run.apply_operations(&[Restart], &[RETURNING]);
-    run.run_for(4 * TOTALITY_MS);
-    assert_eq!(run.list_publications(RETURNING), Vec::from_iter(0..=HELD_COUNT));
+    run.simulation.run_for(Duration::from_millis(4 * TOTALITY_MS));
+    let counters = run.simulation.get_engine(RETURNING).get_counters();
+    assert_eq!((counters.delivered_messages, counters.skipped_messages), (u64::from(HELD_COUNT) + 1, 0));
+}
+
+#[test]
+fn pruned_history_beyond_the_size_limit_is_transferred_about_once() {
+    let mut script = create_script(HELD_COUNT.into(), &[HOLDER, RETURNING]);
+    script.set_payload_size(60_000);
+    script.options.retention_bytes_by_node.insert(RETURNING, 8 << 20);
+    let mut run = run_until_pruned(&script);
+    let pulled_bytes = Arc::new(AtomicU64::new(0));
+    let counted_bytes = pulled_bytes.clone();
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let size = if packet.class == Class::Pull { packet.bytes.len() as u64 } else { 0 };
+        counted_bytes.fetch_add(size, Ordering::Relaxed);
+        true
+    })));
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.simulation.run_for(Duration::from_millis(4 * TOTALITY_MS));
+    let counters = run.simulation.get_engine(RETURNING).get_counters();
+    assert_eq!(counters.delivered_messages, u64::from(HELD_COUNT), "precondition: the history is delivered");
+    let ratio = pulled_bytes.load(Ordering::Relaxed) as f64 / counters.delivered_payload_bytes as f64;
+    assert!(ratio < 1.5, "ratio {ratio}");
 }
 
 /// Returns the peak disk usage of [`RETURNING`], in units of its size limit, while it searches under load.

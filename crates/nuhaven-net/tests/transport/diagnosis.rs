@@ -91,9 +91,18 @@ fn unusable_roster_address_is_named() {
 
 #[test]
 fn initiation_or_rejection_with_another_wire_version_is_reported() {
-    for (version, is_forged) in
-        [(1, false), (1, true), (2, false), (2, true), (3, false), (3, true), (5, false), (5, true)]
-    {
+    for (version, is_forged) in [
+        (1, false),
+        (1, true),
+        (2, false),
+        (2, true),
+        (3, false),
+        (3, true),
+        (4, false),
+        (4, true),
+        (6, false),
+        (6, true),
+    ] {
         let mut network = Network::new(2, Config::default(), 0);
         network.endpoints.remove(&1);
         assert!(!network.try_delivery(0, 1, 100));

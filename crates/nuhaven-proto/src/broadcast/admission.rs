@@ -76,6 +76,15 @@ impl Broadcast {
         }
     }
 
+    /// Returns whether `reference` is an undelivered version without a header, or would be the first one in its slot.
+    pub fn lacks_header(&self, reference: MessageRef) -> bool {
+        let is_slot_empty = |chain: &Chain| chain.find_slot(reference.slot.index()).is_empty();
+        match self.get_version(reference) {
+            Some(version) => !version.is_signed,
+            None => !self.frontier.contains(reference.slot) && self.get_chain(reference.slot).is_none_or(is_slot_empty),
+        }
+    }
+
     /// Returns whether the roster version, key and incarnation of `slot` permit an echo.
     pub fn is_echo_possible(&self, slot: Slot, signing_key: [u8; 32]) -> bool {
         is_key_eligible(slot, signing_key, &self.roster, &self.evidence) && !self.is_superseded(slot)

@@ -25,8 +25,17 @@ impl Default for BacklogSize {
 }
 
 impl BacklogSize {
-    pub fn get_reserve_bytes(&self) -> u64 {
+    fn get_reserve_bytes(&self) -> u64 {
         self.retention_bytes / RESERVE_DIVISOR
+    }
+
+    /// Pulls in flight may also take the room that fetched messages leave unused.
+    pub fn get_max_pulled_bytes(&self) -> u64 {
+        self.get_reserve_bytes() + self.get_max_stored_bytes().saturating_sub(self.fetched_bytes)
+    }
+
+    fn get_max_stored_bytes(&self) -> u64 {
+        self.retention_bytes / FETCHED_DIVISOR + self.get_reserve_bytes()
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -130,7 +139,7 @@ impl Broadcast {
     /// A node votes for the new messages of a sender that it cannot deliver until a search ends, and must store each for
     /// that. This releases the newest decided ones that exceed the backlog's share of the log, to be pulled again.
     fn release_payloads(&mut self, size: &mut BacklogSize) {
-        let max_bytes = size.retention_bytes / FETCHED_DIVISOR + size.get_reserve_bytes();
+        let max_bytes = size.get_max_stored_bytes();
         let mut changed_chains = Vec::new();
         for &sender in self.unrecovered_senders.iter().filter(|&&sender| sender != self.member_id) {
             for chain in self.chains[sender].iter_mut().rev() {
@@ -177,6 +186,13 @@ impl Broadcast {
             let share = (weight / weight_sum).midpoint(1.0 / chain_count);
             *reserve_bytes = (self.backlog_size.get_reserve_bytes() as f64 * share) as u64;
         }
+    }
+
+    /// Returns whether `slot` is pruned history without a decided header, and whose payload the log would not store now.
+    pub fn needs_only_header(&self, slot: Slot) -> bool {
+        let is_decided =
+            |chain: &Chain| chain.versions.range(chain.find_slot(slot.index())).any(Version::has_decided_header);
+        self.backlog_size.is_full() && self.is_below_floor(slot) && !self.get_chain(slot).is_some_and(is_decided)
     }
 
     /// Returns whether there is room to pull `slot`. Otherwise it is reported as missing again when there is.

@@ -80,7 +80,8 @@ impl Broadcast {
             }
             effects.drain(..).for_each(|effect| self.apply_effect(effect));
         }
-        self.sort_missing_slots();
+        let missing = std::mem::take(&mut self.changes.missing);
+        self.changes.missing = self.sort_missing_slots(missing);
     }
 
     pub(super) fn get_quorums(&self, chain: &Chain) -> Quorums {
@@ -306,6 +307,9 @@ impl Broadcast {
     }
 
     fn apply_effect(&mut self, effect: Effect) {
+        if let Effect::Decide(prev) | Effect::Fetch(prev) = effect {
+            self.record_earlier_chain(prev.slot);
+        }
         match effect {
             Effect::Decide(prev) if !self.is_decided(prev) => {
                 let (index, position) = self.find_or_insert_version(prev);

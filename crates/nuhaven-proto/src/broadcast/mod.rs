@@ -68,6 +68,8 @@ pub struct Changes {
     pub missing: Vec<(Slot, Certainty)>,
     /// New versions, to which waiting votes may bind.
     pub inserted: Vec<MessageRef>,
+    /// Unknown chains that a `prev` or a floor has named. Their senders may have earlier ones.
+    pub discovered: Vec<Slot>,
     /// For each decision, the time since the message arrived.
     pub decision_times: Vec<Duration>,
 }
@@ -208,6 +210,13 @@ impl Broadcast {
         if known.max(ends) != known {
             let index = self.mark_changed(slot);
             self.chains[slot.sender][index].ends = known.max(ends);
+        }
+    }
+
+    /// Call it before adding the chain of `slot`, which precedes another chain of its sender.
+    pub fn record_earlier_chain(&mut self, slot: Slot) {
+        if self.get_chain(slot).is_none() && self.frontier.get_chain(slot).is_none() {
+            self.changes.discovered.push(slot.chain());
         }
     }
 

@@ -197,8 +197,7 @@ impl Broadcast {
 
     /// Orders the missing slots by their relative position in their sender's backlog, which approximates their age. The
     /// oldest are the first to be deliverable here, and the first to be pruned elsewhere.
-    pub(super) fn sort_missing_slots(&mut self) {
-        let mut missing = std::mem::take(&mut self.changes.missing);
+    pub fn sort_missing_slots(&self, mut missing: Vec<(Slot, Certainty)>) -> Vec<(Slot, Certainty)> {
         missing.sort_by_cached_key(|&(slot, _)| {
             let mut position = u64::from(slot.index().saturating_sub(self.frontier.get_next_index(slot)));
             let mut total = 1;
@@ -208,7 +207,7 @@ impl Broadcast {
             }
             position * POSITION_SCALE / total
         });
-        self.changes.missing = missing;
+        missing
     }
 
     /// Lists the last slot of each undecided run of fetched history. No frame names its id, so only a query can decide it.

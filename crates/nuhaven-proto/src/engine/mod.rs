@@ -16,11 +16,12 @@
 //! | `publishing` | A client's message to the relays |
 //! | `receiving` | An arrival to the log, the relay and the rules |
 //! | `voting` | Frames to the rules, and their votes and deliveries to the log and out |
-//! | `repairing` | What is missing to requests, and requests to replies |
+//! | `repairing`, `chain_queries` | What is missing to requests, and requests to replies |
 //! | `connectivity`, `forgotten_echoes` | Probes, recovery and mode changes |
 //! | `membership`, `evidence` | Rosters and evidence |
 
 mod api;
+mod chain_queries;
 mod connectivity;
 mod evidence;
 mod forgotten_echoes;
@@ -49,7 +50,7 @@ use crate::message::Header;
 use crate::payloads::Payloads;
 use crate::publisher::Publisher;
 use crate::relay::Relay;
-use crate::repair::{DamagedMessages, Queries, Requester, Responder, Searches};
+use crate::repair::{DamagedMessages, Extent, Queries, Requester, Responder, Searches};
 use crate::roster::{RosterHistory, RosterSync};
 use crate::sample::Samples;
 use crate::storage::{Record, Recovered, Storage};
@@ -103,6 +104,7 @@ struct Timers {
     batch: Pacer,
     frame: Pacer,
     stall_check: Timer,
+    chain_query: Timer,
     cleanup: Timer,
     evidence_request: Timer,
     maintained_at: Duration,
@@ -152,6 +154,7 @@ pub struct Engine {
     requester: Requester,
     responder: Responder,
     queries: Queries,
+    discovered_chains: chain_queries::DiscoveredChains,
     searches: Searches,
     damaged: DamagedMessages,
     liveness: Liveness,
@@ -217,6 +220,7 @@ impl Engine {
             requester: Requester::default(),
             responder: Responder::default(),
             queries: Queries::default(),
+            discovered_chains: BTreeMap::new(),
             liveness: Liveness::new(now.monotonic, limits.vote_interval),
             following: Following::new(now.monotonic),
             transit_delays: TransitDelays::default(),
@@ -342,11 +346,11 @@ impl Engine {
         };
         let now = self.now.monotonic;
         match packet {
-            Packet::MergedFrame(_) | Packet::Answers(_)
+            Packet::MergedFrame(_) | Packet::Answers(_) | Packet::Chains(_)
                 if !self.confirmation.is_confirmed()
                     && !self.try_charge(peer, Allowances::PACKET_COST + bytes.len()) => {}
             // This node's own requests bound the work for these.
-            Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) => {
+            Packet::ProbeReply(_) | Packet::MergedFrame(_) | Packet::Answers(_) | Packet::Chains(_) => {
                 self.voter_inputs.push((peer, VoterInput::Packet(now, Box::new(packet))));
             }
             Packet::Unavailable(_) if !self.allowances.try_charge_refusals(now, &self.limits, peer, bytes.len()) => {
@@ -359,7 +363,9 @@ impl Engine {
             Packet::FrameRequest(request) => drop(self.frame_requests.insert(peer, request)),
             Packet::Unsubscribe(kind) => self.announcer.unsubscribe(peer, kind),
             Packet::Query(slots) => self.handle_query(peer, slots),
-            Packet::Pull(targets) => self.handle_pull(peer, targets),
+            Packet::ChainQuery(intervals) => self.handle_chain_query(peer, &intervals),
+            Packet::Pull(targets) => self.handle_pull(peer, targets, Extent::Message),
+            Packet::HeaderPull(targets) => self.handle_pull(peer, targets, Extent::Header),
             Packet::Search(search) => self.handle_search(peer, search),
             Packet::Holdings(holdings) => self.searches.handle_holdings(peer, &holdings),
             Packet::Attach => self.relay.handle_attach(now, peer),
@@ -413,6 +419,7 @@ impl Engine {
         }
         self.broadcast.measure_backlog();
         self.request_holes();
+        self.send_chain_query();
         self.maintain_connectivity();
         self.maintain_recovery();
         self.maintain_relay();

@@ -6,11 +6,12 @@ use super::Engine;
 use crate::broadcast::Admission;
 use crate::flow::{Allowances, Share};
 use crate::message::Header;
-use crate::payloads::Arrival;
+use crate::payloads::{Arrival, HeaderArrival};
 use crate::relay::PushAction;
+use crate::repair::Extent;
 use crate::roster::Quota;
 use crate::storage::{Origin, Record};
-use crate::types::{Class, MemberId, SendQueues};
+use crate::types::{Class, MemberId, SendQueues, Slot};
 use crate::wire::RoutedMessage;
 
 /// A sender stops at one day of its quota. Its peers allow more, since each has counted from its own start.
@@ -28,24 +29,27 @@ impl Engine {
     /// Drops a message that is unsolicited, known or not admitted before it costs a signature check.
     pub(super) fn handle_message(&mut self, peer: MemberId, class: Class, bytes: Bytes) {
         let now = self.now.monotonic;
-        let routed = RoutedMessage::decode(bytes);
-        let Some(routed) =
-            routed.filter(|routed| routed.message.header().federation() == self.rosters.current().roster().federation)
-        else {
-            self.counters.malformed_packets += 1;
+        let is_own_federation = |header: &Header| header.federation() == self.rosters.current().roster().federation;
+        let routed = RoutedMessage::decode(bytes.clone());
+        let Some(routed) = routed.filter(|routed| is_own_federation(routed.message.header())) else {
+            let size = bytes.len();
+            match Header::decode(bytes).ok().filter(is_own_federation) {
+                Some(header) if class == Class::Pull && header.bytes().len() == size => {
+                    self.handle_header(peer, header)
+                }
+                _ => self.counters.malformed_packets += 1,
+            }
             return;
         };
         let (header, reference) = (routed.message.header(), routed.message.header().reference());
-        let lacks_roster = || self.rosters.get(reference.slot.seq.roster_version()).is_none();
-        if class == Class::Pull
-            && (self.durability.is_backlogged() || lacks_roster())
-            && !self.payloads.is_banned(now, peer)
-        {
-            self.searches.record_dropped_response(now, peer, reference.slot);
+        if class == Class::Pull {
+            self.record_unusable_response(peer, reference.slot);
         }
         let push_action = match class {
             _ if self.payloads.is_banned(now, peer) || self.durability.is_backlogged() => PushAction::Refuse,
-            Class::Pull if self.requester.handle_response(now, peer, reference.slot) => PushAction::Receive,
+            Class::Pull if self.requester.handle_response(now, peer, reference.slot, Extent::Message) => {
+                PushAction::Receive
+            }
             // A response is never too late for a message that is still missing.
             Class::Pull if self.is_missing(reference) => PushAction::Receive,
             Class::Pull => PushAction::Refuse,
@@ -100,6 +104,57 @@ impl Engine {
         }
     }
 
+    /// A response that this node must drop for a reason of its own counts as served.
+    fn record_unusable_response(&mut self, peer: MemberId, slot: Slot) {
+        let (now, lacks_roster) = (self.now.monotonic, self.rosters.get(slot.seq.roster_version()).is_none());
+        if (self.durability.is_backlogged() || lacks_roster) && !self.payloads.is_banned(now, peer) {
+            self.searches.record_dropped_response(now, peer, slot);
+        }
+    }
+
+    /// Accepts a header without its payload only for pruned history. Elsewhere it would keep this node from echoing.
+    fn handle_header(&mut self, peer: MemberId, header: Header) {
+        let (now, reference) = (self.now.monotonic, header.reference());
+        self.record_unusable_response(peer, reference.slot);
+        if self.payloads.is_banned(now, peer) || !self.broadcast.is_below_floor(reference.slot) {
+            self.counters.refused_messages += 1;
+            return;
+        }
+        self.requester.handle_response(now, peer, reference.slot, Extent::Header);
+        let Some(signing_key) = self.rosters.get_signing_key(reference.slot) else {
+            return self.roster_sync.handle_advertisement(
+                now,
+                peer,
+                reference.slot.seq.roster_version(),
+                &self.rosters,
+            );
+        };
+        if self.broadcast.lacks_header(reference) {
+            self.payloads.push_header_arrival(HeaderArrival { peer, signing_key, header: header.to_detached() });
+            if self.payloads.is_full() {
+                self.accept_arrivals();
+            }
+        }
+    }
+
+    fn accept_header_arrivals(&mut self) {
+        let now = self.now.monotonic;
+        for (HeaderArrival { peer, header, .. }, is_valid) in self.payloads.verify_header_batch() {
+            let slot = header.slot();
+            if !is_valid {
+                self.counters.invalid_signatures += 1;
+                self.payloads.ban_peer(now, peer);
+            } else if let Some(roster) = self.rosters.get(slot.seq.roster_version())
+                && self.broadcast.lacks_header(header.reference())
+            {
+                self.requester.record_arrival(now, &header, Extent::Header, Some(peer));
+                self.searches.record_arrival(now, peer, slot);
+                self.broadcast.insert_header(header, roster, false);
+                self.timers.active_at = now;
+            }
+        }
+    }
+
     /// No limit applies to a message that an honest member has voted for.
     fn is_within_quota(&mut self, header: &Header) -> bool {
         let slot = header.slot();
@@ -118,6 +173,7 @@ impl Engine {
         if self.payloads.is_empty() {
             return;
         }
+        self.accept_header_arrivals();
         for (arrival, is_valid) in self.payloads.verify_batch(self.now.monotonic) {
             let &Arrival { peer, class, signing_key, ref routed } = &arrival;
             let is_relayed = class != Class::Pull && self.relay.is_relay_of(routed);
@@ -205,8 +261,8 @@ impl Engine {
             }
             self.requester.record_arrival(
                 now,
-                slot,
-                message.header().message_size(),
+                message.header(),
+                Extent::Message,
                 (class == Class::Pull).then_some(peer),
             );
             self.timers.active_at = now;

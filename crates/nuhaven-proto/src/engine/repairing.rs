@@ -10,7 +10,7 @@ use super::Engine;
 use crate::broadcast::{Broadcast, Certainty, Ends};
 use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
-use crate::repair::{DamagedMessages, PullLimits, PullPlan, QueryInput};
+use crate::repair::{DamagedMessages, Extent, PullLimits, PullPlan, QueryInput};
 use crate::sample::Voter;
 use crate::storage::{FinishedLookup, Found, Gap, Lookup, Purpose, Record};
 use crate::sync::Demand;
@@ -52,7 +52,7 @@ impl Engine {
         let usable = members.filter(|&member| !self.payloads.is_banned(now, member));
         let peers = usable.filter_map(|member| Some((estimate_round_trip_time(member)?, member))).collect();
         if !self.durability.is_congested() {
-            let max_window_bytes = self.broadcast.backlog_size().get_reserve_bytes() as usize;
+            let max_window_bytes = self.broadcast.backlog_size().get_max_pulled_bytes() as usize;
             let plan_pull = |slot: Slot, certainty| {
                 let Some(target) = find_target(&self.broadcast, &self.damaged, slot) else { return PullPlan::Cancel };
                 if !self.broadcast.try_start_pull(slot) {
@@ -63,7 +63,7 @@ impl Engine {
                     return if holders.is_empty() {
                         PullPlan::Cancel
                     } else {
-                        PullPlan::Request(target, Some(holders))
+                        PullPlan::Request(target, find_extent(&self.broadcast, slot), Some(holders))
                     };
                 }
                 let is_committed =
@@ -73,7 +73,11 @@ impl Engine {
                     sender
                         .is_none_or(|sender| self.relay.may_pull(now, Share::new(&self.limits, slot, &sender.quota, 0)))
                 };
-                if is_committed || is_within_budget() { PullPlan::Request(target, None) } else { PullPlan::Postpone }
+                if is_committed || is_within_budget() {
+                    PullPlan::Request(target, Extent::Message, None)
+                } else {
+                    PullPlan::Postpone
+                }
             };
             let limits = PullLimits {
                 round_trip_time: liveness.median_round_trip_time(),
@@ -98,13 +102,15 @@ impl Engine {
     pub(super) fn send_pulls(&mut self, pulls: BTreeMap<MemberId, Vec<Target>>) {
         for (peer, targets) in pulls {
             self.counters.pull_requests += targets.len() as u64;
-            targets
-                .chunks(MAX_PULL_TARGETS)
-                .for_each(|targets| self.send_packet(peer, &Packet::Pull(targets.to_vec())));
+            let (headers, messages): (Vec<_>, Vec<_>) =
+                targets.into_iter().partition(|target| find_extent(&self.broadcast, target.slot) == Extent::Header);
+            let headers = headers.chunks(MAX_PULL_TARGETS).map(|targets| Packet::HeaderPull(targets.to_vec()));
+            let messages = messages.chunks(MAX_PULL_TARGETS).map(|targets| Packet::Pull(targets.to_vec()));
+            messages.chain(headers).for_each(|packet| self.send_packet(peer, &packet));
         }
     }
 
-    pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>) {
+    pub(super) fn handle_pull(&mut self, peer: MemberId, targets: Vec<Target>, extent: Extent) {
         for Target { slot, id } in targets {
             let lookup = if !self.broadcast.frontier().contains(slot) {
                 self.broadcast.find_stored(slot, id).map(Lookup::Message)
@@ -114,7 +120,7 @@ impl Engine {
                 Some(id.map_or(Lookup::Delivery(slot), |id| Lookup::Message(MessageRef { slot, id })))
             };
             match lookup {
-                Some(lookup) => self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup),
+                Some(lookup) => self.responder.queue_lookup(self.now.monotonic, &self.limits, peer, lookup, extent),
                 None => self.responder.refuse_pull(peer, slot),
             }
         }
@@ -139,6 +145,10 @@ impl Engine {
         let cost =
             ranges.iter().map(|range| Allowances::LOOKUP_COST + self.broadcast.count_versions(range.first)).sum();
         if self.try_charge(peer, cost) {
+            // The peer gets such a message if it is readable now, and otherwise an answer without it at its next search.
+            let overdue = ranges.iter().flat_map(|&range| self.damaged.list_overdue_reads(self.now.monotonic, range));
+            let targets = overdue.take(MAX_PULL_TARGETS).map(|slot| Target { slot, id: None }).collect();
+            self.handle_pull(peer, targets, Extent::Message);
             let storage = &mut self.durability.log().storage;
             let held = ranges.into_iter().flat_map(|range| {
                 let mut dropped = storage.list_dropped_indexes(range.first);
@@ -176,12 +186,17 @@ impl Engine {
         self.set_time(now);
         self.counters.background_reads += 1;
         if owner.purpose == Purpose::Pull {
-            if found == Found::Nothing
-                && let Some(slot) = self.find_damaged_slot(lookup)
-            {
-                self.damaged.record_corrupt_slot(self.now.monotonic, slot);
+            if let Lookup::Delivery(slot) | Lookup::Message(MessageRef { slot, .. }) = lookup {
+                match found {
+                    Found::Nothing if self.find_damaged_slot(lookup).is_some() => {
+                        self.damaged.record_corrupt_slot(self.now.monotonic, slot);
+                    }
+                    Found::Unreadable => self.damaged.record_unreadable_slot(self.now.monotonic, slot),
+                    Found::Message(_) => self.damaged.clear_failed_read(slot),
+                    _ => {}
+                }
             }
-            return self.responder.handle_read(&self.limits, owner.member, lookup, found, &mut self.output.transmits);
+            return self.responder.handle_read(&self.limits, owner, lookup, found, &mut self.output.transmits);
         }
         self.lookups.handle_result(owner.member, lookup, found);
         self.broadcast.mark_sender_changed(owner.member);
@@ -289,6 +304,7 @@ impl Engine {
             self.broadcast.raise_floor(last);
             // It was delivered earlier, so it is pruned too.
             if let Some(slot) = preceding {
+                self.broadcast.record_earlier_chain(slot);
                 self.broadcast.raise_ends(slot, Ends::from_delivered(slot.end()));
                 self.broadcast.raise_floor(slot);
             }
@@ -369,8 +385,11 @@ impl Engine {
         });
         let histories = self.broadcast.list_pruned_histories();
         self.searches.update_searches(now, &histories, list_members, |slot| self.broadcast.frontier().contains(slot));
-        for slot in histories.iter().flat_map(|history| self.searches.list_served_slots(now, history)) {
-            self.requester.add_missing(now, slot, Certainty::Committed);
+        let served = histories.iter().flat_map(|history| self.searches.list_served_slots(now, history));
+        for (slot, certainty) in
+            self.broadcast.sort_missing_slots(served.map(|slot| (slot, Certainty::Committed)).collect())
+        {
+            self.requester.add_missing(now, slot, certainty);
         }
         for (holder, slot) in self.searches.poll_trial_pulls(now) {
             pulls.entry(holder).or_default().extend(self.broadcast.find_target(slot));
@@ -421,6 +440,10 @@ impl Engine {
         self.durability.hold_outputs().skipped_count += u64::from(gap.last.end() - gap.first_index);
         self.broadcast.skip_history(gap);
     }
+}
+
+fn find_extent(broadcast: &Broadcast, slot: Slot) -> Extent {
+    if broadcast.needs_only_header(slot) { Extent::Header } else { Extent::Message }
 }
 
 fn find_target(broadcast: &Broadcast, damaged: &DamagedMessages, slot: Slot) -> Option<Target> {

@@ -101,6 +101,10 @@ impl Engine {
                         self.handle_answers(voter, &answers);
                         continue;
                     }
+                    (Packet::Chains(references), Some(voter)) => {
+                        self.handle_chains(voter, &references);
+                        continue;
+                    }
                     (Packet::ProbeReply(reply), _) => {
                         self.handle_probe_reply(peer, received_at, reply);
                         continue;

@@ -18,7 +18,7 @@ mod search;
 mod window;
 
 pub use damage::DamagedMessages;
-pub use queries::{Queries, QueryInput};
+pub use queries::{QUERY_INTERVAL, Queries, QueryInput};
 pub use requester::{PullLimits, PullPlan, Requester};
-pub use responder::Responder;
+pub use responder::{Extent, Responder};
 pub use search::Searches;

@@ -27,7 +27,7 @@ const VOTER_RATES: [Rate; 2] = [Rate::new(100.0, 100.0), Rate::new(300.0, 300.0)
 const MAX_QUERIES_PER_CLAIM: u8 = 2;
 /// Per round, in chains that no honest member is known to have delivered. Liars have claims in every chain.
 const MAX_UNDELIVERED_SLOTS_PER_VOTER: usize = 32;
-const QUERY_INTERVAL: Duration = Duration::from_millis(400);
+pub const QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// The whole sample is asked at most this many doublings of [`QUERY_INTERVAL`] apart, without and with a commit vote.
 const MAX_BACKOFF_EXPONENTS: [u32; 2] = [6, 2];
 /// The bytes of a queried slot and its answer.
@@ -212,10 +212,14 @@ impl Queries {
     pub fn take_requests(&mut self) -> Vec<(MemberId, Vec<Slot>)> {
         let requests = std::mem::take(&mut self.requests).into_iter().filter(|(_, slots)| !slots.is_empty());
         let record_request = |(member, slots): (MemberId, BTreeSet<Slot>)| {
-            self.expected_counts[member] = self.expected_counts[member].min(MAX_QUERY_RATE as usize) + slots.len();
+            self.expect_answers(member, slots.len());
             (member, slots.into_iter().collect())
         };
         requests.map(record_request).collect()
+    }
+
+    pub fn expect_answers(&mut self, member: MemberId, answer_count: usize) {
+        self.expected_counts[member] = self.expected_counts[member].min(MAX_QUERY_RATE as usize) + answer_count;
     }
 
     /// Returns whether `member` was asked for that many answers.

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::Extent;
 use super::response_times::ResponseTimes;
 use super::window::{INITIAL_WINDOW, PullWindow};
 use crate::broadcast::Certainty;
 use crate::flow::{Bucket, Rate};
 use crate::member_table::MemberTable;
-use crate::message::MAX_MESSAGE_SIZE;
+use crate::message::{Header, MAX_MESSAGE_SIZE};
 use crate::topology::mix;
 use crate::types::{MemberId, SendQueues, Slot};
 use crate::wire::{MAX_PULL_TARGETS, Target};
@@ -54,7 +55,7 @@ pub enum PullPlan {
     /// The budget has no room for it.
     Postpone,
     /// With the only members to ask, if most have pruned the slot.
-    Request(Target, Option<Vec<MemberId>>),
+    Request(Target, Extent, Option<Vec<MemberId>>),
 }
 
 pub struct PullLimits {
@@ -208,8 +209,9 @@ impl Requester {
     }
 
     /// Records a new verified message, however it arrived. `source` has served it, if it was pulled.
-    pub fn record_arrival(&mut self, now: Duration, slot: Slot, size: usize, source: Option<MemberId>) {
-        self.window.record_arrival(now, slot.sender, size, source);
+    pub fn record_arrival(&mut self, now: Duration, header: &Header, extent: Extent, source: Option<MemberId>) {
+        let slot = header.slot();
+        self.window.record_arrival(now, header, extent, source);
         if self.pulls.remove(&slot).is_some() && source.is_some() {
             self.failed_holes[slot.sender].add(-1.0, f64::INFINITY);
         }
@@ -229,10 +231,10 @@ impl Requester {
     }
 
     /// Returns whether `peer` was asked for the message.
-    pub fn handle_response(&mut self, now: Duration, peer: MemberId, slot: Slot) -> bool {
+    pub fn handle_response(&mut self, now: Duration, peer: MemberId, slot: Slot, extent: Extent) -> bool {
         let Some(source) = self.sources.get_mut(&peer) else { return false };
         let previous_response_at = std::mem::replace(&mut source.responded_at, now);
-        source.overdue_bytes = source.overdue_bytes.saturating_sub(self.window.estimate_size(slot.sender));
+        source.overdue_bytes = source.overdue_bytes.saturating_sub(self.window.estimate_size(slot.sender, extent));
         let Some(sent_at) = self.finish_request(now, peer, slot, false) else { return false };
         // One sample per peer and batch, so that one peer's burst cannot determine the median.
         if previous_response_at <= self.polled_at {
@@ -423,8 +425,8 @@ impl Requester {
             && let Some((slot, new_certainty)) = self.pop_due(now)
         {
             let Some(certainty) = new_certainty.max(self.pulls.get(&slot).map(|pull| pull.certainty)) else { continue };
-            let (target, holders) = match plan_pull(slot, certainty) {
-                PullPlan::Request(target, holders) => (target, holders),
+            let (target, extent, holders) = match plan_pull(slot, certainty) {
+                PullPlan::Request(target, extent, holders) => (target, extent, holders),
                 plan => {
                     self.pulls.remove(&slot);
                     // Holes are listed again anyway.
@@ -449,7 +451,8 @@ impl Requester {
                 self.retries.push_back((now + self.timeout, slot));
                 break;
             }
-            let (expected_size, is_hole) = (self.window.estimate_size(slot.sender), certainty == Certainty::Hole);
+            let (expected_size, is_hole) =
+                (self.window.estimate_size(slot.sender, extent), certainty == Certainty::Hole);
             for peer in chosen {
                 let source = self.sources.entry(peer).or_default();
                 source.requests.push_back(Request { slot, sent_at: now, expected_size, is_hole });
@@ -593,7 +596,7 @@ mod tests {
             let limits = PullLimits { round_trip_time, max_window_bytes: usize::MAX, uplink_rate: 1e7 };
             let queues = PartialResponses { byte_count: bytes_per_step * u64::from(step) };
             let peers = Vec::from_iter((1..4).map(|index| (round_trip_time, MemberId(index))));
-            let plan_pull = |slot, _| PullPlan::Request(Target { slot, id: None }, None);
+            let plan_pull = |slot, _| PullPlan::Request(Target { slot, id: None }, Extent::Message, None);
             requester.poll_requests(step * round_trip_time, limits, &queues, peers, plan_pull);
         }
         requester.timeout_count > 0

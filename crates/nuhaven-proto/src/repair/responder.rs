@@ -28,9 +28,16 @@ const CATCH_UP_COUNT: f64 = 32.0;
 const PEER_RESERVED_SHARE: f64 = 1.0 / 24.0;
 const MAX_PEER_BACKLOG: usize = 2 << 20;
 
+/// The part of a message that a pull asks for. It is the [`LookupOwner::number`] of its read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    Message,
+    Header,
+}
+
 #[derive(Default)]
 struct Peer {
-    lookups: VecDeque<(Duration, Lookup)>,
+    lookups: VecDeque<(Duration, Lookup, Extent)>,
     read_count: usize,
     /// Its position in the order of service.
     served_cost: u64,
@@ -59,7 +66,7 @@ impl Responder {
     }
 
     /// `lookup` is a [`Lookup::Message`] or a [`Lookup::Delivery`].
-    pub fn queue_lookup(&mut self, now: Duration, limits: &Limits, member: MemberId, lookup: Lookup) {
+    pub fn queue_lookup(&mut self, now: Duration, limits: &Limits, member: MemberId, lookup: Lookup, extent: Extent) {
         let peer = &mut self.peers[member];
         if peer.lookups.is_empty() {
             peer.served_cost = peer.served_cost.max(self.last_served_cost);
@@ -67,7 +74,7 @@ impl Responder {
         }
         if peer.lookups.len() < (MAX_QUEUED_LOOKUPS / limits.member_count).clamp(PEER_QUEUE_SIZES.0, PEER_QUEUE_SIZES.1)
         {
-            peer.lookups.push_back((now + REQUEST_LIFETIME, lookup));
+            peer.lookups.push_back((now + REQUEST_LIFETIME, lookup, extent));
         } else {
             self.expired_count += 1;
         }
@@ -107,10 +114,10 @@ impl Responder {
             && let Some(position @ (served_cost, member)) = self.order.pop_first()
         {
             let peer = &mut self.peers[member];
-            while peer.lookups.pop_front_if(|(expires_at, _)| *expires_at <= now).is_some() {
+            while peer.lookups.pop_front_if(|(expires_at, ..)| *expires_at <= now).is_some() {
                 self.expired_count += 1;
             }
-            let Some(&(_, lookup)) = peer.lookups.front() else {
+            let Some(&(_, lookup, extent)) = peer.lookups.front() else {
                 peer.lookups.shrink_to_fit();
                 continue;
             };
@@ -123,10 +130,11 @@ impl Responder {
                 continue;
             }
             peer.lookups.pop_front();
+            let owner = LookupOwner { purpose: Purpose::Pull, member, number: extent as u64 };
             if let Ok(found) = result {
-                backlog += self.send_result(limits, member, lookup, found, transmits);
+                backlog += self.send_result(limits, owner, lookup, found, transmits);
             } else {
-                storage.start_lookups(LookupOwner { purpose: Purpose::Pull, member, number: 0 }, &[lookup]);
+                storage.start_lookups(owner, &[lookup]);
                 (peer.read_count, self.read_count) = (peer.read_count + 1, self.read_count + 1);
                 peer.deferred_cost += READ_COST;
             }
@@ -141,20 +149,20 @@ impl Responder {
     pub fn handle_read(
         &mut self,
         limits: &Limits,
-        member: MemberId,
+        owner @ LookupOwner { member, .. }: LookupOwner,
         lookup: Lookup,
         found: Found,
         transmits: &mut Vec<Transmit>,
     ) {
         (self.peers[member].read_count, self.read_count) = (self.peers[member].read_count - 1, self.read_count - 1);
-        self.send_result(limits, member, lookup, found, transmits);
+        self.send_result(limits, owner, lookup, found, transmits);
     }
 
     /// Returns the bytes sent.
     fn send_result(
         &mut self,
         limits: &Limits,
-        peer: MemberId,
+        LookupOwner { member: peer, number, .. }: LookupOwner,
         lookup: Lookup,
         found: Found,
         transmits: &mut Vec<Transmit>,
@@ -169,13 +177,19 @@ impl Responder {
             }
             return 0;
         };
+        // A header costs the disk as much as its message, and a copy of it does not keep the payload in memory.
         let cost = limits.get_cost(message.bytes().len());
+        let bytes = if number == Extent::Header as u64 {
+            message.header().to_detached().bytes().clone()
+        } else {
+            message.bytes().clone()
+        };
         self.peers[peer].deferred_cost += cost as u64;
         self.peers[peer].reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
         self.bucket.add(cost, f64::INFINITY);
         self.reserved_bucket.add(cost, get_reserved_rate(limits).burst + cost);
-        transmits.push(Transmit { peer, class: Class::Pull, bytes: message.bytes().clone() });
-        message.bytes().len()
+        transmits.push(Transmit { peer, class: Class::Pull, bytes: bytes.clone() });
+        bytes.len()
     }
 }
 

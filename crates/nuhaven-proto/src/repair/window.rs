@@ -8,8 +8,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Extent;
 use crate::member_table::MemberTable;
-use crate::message::MAX_MESSAGE_SIZE;
+use crate::message::{Header, MAX_MESSAGE_SIZE};
 use crate::types::MemberId;
 
 /// The window of an idle node.
@@ -38,20 +39,24 @@ pub struct PullWindow {
     served_bytes: MemberTable<usize>,
     sender_sizes: MemberTable<MeanSize>,
     overall_size: MeanSize,
+    header_size: MeanSize,
     is_reduced: bool,
 }
 
 impl PullWindow {
-    pub fn record_arrival(&mut self, now: Duration, sender: MemberId, size: usize, source: Option<MemberId>) {
+    pub fn record_arrival(&mut self, now: Duration, header: &Header, extent: Extent, source: Option<MemberId>) {
+        let size = if extent == Extent::Header { header.bytes().len() } else { header.message_size() };
         self.arrivals.push_back((now, size, source));
         source.into_iter().for_each(|peer| self.served_bytes[peer] += size);
         self.arrived_bytes += size;
-        self.sender_sizes[sender].record_size(size);
-        self.overall_size.record_size(size);
+        self.sender_sizes[header.slot().sender].record_size(header.message_size());
+        self.overall_size.record_size(header.message_size());
+        self.header_size.record_size(header.bytes().len());
     }
 
-    pub fn estimate_size(&self, sender: MemberId) -> usize {
-        let mean = [self.sender_sizes[sender], self.overall_size].into_iter().find(|mean| mean.sample_count > 0);
+    pub fn estimate_size(&self, sender: MemberId, extent: Extent) -> usize {
+        let preferred = if extent == Extent::Header { self.header_size } else { self.sender_sizes[sender] };
+        let mean = [preferred, self.overall_size].into_iter().find(|mean| mean.sample_count > 0);
         mean.map_or(MAX_MESSAGE_SIZE, |mean| mean.size as usize)
     }
 

@@ -368,25 +368,38 @@ impl Binder {
         }
     }
 
-    pub fn bind_explicit(&mut self, table: &mut impl VersionTable, voter: Voter, reference: MessageRef, votes: Votes) {
+    /// Like [`Self::bind_explicit`], but makes no claim. Returns whether the votes wait for their version.
+    pub fn bind_id(
+        &mut self,
+        table: &mut impl VersionTable,
+        voter: Voter,
+        reference: MessageRef,
+        votes: Votes,
+    ) -> bool {
         if let Some(version) = table.locate_version(reference) {
-            return table.count_votes(BoundVotes {
+            table.count_votes(BoundVotes {
                 version,
                 voters: (voter.word(), voter.bit()),
                 votes,
                 has_explicit_id: true,
             });
+            return false;
         }
         if matches!(table.locate_slot(reference.slot), Located::Decided) {
-            return;
+            return false;
         }
         self.get_state(voter);
         if reference.id != MessageId::default() {
             self.add_unknown_id(voter, reference, votes);
         }
-        if let Some(claim) = self
-            .find_or_insert_claim(table, voter, reference.slot, votes)
-            .filter(|claim| claim.explicit_end < reference.slot.end())
+        true
+    }
+
+    pub fn bind_explicit(&mut self, table: &mut impl VersionTable, voter: Voter, reference: MessageRef, votes: Votes) {
+        if self.bind_id(table, voter, reference, votes)
+            && let Some(claim) = self
+                .find_or_insert_claim(table, voter, reference.slot, votes)
+                .filter(|claim| claim.explicit_end < reference.slot.end())
         {
             (claim.explicit_end, claim.query_count) = (reference.slot.end(), 0);
         }

@@ -59,6 +59,12 @@ pub enum Packet {
     Search(SlotRanges),
     /// The answer to the search with this nonce. The responder lacks every searched slot outside these ranges.
     Holdings(SlotRanges),
+    /// Asks for the chains that the receiver has delivered between the two slots of each pair, which have one sender.
+    ChainQuery(Vec<(Slot, Slot)>),
+    /// The last delivery in each of the oldest such chains.
+    Chains(Vec<MessageRef>),
+    /// Like `Pull`, but each response ends before its payload.
+    HeaderPull(Vec<Target>),
 }
 
 impl Packet {
@@ -75,7 +81,9 @@ impl Packet {
             Self::MergedFrame(merged) => merged.part_index < merged.part_count && merged.part_count <= MAX_FRAME_PARTS,
             Self::Query(slots) => slots.len() <= MAX_QUERY_SLOTS,
             Self::Answers(answers) => answers.len() <= MAX_QUERY_SLOTS && answers.iter().all(Answer::is_valid),
-            Self::Pull(targets) => targets.len() <= MAX_PULL_TARGETS,
+            Self::ChainQuery(intervals) => intervals.len() <= MAX_QUERY_SLOTS,
+            Self::Chains(references) => references.len() <= MAX_QUERY_SLOTS,
+            Self::Pull(targets) | Self::HeaderPull(targets) => targets.len() <= MAX_PULL_TARGETS,
             Self::Unavailable(slots) => slots.len() <= MAX_PULL_TARGETS,
             Self::Search(search) => search.ranges.len() <= MAX_SEARCH_RANGES,
             Self::Holdings(holdings) => holdings.ranges.len() <= MAX_SEARCH_RANGES * MAX_HELD_RUNS,
