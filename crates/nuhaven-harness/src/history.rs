@@ -75,6 +75,8 @@ pub struct Catalog {
     indexes: HashMap<MessageId, u32>,
     /// Further signatures by version index. A Byzantine sender can create many valid signatures of one id.
     other_signatures: BTreeSet<(u32, [u8; 64])>,
+    /// The slots of each version's links, if its header is known. A Byzantine sender can pair a slot with any id.
+    link_slots: HashMap<u32, Vec<Slot>>,
 }
 
 impl Catalog {
@@ -90,6 +92,14 @@ impl Catalog {
         }
         self.versions.push(version);
         next_index
+    }
+
+    pub fn set_link_slots(&mut self, index: u32, slots: Vec<Slot>) {
+        self.link_slots.extend((!slots.is_empty()).then_some((index, slots)));
+    }
+
+    pub fn get_link_slots(&self, index: u32) -> &[Slot] {
+        self.link_slots.get(&index).map_or(&[], Vec::as_slice)
     }
 
     /// Returns a copy of a version for each further signature that it was delivered with.

@@ -1,6 +1,6 @@
 //! A gap replaces a delivery only if no reachable honest node retains the message.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -40,13 +40,17 @@ pub(super) fn find_gap_descendants(catalog: &Catalog, gaps: &GapIndex) -> Vec<bo
     )
 }
 
-/// Extends a set of versions by their causal descendants.
+/// Extends a set of versions by their causal descendants. A link makes its message wait for a slot, whatever id it names.
 pub(super) fn mark_descendants(catalog: &Catalog, mut is_descendant: Vec<bool>) -> Vec<bool> {
     let mut has_changed = is_descendant.contains(&true);
     while std::mem::take(&mut has_changed) {
+        let marked = catalog.versions().iter().zip(&is_descendant).filter(|(_, is_marked)| **is_marked);
+        let marked_slots: HashSet<_> = marked.map(|(version, _)| version.slot).collect();
         for (index, version) in catalog.versions().iter().enumerate() {
             let mut parents = version.prev.iter().chain(&version.links).filter_map(|id| catalog.find_index(id));
-            if !is_descendant[index] && parents.any(|parent| is_descendant[parent as usize]) {
+            let cites_marked_slot =
+                || catalog.get_link_slots(index as u32).iter().any(|slot| marked_slots.contains(slot));
+            if !is_descendant[index] && (parents.any(|parent| is_descendant[parent as usize]) || cites_marked_slot()) {
                 (is_descendant[index], has_changed) = (true, true);
             }
         }

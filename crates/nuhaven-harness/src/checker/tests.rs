@@ -383,6 +383,19 @@ fn extends_totality_only_for_descendants_of_a_gap() {
 }
 
 #[test]
+fn link_with_a_false_id_depends_on_its_slot_and_on_no_other() {
+    let fixture = Fixture::new(&[]);
+    let [first, reply, _] = &fixture.workload;
+    for (cited, expected) in [(first.slot, true), (reply.slot.with_index(1), false)] {
+        let mut catalog = crate::history::Catalog::default();
+        catalog.intern(first.clone());
+        let index = catalog.intern(Version { links: vec![MessageId([9; 32])], ..fixture.sign_byzantine(7) });
+        catalog.set_link_slots(index, vec![cited]);
+        assert_eq!(super::gaps::mark_descendants(&catalog, vec![true, false]), [true, expected]);
+    }
+}
+
+#[test]
 fn descendant_of_a_gap_is_due_only_if_its_node_runs_until_the_deadline() {
     let cases: [(_, &[_]); 2] = [(80_000, &[]), (86_000, &[Totality])];
     for (kill_ms, expected) in cases {

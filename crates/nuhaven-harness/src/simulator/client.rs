@@ -279,7 +279,12 @@ impl Client {
         let has_same_signature = |index: &u32| catalog.versions()[*index as usize].signature == header.signature();
         let known_index = catalog.find_index(&header.id()).filter(has_same_signature);
         drop(catalog);
-        known_index.unwrap_or_else(|| environment.catalog.write().intern(Version::from_header(header)))
+        known_index.unwrap_or_else(|| {
+            let mut catalog = environment.catalog.write();
+            let index = catalog.intern(Version::from_header(header));
+            catalog.set_link_slots(index, header.links().map(|link| link.slot).collect());
+            index
+        })
     }
 
     /// Returns `None` until this client has received every link of publication `index`.
