@@ -114,6 +114,15 @@ With the fix of M38, 790 schedules from seed 990001 had three violations:
 
 Each series was stopped with up to eight schedules still running.
 
+## Late deliveries at a069a57
+
+| Seed | Cause |
+|---|---|
+| 1101422 | [M47](bug-M47-abandoned-partial-response.md) |
+| 1101427 | [M48](bug-M48-restart-loop-delays-handshake.md) and [M49](bug-M49-source-delays-trial-pull.md) |
+| 1101708 | [M50](bug-M50-checker-ignores-link-slot.md), a fault of the checker |
+| 1106052, 1106260, 1106330 | No hang. Each has over 100 nodes and a flood, and finishes without a violation after 97 to 135 s of CPU time |
+
 ## The reorderings at a069a57
 
 Each seed was traced in a build that logs every signature and delivery. The fixes were then applied to that commit.

@@ -26,7 +26,7 @@ The backlog and the live traffic need about 3.5 s of the link, so the earlier fa
 
 The open test takes 5.3 s for 4.4 s of payload on 20 Mbit/s, and took 5.7 s with the pulls of 0.3.0. Headers take 5% of the link, and no response can arrive before the third round trip, after the handshake and the
 first frames. That leaves about 5.0 s as the lower bound, by calculation. The rest is lost because the first window overflows the link's queue.
-None of the changes that were tried for [M5](bug-M5-slow-link-collapse.md#second-attempt) took less than 5.2 s with the test's seed.
+None of the changes that were tried for [M5](bug-M5-slow-link-collapse.md#second-attempt) took less than 5.2 s with the test's seed, nor did those of its [third attempt](bug-M5-slow-link-collapse.md#third-attempt).
 
 ## Test
 

@@ -20,6 +20,10 @@ A second developer (model-labelled) checked three ways around that, by reasoning
 - The holder's record of the votes. Votes carry tags of one link and no signature, so they convince nobody else.
 - The sender's word. It makes two reports, and both members can be Byzantine.
 
+A third developer (model-labelled) checked two more, also by reasoning:
+- Members keep the id at which each absent member stopped. They know that position only for their own sample and only from its last frame, and it takes up to one id per member and chain.
+- Members sign their delivery reports, and the holder keeps them. That would convince others, but adds a signature to every frame and hundreds of them to the log for each chain's tip.
+
 ## Test
 
 `known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it`.

@@ -36,7 +36,25 @@ Without the third change, the last row took 2.9 and 3.6 s.
 
 `later_messages_in_a_full_backlog_do_not_delay_the_next_ones`, which failed without the fix.
 
+## Second fix
+
+- Pruned history beyond a quarter of the limit is decided only by its last message, so it was transferred twice. The first pass now pulls only headers, with a new packet of wire version 5.
+  A bare header is accepted only below the floor, since elsewhere a hostile peer could use it to keep the node from echoing.
+- Pulls in flight had a fixed eighth of the limit. They now also take the room that fetched messages leave unused, so the sum is still at most half.
+- The pulls from holders were queued chain by chain. They are now ordered by age like all others.
+
+Simulated seconds for the backlog above on `wan`; one run each. The middle column has the first two changes.
+
+| Backlog | Before | Headers and window | All three, and headers of decided ids |
+|---|---|---|---|
+| Retained, 8 MiB | 5.3 | 4.45 | |
+| Three holders, 16 MiB | 6.55 | 4.8 | |
+| Three holders, 8 MiB | 11.0 | 6.8 | 6.55 |
+| One holder, 8 MiB | | | 6.3 |
+
+The test is `pruned_history_beyond_the_size_limit_is_transferred_about_once`.
+
 ## What remains
 
-A node fetches at most an eighth of its limit per round trip. Pruned history beyond a quarter of the limit is transferred twice, because only its last message confirms it.
-A pull of headers alone would shorten that, but needs a new wire version. The test is `known_issue_m19_small_size_limit_bounds_the_bytes_fetched_per_round_trip`.
+Messages that arrive before those that they cite keep the backlog full, so a node mostly still fetches an eighth of its limit per round trip: 9 MB/s with 8 MiB and 120 ms.
+More in flight could exceed the limit whenever one response is withheld. The test is `known_issue_m19_small_size_limit_bounds_the_bytes_fetched_per_round_trip`.

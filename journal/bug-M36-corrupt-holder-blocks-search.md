@@ -16,13 +16,16 @@ got 150 of 301 updates, while the holder's clients read 298. With a backlog abov
 | 2 | The 60 s for which fetched runs wait for reports ran during any other wait, although only the run at the head is queried. One gap then covered all runs between the bad records. | A gap ends before a run that enough holders may report. That run's timeout starts when it reaches the head. A holder that has been silent for 60 s is not awaited. |
 | 3 | With a small limit, later messages are held as headers and counted as missing. Trial pulls fetched two per second, and each restarted the holder's 60 s. | Payloads without room are *deferred*: they get no trial pull, and a gap ends before them if any member claims them. |
 | 4 | By reading: a holder that had failed for one record counted as failed for slots that it had never been asked for. | A holder that has ever served gets the whole timeout again when a search gains missing slots. Repeated trial pulls choose among all missing runs, not only the last. |
-| 5 | Found with the test of M37: each later message that the holder served restarted its timeout for an unreadable one, which under load may never end. | The holder omits a slot whose reads have failed for 60 s. The searching node asks even serving holders again once its head is that old. |
+| 5 | Found with the test of M37: each later message that the holder served restarted its timeout for an unreadable one, which under load may never end. | The holder omits a slot whose reads have failed for 60 s. The searching node asks even serving holders again once its head is that old, and that request has the record read once more. |
 
 ## What was rejected
 
 - Adding corrupt slots to `list_dropped_indexes`: the holder would stop retrying their repair.
 - A timeout per slot at the searching node, for cause 5. It cannot tell an unreadable record from one that waits at a slow holder, and would bring back M1.
 - A new timeout per search for holders that have never served. A liar would then cost 60 s for every rise of the floor.
+
+A first version also deferred slots of which only the decided id was known. Their headers decide all earlier messages, so a node with a full backlog and one holder then stalled.
+An experiment for M19 showed that before it was released.
 
 ## Tests
 
@@ -32,6 +35,8 @@ Each failed without its fix.
 - `intact_records_between_corrupt_ones_are_delivered_if_a_member_is_offline`: cause 2; 298 instead of 150 of 301 updates.
 - `intact_records_between_unreadable_ones_are_delivered`: causes 2 to 4, with 1 GiB and with 8 MiB.
 - `unreadable_segment_becomes_a_gap_while_its_holder_serves_later_history`: cause 5.
+
+`full_backlog_fetches_the_header_of_a_decided_id` covers the stall of the first version.
 
 ## Cost
 

@@ -69,3 +69,21 @@ A tester of slow links (model-labelled) showed two more cases on real processes,
   `known_issue_m5_maps_after_small_updates_overload_a_slow_link`.
 - At 1 Mbit/s and 55% load, with one map per seven small updates and no fault, the lag grew to 26 to 44 s within 80 s. A map takes longer on the link than the delay before a pull, and
   the second copies keep the link full; that is inferred from counters: `known_issue_m5_maps_among_small_updates_leave_a_slow_link_behind`.
+
+## Third attempt
+
+A trace of the maps after small updates confirms the reading. All maps are requested as if they had 320 bytes, time out, and go to up to four more peers. A responder hands up to 2 MiB per peer to its transport,
+which cannot withdraw them, so the link carries copies of stored messages for two minutes. The counters show most of them as refused, not as duplicates.
+
+Simulated seconds with the tests' seed; one run each. None of these changes passes a test, and none was kept.
+
+| Change | 0.5 Mbit/s (limit 39) | Maps after small updates (42) | Maps among small updates (85) | M12 (5) |
+|---|---|---|---|---|
+| None | 71 | 165 | 110 | 5.3 |
+| No request expires while response bytes arrive and its peer has a partial response | 70 | 133 | 93 | 5.3 |
+| No parallel requests while the window is reduced | 71 | 161 | 110 | 5.3 |
+| Overdue bytes of peers with a partial response count against the whole window | 96 | 111 | 101 | 5.5 |
+| The first two, and four times the delay of a pull while pushes are late | 70 | 133 | 88 | 5.3 |
+
+The first change removes most timeouts and still loses two thirds of the link, so timeouts are not the only cause. By reading, a fix needs a byte limit in each pull that the responder applies,
+and responses that the transport can withdraw. That was not built.
