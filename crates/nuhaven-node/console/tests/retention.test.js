@@ -1,5 +1,6 @@
 // The marks for messages that retention has removed.
 
+/** @import { Page } from "playwright-core" */
 /** @import { NodeProcess } from "./testnet.js" */
 
 import assert from "node:assert/strict";
@@ -11,11 +12,19 @@ import { TIMEOUT_MS, waitUntil } from "./testnet.js";
 const GAP_TIMEOUT_MS = 60000;
 
 /** @param {NodeProcess} node */
-async function restartWithSmallRetention(node) {
+function restartWithSmallRetention(node) {
+  return restartWithRetention(node, 4);
+}
+
+/**
+ * @param {NodeProcess} node
+ * @param {number} sizeMib
+ */
+async function restartWithRetention(node, sizeMib) {
   await node.killProcess();
   writeFileSync(
     node.configFile,
-    readFileSync(node.configFile, "utf8").replace(/max_size_mib = \d+/, "max_size_mib = 4"),
+    readFileSync(node.configFile, "utf8").replace(/max_size_mib = \d+/, `max_size_mib = ${sizeMib}`),
   );
   await node.startProcess();
 }
@@ -110,11 +119,16 @@ testPage("loads skipped messages after the row below them is pruned", async (pag
   await page.locator(`#message-${skippedId}`).waitFor();
 });
 
-testPage("marks nothing as missing after a disk loss if its filter has skipped the pruned messages", async (page) => {
-  for (const node of nodes) await restartWithSmallRetention(node);
+/**
+ * Returns the marks of a filtered page after `pruningNodes` have pruned what it skipped, and its node has lost its disk.
+ * @param {Page} page
+ * @param {NodeProcess[]} pruningNodes
+ */
+async function listMarksAfterDiskLoss(page, pruningNodes) {
+  for (const node of pruningNodes) await restartWithSmallRetention(node);
   await page.goto(`${localNode.api}/#content_type=text/csv`);
   await page.locator(`#message-${await thirdNode.publishMessage("a,b", { contentType: "text/csv" })}`).waitFor();
-  await publishUntilPruned([...nodes]);
+  await publishUntilPruned(pruningNodes);
   // The page has read the status after the pruning, and has then read the log to its end.
   for (const path of ["status", "status", "deliveries", "deliveries"]) await page.waitForResponse(`**/v1/${path}*`);
   await page.locator(`#message-${await thirdNode.publishMessage("c,d", { contentType: "text/csv" })}`).waitFor();
@@ -122,5 +136,15 @@ testPage("marks nothing as missing after a disk loss if its filter has skipped t
   localNode.deleteData();
   await localNode.startProcess();
   await page.locator(`#message-${await thirdNode.publishMessage("e,f", { contentType: "text/csv" })}`).waitFor();
-  assert.deepEqual(await page.locator("#feed .error").allTextContents(), []);
+  return page.locator("#feed .error").allTextContents();
+}
+
+testPage("marks nothing as missing after a disk loss if its filter has skipped the pruned messages", async (page) => {
+  assert.deepEqual(await listMarksAfterDiskLoss(page, [...nodes]), []);
+});
+
+testPage("known_issue_v12 marks skipped messages as missing if only the peers have pruned them", async (page) => {
+  await restartWithRetention(localNode, 20480);
+  const marks = await listMarksAfterDiskLoss(page, nodes.slice(1));
+  assert.match(marks.join(), /^Missing: \d+ message/, "known issue V12 is fixed: expect no mark");
 });
