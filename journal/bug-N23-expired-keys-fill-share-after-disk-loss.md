@@ -13,4 +13,4 @@ Reserving a part of the share for clients would still drop the newest keys, and 
 **Test.** `expired_keys_do_not_fill_their_share_after_a_disk_loss` failed before the fix. On four real processes, the tester's new update and retry both got 201.
 
 **Cost.** This decision uses the wall clock, since a lost disk takes the running time with it. If the clock is ahead, or the node was stopped or the update queued for long, a fetched key can
-end with its message, earlier than it would have without the disk loss. A retry after that is a new update. An unexpired fetched key still gets a whole new age limit.
+end with its message, earlier than it would have without the disk loss. A retry after that is a new update. [U27](bug-U27-disk-loss-restarts-key-lifetime.md) has since ended every fetched key at its timestamp plus the age limit.

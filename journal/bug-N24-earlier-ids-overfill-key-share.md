@@ -1,4 +1,4 @@
-# N24 (open): roster changes during a backlog overfill the key share
+# N24 (partly fixed): roster changes during a backlog overfill the key share
 
 **Found by** a tester of idempotency keys and retention (model-labelled), on real processes. Release 0.3.0 exceeds the size limit too, but keeps publishing.
 
@@ -6,6 +6,16 @@
 
 **Cause.** Each roster change signs the whole backlog again, and `replace_orphans` saves a key for each earlier id. No limit applies to those.
 
-**Possible fix**, not tried. Keep one entry per update and derive its earlier ids' replacements, or sign again only what was sent.
+**Fixed in part.** A full share showed nowhere but in the refused requests. It is now the problem `keys_full` in the status, the log and the metrics.
+`full_key_share_is_a_problem_until_the_limit_is_raised` failed before that.
+
+**Still open.** Every id that an update has had must lead to it, and an id is a hash, so each takes room. Only fewer signatures would help.
+
+| Option, none built | Why not |
+|---|---|
+| Save only the ids that were sent or shown to a client | A client that lists the outbox sees them all. |
+| Drop the earlier ids once the share is full | A 404 for a pending update is a wrong answer, and the publisher needs them to recognize its own messages. `keys_full` is an explicit error. |
+| Leave them out of the share | That is release 0.3.0: the node exceeds its size limit without a bound. |
+| Sign only the send window again, and the rest as it advances | It would leave about one earlier id per update. But the outbox is ordered by `seq` and is one chain, so a new update could not be signed behind those that wait. |
 
 **Test.** `known_issue_n24_earlier_ids_of_pending_updates_overfill_the_key_share` shows the refusal after 300 updates and 10 changes. It does not measure the files.

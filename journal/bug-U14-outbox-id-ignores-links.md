@@ -13,6 +13,7 @@ The links have no form that both have: a request may cite an outbox id, and sign
 | Bind the link ids | Built. It fixes this case, but a queued reply to a queued update then gets 404 once it is saved: `queued_updates_survive_a_restart_and_are_signed_in_order` failed. |
 | Bind the number of links | Not built. It would pass the test and leave the likely case, one text in reply to two messages. |
 | Give each queued update its own id, and keep a table from it to the message | Not built. The table is lost with the disk, so a saved reply could read 404, and a plain retry would get a second outbox id. Both need no misuse of a key. |
+| Add a hash of the links only to the id of a queued reply, and ignore it once that is signed | Not built. The id would change at signing, and a deleted update would still read `saved`. |
 | Let the saved message take precedence | That is U1: the update that is never sent reads `saved` at once. |
 
 **Test.** `known_issue_u14_updates_that_differ_only_in_links_share_an_outbox_id`.

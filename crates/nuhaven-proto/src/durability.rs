@@ -208,7 +208,7 @@ mod tests {
         fn count_free_keys(&mut self) -> u64 {
             u64::MAX
         }
-        fn list_pruned_updates(&mut self, _: &crate::message::Header) -> Vec<(MessageRef, KeyHash)> {
+        fn list_pruned_uses(&mut self, _: Slot, _: KeyHash, _: u64) -> Vec<(MessageRef, KeyHash)> {
             Vec::new()
         }
         fn find_pruned_copy(&mut self, _: Slot, _: Slot) -> Option<(MessageId, bool)> {
@@ -219,6 +219,9 @@ mod tests {
         }
         fn start_lookups(&mut self, _: LookupOwner, _: &[Lookup]) {}
         fn cancel_lookups(&mut self, _: &[LookupOwner]) {}
+        fn predates_saved_keys(&mut self, _: Slot) -> bool {
+            false
+        }
         fn get_pruned_tip(&mut self, _: MemberId) -> Option<crate::message::UpdateDigest> {
             None
         }

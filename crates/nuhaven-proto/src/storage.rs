@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frontier::Frontier;
-use crate::message::{Evidence, Header, Message, UpdateDigest};
+use crate::message::{Evidence, Header, MAX_COPY_OFFSET_MICROS, Message, UpdateDigest};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 
 /// The engine's view of the log.
@@ -32,9 +32,13 @@ pub trait Storage: Send {
     /// Returns the id of the first copy if `reference` is delivered as an alias.
     fn find_duplicate_of(&mut self, reference: MessageRef) -> Option<MessageId>;
 
-    /// Returns the first unexpired [`Record::SavedKey`] with `key_hash`. That of a client takes precedence.
+    /// Returns the unexpired [`Record::SavedKey`] with `key_hash` that no other one [supersedes](SavedKey::supersedes).
+    /// That of a client takes precedence over one that was written within the age limit after it.
     /// Without `may_be_retained`, it reads only the keys of pruned segments.
     fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey>;
+
+    /// Returns whether the delivery in `slot` is of log format 1 or 2, whose keys last as long as their messages.
+    fn predates_saved_keys(&mut self, slot: Slot) -> bool;
 
     /// Returns how many more [`Record::SavedKey`]s fit the size limit. At 0, those that no client caused are dropped.
     fn count_free_keys(&mut self) -> u64;
@@ -67,7 +71,12 @@ pub trait Storage: Send {
 
     /// Lists the pruned deliveries that the log remembers and that `header` may repeat, each with its content key. They
     /// have its sender and its idempotency key, unexpired at its timestamp, and belong to other incarnations.
-    fn list_pruned_updates(&mut self, header: &Header) -> Vec<(MessageRef, KeyHash)>;
+    fn list_pruned_updates(&mut self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
+        self.list_pruned_uses(header.slot(), header.key_hash(), header.timestamp_micros())
+    }
+
+    /// Like [`Self::list_pruned_updates`], for a message that need not be signed yet.
+    fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)>;
 
     /// Returns the id of the first copy of the update in the pruned `slot`, if the log still has it, and whether that
     /// delivery is an alias or has a pruned alias below `end`.
@@ -261,6 +270,7 @@ pub enum FailureCause {
 
 /// The idempotency key of a delivered message of this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredKey", into = "StoredKey")]
 pub struct SavedKey {
     pub key_hash: KeyHash,
     /// The first delivered copy.
@@ -268,9 +278,66 @@ pub struct SavedKey {
     /// The result of [`derive_content_key`].
     pub content_key: KeyHash,
     pub is_from_client: bool,
+    /// That of the message. `None` in log formats 3 and 4, and if a fetched message claims to be from the future.
+    pub timestamp_micros: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredKey {
+    key_hash: KeyHash,
+    reference: MessageRef,
+    content_key: KeyHash,
+    source: StoredKeySource,
+}
+
+/// The first two variants have the encoding of the `bool` that log formats 3 and 4 store.
+#[derive(Serialize, Deserialize)]
+enum StoredKeySource {
+    Fetched,
+    Client,
+    FetchedWithTimestamp(u64),
+    ClientWithTimestamp(u64),
+}
+
+impl From<StoredKey> for SavedKey {
+    fn from(StoredKey { key_hash, reference, content_key, source }: StoredKey) -> Self {
+        let (is_from_client, timestamp_micros) = match source {
+            StoredKeySource::Fetched => (false, None),
+            StoredKeySource::Client => (true, None),
+            StoredKeySource::FetchedWithTimestamp(micros) => (false, Some(micros)),
+            StoredKeySource::ClientWithTimestamp(micros) => (true, Some(micros)),
+        };
+        Self { key_hash, reference, content_key, is_from_client, timestamp_micros }
+    }
+}
+
+impl From<SavedKey> for StoredKey {
+    fn from(SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros }: SavedKey) -> Self {
+        let source = match (is_from_client, timestamp_micros) {
+            (false, None) => StoredKeySource::Fetched,
+            (true, None) => StoredKeySource::Client,
+            (false, Some(micros)) => StoredKeySource::FetchedWithTimestamp(micros),
+            (true, Some(micros)) => StoredKeySource::ClientWithTimestamp(micros),
+        };
+        Self { key_hash, reference, content_key, source }
+    }
 }
 
 impl SavedKey {
+    /// Returns whether this entry replaces `older`, which has the same `key_hash` and `is_from_client` and was saved
+    /// before it. It does if it repeats that entry, or is a later use of the idempotency key and no copy.
+    pub fn supersedes(&self, older: &Self) -> bool {
+        let offset_micros = self.timestamp_micros.zip(older.timestamp_micros).map(|(new, old)| new.abs_diff(old));
+        let is_copy = self.content_key == older.content_key
+            && offset_micros.map_or(self.timestamp_micros.is_none(), |micros| micros <= MAX_COPY_OFFSET_MICROS);
+        self.reference == older.reference || (self.reference.slot > older.reference.slot && !is_copy)
+    }
+
+    /// Returns whether `timestamp_micros` is more than `max_age_micros` after the timestamp of the message.
+    pub fn is_expired_at(&self, timestamp_micros: u64, max_age_micros: u64) -> bool {
+        self.timestamp_micros.is_some_and(|micros| timestamp_micros.saturating_sub(micros) > max_age_micros)
+    }
+
     /// Returns the entry that leads from a message's id to the message that has replaced it, which may be pending.
     pub fn from_replacement(old_id: MessageId, reference: MessageRef) -> Self {
         Self::from_reference(derive_replacement_key(old_id), reference)
@@ -278,7 +345,7 @@ impl SavedKey {
 
     /// Returns an entry whose `key_hash` is derived from a message id, and is no idempotency key.
     pub fn from_reference(key_hash: KeyHash, reference: MessageRef) -> Self {
-        Self { key_hash, reference, content_key: KeyHash::default(), is_from_client: true }
+        Self { key_hash, reference, content_key: KeyHash::default(), is_from_client: true, timestamp_micros: None }
     }
 }
 

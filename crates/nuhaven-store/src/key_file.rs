@@ -19,9 +19,10 @@ use crate::{FileId, StoreError};
 
 const BLOCK_SIZE: u64 = 2 * MAX_SECTOR_SIZE;
 const METADATA_SIZE: usize = (MAX_SECTOR_SIZE - FRAME_SIZE) as usize;
-const MAX_ENCODED_ENTRY_SIZE: usize = 88;
+const MAX_ENCODED_ENTRY_SIZE: usize = 98;
+/// A block with this many entries is full. One of log format 3 or 4 can have more.
 const MAX_BLOCK_ENTRY_COUNT: usize = (METADATA_SIZE - 1) / MAX_ENCODED_ENTRY_SIZE;
-/// Blocks are 87% full.
+/// Blocks are 95% full.
 const ENTRIES_PER_BLOCK: u64 = 39;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,7 +33,7 @@ pub struct KeyEntry {
 }
 
 impl KeyEntry {
-    /// Orders the entries of a file. Only the first unexpired entry with each value is kept.
+    /// Orders the entries of a file. One entry with each value is kept; see [`SavedKey::supersedes`].
     pub fn compute_sort_key(&self, salt: u64) -> (u64, KeyHash, bool) {
         (compute_hash(salt, self.key.key_hash), self.key.key_hash, self.key.is_from_client)
     }
@@ -81,7 +82,8 @@ impl KeyFile {
         for number in self.get_home_block(hash)..self.block_count() {
             let entries = self.read_block(shared, number)?;
             matches.extend(entries.iter().filter(|entry| entry.key.key_hash == key_hash));
-            if entries.get(MAX_BLOCK_ENTRY_COUNT - 1).is_none_or(|last| last.compute_sort_key(shared.salt).0 > hash) {
+            let last = entries.last().filter(|_| entries.len() >= MAX_BLOCK_ENTRY_COUNT);
+            if last.is_none_or(|last| last.compute_sort_key(shared.salt).0 > hash) {
                 break;
             }
         }
@@ -148,9 +150,19 @@ impl KeyFileWriter {
     }
 }
 
-/// Returns the first of `keys` that a client published, or else the first one.
-pub fn select_key(keys: impl IntoIterator<Item = SavedKey>) -> Option<SavedKey> {
-    keys.into_iter().min_by_key(|key| !key.is_from_client)
+/// Selects one of `keys`, which are in the order of their records. See [`nuhaven_proto::storage::Storage::find_saved_key`].
+pub fn select_key(keys: impl IntoIterator<Item = SavedKey>, max_age_micros: u64) -> Option<SavedKey> {
+    let mut selected = [None; 2];
+    for key in keys {
+        let older = selected[usize::from(key.is_from_client)].get_or_insert(key);
+        if key.supersedes(older) {
+            *older = key;
+        }
+    }
+    // A restored backup has the client's key of an earlier use. The holder of a stolen signing key can use any key.
+    let [fetched, from_client] = selected;
+    let fetched_micros = fetched.and_then(|key| key.timestamp_micros).unwrap_or(0);
+    from_client.filter(|key| !key.is_expired_at(fetched_micros, max_age_micros)).or(fetched)
 }
 
 /// Searches the durable, unexpired keys. Without `may_be_retained`, it skips the files of retained segments.
@@ -164,6 +176,7 @@ pub fn find_saved_key(
     let (files, min_micros, mut entries) = (state.log.updates.key_files.clone(), state.min_key_micros, Vec::new());
     // The record of a key can start the segment after that of its delivery.
     let pruned_end = Some(state.retained_segments()[0].offset).filter(|&offset| offset > 0);
+    let max_age_micros = state.max_age_micros;
     drop(state);
     for file in files.iter().filter(|file| may_be_retained || Some(file.offsets.start) <= pruned_end) {
         match file.find_entries(shared, key_hash) {
@@ -174,5 +187,6 @@ pub fn find_saved_key(
         }
     }
     entries.extend(active.into_iter().flatten());
-    Ok(select_key(entries.iter().filter(|entry| entry.saved_at_micros >= min_micros).map(|entry| entry.key)))
+    let unexpired = entries.iter().filter(|entry| entry.saved_at_micros >= min_micros);
+    Ok(select_key(unexpired.map(|entry| entry.key), max_age_micros))
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use nuhaven_proto::MAX_OUTBOX_MESSAGES;
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::message::{Header, compute_fallback_digest};
+use nuhaven_proto::message::compute_fallback_digest;
 use nuhaven_proto::storage::derive_content_key;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
 use serde::{Deserialize, Serialize};
@@ -142,8 +142,7 @@ impl PrunedUpdates {
     }
 
     /// See [`nuhaven_proto::storage::Storage::list_pruned_updates`].
-    pub fn list_candidates(&self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
-        let (slot, key_hash) = (header.slot(), header.key_hash());
+    pub fn list_candidates(&self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)> {
         let (min_slot, max_slot) = Slot::range_of(slot.sender).into_inner();
         let slots = self.slots_by_key.range((key_hash, min_slot)..=(key_hash, max_slot));
         let latest_slots = Vec::from_iter(slots.rev().take(MAX_COPIES_PER_SENDER as usize));
@@ -151,7 +150,7 @@ impl PrunedUpdates {
         let candidates = updates.filter(|&(&other, update)| match slot.chain().cmp(&other.chain()) {
             Ordering::Less => true,
             Ordering::Equal => false,
-            Ordering::Greater => header.timestamp_micros() <= update.expires_at_micros,
+            Ordering::Greater => timestamp_micros <= update.expires_at_micros,
         });
         candidates.map(|(&slot, update)| (MessageRef { slot, id: update.id }, update.content_key)).collect()
     }

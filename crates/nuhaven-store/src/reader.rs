@@ -133,10 +133,7 @@ impl Reader {
 
     /// Returns the log format in which the delivery `id` was recorded, or `None` if it is pruned.
     pub fn find_format_version(&self, id: MessageId) -> Result<Option<u8>, ReadError> {
-        let Some((position, _)) = self.shared.find_delivery(Key::Id(id))? else { return Ok(None) };
-        let find_segment = || self.shared.state.read().find_retained_segment(position);
-        let version = find_segment().map(|segment| self.shared.read_format_version(&segment));
-        Ok(version.filter(|_| find_segment().is_some()).transpose()?)
+        Ok(self.shared.find_format_version(Key::Id(id))?)
     }
 
     /// Returns the `duplicate_of` note of a pruned alias that a retained delivery cites.

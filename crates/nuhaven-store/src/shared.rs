@@ -249,6 +249,14 @@ impl Shared {
         }
     }
 
+    /// Returns the format of the segment that has the retained delivery with `key`.
+    pub fn find_format_version(&self, key: Key) -> Result<Option<u8>, StoreError> {
+        let Some((position, _)) = self.find_delivery(key)? else { return Ok(None) };
+        let find_segment = || self.state.read().find_retained_segment(position);
+        let version = find_segment().map(|segment| self.read_format_version(&segment));
+        version.filter(|_| find_segment().is_some()).transpose()
+    }
+
     pub fn read_format_version(&self, segment: &Segment) -> Result<u8, StoreError> {
         let block = self.open_blocks(segment.file(), 0..segment.size).read_block()?;
         Ok(block.expect("a segment starts with its checkpoint").version())

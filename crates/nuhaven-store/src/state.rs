@@ -430,7 +430,10 @@ impl State {
             LogRecord::Unsaved(reference, None) => _ = self.log.updates.unsaved.remove(&reference),
             LogRecord::SavedKey(key) => {
                 let entry = KeyEntry { key, saved_at_micros: self.log.extension.clock_micros };
-                self.active_keys.entry((key.key_hash, key.is_from_client)).or_insert(entry);
+                let older = self.active_keys.entry((key.key_hash, key.is_from_client)).or_insert(entry);
+                if key.supersedes(&older.key) {
+                    *older = entry;
+                }
             }
             LogRecord::KeyFiles(removed, added) => {
                 let files = &mut self.log.updates.key_files;

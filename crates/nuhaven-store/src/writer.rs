@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
-use nuhaven_proto::message::{Header, Message, UpdateDigest};
+use nuhaven_proto::message::{Message, UpdateDigest};
 use nuhaven_proto::storage::{
     Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, SavedKey, Storage, to_displaced_reference,
 };
@@ -216,7 +216,10 @@ impl Storage for Writer {
             Record::Roster(bytes) => Operation::Record(LogRecord::Permanent(PermanentRecord::Roster(bytes.clone()))),
             Record::Unsaved(reference, update) => Operation::Record(LogRecord::Unsaved(reference, update)),
             Record::SavedKey(key) => {
-                overlay.saved_keys.entry((key.key_hash, key.is_from_client)).or_insert((batch, key));
+                let older = overlay.saved_keys.entry((key.key_hash, key.is_from_client)).or_insert((batch, key));
+                if key.supersedes(&older.1) {
+                    *older = (batch, key);
+                }
                 Operation::Record(LogRecord::SavedKey(key))
             }
             Record::SavedTip(tip) => Operation::Record(LogRecord::SavedTip(tip)),
@@ -279,7 +282,12 @@ impl Storage for Writer {
         self.evict_durable_batches();
         let durable = self.shared.retry_read(|| find_saved_key(&self.shared, key_hash, may_be_retained));
         let pending = [false, true].map(|is_from_client| self.overlay.saved_keys.get(&(key_hash, is_from_client)));
-        select_key(durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key)))
+        let keys = durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key));
+        select_key(keys, self.shared.state.read().max_age_micros)
+    }
+
+    fn predates_saved_keys(&mut self, slot: Slot) -> bool {
+        self.shared.retry_read(|| self.shared.find_format_version(Key::Slot(slot))).is_some_and(|version| version < 3)
     }
 
     fn get_max_age_micros(&mut self) -> u64 {
@@ -349,8 +357,8 @@ impl Storage for Writer {
         self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
     }
 
-    fn list_pruned_updates(&mut self, header: &Header) -> Vec<(MessageRef, KeyHash)> {
-        self.shared.state.read().log.pruned_updates.list_candidates(header)
+    fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)> {
+        self.shared.state.read().log.pruned_updates.list_candidates(slot, key_hash, timestamp_micros)
     }
 
     fn mark_unrepairable(&mut self, reference: MessageRef) {

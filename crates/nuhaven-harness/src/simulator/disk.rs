@@ -214,12 +214,16 @@ impl Storage for ObservedStorage {
         self.writer.count_free_keys()
     }
 
-    fn list_pruned_updates(&mut self, header: &nuhaven_proto::message::Header) -> Vec<(MessageRef, KeyHash)> {
-        self.writer.list_pruned_updates(header)
+    fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)> {
+        self.writer.list_pruned_uses(slot, key_hash, timestamp_micros)
     }
 
     fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
         self.writer.find_pruned_copy(slot, end)
+    }
+
+    fn predates_saved_keys(&mut self, slot: Slot) -> bool {
+        self.writer.predates_saved_keys(slot)
     }
 
     fn get_pruned_tip(&mut self, sender: MemberId) -> Option<nuhaven_proto::message::UpdateDigest> {

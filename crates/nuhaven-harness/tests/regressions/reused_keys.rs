@@ -1,5 +1,8 @@
 //! An update that repeats an expired idempotency key and its content is new, and its own copies are aliases.
 
+use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::simulator::{Action, Packet};
+use nuhaven_proto::engine::PublishError;
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 
@@ -100,4 +103,70 @@ fn known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_equals_a_pr
     let second = deliver_text(&mut run, create_slot(2, 0), Some(first), 4_000_000, "closed");
     assert_eq!(run.find_delivery(1, second.id).unwrap().notes.duplicate_of, None, "precondition: it is a new update");
     assert_eq!(list_originals(&run), [None, None], "known issue U23");
+}
+
+/// The clock of node 0 is an hour ahead at the first use of the key.
+#[test]
+fn update_that_would_be_hidden_after_a_clock_step_is_refused() {
+    let mut run = Script::new(10).with_retention(5000, &Vec::from_iter(1..10)).start_run();
+    let content = Content { key_hash: KeyHash::from_key(b"route-9"), payload: "closed".into(), ..Content::default() };
+    let publish_at = |run: &mut Run, hours| {
+        run.simulation.get_engine(0).publish_written_at(Default::default(), content.clone(), to_micros(hours))
+    };
+    let first_id = publish_at(&mut run, 2).unwrap().reference.id;
+    run.run_for(4 * TOTALITY_MS);
+    run.apply_operations(&[Kill, Restart], &[0]);
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!(publish_at(&mut run, 1).err(), Some(PublishError::KeyRemembered(first_id)));
+    publish_at(&mut run, 3).unwrap();
+    run.run_for(TOTALITY_MS);
+    assert_eq!(list_originals(&run), [None, None]);
+}
+
+fn drop_packets_with(run: &mut Run, bytes: Vec<u8>) {
+    let filter = move |packet: &Packet| memchr::memmem::find(&packet.bytes, &bytes).is_none();
+    run.simulation.set_packet_filter(Some(Box::new(filter)));
+}
+
+/// Node 0 has a copy of a saved update pending for longer than its age limit, and then delivers another copy.
+#[test]
+fn update_with_a_pending_copy_keeps_the_id_of_its_first_copy() {
+    let mut script = Script::new(10).with_retention(5000, &Vec::from_iter(1..10));
+    let publication = script.add_publication(100, 0, &[]);
+    let mut run = script.start_run();
+    run.run_for(4 * TOTALITY_MS);
+    let first = run.get_publication(0, publication).header.clone();
+    assert_eq!(run.simulation.get_engine(0).find_published(first.key_hash()), None, "precondition: the key expires");
+    let (timestamp_micros, content_type) = (first.timestamp_micros(), first.content_type().to_owned());
+    let payload = run.simulation.scenario().generate_payload(publication);
+    let content = Content { key_hash: first.key_hash(), content_type, payload, ..Content::default() };
+    let engine = run.simulation.get_engine(0);
+    let pending = engine.publish_written_at(Default::default(), content.clone(), timestamp_micros).unwrap();
+    let signature = engine.read_pending(pending.reference.id).unwrap().header().signature();
+    drop_packets_with(&mut run, signature.into());
+    let slot = Slot { seq: Seq::new(1, first.slot().seq.incarnation() + INCARNATION_STEP, 0), ..first.slot() };
+    let draft = Draft { slot, prev: Some(first.reference()), timestamp_micros, content, ..Draft::default() };
+    let copy = run.inject_draft(draft);
+    run.run_for(3000);
+    assert_eq!(run.find_delivery(0, copy.id).unwrap().notes.duplicate_of, Some(first.id()), "precondition");
+    assert_eq!(run.simulation.get_engine(0).find_published(first.key_hash()).unwrap().reference, first.reference());
+}
+
+#[test]
+#[should_panic(expected = "known issue U28")]
+fn known_issue_u28_earlier_id_expires_while_its_update_is_pending() {
+    let mut script = Script::new(10).with_retention(5000, &[]);
+    let publication = script.add_publication(100, 0, &[]);
+    let mut run = script.start_run();
+    let payload = run.simulation.scenario().generate_payload(publication);
+    drop_packets_with(&mut run, payload.into());
+    run.run_until(1000);
+    let first_id = run.simulation.get_engine(0).list_pending()[0].id();
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    run.run_for(2000);
+    assert!(run.simulation.get_engine(0).find_replacement(first_id).is_some(), "precondition: it is signed again");
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_engine(0).list_pending().len(), 1, "precondition: the update is pending");
+    assert!(run.simulation.get_engine(0).find_replacement(first_id).is_some(), "known issue U28");
 }

@@ -90,7 +90,7 @@ impl From<PublishError> for ApiError {
             PublishError::Revoked(_) => Self::new(403, "revoked", error),
             PublishError::Equivocated => Self::new(403, "equivocated", error),
             PublishError::UnknownLink(_) => Self::new(422, "unknown_link", error),
-            PublishError::KeyReused(_) => Self::new(422, "key_reused", error),
+            PublishError::KeyReused(_) | PublishError::KeyRemembered(_) => Self::new(422, "key_reused", error),
             PublishError::Damaged(_) => Self::new(500, "outcome_unknown", error),
             PublishError::UnverifiableRetry { .. } => Self::new(500, "unverifiable_retry", error),
             PublishError::QuotaExceeded { retry_after, .. } => {

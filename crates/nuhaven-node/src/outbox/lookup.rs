@@ -1,14 +1,14 @@
 //! Finds the message that carries an update. These methods run on the engine thread, so the message cannot move from
 //! the engine to the log during a search.
 
+use std::collections::HashSet;
+
 use nuhaven_proto::engine::{Engine, FailedUpdate, PublishError, PublishState, Published};
 use nuhaven_proto::message::Content;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
 use nuhaven_store::ReadError;
 
 use super::{Outbox, QueuedUpdate, UNKNOWN_SLOT, create_key_only_id, get_outbox_id, is_matching_id, parse_outbox_id};
-
-const MAX_REPLACEMENT_DEPTH: usize = 64;
 
 impl Outbox {
     /// Returns the id of the message that now carries the update `id`, or `id` if there is none.
@@ -17,7 +17,8 @@ impl Outbox {
             return Ok(reference.id);
         }
         // Two copies replace each other if the original is delivered after all.
-        for _ in 0..MAX_REPLACEMENT_DEPTH {
+        let mut visited_ids = HashSet::new();
+        while visited_ids.insert(id) {
             match engine.find_replacement(id).map(|new| new.id).or(self.replacements.find_new_id(id)) {
                 Some(new_id) if self.reader.find_by_id(id)?.is_none() => id = new_id,
                 _ => break,
@@ -30,7 +31,7 @@ impl Outbox {
     pub fn is_published_again(&self, engine: &mut Engine, update: &QueuedUpdate) -> bool {
         !update.is_waiting()
             && !update.has_key_conflict()
-            && engine.find_published(update.key_hash).is_some_and(|published| {
+            && engine.find_published_at(update.key_hash, update.metadata.timestamp_micros).is_some_and(|published| {
                 published.state != PublishState::Restored
                     && self.read_outbox_id(engine, published.reference.id) == Some(update.outbox_id)
             })
@@ -60,7 +61,7 @@ impl Outbox {
         content: &mut Content,
     ) -> Result<Result<Option<Published>, PublishError>, ReadError> {
         self.resolve_content(engine, content, update.metadata.bare_key_hash)?;
-        Ok(engine.find_same_update(content))
+        Ok(engine.find_same_update(content, update.metadata.timestamp_micros))
     }
 
     fn resolve_link(&self, engine: &mut Engine, id: MessageId) -> Result<Option<MessageRef>, ReadError> {

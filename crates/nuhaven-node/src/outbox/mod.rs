@@ -112,11 +112,14 @@ impl Outbox {
         let is_behind_queue = queue_error.is_some();
         let (reply, outcome) = tokio::sync::oneshot::channel();
         let submission = self.handle.call(move |event_loop| {
-            let engine = event_loop.engine();
+            let (unix_micros, engine) = (event_loop.now().unix_micros, event_loop.engine());
             outbox.resolve_content(engine, &mut content, bare_key_hash)?;
             let key_hash = content.key_hash;
             // Only a retry or a refusal may overtake a queued update.
-            if !is_behind_queue || engine.find_published(key_hash).is_some() || engine.get_send_error().is_some() {
+            if !is_behind_queue
+                || engine.find_published_at(key_hash, unix_micros).is_some()
+                || engine.get_send_error().is_some()
+            {
                 event_loop.publish(content, timeout, reply);
             }
             Ok::<_, ReadError>(key_hash)

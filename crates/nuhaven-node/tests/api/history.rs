@@ -24,6 +24,12 @@ impl Incarnation {
         Self { key: read_key(&config.key_file).unwrap(), draft: Draft { federation, slot, ..Draft::default() } }
     }
 
+    /// The default timestamp is 0, at which the key of a fetched message has expired.
+    pub fn with_present_time(mut self) -> Self {
+        self.draft.timestamp_micros = jiff::Timestamp::now().as_microsecond() as u64;
+        self
+    }
+
     pub fn sign_content(&mut self, content: Content) -> Message {
         self.draft.content = content;
         let message = self.draft.sign(&self.key).unwrap();

@@ -284,7 +284,7 @@ fn known_issue_u4_volume_snapshot_revives_a_deleted_update_if_nothing_was_publis
 #[test]
 fn queued_retry_finds_an_idempotency_key_of_release_0_1_0() {
     let mut network = Network::create(2, |_| {});
-    let message = Incarnation::new(&network, 0, 1).sign_text("closed");
+    let message = Incarnation::new(&network, 0, 1).with_present_time().sign_text("closed");
     write_deliveries(&network.nodes[1], &[(&message, Default::default())]);
     network.nodes[0].start();
     let id = queue_update(&network.nodes[0], "closed");

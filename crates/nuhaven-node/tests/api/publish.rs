@@ -239,7 +239,7 @@ fn idempotency_keys_belong_to_one_token_and_survive_a_new_secret() {
 #[test]
 fn stored_key_without_a_token_answers_retries() {
     let mut network = Network::create(2, |_| {});
-    let message = Incarnation::new(&network, 0, 1).sign_text("closure-17");
+    let message = Incarnation::new(&network, 0, 1).with_present_time().sign_text("closure-17");
     write_deliveries(&network.nodes[0], &[(&message, DeliveryNotes::default())]);
     network.start_stopped_nodes();
     let retry = || network.nodes[0].post("/v1/messages").header("idempotency-key", "closure-17");

@@ -14,7 +14,7 @@ fn create_network() -> Network {
     Network::create(2, |node| node.config.retention.max_size_mib = 1)
 }
 
-fn prune_message(node: &Node, id: &str) {
+pub fn prune_message(node: &Node, id: &str) {
     while node.get(&format!("/v1/messages/{id}")).send().unwrap().status() == 200 {
         node.publish([1; 65_536]);
     }

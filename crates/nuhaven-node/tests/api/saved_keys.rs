@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_client::types::{MessageState, Receipt, Status};
 use nuhaven_proto::message::{Content, Message};
 use nuhaven_proto::storage::{Record, SavedKey, Storage};
 use nuhaven_proto::types::{KeyHash, MessageRef};
@@ -10,8 +10,9 @@ use nuhaven_store::MemoryFileSystem;
 
 use crate::aliases::create_plain;
 use crate::history::{Incarnation, append_records, get_id, write_deliveries};
-use crate::network::{Network, RequestExt};
+use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_request, get_entry};
+use crate::retries::prune_message;
 
 /// 1 MiB has room for 1,872 keys.
 const EXCESS_KEY_COUNT: u32 = 2000;
@@ -37,9 +38,8 @@ fn recover_messages(network: &mut Network, messages: &[Message]) {
     network.nodes[0].wait_for_delivery(&get_id(messages.last().unwrap()));
 }
 
-/// Returns the status of a lookup by outbox id after a disk loss. With `is_key_reused`, an update of
-/// `first_age` has the same key.
-fn look_up_after_disk_loss(is_key_reused: bool, first_age: Duration) -> u16 {
+/// Returns a stopped network with empty disks, and the content and outbox id of the request "closed" at node 0.
+fn create_network_with_content() -> (Network, Content, String) {
     let mut network = create_network();
     network.start_stopped_nodes();
     // The key hash and the outbox id depend on the token, so a real request supplies them.
@@ -53,14 +53,24 @@ fn look_up_after_disk_loss(is_key_reused: bool, first_age: Duration) -> u16 {
         node.stop();
         node.file_system = MemoryFileSystem::default();
     }
+    (network, content, receipt.outbox_id)
+}
 
+fn publish_text(node: &Node, text: &str) -> String {
+    create_request(node, text, "timeout_ms=50000").expect_json::<Receipt>(201).id
+}
+
+/// Returns the status of a lookup by outbox id after a disk loss. With `is_key_reused`, an update of
+/// `first_age` has the same key.
+fn look_up_after_disk_loss(is_key_reused: bool, first_age: Duration) -> u16 {
+    let (mut network, content, outbox_id) = create_network_with_content();
     let mut sender = Incarnation::new(&network, 0, 1);
     sender.draft.timestamp_micros = compute_timestamp_micros(first_age);
     let key_hash = if is_key_reused { content.key_hash } else { KeyHash::from_key(b"other") };
     let expired = sender.sign_content(Content { key_hash, payload: "open".into(), ..content.clone() });
     sender.draft.timestamp_micros = compute_timestamp_micros(Duration::ZERO);
     recover_messages(&mut network, &[expired, sender.sign_content(content)]);
-    network.nodes[0].get(&format!("/v1/outbox/{}", receipt.outbox_id)).send().unwrap().status().as_u16()
+    network.nodes[0].get(&format!("/v1/outbox/{outbox_id}")).send().unwrap().status().as_u16()
 }
 
 #[test]
@@ -70,24 +80,124 @@ fn disk_loss_does_not_restore_the_expired_use_of_a_key() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U24")]
-fn known_issue_u24_disk_loss_restores_a_key_that_expired_under_a_lower_age_limit() {
+fn disk_loss_does_not_restore_a_key_that_expired_under_a_lower_age_limit() {
     let first_age = Duration::from_hours(24);
     assert_eq!(look_up_after_disk_loss(false, first_age), 200, "precondition: an outbox id survives a disk loss");
-    assert_ne!(
-        look_up_after_disk_loss(true, first_age),
-        404,
-        "known issue U24: the outbox id of a saved update is unknown"
-    );
+    assert_eq!(look_up_after_disk_loss(true, first_age), 200, "the outbox id of a saved update is unknown");
+}
+
+#[test]
+fn retry_and_reply_find_the_last_fetched_use_of_a_key_after_it_is_pruned() {
+    let (mut network, content, outbox_id) = create_network_with_content();
+    let mut sender = Incarnation::new(&network, 0, 1);
+    let uses = [(72, "open"), (48, "closed"), (24, "closed")].map(|(hours, text)| {
+        sender.draft.timestamp_micros = compute_timestamp_micros(Duration::from_hours(hours));
+        sender.sign_content(Content { payload: text.into(), ..content.clone() })
+    });
+    recover_messages(&mut network, &uses);
+    let (node, last_id) = (&network.nodes[0], get_id(&uses[2]));
+    assert_eq!(publish_text(node, "closed"), last_id);
+    prune_message(node, &last_id);
+    assert_eq!(publish_text(node, "closed"), last_id);
+    create_request(node, "closed", "").body("open").expect_problem(422, "key_reused");
+    let reply: Receipt = create_request(node, "detour", &format!("timeout_ms=50000&link={outbox_id}")).expect_json(201);
+    network.nodes[1].wait_for_delivery(&reply.id);
+    let records = network.nodes[1].get("/v1/deliveries?last=1").read_deliveries();
+    assert_eq!(Vec::from_iter(records.flat_map(|record| record.links)), [last_id]);
+}
+
+/// The first key is fetched shortly before its expiry, and the second long after it.
+#[test]
+fn fetched_key_expires_an_age_limit_after_its_timestamp() {
+    let max_age = nuhaven_store::Config::new(1).max_age;
+    for age in [max_age - Duration::from_secs(5), EXPIRED_AGE] {
+        let (mut network, content, _) = create_network_with_content();
+        let mut sender = Incarnation::new(&network, 0, 1);
+        sender.draft.timestamp_micros = compute_timestamp_micros(age);
+        let first = sender.sign_content(content);
+        recover_messages(&mut network, std::slice::from_ref(&first));
+        wait_until("the expiry", || compute_timestamp_micros(max_age) > sender.draft.timestamp_micros + 100_000);
+        let second_id = publish_text(&network.nodes[0], "closed");
+        assert_ne!(second_id, get_id(&first), "age {age:?}");
+        assert_eq!(publish_text(&network.nodes[0], "closed"), second_id);
+        network.nodes[1].wait_for_delivery(&second_id);
+        assert_eq!(network.nodes[1].get("/v1/deliveries").read_ids(), [get_id(&first), second_id]);
+    }
+}
+
+/// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.
+fn assert_restore_revives_no_key(is_stopped: bool) {
+    const MAX_AGE: Duration = Duration::from_secs(20);
+    let mut network = Network::create(4, |_| {});
+    network.nodes[0].config.retention.max_age_hours = MAX_AGE.as_secs_f64() / 3600.0;
+    network.start_stopped_nodes();
+    let mut ids = Vec::from(["closed", "full"].map(|text| publish_text(&network.nodes[0], text)));
+    if is_stopped {
+        network.nodes[0].stop();
+    }
+    let backup = network.nodes[0].file_system.take_snapshot();
+    network.start_stopped_nodes();
+    // The key of "closed" is used again, and that of "full" only expires.
+    network.nodes[0].wait_for_status(&format!("/v1/messages/{}", ids[1]), 404);
+    let reused: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=50000").body("open").expect_json(201);
+    network.nodes[0].stop();
+    network.nodes[0].file_system.restore_snapshot(&backup);
+    network.start_stopped_nodes();
+    network.nodes[0].wait_for_delivery(&reused.id);
+    assert_eq!(get_entry(&network.nodes[0], &reused.outbox_id).receipt.id, reused.id);
+    ids.extend([reused.id, publish_text(&network.nodes[0], "full")]);
+    network.nodes[1].wait_for_delivery(&ids[3]);
+    assert_eq!(network.nodes[1].get("/v1/deliveries").read_ids(), ids);
+}
+
+#[test]
+fn restored_backup_revives_no_expired_key() {
+    assert_restore_revives_no_key(true);
+}
+
+#[test]
+fn restored_snapshot_of_a_running_node_revives_no_expired_key() {
+    assert_restore_revives_no_key(false);
+}
+
+#[test]
+fn first_id_leads_to_an_update_that_was_signed_a_hundred_times() {
+    let mut network = create_network();
+    let copies = Vec::from_iter((1..=100).map(|number| Incarnation::new(&network, 0, number).sign_text("closed")));
+    let replacements =
+        copies.windows(2).map(|pair| SavedKey::from_replacement(pair[0].header().id(), pair[1].header().reference()));
+    append_records(&network.nodes[0], replacements.map(Record::SavedKey));
+    recover_messages(&mut network, &copies[99..]);
+    assert_eq!(get_entry(&network.nodes[0], &get_id(&copies[0])).receipt.id, get_id(&copies[99]));
+}
+
+fn append_keys(node: &Node, key_count: u32) {
+    let create_key = |number: u32| {
+        Record::SavedKey(SavedKey::from_reference(KeyHash::from_key(&number.to_le_bytes()), MessageRef::default()))
+    };
+    append_records(node, (0..key_count).map(create_key));
+}
+
+#[test]
+fn full_key_share_is_a_problem_until_the_limit_is_raised() {
+    let mut network = create_network();
+    append_keys(&network.nodes[0], EXCESS_KEY_COUNT);
+    network.start_stopped_nodes();
+    let has_problem = |node: &Node| {
+        node.get("/v1/status").expect_json::<Status>(200).problems.iter().any(|problem| problem.kind == "keys_full")
+    };
+    wait_until("the problem", || has_problem(&network.nodes[0]));
+    network.nodes[0].stop();
+    network.nodes[0].config.retention.max_size_mib = 2;
+    network.start_stopped_nodes();
+    network.nodes[0].publish("closed");
+    assert!(!has_problem(&network.nodes[0]));
 }
 
 /// Returns whether node 0 refuses, sends or fails an update that is queued while it has `key_count` keys.
 fn resolves_queued_update(key_count: u32) -> bool {
     let mut network = create_network();
-    let create_key = |number: u32| {
-        Record::SavedKey(SavedKey::from_reference(KeyHash::from_key(&number.to_le_bytes()), MessageRef::default()))
-    };
-    append_records(&network.nodes[0], (0..key_count).map(create_key));
+    append_keys(&network.nodes[0], key_count);
     network.nodes[0].start();
     let response = create_request(&network.nodes[0], "closed", "timeout_ms=0").send().unwrap();
     if response.status() == 429 {

@@ -102,6 +102,11 @@ pub enum PublishError {
     UnknownLink(MessageId),
     #[error("the idempotency key belongs to message {0}, which has other content")]
     KeyReused(MessageId),
+    #[error(
+        "the idempotency key has expired, but by the timestamps the members would take this update for a copy of \
+         message {0}; use another key"
+    )]
+    KeyRemembered(MessageId),
     #[error("the idempotency key belongs to message {0}, which is damaged on disk, so its content cannot be compared")]
     Damaged(MessageId),
     #[error(
@@ -186,6 +191,7 @@ impl Problem {
             Self::NoQuorum { .. } => "no_quorum",
             Self::RosterFork(_) => "roster_fork",
             Self::CannotSign(PublishError::Equivocated) => "equivocated",
+            Self::CannotSign(PublishError::KeysFull) => "keys_full",
             Self::CannotSign(_) => "revoked",
             Self::WindowExhausted => "window_exhausted",
             Self::OutboxStalled(_) => "outbox_stalled",

@@ -37,7 +37,7 @@ impl Engine {
         content.record_request();
         self.check_outbox();
         self.publisher.update_links(self.durability.log(), self.broadcast.frontier(), &mut content.links);
-        if let Some(published) = self.find_same_update(&content)? {
+        if let Some(published) = self.find_same_update(&content, timestamp_micros)? {
             return Ok(published);
         }
         self.publisher.check_signing_key(&self.rosters, &self.broadcast)?;
@@ -58,14 +58,28 @@ impl Engine {
         Ok(published)
     }
 
-    /// Returns this node's saved or pending copy of `content`, or `None` if its idempotency key is unused.
-    pub fn find_same_update(&mut self, content: &Content) -> Result<Option<Published>, PublishError> {
-        self.publisher.find_requested_update(self.durability.log(), self.broadcast.frontier(), content)
+    /// Returns this node's saved or pending copy of `content`, or `None` if its idempotency key is unused at `timestamp_micros`.
+    pub fn find_same_update(
+        &mut self,
+        content: &Content,
+        timestamp_micros: u64,
+    ) -> Result<Option<Published>, PublishError> {
+        self.publisher.find_requested_update(
+            self.durability.log(),
+            self.broadcast.frontier(),
+            content,
+            timestamp_micros,
+        )
     }
 
     /// Returns this node's saved or pending message with the idempotency key.
     pub fn find_published(&mut self, key_hash: KeyHash) -> Option<Published> {
-        self.publisher.find_published(self.durability.log(), key_hash)
+        self.find_published_at(key_hash, 0)
+    }
+
+    /// Like [`Self::find_published`], unless the key has expired for an update that is written at `timestamp_micros`.
+    pub fn find_published_at(&mut self, key_hash: KeyHash, timestamp_micros: u64) -> Option<Published> {
+        self.publisher.find_published(self.durability.log(), key_hash, timestamp_micros)
     }
 
     /// Returns this node's own message with this id, unless its delivery is durable.
@@ -250,6 +264,7 @@ impl Engine {
     pub(super) fn maintain_outbox(&mut self, queues: &dyn SendQueues) {
         let now = self.now.monotonic;
         self.check_outbox();
+        self.publisher.are_keys_full = self.publisher.check_key_room(self.durability.log()).is_err();
         let unreadable = self.publisher.poll_repair_requests(now);
         if !unreadable.is_empty() {
             let sources = self.broadcast.samples().current().members().sample(&mut self.rng, OWN_CHAIN_SOURCE_COUNT);

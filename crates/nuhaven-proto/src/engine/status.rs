@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Counters, Engine, Mode, NodeState, PeerStatus, Problem, Status};
+use super::{Counters, Engine, Mode, NodeState, PeerStatus, Problem, PublishError, Status};
 use crate::roster::RosterHistory;
 use crate::types::{MemberId, MessageId, Slot};
 
@@ -121,6 +121,7 @@ impl Engine {
             self.broadcast.has_window_room(*Slot::range_of(self.member_id).end(), self.publisher.signing_key());
         let problems = [
             self.get_send_error().map(Problem::CannotSign),
+            self.publisher.are_keys_full.then_some(Problem::CannotSign(PublishError::KeysFull)),
             self.find_roster_fork().map(Problem::RosterFork),
             (voting_count < required_count).then_some(Problem::NoQuorum { voting_count, sample_size, required_count }),
             (!has_window_room).then_some(Problem::WindowExhausted),

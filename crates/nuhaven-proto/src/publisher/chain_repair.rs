@@ -216,7 +216,9 @@ impl Publisher {
         let saved_copy = self.find_saved_copy(context.log, header);
         let content = read_content(context, orphan, new_references, stranded, saved_copy.is_some());
         if !orphan.is_from_client {
-            let copy = content.ok().and_then(|content| self.find_same_update(context.log, &content).ok()?);
+            let copy = content
+                .ok()
+                .and_then(|content| self.find_same_update(context.log, &content, header.timestamp_micros()).ok()?);
             return Ok(copy.filter(|copy| copy.state != PublishState::Restored));
         }
         // Two pending messages of clients have one key only if a crash has interrupted `replace_orphans`.
@@ -247,7 +249,10 @@ impl Publisher {
         if later_chains.any(|chain| context.log.storage.get_retention_floor(chain.last) > 0) {
             return Err(FailureCause::UnknownOutcome);
         }
-        let restored = content.as_ref().ok().and_then(|content| self.find_same_update(context.log, content).ok()?);
+        let restored = content
+            .as_ref()
+            .ok()
+            .and_then(|content| self.find_same_update(context.log, content, header.timestamp_micros()).ok()?);
         let is_outdated = self.is_outdated(orphan);
         Ok(Some(match restored.and_then(|copy| self.outbox.get_mut(copy.reference.slot.seq)) {
             // A restored message with the same content takes over.

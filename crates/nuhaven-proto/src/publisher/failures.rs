@@ -68,8 +68,9 @@ impl Publisher {
     pub(super) fn fail_damaged_messages(&mut self, log: &mut Log) {
         for (id, (slot, key_hash)) in std::mem::take(&mut self.damaged_messages) {
             let reference = MessageRef { slot, id };
-            let mut has_copy =
-                |key_hash| self.find_published(log, key_hash).is_some_and(|copy| copy.state != PublishState::Restored);
+            let mut has_copy = |key_hash| {
+                self.find_published(log, key_hash, 0).is_some_and(|copy| copy.state != PublishState::Restored)
+            };
             if let Some(key_hash) = key_hash.filter(|&key_hash| !has_copy(key_hash)) {
                 self.record_failure(log, reference, key_hash, None, FailureCause::Damaged);
             } else {

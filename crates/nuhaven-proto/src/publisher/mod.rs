@@ -98,6 +98,8 @@ pub struct Publisher {
     /// The updates that earlier processes have accepted.
     earlier_updates: OutdatedUpdates,
     outdated_updates: OutdatedUpdates,
+    /// Whether this process has recorded that another data directory was in use before it.
+    is_restore_marked: bool,
     /// The messages that an earlier process has marked with [`Origin::Retired`].
     retired_ids: BTreeSet<MessageId>,
     outbox: Outbox,
@@ -123,6 +125,8 @@ pub struct Publisher {
     pub last_recovered_seq: Option<Seq>,
     pub events: Vec<Event>,
     pub signed_count: u64,
+    /// Whether [`Self::check_key_room`] has failed in the last maintenance pass.
+    pub are_keys_full: bool,
 }
 
 impl Publisher {
@@ -144,6 +148,7 @@ impl Publisher {
             last_recovered_incarnation: recovered.last_incarnation.map(|seq| Slot { sender: member_id, seq }),
             earlier_updates: OutdatedUpdates { last_incarnation: recovered.last_incarnation, ..outdated_updates },
             outdated_updates,
+            is_restore_marked: false,
             retired_ids: retired.map(|(reference, _)| reference.id).collect(),
             outbox: Outbox::default(),
             window: SendWindow::default(),
@@ -162,6 +167,7 @@ impl Publisher {
             last_recovered_seq: None,
             events: Vec::new(),
             signed_count: 0,
+            are_keys_full: false,
         };
         for header in recovered.messages.iter().filter(|header| header.slot().sender == member_id) {
             publisher.restore_pending(Pending::new(
@@ -303,10 +309,8 @@ impl Publisher {
                 max_bytes: MAX_OUTBOX_BYTES,
             });
         }
-        // Each pending message needs a key once it is delivered.
-        if context.log.storage.count_free_keys() <= message_count as u64 {
-            return Err(PublishError::KeysFull);
-        }
+        self.check_key_room(context.log)?;
+        self.check_pruned_uses(context, &content, timestamp_micros)?;
         if !self.try_admit(context, content.payload.len()) {
             return Err(PublishError::Overloaded);
         }
@@ -317,6 +321,11 @@ impl Publisher {
         self.save_request(context.log, &content, published.reference);
         self.discard_failed(context.log, content.key_hash);
         Ok(published)
+    }
+
+    /// Each pending message needs a key once it is delivered.
+    pub fn check_key_room(&self, log: &mut Log) -> Result<(), PublishError> {
+        if log.storage.count_free_keys() <= self.outbox.len() as u64 { Err(PublishError::KeysFull) } else { Ok(()) }
     }
 
     /// Storing what cannot be sent would take the CPU and the disk that the deliveries need. The limit lasts while it
@@ -466,11 +475,8 @@ impl Publisher {
         }
         self.close_slot(now, limits, log, slot.seq, id);
         log.append(Record::Delivery(header, notes));
-        // Saving the key of a fetched message would restart its lifetime, even if it expired before the disk loss.
-        let age_micros = notes.delivered_at_micros.saturating_sub(header.timestamp_micros());
-        if is_from_client || age_micros <= log.storage.get_max_age_micros() {
-            updates::save_key(log, header.key_hash(), digest, original.unwrap_or(header.reference()), is_from_client);
-        }
+        let update = (original.unwrap_or(header.reference()), digest);
+        self.save_key(log, notes.delivered_at_micros, header, update, is_from_client);
         let new =
             original.map(|reference| Published { reference, batch: log.request_sync(), state: PublishState::Saved });
         self.events.extend(new.map(|new| Event::Replaced { old: id, new }));
@@ -506,7 +512,7 @@ impl Publisher {
             if is_saved {
                 self.close_slot(now, limits, log, seq, header.id());
                 let digest = self.compute_digest(log, &header);
-                updates::save_key(log, header.key_hash(), digest, header.reference(), is_from_client);
+                self.save_key(log, header.timestamp_micros(), &header, (header.reference(), digest), is_from_client);
                 log.append(Record::Unsaved(header.reference(), None));
             } else if let Some(id) = last_id.filter(|_| seq == last) {
                 self.close_slot(now, limits, log, seq, id);

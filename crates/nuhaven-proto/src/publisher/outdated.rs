@@ -5,10 +5,11 @@
 //! the other directory's message, so no crash leaves that message in the log without it.
 
 use super::outbox::Pending;
+use super::updates::find_reference;
 use super::{Publisher, find_replacement};
 use crate::durability::Log;
-use crate::storage::{OutdatedUpdates, Record, Recovered};
-use crate::types::{MemberId, MessageId, Slot};
+use crate::storage::{OutdatedUpdates, Record, Recovered, SavedKey, derive_content_key};
+use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 
 /// Returns the log's last [`Record::Outdated`]. Log formats 1 to 3 have none, so their last incarnation is outdated if
 /// it does not follow every delivered one.
@@ -27,6 +28,22 @@ pub fn restore_outdated_updates(member_id: MemberId, recovered: &Recovered) -> O
         last_incarnation: recovered.last_incarnation.filter(|&seq| is_outdated(Slot { sender: member_id, seq })),
         queue_end: 0,
     })
+}
+
+/// Records that the log's clock has missed some time after the own message in `last`. The entry outlives that message's key.
+fn mark_restore(log: &mut Log, last: Slot) {
+    let key = SavedKey::from_reference(derive_restore_key(), MessageRef { slot: last, ..MessageRef::default() });
+    // An entry supersedes only one with another content key.
+    log.append(Record::SavedKey(SavedKey { content_key: KeyHash::from_key(&last.seq.0.to_le_bytes()), ..key }));
+}
+
+/// Returns whether this member has used another data directory since the own message in `slot`.
+pub fn precedes_restore(log: &mut Log, slot: Slot) -> bool {
+    find_reference(log, derive_restore_key()).is_some_and(|last| slot <= last.slot)
+}
+
+fn derive_restore_key() -> KeyHash {
+    derive_content_key(blake3::derive_key("nuhaven 1 restore", &[]))
 }
 
 impl Publisher {
@@ -58,7 +75,15 @@ impl Publisher {
         if own_slots.into_iter().flatten().any(|own| own.chain() == slot.chain()) {
             updates.last_incarnation = self.outdated_updates.last_incarnation;
         }
-        if updates != self.outdated_updates && !id.is_some_and(|id| self.is_known_message(log, id)) {
+        let unmarked_seq = self.last_recovered_seq.filter(|_| !self.is_restore_marked);
+        if (updates == self.outdated_updates && unmarked_seq.is_none())
+            || id.is_some_and(|id| self.is_known_message(log, id))
+        {
+            return;
+        }
+        self.is_restore_marked = true;
+        unmarked_seq.into_iter().for_each(|seq| mark_restore(log, Slot { seq, ..slot }));
+        if updates != self.outdated_updates {
             tracing::info!(?slot, "found a message of this member that this data directory has not signed");
             self.outdated_updates = updates;
             log.append(Record::Outdated(updates));

@@ -1,39 +1,49 @@
 //! Finds the message that carries an update of this node.
+//!
+//! The log expires a key on its own clock. That clock has not counted the time in which another data directory of this
+//! member was in use, so the keys from before that time also expire an age limit after their timestamps.
 
 use super::outbox::Pending;
-use super::{Publisher, requests};
+use super::outdated::precedes_restore;
+use super::{Context, Publisher, requests};
 use crate::durability::Log;
 use crate::engine::{PublishError, PublishState, Published};
 use crate::frontier::Frontier;
 use crate::message::{Content, Header, UpdateDigest};
 use crate::storage::{Record, SavedKey, derive_content_key, derive_replacement_key};
-use crate::types::{KeyHash, MessageId, MessageRef};
+use crate::types::{KeyHash, MessageId, MessageRef, Slot};
 
 /// A message with an idempotency key, and its content key unless the message is unreadable.
 type Candidate = (Published, Option<KeyHash>);
 
 impl Publisher {
     /// The holder of a stolen signing key can copy `key_hash` from a header, so a client's update takes precedence.
-    pub fn find_published(&self, log: &mut Log, key_hash: KeyHash) -> Option<Published> {
+    /// `timestamp_micros` is that of a request with the key, or 0 for a lookup.
+    pub fn find_published(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> Option<Published> {
         let pending = self.outbox.find_by_key(key_hash);
         let failed = || self.failed_updates.get(&key_hash)?.header.as_ref();
         let saved =
             match pending.filter(|pending| pending.is_from_client).map(|pending| &pending.header).or_else(failed) {
                 Some(header) => self.find_saved_copy(log, header),
-                None => self.find_saved(log, key_hash).map(|(saved, _)| saved),
+                None => self.find_saved(log, key_hash, timestamp_micros).map(|(saved, _)| saved),
             };
         saved.or(pending.map(Pending::to_published))
     }
 
-    /// Returns the saved or pending copy of `content`, or `None` if its idempotency key is unused.
-    pub fn find_same_update(&self, log: &mut Log, content: &Content) -> Result<Option<Published>, PublishError> {
-        let saved = self.find_saved(log, content.key_hash);
+    /// Returns the saved or pending copy of `content`, or `None` if its idempotency key is unused at `timestamp_micros`.
+    pub fn find_same_update(
+        &self,
+        log: &mut Log,
+        content: &Content,
+        timestamp_micros: u64,
+    ) -> Result<Option<Published>, PublishError> {
+        let saved = self.find_saved(log, content.key_hash, timestamp_micros);
         let pending = (self.outbox.find_by_key(content.key_hash))
             .map(|pending| (pending.to_published(), Some(self.compute_content_key(log, &pending.header))));
         let Some((first, first_content_key)) = saved.or(pending) else { return Ok(None) };
         let link_ids = self.resolve_links(log, content.links.iter().copied());
         let content_key = derive_content_key(content.compute_update_digest(link_ids));
-        let candidates = [saved, self.find_later_use(log, content_key), pending];
+        let candidates = [saved, self.find_later_use(log, content_key, timestamp_micros), pending];
         let copy = select_copy(content_key, candidates);
         copy.iter().for_each(|copy| self.save_request(log, content, copy.reference));
         match copy.or_else(|| select_requested_copy(log, content.request_digest?, candidates)) {
@@ -51,13 +61,14 @@ impl Publisher {
         log: &mut Log,
         frontier: &Frontier,
         content: &Content,
+        timestamp_micros: u64,
     ) -> Result<Option<Published>, PublishError> {
-        let result = self.find_same_update(log, content);
+        let result = self.find_same_update(log, content, timestamp_micros);
         let is_unknown =
             |link: &&MessageRef| !frontier.contains(link.slot) && self.outbox.find_by_id(link.id).is_none();
         if matches!(result, Ok(None) | Err(PublishError::KeyReused(_)))
             && let Some(unknown_link) = content.links.iter().find(is_unknown)
-            && let Some(fetched) = self.find_fetched(log, content.key_hash)
+            && let Some(fetched) = self.find_fetched(log, content.key_hash, timestamp_micros)
             && let Some(copy) = requests::match_fetched(log, content, unknown_link.id, fetched)?
         {
             return Ok(Some(copy));
@@ -66,15 +77,34 @@ impl Publisher {
     }
 
     /// Returns the message with `key_hash` if peers have supplied it, so that the log has no record of its request.
-    fn find_fetched(&self, log: &mut Log, key_hash: KeyHash) -> Option<Published> {
+    fn find_fetched(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> Option<Published> {
         let pending = self.outbox.find_by_key(key_hash).map(Pending::to_published);
         if pending.is_some_and(|pending| pending.state == PublishState::Pending) {
             return None;
         }
-        match self.find_saved(log, key_hash) {
+        match self.find_saved(log, key_hash, timestamp_micros) {
             Some((saved, _)) => find_reference(log, key_hash).is_none().then_some(saved),
             None => pending,
         }
+    }
+
+    /// Refuses a new update that would become an alias of a pruned one. Its key has expired on the log's clock, but not
+    /// by the timestamps if the wall clock was set back or the age limit lowered.
+    pub(super) fn check_pruned_uses(
+        &self,
+        context: &mut Context<'_>,
+        content: &Content,
+        timestamp_micros: u64,
+    ) -> Result<(), PublishError> {
+        let tail = self.signer.tail.filter(|tail| tail.slot.seq.roster_version() == context.rosters.current_version());
+        let slot = tail.map_or(*Slot::range_of(self.member_id).end(), |tail| tail.slot);
+        for (original, content_key) in context.log.storage.list_pruned_uses(slot, content.key_hash, timestamp_micros) {
+            let link_ids = self.resolve_links(context.log, content.links.iter().copied());
+            if derive_content_key(content.compute_update_digest(link_ids)) == content_key {
+                return Err(PublishError::KeyRemembered(original.id));
+            }
+        }
+        Ok(())
     }
 
     /// Records that `message` answers the request for `content`, unless its saved key will show that.
@@ -102,27 +132,58 @@ impl Publisher {
 
     /// Returns the first delivery of the update that the undelivered `header` carries.
     pub(super) fn find_saved_copy(&self, log: &mut Log, header: &Header) -> Option<Published> {
-        let saved = self.find_saved(log, header.key_hash())?;
+        let saved = self.find_saved(log, header.key_hash(), header.timestamp_micros())?;
         let content_key = self.compute_content_key(log, header);
-        select_copy(content_key, [Some(saved), self.find_later_use(log, content_key)])
+        select_copy(content_key, [Some(saved), self.find_later_use(log, content_key, header.timestamp_micros())])
     }
 
-    fn find_saved(&self, log: &mut Log, key_hash: KeyHash) -> Option<Candidate> {
+    fn find_saved(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> Option<Candidate> {
         let retained = log.storage.find_by_key(self.member_id, key_hash);
         if let Some(key) = log.storage.find_saved_key(key_hash, retained.is_some()) {
-            return Some((create_saved(log, key.reference), Some(key.content_key)));
+            let is_expired = is_key_expired(log, &key, timestamp_micros);
+            return (!is_expired).then(|| (create_saved(log, key.reference), Some(key.content_key)));
         }
-        // A delivery of log format 1 or 2 has no saved key.
-        let reference = retained?;
-        let content_key =
-            log.storage.read_message(reference).map(|message| self.compute_content_key(log, message.header()));
-        Some((create_saved(log, reference), content_key))
+        // A delivery of log format 1 or 2 has no saved key, nor has one that was fetched without room for it.
+        self.read_candidate(log, retained?, timestamp_micros)
     }
 
     /// Returns the delivery with `content_key` if an earlier update has the same idempotency key.
-    fn find_later_use(&self, log: &mut Log, content_key: KeyHash) -> Option<Candidate> {
+    fn find_later_use(&self, log: &mut Log, content_key: KeyHash, timestamp_micros: u64) -> Option<Candidate> {
         let reference = log.storage.find_by_key(self.member_id, content_key)?;
-        Some((create_saved(log, reference), Some(content_key)))
+        self.read_candidate(log, reference, timestamp_micros).map(|(saved, _)| (saved, Some(content_key)))
+    }
+
+    /// Returns `None` if the key of the retained delivery `reference` has expired at `timestamp_micros`.
+    fn read_candidate(&self, log: &mut Log, reference: MessageRef, timestamp_micros: u64) -> Option<Candidate> {
+        let Some(message) = log.storage.read_message(reference) else {
+            return Some((create_saved(log, reference), None));
+        };
+        let age_micros = timestamp_micros.saturating_sub(message.header().timestamp_micros());
+        (age_micros <= log.storage.get_max_age_micros() || log.storage.predates_saved_keys(reference.slot))
+            .then(|| (create_saved(log, reference), Some(self.compute_content_key(log, message.header()))))
+    }
+
+    /// Saves the key of the delivered `header`. `reference` is the first delivery of its update.
+    pub(super) fn save_key(
+        &self,
+        log: &mut Log,
+        unix_micros: u64,
+        header: &Header,
+        (reference, digest): (MessageRef, UpdateDigest),
+        is_from_client: bool,
+    ) {
+        let (key_hash, content_key) = (header.key_hash(), derive_content_key(digest));
+        // The holder of a stolen signing key must not expire a client's key with a timestamp in the future.
+        let timestamp_micros =
+            Some(header.timestamp_micros()).filter(|&micros| is_from_client || micros <= unix_micros);
+        let key = SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros };
+        // Expired keys of fetched messages would fill the share. A pending copy needs the key however old it is.
+        if is_from_client
+            || !key.is_expired_at(unix_micros, log.storage.get_max_age_micros())
+            || self.outbox.find_by_key(key_hash).is_some()
+        {
+            log.append(Record::SavedKey(key));
+        }
     }
 
     fn compute_content_key(&self, log: &mut Log, header: &Header) -> KeyHash {
@@ -138,7 +199,8 @@ impl Publisher {
         let mut find_original_id = |link: MessageRef| match self.outbox.find_by_id(link.id) {
             Some(pending) => {
                 let retained = log.storage.find_by_key(self.member_id, pending.header.key_hash());
-                log.storage.find_saved_key(pending.header.key_hash(), retained.is_some()).map(|key| key.reference.id)
+                let key = log.storage.find_saved_key(pending.header.key_hash(), retained.is_some())?;
+                (!is_key_expired(log, &key, pending.header.timestamp_micros())).then_some(key.reference.id)
             }
             None => log.storage.find_duplicate_of(link),
         };
@@ -157,14 +219,9 @@ pub(super) fn find_reference(log: &mut Log, key_hash: KeyHash) -> Option<Message
     key.is_from_client.then_some(key.reference)
 }
 
-/// `reference` is the first delivery of the update.
-pub fn save_key(log: &mut Log, key_hash: KeyHash, digest: UpdateDigest, reference: MessageRef, is_from_client: bool) {
-    log.append(Record::SavedKey(SavedKey {
-        key_hash,
-        reference,
-        content_key: derive_content_key(digest),
-        is_from_client,
-    }));
+fn is_key_expired(log: &mut Log, key: &SavedKey, timestamp_micros: u64) -> bool {
+    key.is_expired_at(timestamp_micros, log.storage.get_max_age_micros())
+        && (!key.is_from_client || precedes_restore(log, key.reference.slot))
 }
 
 fn create_saved(log: &mut Log, reference: MessageRef) -> Published {

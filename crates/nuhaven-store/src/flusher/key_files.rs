@@ -54,7 +54,8 @@ impl KeyMerge {
             let Some(min_key) = sort_keys.into_iter().flatten().min() else { return Ok(true) };
             let [older, newer] =
                 [0, 1].map(|index| self.inputs[index].entries.pop_if(|_| sort_keys[index] == Some(min_key)));
-            self.output.push_entry(shared, older.or(newer).expect("an input has min_key"));
+            let newer = newer.filter(|newer| older.is_none_or(|older| newer.key.supersedes(&older.key)));
+            self.output.push_entry(shared, newer.or(older).expect("an input has min_key"));
         }
         Ok(false)
     }

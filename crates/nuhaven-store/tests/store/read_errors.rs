@@ -21,7 +21,7 @@ fn create_store(disk: &MemoryFileSystem) -> (TestStore, Vec<Message>) {
 
 fn create_key(message: &Message) -> SavedKey {
     let (key_hash, reference) = (message.header().key_hash(), message.header().reference());
-    SavedKey { key_hash, reference, content_key: key_hash, is_from_client: true }
+    SavedKey { key_hash, reference, content_key: key_hash, is_from_client: true, timestamp_micros: None }
 }
 
 fn find_offset(disk: &MemoryFileSystem, pattern: &[u8]) -> u64 {

@@ -29,6 +29,7 @@ fn create_key(number: u32) -> SavedKey {
         reference,
         content_key: create_key_hash(0),
         is_from_client: true,
+        timestamp_micros: Some(u64::MAX),
     }
 }
 
@@ -76,6 +77,46 @@ fn key_of_a_client_takes_precedence_over_forged_ones() {
         store.advance_minutes(2).unwrap();
         assert_eq!(store.writer.find_saved_key(key.key_hash, false), Some(expected));
     }
+}
+
+#[test]
+fn raised_age_limit_revives_no_key_that_was_used_again() {
+    let (disk, first) = (MemoryFileSystem::default(), create_key(0));
+    let second = SavedKey { key_hash: first.key_hash, content_key: create_key_hash(1), ..create_key(1) };
+    let mut store = open_store(&disk, 1);
+    store.commit_records(&[Record::SavedKey(first)]);
+    // A later key keeps the file of the first from being deleted.
+    store.advance_minutes(120).unwrap();
+    store.commit_records(&[Record::SavedKey(create_key(2))]);
+    prune_earlier_entries(&mut store, 1);
+    store.advance_minutes(23 * 60).unwrap();
+    assert_eq!(store.writer.find_saved_key(first.key_hash, true), None, "precondition: the key expires");
+    store.commit_records(&[Record::SavedKey(second)]);
+    let config = Config { max_bytes: MAX_BYTES, segment_size: 64 << 10, ..create_config(2) };
+    let mut store = TestStore::try_open(disk.clone(), Config { max_age: Duration::from_hours(720), ..config }).unwrap();
+    assert_eq!(store.writer.find_saved_key(first.key_hash, true), Some(second));
+    prune_earlier_entries(&mut store, 2);
+    store.advance_minutes(5).unwrap();
+    assert_eq!(count_key_files(&disk), 1, "precondition: the files are merged");
+    assert_eq!(store.writer.find_saved_key(first.key_hash, true), Some(second));
+}
+
+/// Returns whether a fetched key wins over a client's key that was written `hours` before it. The age limit is 24 hours.
+fn prefers_fetched_key(hours: u64) -> bool {
+    let mut store = open_store(&MemoryFileSystem::default(), 1);
+    let first = SavedKey { timestamp_micros: Some(0), ..create_key(0) };
+    let timestamp_micros = Some(hours * 3_600_000_000);
+    let fetched = SavedKey { key_hash: first.key_hash, is_from_client: false, timestamp_micros, ..create_key(1) };
+    store.commit_records(&[first, fetched].map(Record::SavedKey));
+    store.writer.find_saved_key(first.key_hash, true) == Some(fetched)
+}
+
+/// The key was used again under an age limit of one hour.
+#[test]
+#[should_panic(expected = "known issue U31")]
+fn known_issue_u31_key_of_a_backup_hides_its_later_use_under_a_raised_age_limit() {
+    assert!(prefers_fetched_key(25), "precondition: a use after the present age limit wins");
+    assert!(prefers_fetched_key(2), "known issue U31");
 }
 
 #[test]

@@ -173,6 +173,16 @@ fn delivery_keeps_the_format_version_of_its_segment() {
 }
 
 #[test]
+fn only_deliveries_of_formats_1_and_2_predate_the_saved_keys() {
+    for (version, expected) in [(1, true), (2, true), (3, false), (4, false)] {
+        let mut store = TestStore::open(&load_fixture(&format!("format-{version}")), 2);
+        let last_id = list_ids(&store.read_all_entries().unwrap()).pop().unwrap();
+        let slot = store.reader.find_by_id(last_id).unwrap().unwrap().slot;
+        assert_eq!(store.writer.predates_saved_keys(slot), expected, "format {version}");
+    }
+}
+
+#[test]
 fn upgraded_archive_survives_the_loss_of_any_sector() {
     let disk = load_fixture("format-1");
     let expected = TestStore::open(&disk, 2).recovered.rosters;
