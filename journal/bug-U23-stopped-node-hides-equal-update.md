@@ -18,7 +18,7 @@ Further equal updates are indexed by digest and timestamp, so that each copy fin
 | Compare only timestamps with the receiver's age limit | It leaves the case without a fault: a receiver whose limit is longer than the sender's. |
 | Index the last use of a key | Cached lookups would go stale, and a copy of an earlier use would be missed. |
 
-**Still open.** A node that has pruned the first update by size, remembers it, and has a longer age limit than the sender hides an equal update of a later incarnation. So does any node that remembers it, if the sender's clock was set back.
+**Still open.** A node that has pruned the first update by size, remembers it, and has a longer age limit than the sender hides an equal update of a later incarnation. After a step back of the sender's clock, so does any node that remembers it, unless [the sender does too](bug-U39-clock-step-hides-equal-update.md).
 Its signed fields equal those of a retry by a sender that lost its disk and skipped the first copy in a gap, which must be an alias. Applying the rule of `prev` there would only trade the two.
 
 **Tests.** `equal_update_after_the_age_limit_is_a_record_at_a_node_that_was_stopped` and the three tests in `reused_keys.rs` failed before the fix.

@@ -16,6 +16,6 @@
 
 **Still open.** A sender that has forgotten the update cannot refuse it. That is the rest of U23.
 
-**Test.** `update_that_would_be_hidden_after_a_clock_step_is_refused`.
+**Test.** `update_that_would_be_hidden_after_a_clock_step_is_refused`. On four real processes, the tester's update got the 422.
 
 **Cost.** That key and content are refused for as long as the clock was ahead. A retry gets the same 422 if its key file was deleted and its message is pruned but remembered; it used to become an alias.
