@@ -23,6 +23,11 @@ pub trait Storage: Send {
     /// Reads an open or delivered message. `None` if it is unknown, pruned or damaged.
     fn read_message(&mut self, reference: MessageRef) -> Option<Message>;
 
+    /// After a failed [`Self::read_message`] of a delivery, returns whether the disk may recover or a peer may repair it.
+    fn may_become_readable(&mut self, _reference: MessageRef) -> bool {
+        false
+    }
+
     /// Returns the id of the retained delivery in `slot`.
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId>;
 
@@ -48,6 +53,14 @@ pub trait Storage: Send {
 
     /// Answers `lookup` without reading a file. The methods above may read one, and wait while it is unreadable.
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory>;
+
+    /// Until [`Self::resume_read_retries`], a read error gives `None` instead of a wait.
+    fn suspend_read_retries(&mut self) {}
+
+    /// Returns the first read error since [`Self::suspend_read_retries`], which invalidates all results since then.
+    fn resume_read_retries(&mut self) -> Result<(), String> {
+        Ok(())
+    }
 
     /// Queues `lookups` for the background reader, which sees only durable records. The caller bounds their number.
     /// The driver reports the results of one owner in order, through `Engine::handle_lookup`.
@@ -396,6 +409,11 @@ pub fn derive_content_key(digest: UpdateDigest) -> KeyHash {
     KeyHash(std::array::from_fn(|index| digest[index]))
 }
 
+/// Returns the key under which a pending update fails if its own is lost with its header, as in log formats 1 and 2.
+pub fn derive_substitute_key(id: MessageId) -> KeyHash {
+    derive_content_key(id.0)
+}
+
 /// Returns the secondary key of the aliases of `original_id` that are signed under `roster_version`.
 pub fn derive_alias_key(original_id: MessageId, roster_version: u16) -> KeyHash {
     derive_content_key(blake3::keyed_hash(&original_id.0, &roster_version.to_le_bytes()).into())
@@ -454,6 +472,8 @@ pub struct Recovered {
     pub displaced_messages: Vec<Header>,
     /// The open messages that are damaged or omitted, sorted. A version of which the log has only votes is not listed.
     pub unread_messages: Vec<MessageRef>,
+    /// For the damaged ones that are no second copy, the key in an intact header, or else [`derive_substitute_key`].
+    pub damaged_keys: BTreeMap<MessageId, KeyHash>,
     /// This node's votes in undelivered slots, sorted by reference.
     pub votes: Vec<(MessageRef, Votes)>,
     pub origins: BTreeMap<MessageRef, Origin>,

@@ -181,6 +181,11 @@ impl<'a> BlockReader<'a> {
         self.finish_block(frame)?.ok_or_else(|| self.to_error()).map(Some)
     }
 
+    /// Returns the format of the first block that has an intact frame.
+    pub fn find_version(&mut self) -> Result<u8, StoreError> {
+        Ok(self.find_frame(self.remaining.start)?.ok_or_else(|| self.to_error())?.version)
+    }
+
     /// Reads the next block of a range whose last block may be torn. `None` at that block or at the end.
     pub fn read_block_unless_torn(&mut self) -> Result<Option<Block>, StoreError> {
         if let Some(frame) = self.find_next_frame()? {

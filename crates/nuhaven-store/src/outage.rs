@@ -61,11 +61,11 @@ impl Shared {
         Ok(headers)
     }
 
-    /// Returns `None` if the checkpoint of `segment` is damaged or unreadable, but fails while the whole log is.
+    /// Returns `None` if every block of `segment` is damaged or unreadable, but fails while the whole log is.
     pub fn read_format_version_unless_outage(&self, segment: &Segment) -> Result<Option<u8>, StoreError> {
         // An outage can end before the first check.
         for _ in 0..2 {
-            match self.read_format_version(segment) {
+            match self.open_blocks(segment.file(), 0..segment.size).find_version() {
                 Err(StoreError::Unreadable { .. }) => self.check_file_readable(segment.offset)?,
                 result => return Ok(result.ok()),
             }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use nuhaven_proto::message::{Evidence, Header};
-use nuhaven_proto::storage::{Origin, Recovered};
+use nuhaven_proto::storage::{Origin, Recovered, derive_substitute_key, to_displaced_reference};
 use nuhaven_proto::types::MessageRef;
 
 use crate::block::{Block, BlockFile, BlockReader, MAGIC};
@@ -13,6 +13,7 @@ use crate::file_system::sectors::Patch;
 use crate::index::{page::PAGE_SIZE, run::Run};
 use crate::record::{
     CLIENT_ORIGIN_BIT, Location, ORIGIN_BITS, PEER_ORIGIN_BIT, PermanentRecord, RETIRED_ORIGIN_BIT, decode_records,
+    to_mirror_reference,
 };
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::{Checkpoint, Epoch, Segment, State};
@@ -145,8 +146,11 @@ fn recover_messages(
     recovered: &mut Recovered,
 ) -> Result<(), StoreError> {
     open_messages.sort_unstable_by_key(|(_, location)| location.offset);
+    let mut damaged = Vec::new();
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
-        for ((reference, _), loaded) in requests.iter().zip(shared.load_messages_unless_outage(requests, true)?) {
+        for (request @ (reference, _), loaded) in
+            requests.iter().zip(shared.load_messages_unless_outage(requests, true)?)
+        {
             if let Some(loaded) = loaded {
                 let is_displaced = loaded.header().slot() != reference.slot;
                 let headers = if is_displaced { &mut recovered.displaced_messages } else { &mut recovered.messages };
@@ -154,6 +158,7 @@ fn recover_messages(
             } else {
                 tracing::warn!(id = %reference.id, "an undelivered message is damaged or unreadable");
                 recovered.unread_messages.push(*reference);
+                damaged.push(*request);
             }
         }
     }
@@ -161,6 +166,28 @@ fn recover_messages(
     for headers in [&mut recovered.messages, &mut recovered.displaced_messages] {
         headers.sort_by_cached_key(Header::reference);
         headers.dedup_by_key(|header| header.id());
+    }
+    recover_damaged_keys(shared, damaged, recovered)
+}
+
+fn recover_damaged_keys(
+    shared: &Shared,
+    mut damaged: Vec<(MessageRef, Location)>,
+    recovered: &mut Recovered,
+) -> Result<(), StoreError> {
+    damaged.retain(|&(reference, _)| reference != to_displaced_reference(reference));
+    let header_keys =
+        BTreeMap::from_iter(shared.load_headers(&damaged)?.iter().map(|header| (header.id(), header.key_hash())));
+    for (reference @ MessageRef { id, .. }, _) in damaged {
+        let original = to_mirror_reference(reference);
+        let is_mirror = header_keys.contains_key(&original.id)
+            || recovered.messages.binary_search_by_key(&original, Header::reference).is_ok()
+            || recovered.votes.binary_search_by_key(&original, |&(voted, _)| voted).is_ok()
+            || recovered.origins.contains_key(&original)
+            || recovered.unsaved_updates.contains_key(&original);
+        if !is_mirror {
+            recovered.damaged_keys.insert(id, header_keys.get(&id).copied().unwrap_or(derive_substitute_key(id)));
+        }
     }
     Ok(())
 }

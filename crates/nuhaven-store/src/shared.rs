@@ -262,10 +262,6 @@ impl Shared {
         Ok(block.expect("a segment starts with its checkpoint").version())
     }
 
-    pub fn find_reference(&self, key: Key) -> Option<MessageRef> {
-        self.retry_read(|| self.find_delivery(key)).map(|(_, delivery)| delivery.reference)
-    }
-
     pub fn read_open_message(&self, reference: MessageRef) -> Result<Option<Message>, StoreError> {
         let mut failed_location = None;
         // Retention may move the message during the read.
@@ -411,6 +407,12 @@ impl Shared {
     pub fn is_lost(&self, reference: MessageRef, location: Location, with_payload: bool) -> bool {
         let is_unrepairable = self.damage.lock().unrepairable.contains(&reference);
         is_unrepairable && self.is_corrupt(reference, location, with_payload)
+    }
+
+    /// Like [`Self::is_lost`], but a member that has not answered in time counts as lacking the message.
+    pub fn is_abandoned(&self, reference: MessageRef, location: Location) -> bool {
+        let is_overdue = self.damage.lock().overdue.contains(&reference);
+        self.is_lost(reference, location, true) || is_overdue && self.is_corrupt(reference, location, true)
     }
 
     /// Returns whether the bytes of a message are wrong or cut off. A failed read does not show that, because the disk

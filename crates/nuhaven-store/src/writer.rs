@@ -12,6 +12,7 @@ use nuhaven_proto::storage::{
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
+use crate::StoreError;
 use crate::index::{Key, terms::list_header_terms};
 use crate::key_file::{find_saved_key, select_key};
 use crate::record::{
@@ -50,6 +51,8 @@ pub struct Writer {
     batch: u64,
     overlay: Overlay,
     retained_gaps: RetainedGaps,
+    /// Set from [`Storage::suspend_read_retries`] to [`Storage::resume_read_retries`].
+    read_result: Option<Result<(), StoreError>>,
 }
 
 /// The effects of the batches after `durable_batch`, each with its batch number.
@@ -71,7 +74,14 @@ struct Overlay {
 impl Writer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let retained_gaps = RetainedGaps::load(&crate::Reader::new(shared.clone()));
-        Self { shared, operations: VecDeque::new(), batch: 1, overlay: Overlay::default(), retained_gaps }
+        Self {
+            shared,
+            operations: VecDeque::new(),
+            batch: 1,
+            overlay: Overlay::default(),
+            retained_gaps,
+            read_result: None,
+        }
     }
 
     fn evict_durable_batches(&mut self) {
@@ -92,6 +102,25 @@ impl Writer {
             self.overlay.keys.shrink_to(self.overlay.deliveries.capacity());
             self.overlay.gaps.retain(|(batch, _)| *batch > durable_batch);
         }
+    }
+
+    /// Like [`Shared::retry_read`], unless retries are suspended.
+    fn run_read<T>(&mut self, read: impl Fn(&Shared) -> Result<Option<T>, StoreError>) -> Option<T> {
+        match &mut self.read_result {
+            None => self.shared.retry_read(|| read(&self.shared)),
+            Some(Err(_)) => None,
+            Some(read_result) => match read(&self.shared) {
+                Err(error @ StoreError::Unreadable { .. }) => {
+                    *read_result = Err(error);
+                    None
+                }
+                result => self.shared.stop_on_error(result),
+            },
+        }
+    }
+
+    fn find_reference(&mut self, key: Key) -> Option<MessageRef> {
+        self.run_read(|shared| shared.find_delivery(key)).map(|(_, delivery)| delivery.reference)
     }
 
     fn try_find_by_slot(&self, slot: Slot) -> Result<Option<MessageRef>, NotInMemory> {
@@ -141,7 +170,7 @@ impl Writer {
     }
 
     fn restore_from_mirror(&mut self, reference: MessageRef) -> Option<Message> {
-        let message = self.shared.retry_read(|| self.shared.read_open_message(to_mirror_reference(reference)))?;
+        let message = self.run_read(|shared| shared.read_open_message(to_mirror_reference(reference)))?;
         tracing::warn!(id = %reference.id, "restoring a damaged undelivered message from its second copy");
         self.append_message(reference, &message);
         Some(message)
@@ -249,38 +278,41 @@ impl Storage for Writer {
     fn read_message(&mut self, reference: MessageRef) -> Option<Message> {
         self.evict_durable_batches();
         let message = self.find_pending_message(reference).unwrap_or_else(|| {
-            self.shared
-                .retry_read(|| self.shared.read_open_message(reference))
-                .or_else(|| self.restore_from_mirror(reference))
+            self.run_read(|shared| shared.read_open_message(reference)).or_else(|| self.restore_from_mirror(reference))
         });
         message.or_else(|| {
-            self.shared.retry_read(|| {
-                let found = self.shared.find_delivery(Key::Slot(reference.slot))?;
-                Ok(self.shared.read_delivered_message(found, Some(reference.id))?.into_message())
+            self.run_read(|shared| {
+                let found = shared.find_delivery(Key::Slot(reference.slot))?;
+                Ok(shared.read_delivered_message(found, Some(reference.id))?.into_message())
             })
         })
     }
 
+    fn may_become_readable(&mut self, reference: MessageRef) -> bool {
+        let found = self.run_read(|shared| shared.find_delivery(Key::Id(reference.id)));
+        found.is_some_and(|(_, delivery)| !self.shared.is_abandoned(reference, delivery.location))
+    }
+
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.evict_durable_batches();
-        Some(self.find_pending_delivery(slot).or_else(|| self.shared.find_reference(Key::Slot(slot)))?.id)
+        Some(self.find_pending_delivery(slot).or_else(|| self.find_reference(Key::Slot(slot)))?.id)
     }
 
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {
         self.evict_durable_batches();
-        let durable = self.shared.find_reference(Key::Idempotency(sender, key_hash));
+        let durable = self.find_reference(Key::Idempotency(sender, key_hash));
         durable.or_else(|| self.find_pending_key(sender, key_hash))
     }
 
     fn find_duplicate_of(&mut self, alias: MessageRef) -> Option<MessageId> {
         self.evict_durable_batches();
         self.try_find_duplicate_of(alias)
-            .unwrap_or_else(|NotInMemory| self.shared.retry_read(|| self.shared.find_duplicate_of(alias)))
+            .unwrap_or_else(|NotInMemory| self.run_read(|shared| shared.find_duplicate_of(alias)))
     }
 
     fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey> {
         self.evict_durable_batches();
-        let durable = self.shared.retry_read(|| find_saved_key(&self.shared, key_hash, may_be_retained));
+        let durable = self.run_read(|shared| find_saved_key(shared, key_hash, may_be_retained));
         let pending = [false, true].map(|is_from_client| self.overlay.saved_keys.get(&(key_hash, is_from_client)));
         let keys = durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key));
         select_key(keys, self.shared.state.read().max_age_micros)
@@ -322,6 +354,15 @@ impl Storage for Writer {
                 self.try_find_by_slot(slot)?.map_or(Ok(None), |reference| self.try_read_message(reference))?.into()
             }
         })
+    }
+
+    fn suspend_read_retries(&mut self) {
+        debug_assert!(self.read_result.is_none(), "read retries are already suspended");
+        self.read_result = Some(Ok(()));
+    }
+
+    fn resume_read_retries(&mut self) -> Result<(), String> {
+        self.read_result.take().unwrap_or(Ok(())).map_err(|error| error.to_string())
     }
 
     fn start_lookups(&mut self, owner: LookupOwner, lookups: &[Lookup]) {

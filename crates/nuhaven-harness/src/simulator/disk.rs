@@ -178,6 +178,10 @@ impl Storage for ObservedStorage {
         self.writer.read_message(reference)
     }
 
+    fn may_become_readable(&mut self, reference: MessageRef) -> bool {
+        self.writer.may_become_readable(reference)
+    }
+
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.writer.get_delivered_id(slot)
     }

@@ -15,7 +15,7 @@ use nuhaven_store::{Cursor, Delivery, ReadError};
 use super::outbox::{describe_failed, describe_queued, describe_signed};
 use super::publish::respond_with_receipt;
 use super::request::{NoQuery, PathId, Query};
-use super::{Api, ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
+use super::{Api, ApiError, ApiResult, check_storage, read_engine, run_blocking, wait_until_durable};
 use crate::driver::SenderStatus;
 use crate::outbox::{QueuedUpdate, Source, find_failed};
 use crate::stream::encode::DeliveryWriter;
@@ -117,8 +117,7 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
         let _ = api.outbox.sign_queue().await;
     }
     let outbox = api.outbox.clone();
-    let lookup = api.handle.call(move |event_loop| {
-        let engine = event_loop.engine();
+    let lookup = read_engine(&api.handle, move |engine| {
         if let Some(update) = outbox.find_queued(id).filter(|update| !outbox.is_published_again(engine, update)) {
             return Ok((id, Ok(Some((Found::Queued(update, SenderStatus::new(engine)), 0)))));
         }

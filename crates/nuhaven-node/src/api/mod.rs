@@ -25,7 +25,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
-use nuhaven_proto::types::MemberId;
+use nuhaven_proto::{engine::Engine, types::MemberId};
 use nuhaven_store::Reader;
 pub use pool::{Lease, Pool};
 use pool::{MAX_UNLEASED_SIZE, MemoryPool};
@@ -115,6 +115,14 @@ pub fn create_router(
 /// Runs `function` off the HTTP thread.
 pub async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(function).await.expect("the blocking task neither panics nor is cancelled")
+}
+
+/// Runs `read` on the engine thread. See [`Engine::try_read`].
+pub async fn read_engine<T: Send + 'static>(
+    handle: &Handle,
+    read: impl FnOnce(&mut Engine) -> T + Send + 'static,
+) -> ApiResult<T> {
+    Ok(handle.call(|event_loop| event_loop.engine().try_read(read)).await??)
 }
 
 pub fn check_storage(handle: &Handle) -> ApiResult<()> {

@@ -12,7 +12,7 @@ use nuhaven_proto::message::Header;
 
 use super::messages::{Found, find_message};
 use super::request::{NoQuery, PathId, Query};
-use super::{Api, ApiError, ApiResult, Caller, wait_until_durable};
+use super::{Api, ApiError, ApiResult, Caller, read_engine, wait_until_durable};
 use crate::driver::SenderStatus;
 use crate::outbox::{Accepted, Metadata, QueuedUpdate, get_failed_outbox_id, get_outbox_id};
 use crate::stream::encode::get_member_name;
@@ -28,8 +28,8 @@ pub async fn list_outbox(State(api): State<Arc<Api>>, mut query: Query) -> ApiRe
     // If the recovery has ended, this compares the queue with its result. An error leaves the updates queued.
     let _ = api.outbox.sign_queue().await;
     let outbox = api.outbox.clone();
-    let listing = api.handle.call(move |event_loop| {
-        let (engine, mut queued) = (event_loop.engine(), outbox.list_queued());
+    let listing = read_engine(&api.handle, move |engine| {
+        let mut queued = outbox.list_queued();
         queued.retain(|update| !outbox.is_published_again(engine, update));
         let pending = engine.list_pending().into_iter().map(|header| (engine.get_pending_batch(header.id()), header));
         (engine.list_failed(), pending.collect::<Vec<_>>(), queued, SenderStatus::new(engine))

@@ -93,6 +93,7 @@ impl From<PublishError> for ApiError {
             PublishError::KeyReused(_) | PublishError::KeyRemembered(_) => Self::new(422, "key_reused", error),
             PublishError::Damaged(_) => Self::new(500, "outcome_unknown", error),
             PublishError::UnverifiableRetry { .. } => Self::new(500, "unverifiable_retry", error),
+            PublishError::Unreadable(_) => Self::new(503, "damaged", error),
             PublishError::QuotaExceeded { retry_after, .. } => {
                 Self::new(429, "quota_exceeded", error).with_retry_after(retry_after)
             }

@@ -5,6 +5,7 @@
 
 mod baseline;
 mod directory;
+mod horizon;
 mod id;
 mod lookup;
 mod queue;
@@ -18,6 +19,7 @@ use baseline::Baseline;
 use bytes::Bytes;
 pub use directory::OperationHook;
 use directory::{Directory, is_read_error};
+use horizon::Horizon;
 pub use id::get_outbox_id;
 use id::{create_key_only_id, create_outbox_id, is_matching_id, parse_outbox_id};
 pub use lookup::{find_failed, get_failed_outbox_id};
@@ -32,7 +34,7 @@ use replacements::Replacements;
 use tokio::sync::Mutex;
 pub use verify::verify_outbox;
 
-use crate::api::{ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
+use crate::api::{ApiError, ApiResult, check_storage, read_engine, run_blocking, wait_until_durable};
 use crate::driver::{Handle, PublishOutcome, Stopped};
 
 /// The slot of a link that is not resolved. The engine refuses it, unless the request repeats an earlier one.
@@ -44,6 +46,7 @@ pub struct Outbox {
     queue: Queue,
     replacements: Replacements,
     baseline: Baseline,
+    horizon: Horizon,
     /// Held by the task that changes the queue or its directory.
     queue_lock: Mutex<()>,
 }
@@ -73,6 +76,7 @@ pub struct StoredOutbox {
     queue: Queue,
     replacements: Replacements,
     baseline: Baseline,
+    horizon: Horizon,
     /// It is a storage failure, and does not prevent the start.
     write_error: Option<io::Error>,
 }
@@ -84,17 +88,19 @@ impl StoredOutbox {
         let recovery_result = directory.recover_directory();
         let mut queue = Queue::open(directory.clone())?;
         queue.min_new_number = engine.restore_queue_end(queue.get_end_number());
+        let horizon = Horizon::open(directory.clone())?;
+        engine.restore_queue_horizon(horizon.get_stored());
         let log_seq = engine.get_last_recovered_seq().filter(|_| queue.has_waiting_update());
         let baseline = Baseline::open(directory.clone(), log_seq)?;
         let result = recovery_result.and_then(|()| if baseline.is_outdated { Ok(()) } else { baseline.remove_file() });
-        Ok(Self { queue, replacements: Replacements::open(directory)?, baseline, write_error: result.err() })
+        Ok(Self { queue, replacements: Replacements::open(directory)?, baseline, horizon, write_error: result.err() })
     }
 }
 
 impl Outbox {
     pub fn new(stored: StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
-        let StoredOutbox { queue, replacements, baseline, write_error } = stored;
-        let outbox = Self { handle, reader, queue, replacements, baseline, queue_lock: Mutex::new(()) };
+        let StoredOutbox { queue, replacements, baseline, horizon, write_error } = stored;
+        let outbox = Self { handle, reader, queue, replacements, baseline, horizon, queue_lock: Mutex::new(()) };
         write_error.iter().for_each(|error| outbox.report_write_error(error));
         let outbox = Arc::new(outbox);
         let weak_outbox = Arc::downgrade(&outbox);
@@ -113,16 +119,16 @@ impl Outbox {
         let (reply, outcome) = tokio::sync::oneshot::channel();
         let submission = self.handle.call(move |event_loop| {
             let (unix_micros, engine) = (event_loop.now().unix_micros, event_loop.engine());
-            outbox.resolve_content(engine, &mut content, bare_key_hash)?;
+            engine.try_read(|engine| outbox.resolve_content(engine, &mut content, bare_key_hash))??;
             let key_hash = content.key_hash;
             // Only a retry or a refusal may overtake a queued update.
             if !is_behind_queue
-                || engine.find_published_at(key_hash, unix_micros).is_some()
+                || engine.try_read(|engine| engine.find_published_at(key_hash, unix_micros))?.is_some()
                 || engine.get_send_error().is_some()
             {
                 event_loop.publish(content, timeout, reply);
             }
-            Ok::<_, ReadError>(key_hash)
+            ApiResult::Ok(key_hash)
         });
         let key_hash = submission.await??;
         let error = match outcome.await {
@@ -198,8 +204,8 @@ impl Outbox {
     async fn discard_queued(self: &Arc<Self>, id: MessageId) -> ApiResult<Option<Deletion>> {
         let Some(update) = self.find_queued(id) else { return Ok(None) };
         let (payload, outbox, queued) = (self.read_payload(update.clone()).await, self.clone(), update.clone());
-        let search = self.handle.call(move |event_loop| {
-            let (engine, mut content) = (event_loop.engine(), queued.to_content(payload.ok()?));
+        let search = read_engine(&self.handle, move |engine| {
+            let mut content = queued.to_content(payload.ok()?);
             let copy = outbox.find_signed_copy(engine, &queued, &mut content).ok()?;
             let is_signed = matches!(copy, Ok(Some(_))) || outbox.is_published_again(engine, &queued);
             // Without a client's key, the request has no earlier attempt.
@@ -260,8 +266,16 @@ impl Outbox {
         let timestamp_micros = self.handle.call(|event_loop| event_loop.now().unix_micros).await?;
         let metadata = Metadata { timestamp_micros, links, content_type, payload_size, error: None, bare_key_hash };
         let update = QueuedUpdate { number, key_hash, outbox_id, metadata, source: Source::Request };
+        self.save_horizon().await?;
         let result = self.change_files(move |outbox| outbox.queue.write_update(update, &payload)).await;
         result.map(|()| accepted).map_err(|_| create_unknown_outcome_error("storage failed"))
+    }
+
+    /// The caller must hold `queue_lock`.
+    async fn save_horizon(self: &Arc<Self>) -> ApiResult<()> {
+        let horizon = self.handle.call(|event_loop| event_loop.engine().find_queue_horizon()).await?;
+        let Some(horizon) = horizon.filter(|horizon| self.horizon.is_exceeded_by(horizon)) else { return Ok(()) };
+        self.change_files(move |outbox| outbox.horizon.write_file(horizon)).await
     }
 
     async fn read_payload(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> io::Result<Bytes> {

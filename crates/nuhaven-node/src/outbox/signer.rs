@@ -63,6 +63,9 @@ impl Outbox {
         check_storage(&self.handle)?;
         self.change_queue(async |outbox| {
             if outbox.handle.call(|event_loop| event_loop.engine().state()).await? == NodeState::Recovering {
+                if outbox.queue.get_end_number() > outbox.queue.min_new_number {
+                    outbox.save_horizon().await?;
+                }
                 return Err(PublishError::Recovering.into());
             }
             while outbox.queue.has_waiting_update() {
@@ -169,7 +172,7 @@ impl Outbox {
             }
             Source::CopiedFile | Source::DamagedFile => true,
         };
-        let result = match self.find_signed_copy(engine, update, content)?? {
+        let result = match engine.try_read(|engine| self.find_signed_copy(engine, update, content))??? {
             Some(published) => Ok(published),
             None if history == History::Unchecked => Err(PublishError::Recovering),
             None if is_outcome_unknown => {

@@ -5,7 +5,7 @@ use std::{io, path::Path};
 use nuhaven_store::Problem;
 
 use super::directory::{DIRECTORY_NAME, Directory};
-use super::{baseline, queue, replacements};
+use super::{baseline, horizon, queue, replacements};
 
 /// Checks both copies in every file of `outbox/` in `data_directory`, without changing any.
 pub fn verify_outbox(data_directory: &Path) -> io::Result<Vec<Problem>> {
@@ -15,6 +15,7 @@ pub fn verify_outbox(data_directory: &Path) -> io::Result<Vec<Problem>> {
     for name in names {
         let consequence = match name.as_str() {
             baseline::FILE_NAME => "the queued updates fail with outcome_unknown",
+            horizon::FILE_NAME => "queued updates may fail with outcome_unknown",
             replacements::FILE_NAME => "some earlier ids of updates are lost",
             _ if queue::parse_file_name(&name).is_some() => "the queued update is lost",
             _ => continue,

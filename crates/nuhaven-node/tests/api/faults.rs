@@ -323,10 +323,11 @@ fn read_error_in_the_first_copy_does_not_make_the_second_a_record() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M41")]
-fn known_issue_m41_lookup_of_an_unknown_id_stalls_the_engine_while_a_key_file_is_unreadable() {
+fn requests_do_not_stall_the_engine_while_a_key_file_is_unreadable() {
     let network = Network::start(2, |node| node.config.retention.max_size_mib = 8);
     let node = &network.nodes[0];
+    let saved: Receipt =
+        node.post("/v1/messages").header("idempotency-key", "retried").body("retried").expect_json(201);
     (0..48).for_each(|_| drop(node.publish([0; 65_536])));
     let has_key_file = node.file_system.list_files().unwrap().keys().any(|file| matches!(file, FileId::Keys(..)));
     assert!(has_key_file, "precondition: the node has a key file");
@@ -343,7 +344,17 @@ fn known_issue_m41_lookup_of_an_unknown_id_stalls_the_engine_while_a_key_file_is
         node.file_system.fail_reads(None);
         is_answered
     });
-    assert!(is_answered, "known issue M41: the lookup has stalled the engine");
+    assert!(is_answered, "the lookup has stalled the engine");
+
+    node.file_system.fail_reads(Some(".keys"));
+    for path in ["messages", "outbox"] {
+        node.get(&format!("/v1/{path}/{UNKNOWN_ID}")).expect_problem(503, "damaged");
+    }
+    let create_retry = || node.post("/v1/messages").header("idempotency-key", "retried").body("retried");
+    create_retry().expect_problem(503, "damaged");
+    node.wait_for_delivery(&network.nodes[1].publish("Route 9 is open"));
+    node.file_system.fail_reads(None);
+    assert_eq!(create_retry().expect_json::<Receipt>(201).id, saved.id);
 }
 
 /// Node 0 prunes an update while the sector of its header fails `failure_count` reads. It then gets a message with the same key and

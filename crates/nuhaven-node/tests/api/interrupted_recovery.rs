@@ -91,3 +91,35 @@ fn recovery_across_a_roster_change_that_is_interrupted_at_any_log_operation_fail
     };
     check_each_log_operation(create_changed_network, &["pending", "queued"]);
 }
+
+/// Node 0 has lost its disk, queues an update, and restarts before it has fetched its saved one. Node 1 reports that
+/// one before the restart if `is_peer_reachable`. Returns what node 0 sends.
+fn restart_during_recovery(is_peer_reachable: bool) -> Vec<String> {
+    let mut network = Network::create(2, |_| {});
+    // A smaller message would be served from the journal in memory.
+    let saved = Incarnation::new(&network, 0, 2).sign_text(&format!("{:60000}", "saved"));
+    write_deliveries(&network.nodes[1], &[create_plain(&saved)]);
+    let disk = network.nodes[1].file_system.clone();
+    let read_guard = disk.block_reads(Some("lookup"));
+    network.nodes[0].start();
+    if is_peer_reachable {
+        network.nodes[1].start();
+        wait_until("the report", || network.nodes[0].get("/v1/status").expect_json::<Status>(200).backlog_messages > 0);
+    }
+    create_request(&network.nodes[0], "queued", "").expect_json::<Receipt>(202);
+    assert!(network.nodes[0].get("/v1/deliveries").read_ids().is_empty(), "precondition: the recovery is unfinished");
+    network.nodes[0].stop();
+    drop(read_guard);
+    read_sent_texts(&mut network).iter().map(|text| text.trim_end().to_owned()).collect()
+}
+
+#[test]
+fn update_that_is_queued_after_a_disk_loss_survives_a_restart_during_the_recovery() {
+    assert_eq!(restart_during_recovery(true), ["saved", "queued"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue U35")]
+fn known_issue_u35_queued_update_fails_if_the_node_restarts_before_it_has_reached_its_peers() {
+    assert_eq!(restart_during_recovery(false), ["saved", "queued"], "known issue U35");
+}

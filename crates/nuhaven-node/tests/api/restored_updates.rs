@@ -76,8 +76,7 @@ fn spreads_stranded_update(failure_count: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue M35")]
-fn known_issue_m35_sender_skips_a_stranded_update_whose_sector_is_unreadable() {
+fn sender_waits_for_a_stranded_update_whose_sector_is_unreadable() {
     assert!(spreads_stranded_update(0), "precondition: a readable update is signed again");
-    assert!(spreads_stranded_update(u32::MAX), "known issue M35: the later update arrives without the saved one");
+    assert!(spreads_stranded_update(u32::MAX), "the later update arrives without the saved one");
 }

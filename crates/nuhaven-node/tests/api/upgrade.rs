@@ -195,3 +195,28 @@ fn data_directory_of_release_0_3_0_opens_whole() {
         network.nodes.iter_mut().for_each(Node::stop);
     }
 }
+
+#[test]
+fn damaged_pending_update_of_release_0_2_0_fails() {
+    let fixture = Path::new(FIXTURE_DIRECTORY);
+    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
+    for is_header_damaged in [false, true] {
+        let mut network = load_network(fixture);
+        let roster = create_next_roster(&network, fixture);
+        let node = &mut network.nodes[0];
+        // The content type ends the header.
+        for (file, offset) in crate::history::find_bytes(node, b"text/plainpending") {
+            node.file_system.flip_bit(file, offset + if is_header_damaged { 0 } else { 10 }, 0).unwrap();
+        }
+        node.start();
+        node.request(Method::PUT, "/v1/roster").body(roster).expect_status(200);
+        network.start_stopped_nodes();
+        let Receipt { id, outbox_id, .. } = &receipts["pending"];
+        for id in [id].into_iter().chain((!is_header_damaged).then_some(outbox_id)) {
+            assert_eq!(get_entry(&network.nodes[0], id).receipt.error.unwrap().code, "damaged");
+        }
+        let errors = list_receipts(&network.nodes[0]).into_iter().filter_map(|receipt| receipt.error);
+        // Without a header, the second copy of a message without votes cannot be told from the first.
+        assert!(is_header_damaged || errors.filter(|error| error.code == "damaged").count() == 1);
+    }
+}

@@ -109,6 +109,8 @@ pub enum PublishError {
     KeyRemembered(MessageId),
     #[error("the idempotency key belongs to message {0}, which is damaged on disk, so its content cannot be compared")]
     Damaged(MessageId),
+    #[error("{0}")]
+    Unreadable(String),
     #[error(
         "the idempotency key belongs to message {id}, which this node has fetched from its peers, and link \
          {unknown_link} is unknown, so the node cannot tell whether that message is this update; compare them, or cite \
@@ -130,6 +132,14 @@ pub enum PublishError {
          retention.max_age_hours, or wait until keys expire"
     )]
     KeysFull,
+}
+
+/// The updates from `first_number` were queued after the processes of all incarnations up to `last_incarnation` had ended.
+/// No message of those can therefore make them outdated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct QueueHorizon {
+    pub first_number: u64,
+    pub last_incarnation: crate::types::Seq,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

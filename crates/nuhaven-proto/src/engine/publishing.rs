@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::connectivity::OWN_CHAIN_SOURCE_COUNT;
-use super::{Engine, FailedUpdate, PublishError, PublishState, Published};
+use super::{Engine, FailedUpdate, PublishError, PublishState, Published, QueueHorizon};
 use crate::broadcast::Admission;
 use crate::message::{Content, Header, Message};
 use crate::publisher::{Context, Publisher, estimate_idle_latency, find_replacement};
@@ -36,8 +36,11 @@ impl Engine {
         content.check_limits()?;
         content.record_request();
         self.check_outbox();
-        self.publisher.update_links(self.durability.log(), self.broadcast.frontier(), &mut content.links);
-        if let Some(published) = self.find_same_update(&content, timestamp_micros)? {
+        let same_update = self.try_read(|engine| {
+            engine.publisher.update_links(engine.durability.log(), engine.broadcast.frontier(), &mut content.links);
+            engine.find_same_update(&content, timestamp_micros)
+        });
+        if let Some(published) = same_update?? {
             return Ok(published);
         }
         self.publisher.check_signing_key(&self.rosters, &self.broadcast)?;
@@ -56,6 +59,14 @@ impl Engine {
             self.run_publisher(|publisher, context| publisher.publish(context, content, timestamp_micros))?;
         self.usage.charge_quota(now.monotonic, self.member_id, &quota, size);
         Ok(published)
+    }
+
+    /// Runs the lookups of a client's request. A read error fails them, where it would otherwise block the engine until
+    /// it ends. `read` may then see "not found", so it must not act on that.
+    pub fn try_read<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> Result<T, PublishError> {
+        self.durability.log().storage.suspend_read_retries();
+        let result = read(self);
+        self.durability.log().storage.resume_read_retries().map(|()| result).map_err(PublishError::Unreadable)
     }
 
     /// Returns this node's saved or pending copy of `content`, or `None` if its idempotency key is unused at `timestamp_micros`.
@@ -108,6 +119,19 @@ impl Engine {
     /// Returns the lowest number that it may give to a new update.
     pub fn restore_queue_end(&mut self, queue_end: u64) -> u64 {
         self.publisher.restore_queue_end(queue_end)
+    }
+
+    /// Sets the last result of [`Self::find_queue_horizon`] in any earlier process. It must precede all input.
+    pub fn restore_queue_horizon(&mut self, horizon: Option<QueueHorizon>) {
+        self.publisher.queue_horizon = horizon;
+    }
+
+    /// Returns the horizon of the updates that this process queues, while it recovers own messages that an honest member
+    /// has delivered. It has signed nothing yet, so earlier processes have signed those.
+    pub fn find_queue_horizon(&self) -> Option<QueueHorizon> {
+        self.recovery.as_ref()?;
+        let last = self.broadcast.list_delivered_elsewhere().filter(|slot| slot.sender == self.member_id).max()?;
+        Some(QueueHorizon { first_number: self.publisher.get_first_queue_number(), last_incarnation: last.chain().seq })
     }
 
     /// Returns whether another data directory of this member may have sent or deleted the queued update with `number`.

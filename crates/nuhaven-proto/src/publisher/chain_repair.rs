@@ -315,8 +315,8 @@ fn read_content(
     stranded: &StrandedSlots,
     is_saved: bool,
 ) -> Result<Content, FailureCause> {
-    let (sender, message) =
-        (orphan.header.slot().sender, context.log.storage.read_message(orphan.get_stored_reference()));
+    let (sender, message) = (orphan.header.slot().sender, stranded.messages.get(&orphan.header.id()).cloned());
+    let message = message.or_else(|| context.log.storage.read_message(orphan.get_stored_reference()));
     let mut content = message.ok_or(FailureCause::Damaged)?.to_content();
     for link in &mut content.links {
         let lost_link = FailureCause::LostLink(link.id);

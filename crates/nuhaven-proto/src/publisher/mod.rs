@@ -41,12 +41,14 @@ pub use updates::find_replacement;
 use crate::broadcast::Broadcast;
 use crate::config::Limits;
 use crate::durability::Log;
-use crate::engine::{Event, FailedUpdate, PublishError, PublishState, Published};
+use crate::engine::{Event, FailedUpdate, PublishError, PublishState, Published, QueueHorizon};
 use crate::flow::{Bucket, Rate, Timer};
 use crate::keys::{NodeKey, PublicKeys};
 use crate::message::{Content, Draft, Header, Message, UpdateDigest};
 use crate::roster::{Quota, RosterHistory};
-use crate::storage::{DeliveryNotes, FailureCause, Origin, OutdatedUpdates, Record, Recovered, UnsavedUpdate};
+use crate::storage::{
+    DeliveryNotes, FailureCause, Origin, OutdatedUpdates, Record, Recovered, UnsavedUpdate, derive_substitute_key,
+};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Seq, Slot};
 
 pub const MAX_OUTBOX_MESSAGES: usize = 16_384;
@@ -100,13 +102,14 @@ pub struct Publisher {
     outdated_updates: OutdatedUpdates,
     /// Whether this process has recorded that another data directory was in use before it.
     is_restore_marked: bool,
+    pub queue_horizon: Option<QueueHorizon>,
     /// The messages that an earlier process has marked with [`Origin::Retired`].
     retired_ids: BTreeSet<MessageId>,
     outbox: Outbox,
     window: SendWindow,
     limited_until: Duration,
     overload_bucket: Bucket,
-    /// Messages of clients that were unreadable at start-up. Log formats 1 and 2 lack their idempotency keys.
+    /// Messages of clients that were unreadable at start-up. Log formats 1 and 2 have their keys only in the header.
     damaged_messages: BTreeMap<MessageId, (Slot, Option<KeyHash>)>,
     /// The unreadable messages that must be signed again, and the time since which peers are asked for them.
     awaited_repairs: BTreeSet<MessageRef>,
@@ -149,6 +152,7 @@ impl Publisher {
             earlier_updates: OutdatedUpdates { last_incarnation: recovered.last_incarnation, ..outdated_updates },
             outdated_updates,
             is_restore_marked: false,
+            queue_horizon: None,
             retired_ids: retired.map(|(reference, _)| reference.id).collect(),
             outbox: Outbox::default(),
             window: SendWindow::default(),
@@ -185,7 +189,7 @@ impl Publisher {
         // A version with only votes may be forged: its origin is released together with its message.
         let unread = recovered.unread_messages.iter().copied().filter(|&reference| is_from_client(reference));
         for MessageRef { slot, id } in unread.filter(|unread| publisher.outbox.get_mut(unread.slot.seq).is_none()) {
-            publisher.damaged_messages.insert(id, (slot, None));
+            publisher.damaged_messages.insert(id, (slot, recovered.damaged_keys.get(&id).copied()));
         }
         let delivered = recovered.frontier.chains_of(member_id).map(|chain| chain.last);
         let readable = publisher.outbox.range(..).map(|pending| pending.header.slot());
@@ -460,15 +464,17 @@ impl Publisher {
     ) {
         let MessageRef { slot, id } = header.reference();
         self.dependency_check.lower_tip = None;
-        let has_failed = self.failed_updates.get(&header.key_hash()).is_some_and(|failed| failed.reference.id == id);
-        let is_from_client = has_failed || self.is_from_client(id);
+        let has_id =
+            |key_hash: &KeyHash| self.failed_updates.get(key_hash).is_some_and(|failed| failed.reference.id == id);
+        let failed_key = [header.key_hash(), derive_substitute_key(id)].into_iter().find(has_id);
+        let is_from_client = failed_key.is_some() || self.is_from_client(id);
         // A message that is not superseded was checked when it was stored.
         if notes.is_late {
             self.check_origin(log, slot, Some(id));
         }
         if is_from_client {
             self.damaged_messages.remove(&id);
-            self.discard_failed(log, header.key_hash());
+            self.discard_failed(log, failed_key.unwrap_or(header.key_hash()));
         }
         if self.outbox.find_by_id(id).is_none() {
             self.record_replaced_delivery(log, header.reference(), original.is_some());

@@ -53,6 +53,11 @@ impl Publisher {
         self.earlier_updates.queue_end
     }
 
+    /// Returns the lowest number of an update that this process queues.
+    pub fn get_first_queue_number(&self) -> u64 {
+        self.earlier_updates.queue_end
+    }
+
     pub fn is_queue_number_outdated(&self, number: u64) -> bool {
         number < self.outdated_updates.queue_end
     }
@@ -74,6 +79,9 @@ impl Publisher {
         let own_slots = [self.last_recovered_incarnation, first_pending.map(|pending| pending.header.slot())];
         if own_slots.into_iter().flatten().any(|own| own.chain() == slot.chain()) {
             updates.last_incarnation = self.outdated_updates.last_incarnation;
+        }
+        if let Some(horizon) = self.queue_horizon.filter(|horizon| slot.chain().seq <= horizon.last_incarnation) {
+            updates.queue_end = updates.queue_end.min(horizon.first_number).max(self.outdated_updates.queue_end);
         }
         let unmarked_seq = self.last_recovered_seq.filter(|_| !self.is_restore_marked);
         if (updates == self.outdated_updates && unmarked_seq.is_none())

@@ -11,9 +11,10 @@ use super::{
     has_stalled,
 };
 use crate::flow::Timer;
+use crate::message::Message;
 use crate::params::Thresholds;
 use crate::storage::derive_alias_key;
-use crate::types::{MemberId, MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
 use crate::wire::Answer;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
@@ -54,6 +55,8 @@ pub struct StrandedSlots {
     fork_slot: Option<Slot>,
     /// Whether the queries have lasted [`HOLDER_TIMEOUT`], and an update that cites no stranded slot is pending.
     is_overdue: bool,
+    /// The stranded messages to sign again. A second read of one could fail.
+    pub messages: BTreeMap<MessageId, Message>,
 }
 
 impl StrandedSlots {
@@ -99,7 +102,7 @@ impl DependencyCheck {
         });
         let is_overdue = (self.reports.values().flat_map(BTreeMap::values))
             .any(|report| report.last_at >= report.first_at + HOLDER_TIMEOUT);
-        StrandedSlots { first_slots: first_slots.collect(), fork_slot: None, is_overdue }
+        StrandedSlots { first_slots: first_slots.collect(), is_overdue, ..Default::default() }
     }
 }
 
@@ -191,9 +194,7 @@ impl Publisher {
     ) {
         tracing::warn!(slots = ?stranded.first_slots, "too few members hold messages that this node has delivered");
         let (now, (mut message_count, mut byte_count)) = (context.now.monotonic, self.get_outbox_size());
-        if message_count == 0 {
-            self.advanced_at = now;
-        }
+        let previous_state = (self.dependency_check.lower_tip, self.dependency_check.bypassed_chains.clone());
         let (mut orphans, mut delivered_copy) = (Vec::new(), None);
         while let Some(saved) = prev.take_if(|saved| stranded.contains(saved.slot)) {
             stranded.fork_slot = Some(saved.slot);
@@ -208,7 +209,14 @@ impl Publisher {
                 break;
             }
             let has_room = message_count < 2 * MAX_OUTBOX_MESSAGES && byte_count < 2 * MAX_OUTBOX_BYTES;
-            let Some(message) = context.log.storage.read_message(saved).filter(|_| has_room) else { break };
+            let message = context.log.storage.read_message(saved);
+            if message.is_none() && context.log.storage.may_become_readable(saved) {
+                tracing::error!(id = %saved.id, "later updates wait until this saved update is readable or repaired");
+                (check.lower_tip, check.bypassed_chains) = previous_state;
+                check.subject = None;
+                return;
+            }
+            let Some(message) = message.filter(|_| has_room) else { break };
             let header = message.header();
             (prev, message_count, byte_count) = (header.prev(), message_count + 1, byte_count + header.message_size());
             // The current key must not sign what the holder of a stolen, replaced key has signed.
@@ -218,7 +226,11 @@ impl Publisher {
                 || client_key.is_some_and(|key| key.reference == saved)
             {
                 orphans.push(Pending::new(now, header.to_detached(), 0, true));
+                stranded.messages.insert(saved.id, message);
             }
+        }
+        if self.outbox.len() == 0 {
+            self.advanced_at = now;
         }
         orphans.reverse();
         orphans.append(&mut self.take_orphans(&BTreeSet::new()));

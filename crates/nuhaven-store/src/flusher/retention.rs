@@ -284,13 +284,14 @@ impl Flusher {
         let has_aliases =
             entries.iter().filter_map(StoredEntry::as_delivery).any(|delivery| delivery.notes.duplicate_of.is_some());
         // Format 1 sets `duplicate_of` for an equal idempotency key alone.
-        if has_aliases && self.shared.read_format_version_unless_outage(segment)?.is_none_or(|version| version == 1) {
-            return Ok(Vec::new());
-        }
+        let has_exact_aliases =
+            !has_aliases || self.shared.read_format_version_unless_outage(segment)?.is_some_and(|version| version > 1);
         let state = self.shared.state.read();
         let selected = select_remembered_slots(&state, entries, self.config.max_bytes);
         let mut copies = state.log.updates.pruned_copies.clone();
-        copies.add_aliases(&state, entries, &selected);
+        if has_exact_aliases {
+            copies.add_aliases(&state, entries, &selected);
+        }
         let copies = (copies != state.log.updates.pruned_copies).then_some(LogRecord::PrunedCopies(copies));
         drop(state);
         let changes = PrunedUpdates::compute_changes(&self.shared, entries, &selected, self.get_max_age_micros())?;

@@ -63,6 +63,7 @@ fn a_flipped_bit_in_any_byte_is_detected_and_repaired() {
                 store.commit_records(&[Record::Message(&messages[7])]);
                 store.recovered.messages.push(messages[7].header().clone());
                 assert_eq!(std::mem::take(&mut store.recovered.unread_messages), [messages[7].header().reference()]);
+                assert!(std::mem::take(&mut store.recovered.damaged_keys).into_keys().eq([messages[7].header().id()]));
             }
             assert_eq!(format!("{:?}", store.recovered), format!("{:?}", expected.recovered));
             for header in messages[..7].iter().map(Message::header) {

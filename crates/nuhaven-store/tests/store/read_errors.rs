@@ -265,3 +265,24 @@ fn unreadable_segment_with_an_alias_is_pruned() {
     assert_eq!(count_entries_after_expiry(false), 0, "precondition: a segment without an alias is pruned");
     assert_eq!(count_entries_after_expiry(true), 0, "the segment is not pruned");
 }
+
+#[test]
+fn unreadable_checkpoint_does_not_make_pruning_forget_the_updates_and_aliases_of_its_segment() {
+    let (disk, messages) = (MemoryFileSystem::default().with_sector_size(SECTOR_SIZE), create_chain(0, 0..2, 30_000));
+    let open_store = |nonce| {
+        let config = Config { max_age: Duration::from_mins(2), scrub_bytes_per_second: 0, ..Config::new(nonce) };
+        TestStore::try_open(disk.clone(), config).unwrap()
+    };
+    let (mut store, [original, alias]) = (open_store(1), [0, 1].map(|index| messages[index].header()));
+    store.deliver_messages(&messages[..1]);
+    let notes = DeliveryNotes { duplicate_of: Some(original.id()), ..Default::default() };
+    store.commit_records(&[Record::Message(&messages[1]), Record::Delivery(alias, &notes)]);
+    drop(store);
+    let mut store = open_store(2);
+    [0, SECTOR_SIZE].into_iter().for_each(|offset| disk.fail_sector(FileId::Segment(0), offset, u32::MAX).unwrap());
+    store.advance_minutes(62).unwrap();
+    assert_eq!(store.reader.get_statistics().entry_count, 0, "precondition: the messages are pruned");
+    let copy = create_message(Slot { seq: Seq::new(1, 2, 0), ..original.slot() }, 0, messages[0].payload().to_vec());
+    assert_eq!(store.writer.list_pruned_updates(copy.header()).len(), 1);
+    assert_eq!(store.reader.find_pruned_duplicate_of(alias.reference()), Some(original.id()));
+}
