@@ -319,7 +319,7 @@ impl Storage for Writer {
     }
 
     fn predates_saved_keys(&mut self, slot: Slot) -> bool {
-        self.shared.retry_read(|| self.shared.find_format_version(Key::Slot(slot))).is_some_and(|version| version < 3)
+        self.run_read(|shared| shared.find_format_version(Key::Slot(slot))).is_some_and(|version| version < 3)
     }
 
     fn get_max_age_micros(&mut self) -> u64 {
