@@ -12,12 +12,28 @@
 
 **Tests.** `pruning_waits_until_it_can_read_what_identifies_a_copy`, `reads_of_the_engine_wait_for_the_end_of_an_outage_or_a_shutdown`.
 
-**Open.** These readers still take a sector for lost if it fails repeatedly while the ends of its file are readable. That breaks two promises, even if the sector recovers:
+## One failing sector
 
-- No duplicates: pruning does not remember the update, so a later copy is a record. `known_issue_m35_pruning_forgets_an_update_whose_sector_is_unreadable` shows the missing entry.
-- Totality and order: a sender does not sign a stranded saved update again, and its next update arrives without it. See `known_issue_m35_sender_skips_a_stranded_update_whose_sector_is_unreadable`.
-
+These readers still took a sector for lost if it failed repeatedly while the ends of its file were readable. That broke two promises, even if the sector recovered.
 A pending update that becomes `failed` for this reason keeps the outbox promise.
+
+**A sender skipped a stranded saved update.** It now signs nothing again while that update is unreadable, or corrupt and being fetched, and repeats the check after 10 s.
+It reads each such update once, since a second read could fail. The test is `sender_waits_for_a_stranded_update_whose_sector_is_unreadable`.
+If the sector stays bad and no peer has the update, the sender's later updates wait until the operator replaces it with zeros, or the update is pruned.
+
+**Pruning forgot the update, so a later copy was a record.** The delivery record is stored twice, and has the key, the payload size and the timestamp in milliseconds. Pruning now remembers
+those in place of the digest. A message that is signed again keeps all three. The cost is one scan of the segment's metadata, on the disk thread.
+The tests are `pruning_remembers_an_update_whose_sector_is_unreadable` and `copy_of_an_update_that_was_pruned_while_unreadable_is_an_alias`.
+
+**Open.** A client's retry after the sender's disk loss has a new timestamp, and is still a record: `known_issue_m35_retry_repeats_an_update_that_was_pruned_while_unreadable`.
+So is any copy if the whole segment is unreadable. The options were rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| Match the key and the size alone | It would hide another update of that size, which is worse than a repetition. |
+| Postpone the pruning | One bad sector then fills the disk, as the regression below shows. |
+| Keep the file, and hold the sender back when the key returns | If the sector stays bad, no peer can repair a pruned message, so the sender is blocked at this node. |
+| Store the digest in every delivery record | It would fix the retry for new segments, for about 50 bytes and a hash per delivery. A reply's digest also needs the originals of its links. Not built. |
 
 ## A regression: one unreadable segment stopped all pruning
 

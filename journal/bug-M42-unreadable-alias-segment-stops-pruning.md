@@ -11,4 +11,4 @@ It still showed after the fix of the [same symptom without an alias](bug-M35-out
 
 **Test.** `unreadable_segment_with_an_alias_is_pruned`.
 
-**Cost.** The node forgets the aliases of such a segment, as release 0.3.0 did.
+**Cost.** The node forgets the aliases of such a segment, as release 0.3.0 did. It also forgot its updates: [M51](bug-M51-unreadable-checkpoint-repeats-update.md).

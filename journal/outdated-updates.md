@@ -22,8 +22,7 @@ numbers of earlier processes. A crash keeps a prefix of the log, so the message 
 
 A log of format 3 has no record. Its last incarnation counts as outdated if it does not follow every delivered one, and its `baseline` file is read once more.
 
-A restored node can queue updates and be killed before its recovery has found all messages of the other directory. The next process fails those updates with `outcome_unknown`, although they
-were accepted after the restore. It cannot tell its directory from a snapshot of a recovering node that went on to send or delete them.
+A restored node can queue updates and be killed before its recovery has found all messages of the other directory. [U35](bug-U35-restart-fails-update-queued-in-recovery.md) covers that case.
 
 ## Cost
 
