@@ -123,6 +123,9 @@ Each series was stopped with up to eight schedules still running.
 | 1101708 | [M50](bug-M50-checker-ignores-link-slot.md), a fault of the checker |
 | 1106052, 1106260, 1106330 | No hang. Each has over 100 nodes and a flood, and finishes without a violation after 97 to 135 s of CPU time |
 
+With these fixes and others, the first three use 1.0, 2.7 and 1.4 s of the limit. Of 70 further schedules from seed 1300001, 1300054 delivers a flood's backlog of about 16,700 messages 54 ms late.
+It is late at a069a57 too, has the form of [M12](bug-M12-backlog-not-oldest-first.md), and was not traced.
+
 ## The reorderings at a069a57
 
 Each seed was traced in a build that logs every signature and delivery. The fixes were then applied to that commit.

@@ -52,7 +52,7 @@ Simulated seconds for the backlog above on `wan`; one run each. The middle colum
 | Three holders, 8 MiB | 11.0 | 6.8 | 6.55 |
 | One holder, 8 MiB | | | 6.3 |
 
-The test is `pruned_history_beyond_the_size_limit_is_transferred_about_once`.
+The test is `pruned_history_beyond_the_size_limit_is_transferred_about_once`. Without header pulls, it transfers the payloads 1.9 times. The promise check has not been repeated with this fix.
 
 ## What remains
 

@@ -38,6 +38,8 @@ Each failed without its fix.
 
 `full_backlog_fetches_the_header_of_a_decided_id` covers the stall of the first version.
 
+On real processes, in one run each, the node is ready after 2 s with 298 of 301 updates, and after 8 s with 1,000 large updates at 8 MiB.
+
 ## Cost
 
 - Hostile holders that answer searches but withhold their reports can cost 60 s per run of an honest holder, in that chain and its dependents.

@@ -30,6 +30,9 @@ Both failed without the fix.
 - `search_that_waits_for_an_offline_member_keeps_the_size_limit`: the peak was 8.5 times the limit.
 - `searching_node_with_a_full_backlog_keeps_voting_and_fetches_the_released_payloads_again`: the others need every vote, a second sender cites the first, and every tenth push is lost.
 
+The original case on real processes, in one run, now levels off at 21 MiB and ends `ready` with 13 MiB. That is still 1.3 times the limit, probably because the log keeps its limit only
+while undelivered messages take under a third of it.
+
 ## Cost
 
 Released payloads are transferred twice. If every member prunes one before the search ends, it becomes a gap, as for a node that was offline.
