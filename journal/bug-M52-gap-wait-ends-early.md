@@ -13,7 +13,10 @@
 | A copy whose original is in a gap looked like a newer update, so the original's successor was `late` | After a gap in the chain of its `prev`, a message is late only behind a higher timestamp. Skipped slots of a later chain make nothing late | `original_is_not_late_after_a_copy_of_its_skipped_prev` |
 
 `original_is_not_late_after_a_gap_over_all_of_a_later_chain` passes without the fixes too. It guards the order of gaps that the second one allows.
-With the fixes applied to a069a57, the seed has no violation. The bug was not run on real processes.
+With the fixes applied to a069a57, the seed has no violation.
+
+A tester of the core (model-labelled) found the first cause on seven real processes. Its script showed the wrong order in 4 of 4 runs of release 0.4.0. With the fixes, its one valid run and two
+with unequal retention were in order; three more runs failed their set-up on a loaded machine.
 
 **Cost.** The first message after a gap can wait for more searches, each of up to 60 s if a member is silent. No format changes.
 

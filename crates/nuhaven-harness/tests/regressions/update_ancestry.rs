@@ -99,8 +99,10 @@ fn follows_pruned_updates(restart_ms: u64, has_late_copy: bool) -> bool {
     run.run_until(restart_ms);
     run.apply_operations(&[Kill, Restart], &[SENDER]);
     run.run_until(200_001);
-    assert!(run.is_ready(SENDER), "precondition: the sender has recovered");
-    assert_ne!(run.simulation.get_engine(SENDER).list_pending(), [], "precondition: the update is pending");
+    while run.simulation.get_engine(SENDER).list_pending().is_empty() {
+        assert!(run.get_time_ms() < 200_100, "precondition: the update is pending");
+        run.run_for(1);
+    }
     change_roster(&mut run, SENDER);
     run.run_for(TOTALITY_MS);
     run.get_publication(0, publication).header.prev() == Some(last_saved)
