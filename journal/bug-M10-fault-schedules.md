@@ -36,7 +36,7 @@ and the query that confirmed the id then waited 1.2 s for its backoff. The searc
 | About 55 s late | 802048, 812098 | A node that waited 60 s for a silent member could not vote in that chain | [Fixed](bug-M4-search-stops-quorum.md) |
 | Late while all nodes lack CPU | | See `bug-T-weakened-checks.md` | `known_issue_m10_cpu_overload_of_all_nodes_exceeds_the_totality_limit` |
 | 2 s late after a slow link recovers | 807622 at 00157bc | A stale median response time | Fixed. With the later requester applied to that commit, the seed uses 2.7 s instead of 7.3 s. Its test is `samples_of_an_earlier_overload_count_only_while_the_link_is_loaded` |
-| Other late deliveries, mostly with pruning | 807416, 812190, 812268 | Not traced | None |
+| Other late deliveries, mostly with pruning | 807416, 812190, 812268 | [Below](#the-reorderings-at-a069a57) | None |
 
 Also not traced: seeds 10119, 10436, 11238, 11732 and 12889 at 33fa6cb, and the catch-up with 12,470 violations and the restart of 90 s, whose commands were not recorded.
 
@@ -138,6 +138,8 @@ Each seed was traced in a build that logs every signature and delivery. The fixe
 | 1101219 | An original was decided after a gap over its copy | [M53](bug-M53-original-decided-after-gap.md), open |
 | 1103218 | The client retried 10 s after the delivery, at a node whose keys expire after 3 s. The promises make that a new update | The checker was wrong |
 | 990657 | The simulated client ignored a failure after a rollback | [M43](bug-M43-simulated-client-ignores-failure.md) |
-| 807416, 812190, 812268 | Not traced | They pass at a069a57, which shows no fix |
+| 807416, at 7c0e4f0 | The log of 1 MiB, as 820353 | With only the minimum size of 2bbbfba applied, it passes |
+| 812190, at 7c0e4f0 | The same, and [M22](bug-M22-merged-holdings-delay-gap.md) | The slowest delivery takes 201 s, 64 s with the minimum size, and 5.09 s with the fix of M22 applied to 2bbbfba. The last 0.09 s were not traced |
+| 812268, at 7c0e4f0 | 0.36 s late after a restart loop of two nodes, like 820395. The cause was not isolated | It passes at 2bbbfba and since |
 
 `known_issue_m10_some_schedules_repeat_an_update` is now `schedules_with_late_copies_keep_every_promise`.
