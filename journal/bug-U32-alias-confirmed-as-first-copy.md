@@ -9,7 +9,8 @@ It counted as a fetched message, whose old key is [not saved](bug-N23-expired-ke
 
 **Fix.** A delivery also saves its key, with the first copy, if a pending message has that key. The outbox bounds the number of those.
 
-**Test.** `update_with_a_pending_copy_keeps_the_id_of_its_first_copy` failed before the fix.
+**Test.** `update_with_a_pending_copy_keeps_the_id_of_its_first_copy` failed before the fix. With only this change applied to release 0.4.0, neither schedule confirms an alias.
+Schedule 1102233 then shows a second violation that it had before: another node delivers copies as records after it has pruned their originals, as in [U7](bug-U7-update-identity.md).
 
 **The two other schedules of that sweep.** In 1103729 a node had pruned and forgotten the original, which is [U7](bug-U7-update-identity.md). In 1105025 the checker was wrong. A slow disk kept a sender from confirming an update,
 and its client retried 12 s later, under an age limit of 3 s. That is a new update by the promise. The checker now accepts one record for it, and still refuses a second one, or one within the age limit.
