@@ -1,4 +1,4 @@
-//! The data directories of two nodes, as the programs of releases 0.2.0 and 0.3.0 wrote them.
+//! The data directories of two nodes, as the programs of releases 0.2.0 to 0.4.0 wrote them.
 //!
 //! `receipts.json` has the responses, by the text that is both payload and idempotency key.
 //!
@@ -10,23 +10,31 @@
 //! logs, pruned the first segment with a lower `max_bytes`, and closed the active segment of node 1. The pruned update is
 //! therefore in a log record at node 0, and in a checkpoint at node 1. The release then ran once on each directory.
 //! `space.reserve` is omitted. The file `baseline` belongs to `outbox_states.rs`.
+//!
+//! `release-0.4.0` has the same updates without the undelivered copy, and only the release's program wrote it. Node 1 signed
+//! "signed twice" again after a roster change, and node 0 "signed again" before "saved". `earlier-ids.json` has their first
+//! ids. A start with `max_size_mib = 1` pruned the first segment, and only node 1 closed another segment afterwards.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
 use nuhaven_client::types::{Delivery, LogEnd, MessageState, Receipt};
 use nuhaven_node::files::read_roster;
-use nuhaven_proto::storage::{Storage, derive_content_key};
+use nuhaven_proto::message::{Content, Header};
+use nuhaven_proto::storage::{Recovered, Storage, derive_content_key};
+use nuhaven_proto::types::{KeyHash, MessageId, Seq};
 use nuhaven_proto::{keys::AuthorityKey, roster::RosterDraft};
 use nuhaven_store::{Config, DiskFileSystem, FileSystem};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 
+use crate::history::Incarnation;
 use crate::network::{Network, Node, RequestExt};
 use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts};
 use crate::outbox_states::{Backup, read_messages};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.2.0");
 const RELEASE_0_3_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.3.0");
+const RELEASE_0_4_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.4.0");
 
 fn load_network(fixture: &Path) -> Network {
     // Opening a data directory locks it, also for reading.
@@ -43,6 +51,10 @@ fn load_network(fixture: &Path) -> Network {
             node.file_system.write_chunks(file, 0, &[disk.read_range(file, 0..size).unwrap()]).unwrap();
         }
         Backup::new(&node.file_system, &directory).restore_files(node);
+        let owner_name = format!("{index}.member-id");
+        if directory.join(&owner_name).exists() {
+            fs::copy(directory.join(&owner_name), node.config.data_directory.join(owner_name)).unwrap();
+        }
     }
     network
 }
@@ -120,17 +132,43 @@ fn data_directory_of_release_0_2_0_opens_whole() {
 
 #[test]
 fn pruned_update_of_release_0_3_0_matches_its_undelivered_copy() {
-    let fixture = Path::new(RELEASE_0_3_0_DIRECTORY);
+    check_pruned_update(Path::new(RELEASE_0_3_0_DIRECTORY), |_, recovered| {
+        recovered.messages.iter().find(|header| header.slot().sender.0 == 1).unwrap().clone()
+    });
+}
+
+#[test]
+fn pruned_update_of_release_0_4_0_matches_a_later_copy() {
+    let fixture = Path::new(RELEASE_0_4_0_DIRECTORY);
+    let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
+    let outbox_id: MessageId = receipts["signed twice"].outbox_id.parse().unwrap();
+    check_pruned_update(fixture, |network, _| {
+        let mut incarnation = Incarnation::new(network, 1, 0);
+        incarnation.draft.slot.seq = Seq::new(read_roster(&fixture.join("roster.bin")).unwrap().roster().version, 0, 0);
+        let copy = incarnation.sign_content(Content {
+            links: Vec::new(),
+            content_type: "text/plain".to_owned(),
+            key_hash: KeyHash(*outbox_id.0.last_chunk().unwrap()),
+            payload: "signed twice".into(),
+            request_digest: None,
+        });
+        copy.header().clone()
+    });
+}
+
+/// Checks that both logs recognize the result of `get_copy` as a copy of the pruned update "signed twice".
+fn check_pruned_update(fixture: &Path, get_copy: impl Fn(&Network, &Recovered) -> Header) {
     let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
     let original_id = receipts["signed twice"].id.parse().unwrap();
-    for (index, node) in load_network(fixture).nodes.iter().enumerate() {
-        // The first start reads format 3, and the second reads format 4.
+    let network = load_network(fixture);
+    for (index, node) in network.nodes.iter().enumerate() {
+        // The first start reads the release's format, and the second reads the current one.
         for nonce in [1, 2] {
             assert_eq!(nuhaven_store::verify(node.file_system.clone()).unwrap().problems, []);
             let (mut writer, _, reader, recovered) =
                 nuhaven_store::open(node.file_system.clone(), Config::new(nonce)).unwrap();
             assert_eq!(reader.find_by_id(original_id).unwrap(), None);
-            let copy = recovered.messages.iter().find(|header| header.slot().sender.0 == 1).unwrap();
+            let copy = &get_copy(&network, &recovered);
             let candidates = writer.list_pruned_updates(copy);
             assert_eq!(
                 Vec::from_iter(candidates.iter().map(|(reference, content_key)| (reference.id, *content_key))),
@@ -143,14 +181,27 @@ fn pruned_update_of_release_0_3_0_matches_its_undelivered_copy() {
 
 #[test]
 fn data_directory_of_release_0_3_0_opens_whole() {
+    check_data_directory(Path::new(RELEASE_0_3_0_DIRECTORY), |_, _| {});
+}
+
+#[test]
+fn data_directory_of_release_0_4_0_opens_whole() {
+    let fixture = Path::new(RELEASE_0_4_0_DIRECTORY);
+    let earlier_ids: BTreeMap<String, String> = read_json(&fixture.join("earlier-ids.json"));
+    check_data_directory(fixture, |network, receipts| {
+        assert_eq!(get_entry(&network.nodes[0], &earlier_ids["signed again"]).receipt, receipts["signed again"]);
+    });
+}
+
+/// `check_release` gets the running nodes and the receipts, after the first start and after a restart.
+fn check_data_directory(fixture: &Path, check_release: impl Fn(&Network, &BTreeMap<String, Receipt>)) {
     use MessageState::*;
-    let fixture = Path::new(RELEASE_0_3_0_DIRECTORY);
     let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
     let LogEnd { cursor, checkpoint, .. } = read_json(&fixture.join("checkpoint.json"));
     nuhaven_node::Config::load(&fixture.join("node-0/nuhaven.toml")).unwrap();
     let mut network = load_network(fixture);
     update_creation_times(&network.nodes[0]);
-    // After this roster change, node 0 signs "pending" again, and node 1 drops its copy of "signed twice".
+    // After this roster change, node 0 signs "pending" again, and node 1 drops any copy of "signed twice".
     let roster = create_next_roster(&network, fixture);
     network.nodes.iter().for_each(|node| fs::write(&node.config.roster_file, &roster).unwrap());
 
@@ -166,7 +217,7 @@ fn data_directory_of_release_0_3_0_opens_whole() {
         }
     }
 
-    // The second iteration starts from format 4.
+    // The second iteration starts from the current format.
     for _ in 0..2 {
         network.start_stopped_nodes();
         for (index, text) in [(0, "pruned"), (1, "signed twice"), (0, "saved"), (0, "pending"), (0, "queued")] {
@@ -192,6 +243,7 @@ fn data_directory_of_release_0_3_0_opens_whole() {
             assert_eq!(read_messages(node.resume(&checkpoint, "")), expected);
             assert_eq!(list_receipts(node), []);
         }
+        check_release(&network, &receipts);
         network.nodes.iter_mut().for_each(Node::stop);
     }
 }
