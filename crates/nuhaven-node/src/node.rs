@@ -21,8 +21,9 @@ use crate::outbox::{OperationHook, Outbox, StoredOutbox};
 use crate::roster_backup::RosterBackup;
 use crate::server::{self, Server};
 
-/// Threads that read old records for clients. All but the first start on demand.
-const MAX_REPLAY_THREADS: usize = 4;
+/// Every file operation may hang, so the roster backup has one more thread, and work that needs no file has another.
+/// All but the first start on demand.
+const MAX_REPLAY_THREADS: usize = driver::LOG_READ_THREAD_COUNT + driver::OUTBOX_THREAD_COUNT + 2;
 
 /// What a test driver may substitute.
 pub struct Hooks {

@@ -14,7 +14,7 @@ use super::body::BodyLimit;
 use super::messages::{Found, find_message};
 use super::request::{PathId, Query, create_parameter_error};
 use super::stream_parameters::{FilterParameters, FormatParameters};
-use super::{Api, ApiError, ApiResult, Caller, run_blocking};
+use super::{Api, ApiError, ApiResult, Caller};
 use crate::stream::alias::{find_original, list_copy_ids};
 use crate::stream::{DeliveryStream, SlotRange, StreamOptions};
 
@@ -76,9 +76,9 @@ pub async fn list_deliveries(
         let position = if options.filter.is_none() && options.format.with_aliases {
             end.position().saturating_sub(record_count)
         } else if options.filter.is_none() {
-            find_unfiltered_page_start(reader, start.position()..end.position(), record_count).await?
+            find_unfiltered_page_start(&api, start.position()..end.position(), record_count).await?
         } else {
-            find_page_start(reader, start..end, record_count, &options).await?
+            find_page_start(&api, start..end, record_count, &options).await?
         };
         if position > start.position() {
             start = reader.get_cursor(position);
@@ -114,14 +114,14 @@ pub async fn list_replies(
     let (mut start, end) = (parse_start(&api.reader, &headers, after, &mut options)?, api.reader.get_end_cursor());
     let (found, reader) = (find_message(&api, id, false).await, api.reader.clone());
     let message_id = if let Ok(Found::Delivered(_, delivery)) = &found { delivery.header.id() } else { id };
-    let cited_ids = run_blocking(move || list_copy_ids(&reader, message_id)).await?;
+    let cited_ids = api.handle.read_log(move || list_copy_ids(&reader, message_id)).await?;
     options.filter = Some(Arc::new(Filter { cited_ids, ..Filter::default() }));
     match found {
         Ok(Found::Delivered(..)) => {}
         Ok(Found::Pending(..) | Found::Queued(..) | Found::Failed(..)) => start = end,
         // The replies to a pruned message may be retained.
         Err(error) => {
-            if find_page_start(&api.reader, start..end, 1, &options).await? == end.position() {
+            if find_page_start(&api, start..end, 1, &options).await? == end.position() {
                 return Err(error);
             }
         }
@@ -163,12 +163,13 @@ pub async fn resume_deliveries(
     let is_recovering = api.is_recovering();
     let body = limit.read_body(&headers, body).await;
     let body = body.map_err(|error| if error.0.status == 413 { error.defer_if(is_recovering) } else { error })?;
-    run_blocking(move || {
+    let handle = api.handle.clone();
+    let resume = handle.read_log(move || {
         let checkpoint = parse_checkpoint(&api, &body)?;
         drop((body, lease));
         DeliveryStream::resume(api, caller, options, &checkpoint, accept_gap)
-    })
-    .await
+    });
+    resume.await
 }
 
 /// Get the checkpoint of a position in the log
@@ -190,7 +191,7 @@ pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> Ap
     if !is_provisional && record_count < u64::MAX {
         check_end_is_present(&api)?;
     }
-    let (cursor, slots) = compute_frontier(&api.reader, record_count).await?;
+    let (cursor, slots) = compute_frontier(&api, record_count).await?;
     let mut checkpoint = Checkpoint::default();
     checkpoint.federation = Some(const_hex::encode(api.handle.get_roster().federation.0));
     slots.iter().for_each(|slot| checkpoint.advance(slot.sender.0, slot.seq.0));
@@ -233,7 +234,7 @@ fn parse_start(
 /// Returns the position before the last `record_count` records that a stream of `range` would send, or before all of
 /// them if there are fewer. That is the end of `range` if there are none.
 async fn find_page_start(
-    reader: &Reader,
+    Api { handle, reader, .. }: &Api,
     mut range: Range<Cursor>,
     mut record_count: u64,
     options: &StreamOptions,
@@ -255,7 +256,7 @@ async fn find_page_start(
             range.end = if page.is_complete { range.start } else { page.next };
             Ok::<_, ReadError>((range, start_position, record_count))
         };
-        (range, start_position, record_count) = run_blocking(search_page).await?;
+        (range, start_position, record_count) = handle.read_log(search_page).await?;
     }
     Ok(start_position)
 }
@@ -263,7 +264,7 @@ async fn find_page_start(
 /// Returns the position before the last `record_count` entries of `positions` that are not aliases. It reads only the
 /// index and the aliases, so a damaged message in the page does not make it fail.
 async fn find_unfiltered_page_start(
-    reader: &Reader,
+    Api { handle, reader, .. }: &Api,
     mut positions: Range<u64>,
     mut record_count: u64,
 ) -> Result<u64, ReadError> {
@@ -280,7 +281,7 @@ async fn find_unfiltered_page_start(
                 }
                 Ok::<_, ReadError>((unread, record_count))
             };
-            (unread, record_count) = run_blocking(count_aliases).await?;
+            (unread, record_count) = handle.read_log(count_aliases).await?;
         }
     }
     Ok(positions.end)
@@ -298,7 +299,10 @@ fn parse_checkpoint(api: &Api, body: &[u8]) -> ApiResult<Checkpoint> {
 }
 
 /// Returns the cursor `record_count` records before the end, and each incarnation's last slot up to that cursor.
-async fn compute_frontier(reader: &Reader, record_count: u64) -> Result<(Cursor, Vec<Slot>), ReadError> {
+async fn compute_frontier(
+    Api { handle, reader, .. }: &Api,
+    record_count: u64,
+) -> Result<(Cursor, Vec<Slot>), ReadError> {
     let start = reader.get_cursor(reader.get_end_cursor().position().saturating_sub(record_count));
     let (end, end_slots) = reader.get_end_frontier();
     if start.position() <= reader.get_oldest_cursor().position() {
@@ -308,7 +312,7 @@ async fn compute_frontier(reader: &Reader, record_count: u64) -> Result<(Cursor,
     let mut cursor = start;
     while cursor.position() < end.position() {
         let (reader, options) = (reader.clone(), ReadOptions { with_payload: false, ..Default::default() });
-        for entry in run_blocking(move || reader.read_entries(cursor, options)).await? {
+        for entry in handle.read_log(move || reader.read_entries(cursor, options)).await? {
             let range = SlotRange::from(&entry.body);
             next_indexes.entry(range.last.chain()).and_modify(|index| *index = range.first_index.min(*index));
             cursor = entry.cursor;

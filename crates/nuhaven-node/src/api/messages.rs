@@ -15,9 +15,9 @@ use nuhaven_store::{Cursor, Delivery, ReadError};
 use super::outbox::{describe_failed, describe_queued, describe_signed};
 use super::publish::respond_with_receipt;
 use super::request::{NoQuery, PathId, Query};
-use super::{Api, ApiError, ApiResult, check_storage, read_engine, run_blocking, wait_until_durable};
+use super::{Api, ApiError, ApiResult, check_storage, read_engine, wait_until_durable};
 use crate::driver::SenderStatus;
-use crate::outbox::{QueuedUpdate, Source, find_failed};
+use crate::outbox::{QueuedUpdate, Source, find_failed, parse_outbox_id};
 use crate::stream::encode::DeliveryWriter;
 
 pub enum Found {
@@ -84,10 +84,12 @@ async fn respond_with_delivery(
     api: &Api,
     id: MessageId,
     with_payload: bool,
-    create_response: impl FnOnce(Cursor, Delivery) -> Result<Response, ReadError> + Send + 'static,
+    create_response: impl FnOnce(Cursor, Delivery) -> Result<Response, ReadError> + Clone + Send + 'static,
 ) -> ApiResult<Response> {
     Ok(match find_message(api, id, with_payload).await? {
-        Found::Delivered(cursor, delivery) => run_blocking(move || create_response(cursor, delivery)).await?,
+        Found::Delivered(cursor, delivery) => {
+            api.handle.read_memory_or_log(move || create_response(cursor, delivery)).await?
+        }
         // The data directory may be a backup from before the update was saved.
         Found::Pending(_, status) if status.is_recovering => return Err(create_recovering_error(id)),
         Found::Queued(update, status) if status.is_recovering && update.source != Source::Request => {
@@ -107,9 +109,12 @@ async fn respond_with_delivery(
 pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiResult<Found> {
     let read_delivery = |id| {
         let reader = api.reader.clone();
-        run_blocking(move || reader.read_by_id(id, with_payload))
+        api.handle.read_memory_or_log(move || reader.read_by_id(id, with_payload))
     };
-    if let Some((cursor, delivery)) = read_delivery(id).await? {
+    // The search for an id that the log lacks reads every index file.
+    if parse_outbox_id(id).is_none()
+        && let Some((cursor, delivery)) = read_delivery(id).await?
+    {
         return Ok(Found::Delivered(cursor, delivery));
     }
     if api.outbox.find_queued(id).is_some() {
@@ -124,7 +129,9 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
         outbox.get_current_id(engine, id).map(|id| (id, find_undelivered(engine, id)))
     });
     let (id, undelivered) = lookup.await??;
-    if let Some((cursor, delivery)) = read_delivery(id).await? {
+    if !matches!(undelivered, Ok(Some((Found::Queued(..), _))))
+        && let Some((cursor, delivery)) = read_delivery(id).await?
+    {
         return Ok(Found::Delivered(cursor, delivery));
     }
     if let Ok(Some((found, batch))) = undelivered {

@@ -166,6 +166,8 @@ impl EventLoop {
         let mut problems = problems::list_problems(status, &self.shared.roster.borrow(), list_unreachable_peers);
         let backup_error = self.shared.roster_backup_error.borrow().clone();
         problems.extend(backup_error.map(|detail| NodeProblem { kind: "roster_backup".to_owned(), detail }));
+        let read_error = self.shared.queue_read_error.lock().clone();
+        problems.extend(read_error.map(|detail| NodeProblem { kind: "outbox_stalled".to_owned(), detail }));
         problems
     }
 

@@ -1,10 +1,10 @@
 //! The health that clients see. A blocked thread cannot report itself, so readers derive it from the last progress.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use nuhaven_client::types::{Heartbeat, NodeProblem, NodeState};
 
-use super::Snapshot;
+use super::{FilePool, Snapshot};
 
 /// The engine and disk threads record progress about once per second even if they are idle.
 pub const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -18,6 +18,8 @@ pub struct Health {
     pub disk_progress_time: Option<Duration>,
     /// The start of the read that the lookup thread is running. Deliveries can wait for it.
     pub lookup_start_time: Option<Duration>,
+    /// One blocked operation is a problem. A pool whose threads are all blocked counts as a blocked disk.
+    pub file_pools: [Arc<FilePool>; 2],
 }
 
 impl Health {
@@ -33,18 +35,30 @@ impl Health {
 
     pub fn get_snapshot(&self, now: Duration) -> Snapshot {
         let mut snapshot = Snapshot { heartbeat: self.get_heartbeat(now), uptime: now, ..self.snapshot.clone() };
-        for (thread_name, blocked_time) in ["engine", "disk"].into_iter().zip(self.get_blocked_times(now)) {
+        let threads = [
+            ("engine_stalled", "the engine thread", Some(self.snapshot.uptime)),
+            ("disk_stalled", "the disk thread", self.get_disk_progress_time()),
+        ];
+        let pools =
+            self.file_pools.iter().map(|pool| ("disk_stalled", pool.operation_name, pool.get_oldest_start_time()));
+        for (kind, subject, progress_time) in threads.into_iter().chain(pools) {
+            let blocked_time = now.saturating_sub(progress_time.unwrap_or(now));
             snapshot.problems.extend((blocked_time >= STALL_TIMEOUT).then(|| NodeProblem {
-                kind: format!("{thread_name}_stalled"),
-                detail: format!("the {thread_name} thread has made no progress for {} s", blocked_time.as_secs()),
+                kind: kind.to_owned(),
+                detail: format!("{subject} has made no progress for {} s", blocked_time.as_secs()),
             }));
         }
         snapshot
     }
 
+    fn get_disk_progress_time(&self) -> Option<Duration> {
+        self.disk_progress_time.into_iter().chain(self.lookup_start_time).min()
+    }
+
     /// Returns the time without progress of the engine thread and of the disk, or zero if it is not overdue.
     fn get_blocked_times(&self, now: Duration) -> [Duration; 2] {
-        let disk_time = self.disk_progress_time.into_iter().chain(self.lookup_start_time).min();
+        let exhaustion_times = self.file_pools.iter().filter_map(|pool| pool.get_exhaustion_time());
+        let disk_time = exhaustion_times.chain(self.get_disk_progress_time()).min();
         [self.snapshot.uptime, disk_time.unwrap_or(now)].map(|progress_time| {
             Some(now.saturating_sub(progress_time)).filter(|age| *age >= MAX_PROGRESS_INTERVAL).unwrap_or_default()
         })

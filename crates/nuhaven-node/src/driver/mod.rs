@@ -1,6 +1,7 @@
 //! The engine, disk and lookup threads, and the handle through which HTTP tasks reach them.
 
 mod event_loop;
+mod file_pool;
 mod health;
 mod held_publishes;
 mod huge_pages;
@@ -16,6 +17,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
 pub use event_loop::{EventLoop, Snapshot};
+use file_pool::FilePool;
+pub use file_pool::{LOG_READ_THREAD_COUNT, OUTBOX_THREAD_COUNT};
 pub use health::STALL_TIMEOUT;
 use health::{Health, MAX_PROGRESS_INTERVAL};
 use nuhaven_client::types::Heartbeat;
@@ -24,7 +27,7 @@ use nuhaven_proto::engine::{Engine, NodeState, Protocol, PublishError};
 use nuhaven_proto::roster::Roster;
 use nuhaven_proto::storage::FinishedLookup;
 use nuhaven_proto::types::Now;
-use nuhaven_store::{Cursor, Flusher, Reader, StoreError};
+use nuhaven_store::{Cursor, Flusher, Reader, StoreError, try_read_from_memory};
 use tokio::sync::{mpsc, oneshot, watch};
 pub use waiters::PublishOutcome;
 
@@ -95,6 +98,24 @@ impl Handle {
         receiver.await.map_err(|_| Stopped)
     }
 
+    /// Runs `read`, which may read files of the log, off the HTTP thread.
+    pub async fn read_log<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
+        self.shared.log_pool.run_operation(read).await
+    }
+
+    /// Like [`Self::read_log`] for a short `read`, which waits for no thread if it needs no file. It may run twice.
+    pub async fn read_memory_or_log<T: Send + 'static>(&self, read: impl FnOnce() -> T + Clone + Send + 'static) -> T {
+        match try_read_from_memory(read.clone()) {
+            Some(result) => result,
+            None => self.read_log(read).await,
+        }
+    }
+
+    /// Runs `operation`, which uses files of the outbox directory, off the HTTP thread.
+    pub async fn access_outbox<T: Send + 'static>(&self, operation: impl FnOnce() -> T + Send + 'static) -> T {
+        self.shared.outbox_pool.run_operation(operation).await
+    }
+
     pub async fn wait_for_exit(&self) {
         self.jobs.closed().await;
     }
@@ -105,6 +126,11 @@ impl Handle {
 
     pub fn set_roster_backup_error(&self, error: Option<String>) {
         self.shared.roster_backup_error.send_replace(error);
+    }
+
+    /// Sets the read error for which the queued updates wait.
+    pub fn set_queue_read_error(&self, error: Option<String>) {
+        *self.shared.queue_read_error.lock() = error;
     }
 
     /// Sets the function that counts the failed updates of which the engine knows nothing. It must not block.
@@ -173,6 +199,8 @@ pub fn start(
     reader: Reader,
     clock: Clock,
 ) -> Result<(Handle, Threads)> {
+    let log_pool = FilePool::new("a client's read of the log", LOG_READ_THREAD_COUNT, clock);
+    let outbox_pool = FilePool::new("a file operation in the outbox directory", OUTBOX_THREAD_COUNT, clock);
     let shared = Arc::new(Shared {
         waker: Waker::new()?,
         durable_batch: AtomicU64::new(0),
@@ -180,15 +208,19 @@ pub fn start(
         storage_failure: OnceLock::new(),
         sender_status: parking_lot::Mutex::new(SenderStatus::new(protocol.engine())),
         roster_backup_error: watch::Sender::new(None),
+        queue_read_error: parking_lot::Mutex::new(None),
         count_failed: OnceLock::new(),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
         health: parking_lot::Mutex::new(Health {
             lookup_start_time: None,
+            file_pools: [log_pool.clone(), outbox_pool.clone()],
             snapshot: Snapshot::new(protocol.engine(), &endpoint, clock.origin.elapsed()),
             disk_progress_time: Some(clock.origin.elapsed()),
         }),
         log_end: watch::Sender::new(reader.get_end_cursor()),
+        log_pool,
+        outbox_pool,
     });
     let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
     let event_loop = EventLoop::new(protocol, endpoint, reader.clone(), shared.clone(), clock);
@@ -216,11 +248,14 @@ struct Shared {
     storage_failure: OnceLock<StorageFailure>,
     sender_status: parking_lot::Mutex<SenderStatus>,
     roster_backup_error: watch::Sender<Option<String>>,
+    queue_read_error: parking_lot::Mutex<Option<String>>,
     count_failed: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     roster: watch::Sender<Arc<Roster>>,
     clock: Clock,
     health: parking_lot::Mutex<Health>,
     log_end: watch::Sender<Cursor>,
+    log_pool: Arc<FilePool>,
+    outbox_pool: Arc<FilePool>,
 }
 
 impl Shared {

@@ -109,6 +109,17 @@ impl Directory {
         self.sync_directory()
     }
 
+    /// Like [`Self::rename_file`], but `name` may be missing. Unless `new_name` exists, it then gets the document `null`.
+    pub fn rename_or_create_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        match self.rename_file(name, new_name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let exists = self.list_names()?.iter().any(|name| name == new_name);
+                if exists { self.sync_directory() } else { self.write_file(new_name, |_| ()) }
+            }
+            result => result,
+        }
+    }
+
     pub fn remove_files(&self, names: &[String]) -> io::Result<()> {
         for name in names {
             match self.run_operation(|| fs::remove_file(self.path.join(name))) {

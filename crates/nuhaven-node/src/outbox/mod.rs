@@ -20,8 +20,8 @@ use bytes::Bytes;
 pub use directory::OperationHook;
 use directory::{Directory, is_read_error};
 use horizon::Horizon;
-pub use id::get_outbox_id;
-use id::{create_key_only_id, create_outbox_id, is_matching_id, parse_outbox_id};
+use id::{create_key_only_id, create_outbox_id, is_matching_id};
+pub use id::{get_outbox_id, parse_outbox_id};
 pub use lookup::{find_failed, get_failed_outbox_id};
 use nuhaven_client::types::{Deletion, MessageState};
 use nuhaven_proto::engine::{self, Engine, PublishError};
@@ -34,7 +34,7 @@ use replacements::Replacements;
 use tokio::sync::Mutex;
 pub use verify::verify_outbox;
 
-use crate::api::{ApiError, ApiResult, check_storage, read_engine, run_blocking, wait_until_durable};
+use crate::api::{ApiError, ApiResult, check_storage, read_engine, wait_until_durable};
 use crate::driver::{Handle, PublishOutcome, Stopped};
 
 /// The slot of a link that is not resolved. The engine refuses it, unless the request repeats an earlier one.
@@ -172,17 +172,20 @@ impl Outbox {
     /// Returns `None` if `update` has left the queue.
     pub async fn read_queued_payload(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> ApiResult<Option<Bytes>> {
         let (_guard, outbox) = (self.queue_lock.lock().await, self.clone());
-        run_blocking(move || {
-            let Some(update) = outbox.find_queued(update.outbox_id) else { return Ok(None) };
-            match outbox.queue.read_payload(&update) {
-                Err(error) if update.is_waiting() || is_read_error(&error) && update.source != Source::DamagedFile => {
-                    Err(create_damage_error(&error))
+        self.handle
+            .access_outbox(move || {
+                let Some(update) = outbox.find_queued(update.outbox_id) else { return Ok(None) };
+                match outbox.queue.read_payload(&update) {
+                    Err(error)
+                        if update.is_waiting() || is_read_error(&error) && update.source != Source::DamagedFile =>
+                    {
+                        Err(create_damage_error(&error, &update.get_file_name()))
+                    }
+                    // The error of a failed update reports the damage.
+                    result => Ok(Some(result.unwrap_or_default())),
                 }
-                // The error of a failed update reports the damage.
-                result => Ok(Some(result.unwrap_or_default())),
-            }
-        })
-        .await
+            })
+            .await
     }
 
     /// Removes the queued or failed update with the outbox id `id`. Returns `None` if it is neither.
@@ -280,7 +283,7 @@ impl Outbox {
 
     async fn read_payload(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> io::Result<Bytes> {
         let outbox = self.clone();
-        run_blocking(move || outbox.queue.read_payload(&update)).await
+        self.handle.access_outbox(move || outbox.queue.read_payload(&update)).await
     }
 
     /// An error of `change` is a storage failure: the directory may differ from memory until the next start reads it.
@@ -290,7 +293,7 @@ impl Outbox {
     ) -> ApiResult<()> {
         check_storage(&self.handle)?;
         let outbox = self.clone();
-        run_blocking(move || change(&outbox)).await.or_else(|error| {
+        self.handle.access_outbox(move || change(&outbox)).await.or_else(|error| {
             self.report_write_error(&error);
             check_storage(&self.handle)
         })
@@ -303,19 +306,21 @@ impl Outbox {
     /// Keeps most reads of the log off the engine thread.
     async fn resolve_delivered_links(&self, mut content: Content) -> Result<Content, ReadError> {
         // Other clients' reads may occupy every thread of the pool.
-        let recent_links: Option<Vec<_>> =
-            content.links.iter().map(|link| self.reader.find_recent_by_id(link.id)).collect();
+        let is_outbox_id = |link: &MessageRef| parse_outbox_id(link.id).is_some();
+        let find_recent = |link| if is_outbox_id(link) { Some(*link) } else { self.reader.find_recent_by_id(link.id) };
+        let recent_links: Option<Vec<_>> = content.links.iter().map(find_recent).collect();
         if let Some(links) = recent_links {
             return Ok(Content { links, ..content });
         }
         let reader = self.reader.clone();
-        run_blocking(move || {
-            for link in &mut content.links {
-                *link = reader.find_by_id(link.id)?.unwrap_or(*link);
-            }
-            Ok(content)
-        })
-        .await
+        self.handle
+            .read_log(move || {
+                for link in &mut content.links {
+                    *link = reader.find_by_id(link.id)?.unwrap_or(*link);
+                }
+                Ok(content)
+            })
+            .await
     }
 }
 

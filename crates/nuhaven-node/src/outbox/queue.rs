@@ -12,7 +12,7 @@ use nuhaven_proto::types::{KeyHash, MessageId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::directory::{Directory, add_file_name, is_read_error};
+use super::directory::{DIRECTORY_NAME, Directory, add_file_name, is_read_error};
 use super::{create_key_only_id, create_outbox_id, create_unresolved_link};
 use crate::api::{ApiError, ApiResult};
 
@@ -82,7 +82,8 @@ impl Queue {
     pub fn open(directory: Directory) -> io::Result<Self> {
         let queue = Self { directory, index: Mutex::default(), min_new_number: 0 };
         let mut files: Vec<_> = queue.directory.list_names()?.iter().filter_map(|name| parse_file_name(name)).collect();
-        files.sort_by_key(|update| update.number);
+        // A `damaged` file overrides a file of the same update that an operator has put back.
+        files.sort_by_key(|update| (update.number, update.source == Source::DamagedFile));
         files.into_iter().try_for_each(|update| queue.load_update(update))?;
         Ok(queue)
     }
@@ -170,9 +171,9 @@ impl Queue {
         let name = update.get_file_name();
         if std::mem::replace(&mut update.source, Source::DamagedFile) != Source::DamagedFile {
             tracing::error!(%error, name, "cannot read a queued update");
-            self.directory.rename_file(&name, &update.get_file_name())?;
+            self.directory.rename_or_create_file(&name, &update.get_file_name())?;
         }
-        update.metadata.error.get_or_insert_with(|| *create_damage_error(error).0);
+        update.metadata.error.get_or_insert_with(|| *create_damage_error(error, &name).0);
         self.index_update(update)
     }
 
@@ -180,7 +181,7 @@ impl Queue {
         if updates.is_empty() {
             return Ok(());
         }
-        self.directory.remove_files(&updates.iter().map(|update| update.get_file_name()).collect::<Vec<_>>())?;
+        self.directory.remove_files(&updates.iter().flat_map(|update| update.list_file_names()).collect::<Vec<_>>())?;
         let mut index = self.index.lock();
         for update in updates {
             index.updates.remove(&(update.number, update.key_hash));
@@ -191,9 +192,9 @@ impl Queue {
 
     /// Removes the file of an earlier update with the same key.
     fn index_update(&self, update: QueuedUpdate) -> io::Result<()> {
-        let replaced = self.find_update(update.key_hash).map(|replaced| (replaced.number, replaced.get_file_name()));
-        if let Some((_, name)) = replaced.filter(|(number, _)| *number != update.number) {
-            self.directory.remove_files(&[name])?;
+        let replaced = self.find_update(update.key_hash);
+        if let Some(replaced) = replaced.filter(|replaced| replaced.number != update.number) {
+            self.directory.remove_files(&replaced.list_file_names())?;
         }
         let mut index = self.index.lock();
         if let Some(number) = index.numbers.insert(update.key_hash, update.number) {
@@ -230,14 +231,24 @@ impl QueuedUpdate {
         }
     }
 
-    fn get_file_name(&self) -> String {
-        let extension = if self.source == Source::DamagedFile { "damaged" } else { "update" };
+    pub fn get_file_name(&self) -> String {
+        self.format_file_name(if self.source == Source::DamagedFile { "damaged" } else { "update" })
+    }
+
+    /// Returns the names to remove, in an order that never leaves a failed update with only its `update` file.
+    fn list_file_names(&self) -> Vec<String> {
+        let mut names = vec![self.format_file_name("update"), self.get_file_name()];
+        names.dedup();
+        names
+    }
+
+    fn format_file_name(&self, extension: &str) -> String {
         format!("{:010}-{}.{extension}", self.number, const_hex::encode(self.key_hash.0))
     }
 }
 
-pub fn create_damage_error(error: &io::Error) -> ApiError {
-    ApiError::new(503, "damaged", format!("cannot read the queued update from disk: {error}"))
+pub fn create_damage_error(error: &io::Error, file_name: &str) -> ApiError {
+    ApiError::new(503, "damaged", format!("cannot read the queued update {DIRECTORY_NAME}/{file_name}: {error}"))
 }
 
 /// Returns an update without metadata.

@@ -9,7 +9,7 @@ use nuhaven_proto::types::MessageId;
 use super::directory::is_read_error;
 use super::queue::{QueuedUpdate, Source, create_damage_error};
 use super::{Outbox, find_failed};
-use crate::api::{ApiError, ApiResult, check_storage, run_blocking, wait_until_durable};
+use crate::api::{ApiError, ApiResult, check_storage, wait_until_durable};
 use crate::driver::EventLoop;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,18 +39,15 @@ impl Outbox {
     pub async fn run_signer(self: Arc<Self>) {
         // Removes the files of the job that a crash has interrupted. Their keys could expire during a long recovery.
         let _ = self.change_queue(async |outbox| outbox.sign_updates(History::Unchecked).await).await;
-        let mut had_read_error = false;
         loop {
             let problem = self.sign_queue().await.err().map(|ApiError(problem)| problem);
-            let has_read_error = problem.as_ref().is_some_and(|problem| problem.code == "damaged");
-            match problem {
-                Some(problem) if has_read_error && !had_read_error => {
-                    tracing::warn!(cause = problem.detail, "the queued updates wait for a failed read");
-                }
-                Some(problem) => tracing::trace!(cause = problem.detail, "the queued updates must wait"),
-                None => {}
+            if let Some(problem) = &problem {
+                tracing::trace!(cause = problem.detail, "the queued updates must wait");
             }
-            had_read_error = has_read_error;
+            let read_error = problem.filter(|problem| problem.code == "damaged");
+            self.handle.set_queue_read_error(
+                read_error.map(|problem| format!("queued and new updates wait for a failed read: {}", problem.detail)),
+            );
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
@@ -79,11 +76,13 @@ impl Outbox {
     /// Signs or fails at least the first waiting update.
     async fn sign_updates(self: &Arc<Self>, history: History) -> ApiResult<()> {
         let outbox = self.clone();
-        let payloads: Vec<_> = run_blocking(move || {
-            let updates = outbox.queue.list_updates().into_iter().filter(|update| update.is_waiting());
-            updates.take(MAX_UPDATES_PER_JOB).map(|update| (outbox.queue.read_payload(&update), update)).collect()
-        })
-        .await;
+        let payloads: Vec<_> = self
+            .handle
+            .access_outbox(move || {
+                let updates = outbox.queue.list_updates().into_iter().filter(|update| update.is_waiting());
+                updates.take(MAX_UPDATES_PER_JOB).map(|update| (outbox.queue.read_payload(&update), update)).collect()
+            })
+            .await;
         let (mut requests, mut read_result) = (Vec::new(), Ok(()));
         for (payload, update) in payloads {
             match payload {
@@ -92,7 +91,7 @@ impl Outbox {
                     requests.push((update, content));
                 }
                 Err(error) if is_read_error(&error) => {
-                    read_result = Err(create_damage_error(&error));
+                    read_result = Err(create_damage_error(&error, &update.get_file_name()));
                     break;
                 }
                 Err(error) => {
@@ -122,7 +121,7 @@ impl Outbox {
         let mut update = update.clone();
         update.metadata.error = Some(*problem);
         let payload = match self.read_payload(Arc::new(update.clone())).await {
-            Err(error) if is_read_error(&error) => return Err(create_damage_error(&error)),
+            Err(error) if is_read_error(&error) => return Err(create_damage_error(&error, &update.get_file_name())),
             payload => payload,
         };
         self.change_files(|outbox| match payload {

@@ -23,14 +23,14 @@ use nuhaven_client::types::{
     BLOCKED_TIMEOUT, CURSOR_HEADER, Checkpoint, END_CURSOR_HEADER, END_LINE_HEADER, Heartbeat, LastSeen, NodeState,
     Progress, StreamLine,
 };
-use nuhaven_store::{Cursor, Filter, ReadError, Reader, try_read_from_memory};
+use nuhaven_store::{Cursor, Filter, ReadError, Reader};
 use parking_lot::Mutex;
 use progress::{FrontierReport, MAX_ENTRIES_PER_LINE, create_entry, is_unseen, list_segment_entries};
 use resume::{Action, SeenCopies, SeenSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::api::{Api, ApiError, ApiResult, Caller, Lease, Pool, run_blocking};
+use crate::api::{Api, ApiError, ApiResult, Caller, Lease, Pool};
 use crate::driver::Stopped;
 use crate::server::Protection;
 
@@ -324,7 +324,7 @@ impl DeliveryStream {
     ) -> Option<T> {
         let (mut seen, lease) = self.seen.take()?;
         let reader = self.api.reader.clone();
-        let (result, seen) = run_blocking(move || (function(&mut seen, &reader), seen)).await;
+        let (result, seen) = self.api.handle.read_log(move || (function(&mut seen, &reader), seen)).await;
         self.seen = (!seen.is_empty()).then_some((seen, lease));
         Some(result)
     }
@@ -400,7 +400,8 @@ impl DeliveryStream {
         output: Bytes,
     ) -> Result<Bytes, ReadError> {
         let (reader, old_position) = (self.api.reader.clone(), self.reported_position);
-        let slots = run_blocking(move || list_segment_entries(&reader, old_position, segment_start)).await?;
+        let slots =
+            self.api.handle.read_log(move || list_segment_entries(&reader, old_position, segment_start)).await?;
         let entries: Vec<_> =
             slots.into_iter().filter(|&slot| is_unseen(self.get_seen_set(), slot)).map(create_entry).collect();
         let lines = entries.chunks(MAX_ENTRIES_PER_LINE).map(|entries| {
@@ -441,9 +442,10 @@ impl DeliveryStream {
         if let Some(chunk) = find_cached().filter(|_| is_shared) {
             return Ok(chunk);
         }
-        let chunk = Arc::new(match is_tail.then(|| try_read_from_memory(read_chunk.clone())).flatten() {
-            Some(result) => result?,
-            None => run_blocking(read_chunk).await?,
+        let chunk = Arc::new(if is_tail {
+            self.api.handle.read_memory_or_log(read_chunk).await?
+        } else {
+            self.api.handle.read_log(read_chunk).await?
         });
         if is_shared {
             streams.cache.lock().insert(chunk.clone());

@@ -21,5 +21,6 @@ mod restored_updates;
 mod retries;
 mod saved_keys;
 mod stalls;
+mod unreadable_queue;
 mod upgrade;
 mod verification;

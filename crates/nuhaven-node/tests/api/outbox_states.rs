@@ -55,12 +55,12 @@ pub fn create_delete_request(node: &Node, id: &str) -> RequestBuilder {
     node.request(Method::DELETE, &format!("/v1/outbox/{id}"))
 }
 
-fn queue_update(node: &Node, text: &str) -> String {
+pub fn queue_update(node: &Node, text: &str) -> String {
     create_request(node, text, "").expect_json::<Receipt>(202).outbox_id
 }
 
 /// Returns the error code of a failed update, and `None` for a saved one.
-fn wait_for_outcome(node: &Node, id: &str) -> Option<String> {
+pub fn wait_for_outcome(node: &Node, id: &str) -> Option<String> {
     wait_until("a final state", || {
         matches!(get_entry(node, id).receipt.state, MessageState::Saved | MessageState::Failed)
     });
@@ -130,7 +130,7 @@ fn queued_update_that_was_once_unreadable_stays_failed_and_keeps_its_payload() {
 }
 
 /// Makes every read of the first queued file of `node` fail with `ELOOP`. The result restores the file.
-fn fail_queue_reads(node: &Node) -> impl FnOnce() + use<> {
+pub fn fail_queue_reads(node: &Node) -> impl FnOnce() + use<> {
     let path = list_queue_files(node).remove(0);
     let [original, symlink] = ["original", "symlink"].map(|name| node.config.data_directory.with_file_name(name));
     fs::hard_link(&path, &original).unwrap();

@@ -1,15 +1,18 @@
 //! What clients see while the disk thread or the engine thread is blocked.
 
-use std::{sync::Arc, time::Duration};
+use std::{io::Read, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use flate2::{Compression, read::GzEncoder};
 use nuhaven_client::types::{Heartbeat, NodeState, Receipt, Status, StreamLine};
-use nuhaven_node::Hooks;
+use nuhaven_node::{Hooks, files::read_roster};
 use nuhaven_proto::engine::{Engine, Output, Protocol};
 use nuhaven_proto::types::{Class, MemberId, Now, SendQueues};
 use parking_lot::Mutex;
+use reqwest::Method;
 
 use crate::network::{Network, Node, RequestExt, wait_until};
+use crate::outbox::{create_request, get_entry, start_recovering_node};
 
 /// Blocks the engine thread while the test holds `lock`.
 struct BlockingEngine {
@@ -90,14 +93,104 @@ fn reply_that_waits_for_a_blocked_read_does_not_block_the_server() {
 fn blocked_reads_of_old_records_do_not_delay_a_reply_to_a_new_one() {
     let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
     let node = &network.nodes[0];
-    let old_id = node.publish("old");
-    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    let old_id = publish_old_message(node);
     let _read_guard = node.file_system.block_reads(Some("replay"));
-    for _ in 0..8 {
-        node.get(&format!("/v1/messages/{old_id}")).timeout(Duration::from_millis(200)).send().unwrap_err();
-    }
+    (0..8).for_each(|_| abandon_read(node, &old_id));
     let request = node.post(&format!("/v1/messages?link={}", node.publish("new")));
     request.timeout(Duration::from_secs(20)).body("reply").expect_status(201);
+}
+
+/// Returns the id of a message that only a file has.
+fn publish_old_message(node: &Node) -> String {
+    let id = node.publish("old");
+    (0..48).for_each(|_| drop(node.publish([0; 65_536])));
+    id
+}
+
+/// Requests the message `id`, whose read must be blocked, and disconnects.
+fn abandon_read(node: &Node, id: &str) {
+    node.get(&format!("/v1/messages/{id}")).timeout(Duration::from_millis(200)).send().unwrap_err();
+}
+
+#[test]
+fn blocked_reads_of_old_records_do_not_delay_requests_that_need_no_log_file() {
+    let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    let old_id = publish_old_message(node);
+    let _read_guard = node.file_system.block_reads(Some("replay"));
+    (0..16).for_each(|_| abandon_read(node, &old_id));
+
+    let mut body = Vec::new();
+    GzEncoder::new(&b"new"[..], Compression::fast()).read_to_end(&mut body).unwrap();
+    let receipt: Receipt = node.post("/v1/messages").header("content-encoding", "gzip").body(body).expect_json(201);
+    node.get(&format!("/v1/messages/{}", receipt.id)).expect_status(200);
+    assert_eq!(get_entry(node, &receipt.outbox_id).receipt, receipt);
+    node.post(&format!("/v1/messages?link={}", receipt.outbox_id)).body("reply").expect_status(201);
+
+    let first = read_roster(&node.config.roster_file).unwrap();
+    let second = first.create_successor(network.spec.derive_authority_seed(), |_| {}).unwrap();
+    node.request(Method::PUT, "/v1/roster").body(second.encode()).expect_status(200);
+    wait_until("the roster backup", || node.config.data_directory.with_added_extension("roster").exists());
+}
+
+#[test]
+fn blocked_reads_of_old_records_do_not_delay_the_queue() {
+    let mut network = Network::start(2, |node| node.config.retention.max_size_mib = 8);
+    let old_id = publish_old_message(&network.nodes[0]);
+    network.nodes.iter_mut().for_each(Node::stop);
+    network.nodes[0].start();
+    let node = &network.nodes[0];
+    node.wait_for_status("/livez", 200);
+    let _read_guard = node.file_system.block_reads(Some("replay"));
+    (0..16).for_each(|_| abandon_read(node, &old_id));
+    let receipt: Receipt = create_request(node, "queued", "").expect_json(202);
+    assert_eq!(get_entry(node, &receipt.outbox_id).receipt, receipt);
+}
+
+#[test]
+fn blocked_reads_of_old_records_are_reported_until_they_end() {
+    let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    let old_id = publish_old_message(node);
+    let get_status = || node.get("/v1/status").expect_json::<Status>(200);
+    std::thread::scope(|scope| {
+        let _read_guard = node.file_system.block_reads(Some("replay"));
+        let start_read = || scope.spawn(|| node.get(&format!("/v1/messages/{old_id}")).expect_status(200));
+        start_read();
+        wait_until("a problem", || {
+            get_status().problems.iter().any(|problem| problem.detail.contains("client's read"))
+        });
+        // The other threads still serve reads.
+        node.wait_for_status("/readyz", 200);
+        (0..3).for_each(|_| drop(start_read()));
+        wait_until("state cut_off", || get_status().state == NodeState::CutOff);
+        node.get("/readyz").expect_problem(503, "disk_stalled");
+    });
+    node.wait_for_status("/readyz", 200);
+    wait_until("the end of the problem", || get_status().problems.is_empty());
+}
+
+#[test]
+fn blocked_write_in_the_outbox_is_reported_until_it_ends() {
+    let (mut network, lock) = (start_recovering_node(), Arc::new(Mutex::new(())));
+    let (node, hook_lock) = (&mut network.nodes[0], lock.clone());
+    node.stop();
+    let wait_for_lock = move || {
+        drop(hook_lock.lock());
+        Ok(())
+    };
+    node.start_with_hooks(|| Hooks { outbox_hook: Some(Arc::new(wait_for_lock)), ..Hooks::default() });
+    node.wait_for_status("/livez", 200);
+    let is_reported = || {
+        let status: Status = node.get("/v1/status").expect_json(200);
+        status.problems.iter().any(|problem| problem.kind == "disk_stalled" && problem.detail.contains("outbox"))
+    };
+    std::thread::scope(|scope| {
+        let _write_guard = lock.lock();
+        scope.spawn(|| create_request(node, "queued", "").expect_status(202));
+        wait_until("a problem", is_reported);
+    });
+    assert!(!is_reported());
 }
 
 #[test]

@@ -1,0 +1,69 @@
+//! What an operator sees of an unreadable queued file, and what happens after its rename or removal.
+
+use std::{fs, path::Path};
+
+use nuhaven_client::types::{MessageState, Status};
+
+use crate::network::{Node, RequestExt, wait_until};
+use crate::outbox::{get_entry, list_queue_files, list_receipts, read_texts, start_recovering_node};
+use crate::outbox_states::{create_delete_request, fail_queue_reads, queue_update, wait_for_outcome};
+
+fn find_outbox_problem(node: &Node) -> Option<String> {
+    let status: Status = node.get("/v1/status").expect_json(200);
+    status.problems.into_iter().find(|problem| problem.kind == "outbox_stalled").map(|problem| problem.detail)
+}
+
+#[test]
+fn read_error_names_the_queued_file_in_the_status_and_in_a_refusal() {
+    let mut network = start_recovering_node();
+    queue_update(&network.nodes[0], "closed");
+    let path = list_queue_files(&network.nodes[0]).remove(0);
+    let file_name = path.file_name().unwrap().to_str().unwrap();
+    let restore_file = fail_queue_reads(&network.nodes[0]);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    wait_until("a problem", || find_outbox_problem(node).is_some_and(|detail| detail.contains(file_name)));
+    node.post("/v1/messages").body("open").expect_problem(503, file_name);
+    restore_file();
+    wait_until("the end of the problem", || find_outbox_problem(node).is_none());
+}
+
+/// `remove_file` takes an unreadable file out of the queue of a running node.
+fn check_update_fails_permanently(remove_file: impl FnOnce(&Path)) {
+    let mut network = start_recovering_node();
+    let [unreadable, next] = ["closed", "open"].map(|text| queue_update(&network.nodes[0], text));
+    let path = list_queue_files(&network.nodes[0]).remove(0);
+    let restore_file = fail_queue_reads(&network.nodes[0]);
+    network.start_stopped_nodes();
+    remove_file(&path);
+    assert_eq!(wait_for_outcome(&network.nodes[0], &next), None);
+    network.nodes[0].post("/v1/messages").body("later").expect_status(201);
+
+    let mut check_restart = |expected_state: Option<MessageState>, after_restart: &dyn Fn(&Node)| {
+        network.nodes[0].stop();
+        network.start_stopped_nodes();
+        let node = &network.nodes[0];
+        assert_eq!(Vec::from_iter(list_receipts(node).iter().map(|receipt| receipt.state)), expected_state.as_slice());
+        assert_eq!(read_texts(node), ["open", "later"]);
+        after_restart(node);
+    };
+    check_restart(Some(MessageState::Failed), &|node| {
+        assert_eq!(get_entry(node, &unreadable).receipt.error.unwrap().code, "damaged");
+    });
+    // The intact file is not sent, neither beside the `damaged` file nor after the deletion of the update.
+    restore_file();
+    check_restart(Some(MessageState::Failed), &|node| {
+        drop(create_delete_request(node, &unreadable).expect_status(202))
+    });
+    check_restart(None, &|_| {});
+}
+
+#[test]
+fn renaming_an_unreadable_file_fails_only_its_update() {
+    check_update_fails_permanently(|path| fs::rename(path, path.with_extension("damaged")).unwrap());
+}
+
+#[test]
+fn removing_an_unreadable_file_fails_only_its_update() {
+    check_update_fails_permanently(|path| fs::remove_file(path).unwrap());
+}
