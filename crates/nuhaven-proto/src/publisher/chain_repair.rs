@@ -10,9 +10,9 @@ use super::{
     Context, Publisher, STALL_TIMEOUT, VOTE_TIMEOUT, find_replacement, get_delivered_id, has_stalled, record_unsaved,
 };
 use crate::durability::Log;
-use crate::engine::{Event, PublishState, Published};
+use crate::engine::{PublishState, Published};
 use crate::message::{Content, Message};
-use crate::storage::{FailureCause, Origin, Record, SavedKey};
+use crate::storage::{FailureCause, Origin, Record};
 use crate::types::{MessageId, MessageRef, Seq, Slot};
 use crate::wire::MAX_PULL_TARGETS;
 
@@ -47,6 +47,7 @@ impl Publisher {
 
     /// Runs [`Self::repair_outbox`] if the first pending message cannot be echoed.
     pub fn check_outbox(&mut self, context: &mut Context<'_>) {
+        self.replace_failed_updates(context);
         let Some(first) = self.outbox.range(..).next() else { return self.refresh_last_saved(context) };
         // The wait for a peer's copy overlaps the stall that makes the message an orphan.
         if first.is_damaged && self.awaited_repairs.insert(first.header.reference()) {
@@ -138,14 +139,19 @@ impl Publisher {
         (self.awaited_repairs, self.repair_started_at) = Default::default();
         self.signer.tail = self.signer.tail.filter(|_| orphans.is_empty());
         let mut new_references = BTreeMap::new();
+        // The first delivery of each undelivered orphan that has one.
+        let mut saved_references = BTreeMap::new();
         for orphan in &orphans {
             let old = orphan.header.reference();
-            match self.replace_orphan(context, orphan, &new_references, stranded) {
+            let links = orphan.header.links().map(|link| saved_references.get(&link.id).copied().unwrap_or(link));
+            let saved_copy = self.find_saved_copy_with_links(context.log, &orphan.header, links);
+            if orphan.is_displaced || !context.broadcast.frontier().contains(old.slot) {
+                saved_references.extend(saved_copy.map(|saved| (old.id, saved.reference)));
+            }
+            match self.replace_orphan(context, orphan, saved_copy, &new_references, stranded) {
                 Ok(Some(new)) => {
                     tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
-                    context.log.append(Record::SavedKey(SavedKey::from_replacement(old.id, new.reference)));
-                    super::requests::inherit_requests(context.log, &orphan.header, new.reference);
-                    self.events.push(Event::Replaced { old: old.id, new });
+                    self.record_replacement(context.log, &orphan.header, new);
                     new_references.insert(old.id, new.reference);
                 }
                 Ok(None) => {
@@ -209,11 +215,11 @@ impl Publisher {
         &mut self,
         context: &mut Context<'_>,
         orphan: &Pending,
+        saved_copy: Option<Published>,
         new_references: &BTreeMap<MessageId, MessageRef>,
         stranded: &StrandedSlots,
     ) -> Result<Option<Published>, FailureCause> {
         let (header, broadcast) = (&orphan.header, context.broadcast);
-        let saved_copy = self.find_saved_copy(context.log, header);
         let content = read_content(context, orphan, new_references, stranded, saved_copy.is_some());
         if !orphan.is_from_client {
             let copy = content

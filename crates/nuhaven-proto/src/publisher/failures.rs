@@ -1,8 +1,8 @@
 //! The signed updates that this node has stopped sending. Each stays until a client discards it or uses its key again,
-//! or until the votes that peers had cast for it deliver it.
+//! or until the network delivers it or a copy of it.
 
-use super::Publisher;
 use super::outbox::Pending;
+use super::{Context, Publisher};
 use crate::durability::Log;
 use crate::engine::{Event, FailedUpdate, PublishState};
 use crate::message::{Header, Message};
@@ -19,6 +19,7 @@ impl Publisher {
                 }
                 self.damaged_messages.remove(&reference.id);
                 self.retired_ids.insert(reference.id);
+                self.unchecked_failures.insert((reference, key_hash));
                 self.failed_updates.insert(key_hash, FailedUpdate { reference, key_hash, header, cause, batch: 0 });
             } else if header.is_none() {
                 self.damaged_messages.insert(reference.id, (reference.slot, Some(key_hash)));
@@ -52,6 +53,24 @@ impl Publisher {
         log.append(Record::Discard(to_displaced_reference(reference)));
         log.append(Record::Unsaved(reference, None));
         Some(log.request_sync())
+    }
+
+    /// Replaces each of `unchecked_failures` that has a saved copy. An update precedes its replies, so they find that copy.
+    pub(super) fn replace_failed_updates(&mut self, context: &mut Context<'_>) {
+        let frontier = context.broadcast.frontier();
+        while let Some((_, key_hash)) = self.unchecked_failures.pop_first() {
+            let Some(header) = self.failed_updates.get(&key_hash).and_then(|failed| failed.header.clone()) else {
+                continue;
+            };
+            let mut links = Vec::from_iter(header.links());
+            self.update_links(context.log, frontier, &mut links);
+            if links.iter().all(|link| frontier.contains(link.slot))
+                && let Some(saved) = self.find_saved_copy_with_links(context.log, &header, links.into_iter())
+            {
+                self.record_replacement(context.log, &header, saved);
+                self.discard_failed(context.log, key_hash);
+            }
+        }
     }
 
     /// `pending` must have left the outbox. Its content stays readable.

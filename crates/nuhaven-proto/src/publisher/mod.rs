@@ -116,6 +116,8 @@ pub struct Publisher {
     repair_started_at: Option<Duration>,
     repair_timer: Timer,
     failed_updates: BTreeMap<KeyHash, FailedUpdate>,
+    /// The failed updates that have not been compared with the last delivery that has their key.
+    unchecked_failures: BTreeSet<(MessageRef, KeyHash)>,
     dependency_check: stranded::DependencyCheck,
     /// The last delivery of an own message, or the time at which the outbox was last empty.
     advanced_at: Duration,
@@ -163,6 +165,7 @@ impl Publisher {
             repair_started_at: None,
             repair_timer: Timer::default(),
             failed_updates: BTreeMap::new(),
+            unchecked_failures: BTreeSet::new(),
             dependency_check: Default::default(),
             advanced_at: now.monotonic,
             quorum_missing_at: now.monotonic,
@@ -464,6 +467,8 @@ impl Publisher {
     ) {
         let MessageRef { slot, id } = header.reference();
         self.dependency_check.lower_tip = None;
+        let failed = self.failed_updates.get(&header.key_hash());
+        self.unchecked_failures.extend(failed.map(|failed| (failed.reference, failed.key_hash)));
         let has_id =
             |key_hash: &KeyHash| self.failed_updates.get(key_hash).is_some_and(|failed| failed.reference.id == id);
         let failed_key = [header.key_hash(), derive_substitute_key(id)].into_iter().find(has_id);

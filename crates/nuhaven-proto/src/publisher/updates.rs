@@ -7,7 +7,7 @@ use super::outbox::Pending;
 use super::outdated::precedes_restore;
 use super::{Context, Publisher, requests};
 use crate::durability::Log;
-use crate::engine::{PublishError, PublishState, Published};
+use crate::engine::{Event, PublishError, PublishState, Published};
 use crate::frontier::Frontier;
 use crate::message::{Content, Header, UpdateDigest};
 use crate::storage::{Record, SavedKey, derive_content_key, derive_replacement_key};
@@ -117,6 +117,13 @@ impl Publisher {
         }
     }
 
+    /// Makes the id and the requests of `old` lead to `new`.
+    pub(super) fn record_replacement(&mut self, log: &mut Log, old: &Header, new: Published) {
+        log.append(Record::SavedKey(SavedKey::from_replacement(old.id(), new.reference)));
+        requests::inherit_requests(log, old, new.reference);
+        self.events.push(Event::Replaced { old: old.id(), new });
+    }
+
     /// Makes `links` cite the copies of the messages that were signed again after the caller had resolved them.
     pub fn update_links(&self, log: &mut Log, frontier: &Frontier, links: &mut [MessageRef]) {
         for link in links.iter_mut().filter(|link| link.slot.sender == self.member_id) {
@@ -132,8 +139,18 @@ impl Publisher {
 
     /// Returns the first delivery of the update that the undelivered `header` carries.
     pub(super) fn find_saved_copy(&self, log: &mut Log, header: &Header) -> Option<Published> {
+        self.find_saved_copy_with_links(log, header, header.links())
+    }
+
+    /// `links` has a copy of each link of `header`. A link that has left the outbox undelivered no longer resolves.
+    pub(super) fn find_saved_copy_with_links(
+        &self,
+        log: &mut Log,
+        header: &Header,
+        links: impl Iterator<Item = MessageRef>,
+    ) -> Option<Published> {
         let saved = self.find_saved(log, header.key_hash(), header.timestamp_micros())?;
-        let content_key = self.compute_content_key(log, header);
+        let content_key = derive_content_key(header.compute_update_digest(self.resolve_links(log, links)));
         select_copy(content_key, [Some(saved), self.find_later_use(log, content_key, header.timestamp_micros())])
     }
 
