@@ -118,10 +118,10 @@ fn failed_reply_is_not_saved_by_an_update_that_cites_other_content() {
     assert_eq!(list_failed(&mut run), originals);
 }
 
-/// Only the sender holds a thread of 30 saved updates, and it restarts while their copies are pending. With
-/// `has_two_incarnations`, it has also restarted after the first one. Returns whether node 1 has all of them and a later
-/// update 60 s after the restart.
-fn spreads_stranded_thread(has_two_incarnations: bool) -> bool {
+/// Only the sender holds a thread of 30 saved updates, and `interrupt` runs while their copies are pending. With
+/// `has_two_incarnations`, the sender has restarted after the first one. Returns whether node 1 has all of them and a later
+/// update 60 s after the interruption.
+fn spreads_stranded_thread(has_two_incarnations: bool, interrupt: impl Fn(&mut Run)) -> bool {
     let mut script = Script::new(15);
     let mut expected = Vec::from([0, 2100].map(|at_ms| script.add_publication(at_ms, SENDER, &[])));
     for index in 1..30 {
@@ -147,7 +147,7 @@ fn spreads_stranded_thread(has_two_incarnations: bool) -> bool {
         run.run_for(100);
     }
     run.run_for(1000);
-    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    interrupt(&mut run);
     run.run_for(TOTALITY_MS);
     run.simulation.set_packet_filter(None);
     publish_content(&mut run, Content::default()).unwrap();
@@ -157,5 +157,11 @@ fn spreads_stranded_thread(has_two_incarnations: bool) -> bool {
 
 #[test]
 fn restart_during_the_copies_of_a_stranded_thread_costs_no_timeout_per_reply() {
-    assert_eq!([false, true].map(spreads_stranded_thread), [true; 2]);
+    let restart_sender = |run: &mut Run| run.apply_operations(&[Kill, Restart], &[SENDER]);
+    assert_eq!([false, true].map(|has_two| spreads_stranded_thread(has_two, restart_sender)), [true; 2]);
+}
+
+#[test]
+fn roster_change_during_the_copies_of_a_stranded_thread_costs_no_timeout_per_reply() {
+    assert_eq!([false, true].map(|has_two| spreads_stranded_thread(has_two, change_roster)), [true; 2]);
 }
