@@ -244,11 +244,11 @@ pub enum Record<'a> {
     SavedTip(SavedTip),
 }
 
-/// The delivered message of this node that follows all of its saved updates, if that is not in its latest chain.
+/// The message that carries this node's last saved update. The log has a record if that is not its highest delivered one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedTip {
     pub tip: MessageRef,
-    /// This node's highest delivered slot. The record is outdated once there is another.
+    /// This node's highest delivered slot. The record precedes that delivery, and is outdated once there is a higher one.
     pub latest_slot: Slot,
 }
 

@@ -3,9 +3,9 @@
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Rollback, Snapshot, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::engine::PublishState;
-use nuhaven_proto::message::Content;
+use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::storage::FailureCause;
-use nuhaven_proto::types::{Class, KeyHash, MessageRef};
+use nuhaven_proto::types::{Class, KeyHash, MessageRef, Seq, Slot};
 
 use crate::script::{Run, Script, TOTALITY_MS};
 use crate::stranded_replies::HOLDER_TIMEOUT_MS;
@@ -117,6 +117,50 @@ fn next_update_follows_a_committed_one_after_a_disk_loss_and_a_roster_change() {
     let cases = [(2000, 30_000), (12_000, 30_000), (20_000, 30_000), (2000, HOLDER_TIMEOUT_MS + 30_000)];
     let failed_cases = cases.into_iter().filter(|&(change_ms, end_ms)| !follows_undecided_update(change_ms, end_ms));
     assert_eq!(Vec::from_iter(failed_cases), [], "pairs of change_ms and outage_end_ms");
+}
+
+/// [`SENDER`] loses its disk after it has saved two updates, of which no other node has delivered the second, and
+/// has sent a copy of only the first. It restores the copy and the undecided original.
+#[test]
+fn next_update_follows_committed_ones_while_a_restored_copy_of_the_first_is_pending() {
+    let mut script = Script::new(10);
+    let [first, second, next] = [0, 1000, 15_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
+    script.arguments.seed = 3;
+    // Nodes 0, 2 and 3 cast no vote for the second update.
+    let mut runs = (1000..1700).step_by(5).filter_map(|partition_ms| {
+        let mut run = script.start_run();
+        run.run_until(1000);
+        run.set_reachability(|_, receiver| ![0, 2, 3].contains(&receiver));
+        run.run_until(partition_ms);
+        run.set_reachability(|sender, receiver| receiver == SENDER || (sender == SENDER && receiver > 3));
+        run.run_until(2000);
+        let holders = (0..10).filter(|&node| run.list_publications(node).contains(&second));
+        holders.eq([SENDER]).then_some(run)
+    });
+    let mut run = runs.next().expect("precondition: only the sender delivers the second update");
+    run.set_reachability(|sender, receiver| sender == SENDER || receiver == SENDER);
+    let [header, last_saved] = [first, second].map(|index| run.get_publication(SENDER, index).header.clone());
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::SpreadRoster);
+    run.run_until(4000);
+    let (content_type, payload) = (header.content_type().into(), run.simulation.scenario().generate_payload(first));
+    let copy = run.inject_draft(Draft {
+        slot: Slot { seq: Seq::new(2, header.slot().seq.incarnation() + 1, 0), ..header.slot() },
+        timestamp_micros: header.timestamp_micros(),
+        content: Content { content_type, key_hash: header.key_hash(), payload, ..Content::default() },
+        ..Draft::default()
+    });
+    run.run_until(5000);
+    run.apply_operations(&[Kill], &[5, 6, 7]);
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_until(16_000);
+    assert!(!run.list_publications(SENDER).contains(&second), "precondition: the second update is undecided");
+    assert!(run.find_delivery(SENDER, copy.id).is_none(), "precondition: the copy is undelivered");
+    assert_eq!(run.simulation.get_engine(SENDER).list_pending().len(), 1, "precondition: the next update is pending");
+    run.simulation.set_packet_filter(None);
+    run.apply_operations(&[Restart], &[5, 6, 7]);
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.get_publication(0, next).header.prev(), Some(last_saved.reference()));
 }
 
 /// Nodes 2 to 4 vote for an update without its payload. Then [`SENDER`] loses its disk, and all holders are revoked.

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
-use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -15,6 +15,8 @@ use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
 const NODE_COUNT: usize = 10;
 const SENDER: usize = 1;
 const RETURNING: usize = 9;
+/// The wall clock at the start of a simulation.
+const START_UNIX_MICROS: u64 = 1_800_000_000_000_000;
 
 /// Signs a roster version with the same members, and applies it at `node`.
 fn change_roster(run: &mut Run, node: usize) {
@@ -121,6 +123,109 @@ fn new_update_follows_all_saved_ones_after_they_are_pruned_and_the_sender_restar
 #[test]
 fn copy_that_is_delivered_after_the_saved_updates_are_pruned_does_not_become_the_prev() {
     assert!(follows_pruned_updates(190_000, true), "prev is not the last saved update");
+}
+
+/// Signs a chain of [`SENDER`] under the current roster version, with one update per element of `keys`.
+fn sign_chain(
+    run: &Run,
+    incarnation: u32,
+    mut prev: Option<MessageRef>,
+    keys: &[u8],
+    timestamp_ms: u64,
+) -> Vec<Message> {
+    let (roster, signing_key) = (run.simulation.roster().roster(), run.simulation.scenario().derive_key(SENDER));
+    let sign_update = |(index, &key): (u32, &u8)| {
+        let slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(roster.version, incarnation, index) };
+        let content = Content { key_hash: KeyHash([key; 16]), ..Content::default() };
+        let timestamp_micros = START_UNIX_MICROS + 1000 * timestamp_ms;
+        let draft = Draft { federation: roster.federation, slot, prev, timestamp_micros, content };
+        let message = draft.sign(&signing_key).unwrap();
+        prev = Some(message.header().reference());
+        message
+    };
+    (0..).zip(keys).map(sign_update).collect()
+}
+
+/// Delivers `messages` at node 0, and returns the last one.
+fn deliver_messages(run: &mut Run, messages: &[Message]) -> MessageRef {
+    messages.iter().for_each(|message| run.send_message(message));
+    run.run_for(2000);
+    let last = messages.last().unwrap().header().reference();
+    assert!(run.find_delivery(0, last.id).is_some(), "precondition: the chain is delivered");
+    last
+}
+
+/// The lower chain was lost with a disk. The higher one ends with a client's retry of its first updates.
+#[test]
+fn retry_of_a_lost_update_does_not_make_the_next_one_skip_a_saved_one() {
+    for saved_keys in [&[9, 1][..], &[9, 1, 2], &[1, 9, 2]] {
+        let mut script = Script::new(NODE_COUNT);
+        let publication = script.add_publication(13_000, SENDER, &[]);
+        let mut run = script.start_run();
+        let lost = sign_chain(&run, 100_000, None, &[1, 2, 3], 0);
+        deliver_messages(&mut run, &lost);
+        change_roster(&mut run, 0);
+        run.run_for(2000);
+        let saved = sign_chain(&run, 200_000, None, saved_keys, 4000);
+        let last_saved = deliver_messages(&mut run, &saved);
+        run.run_until(13_000 + TOTALITY_MS);
+        assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved), "saved_keys {saved_keys:?}");
+    }
+}
+
+#[test]
+fn new_update_follows_all_saved_ones_while_a_restored_copy_of_the_first_is_pending() {
+    let mut script = Script::new(NODE_COUNT);
+    let publication = script.add_publication(10_000, SENDER, &[]);
+    let mut run = script.start_run();
+    let originals = sign_chain(&run, 100_000, None, &[1, 2, 3], 0);
+    let last_saved = deliver_messages(&mut run, &originals);
+    change_roster(&mut run, 0);
+    run.run_for(2000);
+    run.set_reachability(|sender, receiver| sender == SENDER || receiver == SENDER);
+    let copy = sign_chain(&run, 200_000, None, &[1], 0).remove(0);
+    run.send_message(&copy);
+    run.run_for(1000);
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.run_until(10_500);
+    assert_eq!(run.simulation.get_engine(SENDER).list_pending().len(), 1, "precondition: the update is pending");
+    let restored = run.simulation.get_engine(SENDER).find_pending(copy.header().id());
+    assert!(restored.is_some(), "precondition: the copy is restored");
+    run.set_reachability(|_, _| true);
+    run.run_for(2 * TOTALITY_MS);
+    assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved));
+}
+
+/// [`SENDER`] has no earlier deliveries in its log, and cannot complete its recovery before it has pruned both chains.
+#[test]
+fn new_update_follows_all_saved_ones_that_are_pruned_during_a_recovery() {
+    for has_restart in [false, true] {
+        let mut script = Script::new(NODE_COUNT).with_retention(20_000, &[0, 2, 3, 4, 5, 6, 7, 8, 9]);
+        let [withheld, publication] =
+            [(0, 2), (120_000, SENDER)].map(|(at_ms, node)| script.add_publication(at_ms, node, &[]));
+        let mut run = script.start_run();
+        let originals = sign_chain(&run, 100_000, None, &[1, 2, 3], 0);
+        let last_saved = deliver_messages(&mut run, &originals);
+        change_roster(&mut run, 0);
+        run.run_for(2000);
+        let copies = sign_chain(&run, 200_000, None, &[1], 0);
+        let copy = deliver_messages(&mut run, &copies);
+        run.apply_operations(&[Wipe, Restart], &[SENDER]);
+        let payload = run.simulation.scenario().generate_payload(withheld);
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            packet.receiver.index() != SENDER || memchr::memmem::find(&packet.bytes, &payload).is_none()
+        })));
+        run.run_until(100_000);
+        let is_delivered = [last_saved, copy].map(|message| run.find_delivery(SENDER, message.id).is_some());
+        assert_eq!(is_delivered, [true; 2], "precondition: the sender has fetched both chains");
+        assert!(!run.is_ready(SENDER), "precondition: the recovery is incomplete");
+        if has_restart {
+            run.apply_operations(&[Kill, Restart], &[SENDER]);
+        }
+        run.set_reachability(|_, _| true);
+        run.run_until(120_000 + TOTALITY_MS);
+        assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved), "has_restart {has_restart}");
+    }
 }
 
 /// Asserts that `node` has delivered exactly `expected` from `sender`, in order and without a `late` mark, and that each

@@ -133,7 +133,8 @@ impl LogHistory<'_> {
     }
 }
 
-fn is_signed_again(header: &Header, other: &Header) -> bool {
+/// Returns whether two messages with the same update stem from one request, as opposed to a client's retry.
+pub fn is_signed_again(header: &Header, other: &Header) -> bool {
     get_offset_micros(header, other) <= MAX_COPY_OFFSET_MICROS
 }
 

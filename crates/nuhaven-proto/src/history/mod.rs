@@ -2,6 +2,8 @@
 
 mod copies;
 
+pub use copies::is_signed_again;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 

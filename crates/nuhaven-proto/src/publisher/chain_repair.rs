@@ -185,8 +185,17 @@ impl Publisher {
     fn list_kept_messages(&self, context: &mut Context<'_>) -> BTreeSet<Seq> {
         let committed = self.list_committed_messages(context);
         let is_committed = |pending: &Pending| committed.contains(&pending.header.slot().seq);
+        // Peers may have supplied only the first copies of the committed chain, which must not take its place.
+        let ancestors = self.outbox.range(..).filter(|pending| is_committed(pending)).rev().skip(1);
+        let ancestor_keys = BTreeSet::from_iter(ancestors.map(|pending| pending.header.key_hash()));
+        let mut is_partial_copy = |pending: &Pending| {
+            committed.last().is_some_and(|&tip| tip < pending.header.slot().chain().seq)
+                && !pending.is_from_client
+                && (ancestor_keys.contains(&pending.header.key_hash())
+                    || self.find_saved_copy(context.log, &pending.header).is_some())
+        };
         let last = (self.outbox.range(..)).rfind(|pending| {
-            !self.is_outdated(pending)
+            !(self.is_outdated(pending) || is_partial_copy(pending))
                 || is_committed(pending)
                 || context.broadcast.is_decided(pending.header.reference())
         });

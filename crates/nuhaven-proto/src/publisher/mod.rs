@@ -394,8 +394,7 @@ impl Publisher {
     fn open_incarnation(&mut self, context: &mut Context<'_>) -> Result<(Slot, Option<MessageRef>), PublishError> {
         let (sender, broadcast) = (self.member_id, context.broadcast);
         self.record_known_slots(context);
-        if self.outbox.len() == 0
-            && self.signer.fork_prev.is_none()
+        if self.signer.fork_prev.is_none()
             && let Some(saved) = self.take_saved_tip(context)
         {
             self.signer.prepare_fork(Some(saved));
@@ -485,6 +484,7 @@ impl Publisher {
             self.record_replaced_delivery(log, header.reference(), original.is_some());
         }
         self.close_slot(now, limits, log, slot.seq, id);
+        self.record_update_order(log, header.reference(), notes);
         log.append(Record::Delivery(header, notes));
         let update = (original.unwrap_or(header.reference()), digest);
         self.save_key(log, notes.delivered_at_micros, header, update, is_from_client);
@@ -506,6 +506,7 @@ impl Publisher {
         self.dependency_check.lower_tip = None;
         let pending_id = self.outbox.get_mut(last).map(|pending| pending.header.id());
         self.check_origin(log, Slot { sender: self.member_id, seq: last }, last_id.or(pending_id));
+        self.record_skipped_updates(Slot { sender: self.member_id, seq: last }, last_id);
         // An id covers its ancestors.
         let is_saved = last_id.is_some_and(|id| self.outbox.find_by_id(id).is_some());
         if let Some(id) = last_id.filter(|_| !is_saved) {

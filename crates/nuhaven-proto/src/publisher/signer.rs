@@ -3,6 +3,7 @@
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
+use crate::storage::SavedTip;
 use crate::types::MessageRef;
 
 /// Incarnation numbers count ticks of the wall clock since 2026-01-01, which lasts until 2058.
@@ -20,6 +21,8 @@ pub struct Signer {
     pub tail: Option<MessageRef>,
     /// The highest delivered message that this log has signed, or the end of a lower chain that has later updates.
     pub last_saved: Option<MessageRef>,
+    /// The message that carries the last update in this log's delivery order. It needs no retained message.
+    pub last_update: Option<SavedTip>,
     /// Whether a chain may have got later updates than `last_saved` since they were compared.
     pub is_last_saved_stale: bool,
     /// The value of `last_saved` from which this process has last forked, and the roster version at that time.
@@ -38,6 +41,7 @@ impl Signer {
             highest_incarnation: get_clock_incarnation(unix_micros),
             tail: None,
             last_saved: None,
+            last_update: None,
             is_last_saved_stale: true,
             attempted_fork: None,
             fork_prev: None,
