@@ -15,5 +15,6 @@ signed "road open" with "lost 2" as its `prev`. A node that caught up delivered 
 **Not changed.** A retry within 1 s of the lost request counts as signed again. The `late` mark reads only both ends of a newer chain, so a lost message lacks it if both are retries of its ancestors.
 
 **Test.** `retry_of_a_lost_update_does_not_make_the_next_one_skip_a_saved_one` failed without the fix.
+The tester's script showed the wrong `prev` in 2 of 2 runs without the fix, and in none with it.
 
 **Cost.** Two reads for each compared chain, and for each consecutive retry. No format changes.

@@ -15,5 +15,6 @@ only [committed](bug-U30-roster-change-drops-committed-message.md), the outbox k
 **Not shown.** By reading, the sender still follows such a copy if it gets a commit vote or is delivered while the last originals stay undecided. These need fewer vote rounds than the copy.
 
 **Tests.** `new_update_follows_all_saved_ones_while_a_restored_copy_of_the_first_is_pending` and `next_update_follows_committed_ones_while_a_restored_copy_of_the_first_is_pending` failed without their fixes.
+The tester's script showed the wrong `prev` in 2 of 2 runs without the fix, and in none with it.
 
 **Cost.** One key lookup for each restored copy when an incarnation is opened. The copy stays a tip of its sender's history. No format changes.

@@ -15,5 +15,6 @@ alias of it, at each own delivery. If pruning prevents the comparison, it follow
 **Limit.** A sender that has [forgotten](../docs/storage.md#retention) one of the two chains when the other arrives takes the copy for a new update, or the originals for `late`, and follows the copy.
 
 **Test.** `new_update_follows_all_saved_ones_that_are_pruned_during_a_recovery` failed without the fix. It also restarts the sender during the recovery.
+The tester's script showed the wrong `prev` in 2 of 2 runs without the fix, and in none with it.
 
 **Cost.** One lookup for each own alias, and one small record for each own delivery while the last update is not the highest delivered message. The record's encoding is unchanged.
