@@ -142,11 +142,15 @@ impl Flusher {
     fn free_space(&mut self, sync_size: u64, mut relocation_budget: u64) -> Result<(), StoreError> {
         // Segments that this call creates hold only exempt data, so it goes on to them only after it has freed space.
         let (mut end_offset, mut disk_bytes) = (0, u64::MAX);
+        let start_bytes = self.is_starting.then(|| self.shared.state.read().get_disk_bytes());
         while self.is_over_limit(sync_size) {
             match self.advance_deletion(end_offset, &mut relocation_budget)? {
                 Progress::Finished => continue,
                 Progress::Unfinished => break,
                 Progress::Idle => {}
+            }
+            if start_bytes.map_or(Ok(false), |start_bytes| self.try_replace_snapshot(start_bytes))? {
+                continue;
             }
             let state = self.shared.state.read();
             let end_position = state.retained_segments()[0].positions().end;
@@ -165,6 +169,23 @@ impl Flusher {
             }
         }
         Ok(())
+    }
+
+    /// Replaces an outdated snapshot at once, since one for a higher limit could displace every delivery. The disk may be
+    /// full, so it returns false unless that fits within `max_disk_bytes`.
+    fn try_replace_snapshot(&mut self, max_disk_bytes: u64) -> Result<bool, StoreError> {
+        let state = self.shared.state.read();
+        let peak_bytes = state.get_disk_bytes() + estimate_snapshot_size(&state) + self.estimate_closing_size(&state);
+        if !self.has_outdated_pruned_updates(&state.log.pruned_updates) || peak_bytes > max_disk_bytes {
+            return Ok(false);
+        }
+        drop(state);
+        self.start_snapshot();
+        while self.snapshot_writer.is_some() {
+            self.advance_snapshot()?;
+        }
+        self.close_segment()?;
+        Ok(true)
     }
 
     pub(super) fn delete_pruned_files(&mut self) -> Result<(), StoreError> {
@@ -237,7 +258,7 @@ impl Flusher {
         let update_count = state.log.pruned_updates.count_entries();
         let needs_snapshot = open.version_count > self.config.min_snapshot_change_count
             || update_count > self.get_max_checkpoint_update_count();
-        let snapshot_size = if needs_snapshot { version_bytes + 2 * update_count * MAX_ENCODED_ENTRY_SIZE } else { 0 };
+        let snapshot_size = if needs_snapshot { estimate_snapshot_size(&state) } else { 0 };
         let growth_size = self.get_max_journal_size().saturating_sub(state.journal_size)
             + self.get_reserve_target(&state, 0).saturating_sub(state.reserve_size)
             + self.get_max_run_size()
@@ -325,4 +346,9 @@ impl Flusher {
         self.shared.file_system.remove_file(FileId::Postings(segment.offset))?;
         self.replace_runs(|_| false, Vec::new())
     }
+}
+
+fn estimate_snapshot_size(state: &State) -> u64 {
+    state.log.open_versions.totals().version_count * RECORD_SIZE
+        + 2 * state.log.pruned_updates.count_entries() * MAX_ENCODED_ENTRY_SIZE
 }

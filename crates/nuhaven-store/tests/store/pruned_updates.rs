@@ -72,3 +72,21 @@ fn power_loss_at_any_step_of_pruning_forgets_no_update() {
         }
     }
 }
+
+#[test]
+fn lowered_limit_replaces_the_snapshot_instead_of_pruning_every_delivery() {
+    let (disk, config) =
+        (MemoryFileSystem::default(), Config { max_bytes: 8 * MAX_BYTES, segment_size: 1 << 18, ..Config::new(1) });
+    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
+    (0..12).for_each(|sender| store.deliver_messages(&create_chain(sender, 0..1000, 10)));
+    store.deliver_messages(&create_chain(12, 0..2400, 16_000));
+    assert!(store.reader.get_oldest_cursor().position() > 12_000, "precondition: the small updates are pruned");
+    drop(store);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    for nonce in [2, 3] {
+        let store = try_open_store(&disk, nonce).unwrap();
+        let retained_count = store.reader.get_end_cursor().position() - store.reader.get_oldest_cursor().position();
+        assert!(disk.get_used_bytes() <= MAX_BYTES, "{:?}", disk.list_files());
+        assert!(retained_count * 16_000 > MAX_BYTES / 4, "{retained_count} deliveries: {:?}", disk.list_files());
+    }
+}
