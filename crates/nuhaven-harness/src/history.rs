@@ -185,6 +185,8 @@ pub struct NodeHistory {
     pub stream_delays: HashMap<u32, Duration>,
     /// The age limit, if the simulator has set one. This node's idempotency keys expire after it.
     pub max_age: Option<Duration>,
+    /// The publications that the client sent again more than `max_age` after this node had first accepted them.
+    pub expired_retries: HashSet<u32>,
     /// Whether the fault schedule has corrupted this node's disk.
     pub has_damaged_disk: bool,
     /// The oldest message in the stored log at, or just after, each of these ascending times.

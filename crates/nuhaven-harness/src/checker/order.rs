@@ -19,7 +19,7 @@ struct Context<'a> {
     dependencies: Vec<Vec<Option<u32>>>,
     /// For each version, the lowest `seq` of its copies. A retry after the expiry of its key is no copy.
     first_seqs: Vec<Seq>,
-    /// For each member, the lifetime of its idempotency keys.
+    /// For each publication, the lifetime of its idempotency key, or `u64::MAX` if its client has not retried it after that.
     max_age_micros: Vec<u64>,
     /// For each member, whether it is honest and has never lost data.
     is_intact: Vec<bool>,
@@ -68,9 +68,11 @@ pub(super) fn check_order(scenario: &Scenario, history: &History, violations: &m
 impl<'a> Context<'a> {
     fn new(scenario: &'a Scenario, history: &'a History) -> Self {
         let (versions, publications) = (history.catalog.versions(), map_publications(scenario, history));
-        let mut max_age_micros = vec![u64::MAX; scenario.node_count()];
+        let mut max_age_micros = vec![u64::MAX; scenario.publications.len()];
         for node in &history.nodes {
-            max_age_micros[node.node] = node.max_age.map_or(u64::MAX, |age| age.as_micros() as u64);
+            for &publication in &node.expired_retries {
+                max_age_micros[publication as usize] = node.max_age.map_or(u64::MAX, |age| age.as_micros() as u64);
+            }
         }
         let mut copies = vec![Vec::new(); scenario.publications.len()];
         for (version, publication) in versions.iter().zip(&publications) {
@@ -104,7 +106,8 @@ impl<'a> Context<'a> {
 
 /// Returns whether two messages of one publication were written within their sender's age limit of each other.
 fn is_within_key_lifetime(max_age_micros: &[u64], first: &Version, second: &Version) -> bool {
-    first.timestamp_micros.abs_diff(second.timestamp_micros) <= max_age_micros[first.slot.sender.index()]
+    let offset_micros = first.timestamp_micros.abs_diff(second.timestamp_micros);
+    first.publication.is_none_or(|publication| offset_micros <= max_age_micros[publication as usize])
 }
 
 /// Returns the saved messages that must never be late. A request that spans a disk loss or a second signing is exempt,

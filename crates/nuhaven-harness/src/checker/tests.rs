@@ -297,10 +297,16 @@ fn accepts_second_copy_only_as_alias_of_the_first() {
 
 #[test]
 fn accepts_one_record_for_a_retry_after_the_age_limit_of_its_sender() {
-    let cases: [(_, _, &[_]); 3] = [(3001, 1, &[]), (3000, 1, &[NoDuplicates]), (3001, 2, &[NoDuplicates])];
-    for (delay_ms, record_count, expected) in cases {
+    let cases: [(_, _, _, &[_]); 4] = [
+        (3001, 1, true, &[]),
+        (3000, 1, true, &[NoDuplicates]),
+        (3001, 2, true, &[NoDuplicates]),
+        (3001, 1, false, &[NoDuplicates]),
+    ];
+    for (delay_ms, record_count, has_retried, expected) in cases {
         let mut fixture = Fixture::new(&[]);
         fixture.nodes[0].max_age = Some(Duration::from_secs(3));
+        fixture.nodes[0].expired_retries.extend(has_retried.then_some(2));
         for number in 0..record_count {
             let retry = sign_version(&fixture.scenario, 7 + number, 0, Seq::new(1, 6, number.into()), Some(2));
             let timestamp_micros = retry.timestamp_micros + 1000 * delay_ms;

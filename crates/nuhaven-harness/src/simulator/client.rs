@@ -23,6 +23,7 @@ struct Request {
     publication: u32,
     /// Fixed at the first attempt, so that a retry has the same content.
     content: Option<Content>,
+    first_accepted_at: Option<Nanos>,
 }
 
 #[derive(Default)]
@@ -42,6 +43,8 @@ pub struct Client {
     /// The unconfirmed publications at that time, and those of them that a rollback has restored and that have not failed.
     snapshot_publications: BTreeSet<u32>,
     restored_publications: BTreeSet<u32>,
+    /// The restored publications that have failed with a pruned outcome. Some node must have delivered each.
+    pub unknown_outcomes: BTreeSet<u32>,
     /// For each publication, the catalog index of the first copy that this client received.
     versions: Vec<Option<u32>>,
     last_byzantine: Option<MessageRef>,
@@ -94,6 +97,7 @@ impl Client {
 
     pub fn handle_wipe(&mut self, at: Duration) {
         self.cursor = None;
+        self.restored_publications.clear();
         self.waiting.append(&mut self.accepted);
         self.history.record_wipe(at);
     }
@@ -106,7 +110,7 @@ impl Client {
         mut publish: impl FnMut(Content) -> Result<Published, PublishError>,
     ) {
         while let Some(index) = self.scheduled.pop_front_if(|index| Self::get_due_time(environment, *index) <= now) {
-            self.waiting.push(Request { publication: index, content: None });
+            self.waiting.push(Request { publication: index, content: None, first_accepted_at: None });
         }
         if self.retry_at.is_some_and(|retry_at| now < retry_at) {
             return;
@@ -116,6 +120,10 @@ impl Client {
             request.content = request.content.or_else(|| self.create_content(environment, request.publication));
             match request.content.clone().map(&mut publish) {
                 Some(Ok(published)) if published.state != PublishState::Restored => {
+                    let age = now - *request.first_accepted_at.get_or_insert(now);
+                    if self.history.max_age.is_some_and(|max_age| age > to_nanos(max_age)) {
+                        self.history.expired_retries.insert(request.publication);
+                    }
                     self.pending.insert(published.reference.id, (request, published));
                 }
                 None => self.waiting.push(request),
@@ -169,6 +177,8 @@ impl Client {
         if update.cause == FailureCause::Overtaken {
             self.waiting.append(&mut requests);
             self.waiting.sort_by_key(|request| request.publication);
+        } else {
+            self.unknown_outcomes.extend(requests.iter().map(|request| request.publication));
         }
     }
 

@@ -74,7 +74,16 @@ impl Simulation {
                 measurements.transport_counters.add("monitored_votes", monitor.checked_vote_count);
             }
             if outages.last().is_none_or(|outage| outage.end <= history.end) {
-                for index in client.iter_unconfirmed() {
+                let catalog = self.environment.catalog.read();
+                let is_undelivered = |index: &u32| {
+                    !catalog
+                        .versions()
+                        .iter()
+                        .any(|version| version.find_publication(&self.environment.scenario) == Some(*index))
+                };
+                for index in
+                    client.iter_unconfirmed().chain(client.unknown_outcomes.iter().copied().filter(is_undelivered))
+                {
                     let message = format_args!("node {} never confirmed publication {index}", node.member);
                     history.violations.add(Promise::Liveness, message);
                 }

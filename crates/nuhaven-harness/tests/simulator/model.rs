@@ -129,6 +129,15 @@ fn schedules_with_fixed_causes_keep_every_promise() {
     }
 }
 
+/// In the first three, a restored update fails. In the last, a client retries after its key has expired.
+#[test]
+fn schedules_with_failed_or_expired_requests_keep_every_promise() {
+    for seed in [1103237, 1104193, 1105485, 1105025] {
+        let report = Schedule::from_seed(seed).run().unwrap();
+        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
+    }
+}
+
 /// These seeds have repeated or reordered an update. See `pruned_copies.rs` and `gaps.rs` for the scripted tests.
 #[test]
 fn schedules_with_late_copies_keep_every_promise() {

@@ -112,6 +112,8 @@ fn segments_of_format_1_expire_and_keep_their_open_messages_and_rosters() {
     // Only the segment that was active, and had no entry, may remain.
     let active_file = earlier_files.keys().rfind(|file| is_earlier_segment(file));
     assert!(remaining_files.iter().all(|file| Some(file) == active_file), "{remaining_files:?}");
+    // The records of the pruning fill that segment, and open at most one more.
+    assert!(store.reader.get_statistics().segment_count <= 1 + remaining_files.len() as u64);
     let recovered = TestStore::open(&disk, 3).recovered;
     assert_eq!((recovered.messages, recovered.votes), (store.recovered.messages, store.recovered.votes));
     assert_eq!(recovered.rosters, ["first roster", "second roster", "third roster"]);
