@@ -12,3 +12,4 @@ The client ignored every failure, and kept waiting.
 and the checker still requires that the update reaches every node. Every other failure remains a violation, such as that of [U26](bug-U26-lost-message-fails-newer-update.md).
 
 **Test.** `restored_update_that_fails_is_delivered_once_after_a_retry`, which failed with the earlier client. With this change applied to a069a57, the three seeds and 990657 have no violation.
+The three seeds are in `schedules_with_failed_or_expired_requests_keep_every_promise`.

@@ -26,3 +26,4 @@ Its signed fields equal those of a retry by a sender that lost its disk and skip
 
 **Cost.** A message whose key is in the log takes three more index lookups, and one header read for each incarnation since an equal one. That was not measured. A retry after a disk loss is now a record in two rare cases, by reading:
 at a node that retains the first copy but was offline for the sender's whole search, and if the node also retains earlier uses of that key, one of them a later use with the same content.
+An independent checker (model-labelled) reproduced the first in the simulator: `known_issue_u23_retry_is_a_second_record_if_its_sender_has_skipped_the_first_copy`.

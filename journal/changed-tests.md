@@ -125,3 +125,36 @@ The same checker read the commits from 2861ea1 to 2339369, again without running
 | New known issues M35 (two), M36, M37, M39, N22 to N24, Q33, R26, U23 to U25 | Each has a row, and a fix would make it fail. M36 at first also passed if all history was skipped, which is corrected. R26 accepts any wrong list of deliveries, and has no control of its own. |
 | The script in which read errors drop a pending update (U2) ends them 5 s into the next publish, instead of after its response | Justified: the node now waits for the read, so the original could not finish. The assertion is the same, and a node that answers at once runs the original case. No run on the old code is recorded. |
 | Seeds 807416, 812190, 812268 (not traced) and 990657 (the simulated client does not retry a failed update) in `bug-M10-fault-schedules.md` | They have **no test** and no README row. |
+
+## Changes after release 0.4.0
+
+An independent checker (model-labelled), which wrote none of the changes, read those from a069a57 on. It also read e81ed66 to 720d581 and 2339369 to a069a57, which had had no second reader.
+It ran the tests that it corrected and the new tests of known issues. It did not undo a fix to see a test fail.
+
+### The two earlier ranges
+
+No change is weaker. They restore assertions, a start delay of 4 s and the promise check's rate of 300 messages/s, narrow tests of known issues, and turn N22, N23 and parts of U24 and U25 into
+ordinary tests with the same or stricter assertions. `request_without_a_cursor_is_not_refused_during_pruning` now damages every copy of its payload, which is set-up only.
+
+### Tests and checkers
+
+| Change | Verdict |
+|---|---|
+| The simulated client retries a restored update that fails, or stops waiting if its outcome is pruned (66419dd) | Justified by the outbox promise, but **weaker** than needed. The exemption outlived a wipe, and the report counts a reply as unpublished if its sender's log lacks the link, so one that no node delivered could pass. **Corrected**: a wipe ends the exemption, and some node must have delivered the update. The client still does not check that the other directory has signed anything. |
+| The order checker accepts a second record more than the sender's age limit later (878ee1f) | Justified for a client's late retry, but **weaker**: it trusted the timestamps, so a node that repeated an update by itself, or after a clock jump, passed. **Corrected**: the client must also have retried that late in simulated time. It has a negative case, and the four seeds of both changes are now a test. |
+| `retry_that_its_sender_has_pruned_is_an_alias_…` became two tests | Justified: its key had expired. Both assert exact results. |
+| The checker follows the slots of links (700a573) | Justified. A message waits for the slot that it cites, and a true link names the same slot as before. Only false links and their descendants get the later deadline. It has a negative case. |
+| `segments_of_format_1_expire_…` no longer expects one segment (5038573) | Justified: the pruning's records fill the active segment, and a segment without deliveries expires only with the next one. But **weaker**: any number of new segments passed. **Corrected** to at most one. |
+| `pruned_delivery_is_remembered_while_its_copy_is_undelivered` has a limit of 512 KiB (5038573) | Justified: the fix removed its set-up. It also has smaller segments and the default age limit. Its negative assertion shows that the premise holds. |
+| The test of U7 (copy) has a limit of 1 MiB; that of U5 (`late`) has three members that deny their votes | Justified: both old cases are ordinary tests. Three of ten is **outside the fault model**, so no test shows U5 with 20% liars. |
+| A 503 without a code is an unknown outcome in the client's test | Justified: a node always sends a code. That case keeps the old result. |
+| Two tests of stored keys have a present timestamp | Set-up only: a key from 1970 has expired. The directory of release 0.1.0 covers real old keys. |
+| `follows_pruned_updates` waits up to 100 ms for its precondition | Set-up only. |
+| The adversary drops, and the monitor checks, the new `Chains` packet; the client rejects `UnverifiableRetry`; the flipped-bit test checks `damaged_keys` | Stricter. |
+| Expected failures that became tests: M10 (seeds), M20, M35 (two), M36, M37, M39, M41, N17, Q33, R25, R26, U23 to U25 | Same or stricter assertions. |
+| Wire version 5, log format 5 | As strict. No released fixture changed, and format 4 and release 0.4.0 have upgrade tests. |
+
+### Tests of known issues
+
+Every row of the README has a test, and every such test has a row. The new ones fail at their own assertion, after their preconditions, and a fix would remove the panic that they expect.
+These statements have **no test**: the unreadable whole segment of M35, the backup of release 0.4.0 in U31, the clock step of U23, and the second disk loss of U13.

@@ -185,3 +185,38 @@ fn copy_of_a_damaged_message_is_an_alias() {
     run.run_for(TOTALITY_MS);
     assert_eq!(run.find_delivery(0, copy.id).unwrap().notes.duplicate_of, Some(first.id));
 }
+
+/// Only node 0 and the holder retain an update when node 0 loses its disk, and its client then retries. Returns the number
+/// of records at the holder, which is stopped meanwhile unless `is_holder_reachable`.
+fn count_records_after_retry(is_holder_reachable: bool) -> usize {
+    const HOLDER: usize = 1;
+    let mut run = Script::new(10).with_retention(5000, &[0, HOLDER]).start_run();
+    let publish_update = |run: &mut Run| {
+        let timestamp_micros = 1000 * run.get_time_ms();
+        run.simulation
+            .get_engine(0)
+            .publish_written_at(Default::default(), create_content(UPDATE), timestamp_micros)
+            .unwrap();
+    };
+    publish_update(&mut run);
+    run.run_for(4 * TOTALITY_MS);
+    let stopped_nodes = if is_holder_reachable { &[][..] } else { &[HOLDER] };
+    run.apply_operations(&[Kill], stopped_nodes);
+    run.apply_operations(&[Wipe, Restart], &[0]);
+    run.run_for(crate::gaps::GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
+    assert!(run.is_ready(0), "precondition: node 0 recovers");
+    publish_update(&mut run);
+    run.run_for(1000);
+    run.apply_operations(&[Restart], stopped_nodes);
+    run.run_for(2 * TOTALITY_MS);
+    run.iter_deliveries(HOLDER).filter(|delivery| delivery.notes.duplicate_of.is_none()).count()
+}
+
+#[test]
+#[should_panic(expected = "known issue U23")]
+fn known_issue_u23_retry_is_a_second_record_if_its_sender_has_skipped_the_first_copy() {
+    assert_eq!(count_records_after_retry(true), 1, "precondition: a reachable holder restores the key");
+    let record_count = count_records_after_retry(false);
+    assert!((1..=2).contains(&record_count), "precondition: record_count {record_count}");
+    assert_eq!(record_count, 1, "known issue U23: the holder has two records");
+}
