@@ -27,6 +27,7 @@ with the sender's highest delivered slot, and a start uses it while that slot is
 `new_update_follows_all_saved_ones_after_they_are_pruned_and_the_sender_restarts` was the expected-failure test, and `copy_that_is_delivered_after_the_saved_updates_are_pruned_does_not_become_the_prev` covers the alias.
 It costs one record at each comparison that finds a lower chain. It was not run on real processes. Two further causes are [R30](bug-R30-copies-omit-saved-update.md).
 A roster change that interrupts the first copies of stranded updates is [R26](bug-R26-roster-change-interrupts-stranded-copies.md).
+[R33](bug-R33-retry-makes-update-skip-saved-ones.md) has corrected the comparison, and [R35](bug-R35-pruned-recovery-skips-saved-updates.md) what the record stores.
 Chains that release 0.3.0 has signed keep their order.
 
 **Tests.** `update_ancestry` has three scripted cases, and `quick_roster_changes_keep_the_order_of_updates` checks the invariant at every node, including one that catches up.
