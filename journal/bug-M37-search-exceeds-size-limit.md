@@ -1,4 +1,4 @@
-# M37: A search for pruned history exceeded the size limit
+# M37: A search for pruned history exceeds the size limit (open)
 
 A tester of catch-up found it (model-labelled). Release 0.3.0 fills the disk too.
 
@@ -13,27 +13,22 @@ On a disk of 48 MiB the node was `storage_failed` after 40 s, and again after re
 The bound of [M13](bug-M13-catch-up-exceeds-size-limit.md) only stops pushes of later messages. A searching node votes, so it stores each new message.
 None of them can be delivered or pruned before the gap.
 
-## Fix
+## The failed attempt
 
-The node still stores each message and votes. Once the backlog exceeds 3/8 of the limit, it releases the payloads of the newest decided messages of the senders that wait for the search,
-and pulls them again when they have room. It keeps its own messages, the next ones to deliver, and any for which it has cast only an echo, since the log releases the echo with the payload.
+In 4c03e1c the node still stored each message and voted. Once its backlog exceeded 3/8 of the limit, it released the payloads of the newest decided messages, to pull them again after the search.
+The original case then levelled off at 21 MiB. The entry noted that a message could be lost if all honest voters search and its sender loses its disk, and took that for remote.
+A tester showed it with four nodes and three short updates ([M55](bug-M55-released-payloads-are-lost.md)), so the release was undone. A full disk is an explicit error, and loses nothing.
 
-A chain without room had also stopped pulling new messages, so a lost push ended the node's votes in it. Such a chain now pulls the slots beyond the last delivery elsewhere, and that
-last slot if its id is unknown.
+## Other options
 
-Refusing the new messages was rejected: if the others need this node's vote, all of them would wait for its search.
+- Refusing the new messages bounds the disk. If the others need this node's vote, all of them then wait for its search, which `searching_node_votes_for_the_sender_whose_history_it_lacks` forbids.
+- Releasing a payload only once enough other members have *delivered* it, and so retain it, needs a count of such reports per message. It was not built for lack of time.
 
-## Tests
+## What was fixed
 
-Both failed without the fix.
+A chain without room had stopped pulling new messages, so a lost push ended the node's votes in it. Such a chain now pulls the slots beyond the last delivery elsewhere, and that
+last slot if its id is unknown. In `searching_node_with_a_full_backlog_keeps_voting`, the others need every vote, a second sender cites the first, and every tenth push is lost.
 
-- `search_that_waits_for_an_offline_member_keeps_the_size_limit`: the peak was 8.5 times the limit.
-- `searching_node_with_a_full_backlog_keeps_voting_and_fetches_the_released_payloads_again`: the others need every vote, a second sender cites the first, and every tenth push is lost.
+## Test
 
-The original case on real processes, in one run, now levels off at 21 MiB and ends `ready` with 13 MiB. That is still 1.3 times the limit, probably because the log keeps its limit only
-while undelivered messages take under a third of it.
-
-## Cost
-
-Released payloads are transferred twice. If every member prunes one before the search ends, it becomes a gap, as for a node that was offline.
-A decided message keeps its sender's copy and those of the voters that are not searching. It could be lost only if all honest voters search with a full backlog and its sender loses its disk.
+`known_issue_m37_search_that_waits_for_an_offline_member_exceeds_the_size_limit`, which first checks the same load with all members online.

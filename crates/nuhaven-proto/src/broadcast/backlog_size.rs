@@ -1,9 +1,11 @@
 //! Bounds the bytes that a catch-up stores before it can deliver them, which retention cannot remove.
+//!
+//! It limits only what is fetched. A stored payload is never released for room, since a vote for it proves that it is stored.
 
 use super::Broadcast;
 use super::chain::{Chain, Version};
 use crate::frontier::Frontier;
-use crate::types::{Slot, Votes};
+use crate::types::Slot;
 
 /// Parts of the log's byte limit. Once the fetched messages take the first, only the next messages to deliver are fetched,
 /// within the second. Pulls in flight and later, pushed messages each take the second too.
@@ -55,10 +57,6 @@ impl BacklogSize {
         self.later_bytes > self.get_reserve_bytes()
     }
 
-    fn get_sum(&mut self, index: u32, fetched_end: u32) -> &mut u64 {
-        if index < fetched_end { &mut self.fetched_bytes } else { &mut self.later_bytes }
-    }
-
     pub(super) fn record_message(&mut self, chain: &mut Chain, index: u32, size: usize) {
         chain.reserve_end = None;
         if index < chain.pulled_end {
@@ -75,10 +73,6 @@ impl Version {
 }
 
 impl Chain {
-    fn get_fetched_end(&self) -> u32 {
-        self.pulled_end.max(self.get_signed_end())
-    }
-
     /// Messages beyond a slot do not count for it, since they cannot be delivered and free their room before it is.
     fn find_reserve_end(&mut self) -> u32 {
         *self.reserve_end.get_or_insert_with(|| {
@@ -118,13 +112,13 @@ impl Broadcast {
     pub fn measure_backlog(&mut self) {
         let mut size = BacklogSize { retention_bytes: self.backlog_size.retention_bytes, ..BacklogSize::default() };
         for chain in self.chains.values().flatten().filter(|chain| chain.ends.delivered > chain.next_index) {
-            let fetched_end = chain.get_fetched_end();
+            let fetched_end = chain.pulled_end.max(chain.get_signed_end());
             for version in chain.versions.iter().take_while(|version| version.index < chain.ends.delivered) {
-                *size.get_sum(version.index, fetched_end) += u64::from(version.stored_size);
+                let sum = if version.index < fetched_end { &mut size.fetched_bytes } else { &mut size.later_bytes };
+                *sum += u64::from(version.stored_size);
             }
         }
         self.divide_reserve();
-        self.release_payloads(&mut size);
         let mut resumed = Vec::new();
         for chain in self.chains.values_mut().flatten().filter(|chain| chain.is_fetch_suspended) {
             if chain.ends.delivered <= chain.next_index || size.has_room(chain, chain.scanned_end) {
@@ -134,38 +128,6 @@ impl Broadcast {
         }
         resumed.into_iter().for_each(|first| _ = self.mark_changed(first));
         self.backlog_size = size;
-    }
-
-    /// A node votes for the new messages of a sender that it cannot deliver until a search ends, and must store each for
-    /// that. This releases the newest decided ones that exceed the backlog's share of the log, to be pulled again.
-    fn release_payloads(&mut self, size: &mut BacklogSize) {
-        let max_bytes = size.get_max_stored_bytes();
-        let mut changed_chains = Vec::new();
-        for &sender in self.unrecovered_senders.iter().filter(|&&sender| sender != self.member_id) {
-            for chain in self.chains[sender].iter_mut().rev() {
-                if size.fetched_bytes + size.later_bytes <= max_bytes {
-                    break;
-                }
-                let first_index = chain.find_reserve_end().max(chain.get_requested_end());
-                let first_position = chain.find_slot(first_index).start;
-                let (fetched_end, discarded_count) = (chain.get_fetched_end(), self.changes.discarded.len());
-                for position in (first_position..chain.versions.len()).rev() {
-                    let Version { index, stored_size, votes, is_decided, .. } = chain.versions[position];
-                    if size.fetched_bytes + size.later_bytes <= max_bytes {
-                        break;
-                    }
-                    // The log releases the echo too. A ready vote prevents the echo of another version in its place.
-                    if is_decided && stored_size > 0 && votes != Votes::ECHO {
-                        *size.get_sum(index, fetched_end) -= u64::from(stored_size);
-                        self.changes.discarded.push(chain.get_reference(position));
-                        chain.set_stored_size(position, 0);
-                        (chain.scanned_end, chain.is_fetch_suspended) = (chain.scanned_end.min(index), true);
-                    }
-                }
-                changed_chains.extend((self.changes.discarded.len() > discarded_count).then_some(chain.first));
-            }
-        }
-        changed_chains.into_iter().for_each(|first| _ = self.mark_changed(first));
     }
 
     /// Half of the reserve follows the senders' backlogs, so that all advance by the same period of history. The other half

@@ -145,10 +145,6 @@ impl Engine {
         let cost =
             ranges.iter().map(|range| Allowances::LOOKUP_COST + self.broadcast.count_versions(range.first)).sum();
         if self.try_charge(peer, cost) {
-            // The peer gets such a message if it is readable now, and otherwise an answer without it at its next search.
-            let overdue = ranges.iter().flat_map(|&range| self.damaged.list_overdue_reads(self.now.monotonic, range));
-            let targets = overdue.take(MAX_PULL_TARGETS).map(|slot| Target { slot, id: None }).collect();
-            self.handle_pull(peer, targets, Extent::Message);
             let storage = &mut self.durability.log().storage;
             let held = ranges.into_iter().flat_map(|range| {
                 let mut dropped = storage.list_dropped_indexes(range.first);
@@ -191,8 +187,8 @@ impl Engine {
                     Found::Nothing if self.find_damaged_slot(lookup).is_some() => {
                         self.damaged.record_corrupt_slot(self.now.monotonic, slot);
                     }
-                    Found::Unreadable => self.damaged.record_unreadable_slot(self.now.monotonic, slot),
-                    Found::Message(_) => self.damaged.clear_failed_read(slot),
+                    Found::Message(_) => self.damaged.clear_corrupt_slot(slot),
+                    // An unreadable slot stays claimed, because a searching node does not ask again after a denial.
                     _ => {}
                 }
             }

@@ -31,13 +31,6 @@ impl Damage {
     }
 }
 
-/// A record that was corrupt or unreadable when a peer last pulled it.
-struct FailedRead {
-    pulled_at: Duration,
-    /// A pull that fails from this time on ends the claim of the slot.
-    claimed_until: Duration,
-}
-
 #[derive(Default)]
 pub struct DamagedMessages {
     messages: BTreeMap<Slot, Damage>,
@@ -45,7 +38,8 @@ pub struct DamagedMessages {
     unrepairable: VecDeque<MessageRef>,
     /// The number of `messages` that were overdue at `updated_at`.
     overdue_count: usize,
-    failed_reads: BTreeMap<Slot, FailedRead>,
+    /// The slots whose record was corrupt when a peer last pulled it, and the time of that pull.
+    corrupt_slots: BTreeMap<Slot, Duration>,
     updated_at: Duration,
 }
 
@@ -80,47 +74,29 @@ impl DamagedMessages {
         let was_damaged = self.contains(reference);
         if was_damaged {
             self.messages.remove(&reference.slot);
-            self.clear_failed_read(reference.slot);
+            self.clear_corrupt_slot(reference.slot);
         }
         was_damaged
     }
 
     /// Records that this node has refused a pull of `slot` because its record is corrupt, as opposed to unreadable.
     pub fn record_corrupt_slot(&mut self, now: Duration, slot: Slot) {
-        self.failed_reads.insert(slot, FailedRead { pulled_at: now, claimed_until: now });
+        self.corrupt_slots.insert(slot, now);
     }
 
-    /// The slot stays claimed until its reads have failed for [`GAP_TIMEOUT`]. A searching node cannot apply that timeout
-    /// itself while this node serves other slots, since the record may merely wait in a queue.
-    pub fn record_unreadable_slot(&mut self, now: Duration, slot: Slot) {
-        let first = FailedRead { pulled_at: now, claimed_until: now + GAP_TIMEOUT };
-        self.failed_reads.entry(slot).or_insert(first).pulled_at = now;
-    }
-
-    /// Lists the slots in `range` that stay claimed only because no pull has tried them since their timeout.
-    pub fn list_overdue_reads(&self, now: Duration, range: SlotRange) -> Vec<Slot> {
-        let is_overdue = |read: &FailedRead| read.pulled_at < read.claimed_until && read.claimed_until <= now;
-        self.iter_failed_reads(range).filter(|(_, read)| is_overdue(read)).map(|(&slot, _)| slot).collect()
-    }
-
-    fn iter_failed_reads(&self, range: SlotRange) -> impl Iterator<Item = (&Slot, &FailedRead)> {
-        let reads = self.failed_reads.range(range.first..=range.first.with_index(u32::MAX));
-        reads.take_while(move |(slot, _)| slot.index() < range.end)
-    }
-
-    pub fn clear_failed_read(&mut self, slot: Slot) {
-        self.failed_reads.remove(&slot);
+    pub fn clear_corrupt_slot(&mut self, slot: Slot) {
+        self.corrupt_slots.remove(&slot);
     }
 
     /// Iterates over the indexes in `range` that this node must not claim in the answer to a search.
     pub fn iter_corrupt_indexes(&self, range: SlotRange) -> impl Iterator<Item = Range<u32>> {
-        let unclaimed = self.iter_failed_reads(range).filter(|(_, read)| read.pulled_at >= read.claimed_until);
-        unclaimed.map(|(slot, _)| slot.index()..slot.end())
+        let slots = self.corrupt_slots.range(range.first..=range.first.with_index(u32::MAX));
+        slots.map(|(slot, _)| slot.index()..slot.end()).take_while(move |indexes| indexes.start < range.end)
     }
 
     /// A slot is claimed again after [`GAP_TIMEOUT`], so that the next search has its record read again.
     pub fn expire_corrupt_slots(&mut self, now: Duration) {
-        self.failed_reads.retain(|_, read| now < read.pulled_at.max(read.claimed_until) + GAP_TIMEOUT);
+        self.corrupt_slots.retain(|_, pulled_at| now < *pulled_at + GAP_TIMEOUT);
     }
 
     pub fn find_target(&self, slot: Slot) -> Option<Target> {

@@ -236,7 +236,7 @@ impl Searches {
     }
 
     /// Returns the due requests. They are repeated to members that have not answered, and to holders that do not serve,
-    /// which may have pruned the messages since their answer. One that serves may have given up reading the head.
+    /// which may have pruned the messages since their answer.
     pub fn poll_requests(&mut self, now: Duration, limits: &Limits) -> Vec<(MemberId, SlotRanges)> {
         let rate = Rate::new(limits.uplink_rate * UPLINK_SHARE, limits.uplink_rate * UPLINK_SHARE / 4.0);
         let mut due: Vec<_> = self.requests.iter_mut().filter(|(_, request)| request.due_at <= now).collect();
@@ -247,11 +247,8 @@ impl Searches {
             while let Some(&member) = self.members.get(request.member_index) {
                 let peer = &mut self.peers[member];
                 let is_serving = peer.has_served && peer.pulled_since.is_none() && now < peer.trial_due_at;
-                let may_be_outdated = |search: &Search| {
-                    search.holdings.contains_key(&member) && (!is_serving || now >= search.head_since + GAP_TIMEOUT)
-                };
                 if !request.answered.contains(member.index())
-                    || searches.iter().any(|(_, search)| may_be_outdated(search))
+                    || (!is_serving && searches.iter().any(|(_, search)| search.holdings.contains_key(&member)))
                 {
                     let ranges = list_request_ranges(&searches, member);
                     if !self.bucket.try_take(now, rate, (BYTES_PER_REQUEST + BYTES_PER_RANGE * ranges.len()) as f64) {
