@@ -17,4 +17,4 @@ Revocations can leave such a message with too few ready votes, so it is given up
 All four cases failed without the fix. The tester's script showed the bug with release 0.4.0, and not in two runs with the fix.
 
 **Cost.** If the members that were ready for such a message are revoked, its sender's updates wait for 10 minutes. No format changes.
-The saved update is still `late` if for that long a quorum answers the sender while its members cannot reach each other; a first version of the test showed it. Without the timeout, liars could block the sender for good.
+The saved update is still `late` if for that long a quorum answers the sender while its members cannot reach each other; `known_issue_u30_next_update_bypasses_a_saved_one_that_a_quorum_leaves_undecided` shows it. Without the timeout, liars could block the sender for good.

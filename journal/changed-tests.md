@@ -157,4 +157,5 @@ ordinary tests with the same or stricter assertions. `request_without_a_cursor_i
 ### Tests of known issues
 
 Every row of the README has a test, and every such test has a row. The new ones fail at their own assertion, after their preconditions, and a fix would remove the panic that they expect.
+Two new limits in `docs/promises.md` were weaker than the promises and had neither. They are now U23 (retry) and U30.
 These statements have **no test**: the unreadable whole segment of M35, the backup of release 0.4.0 in U31, the clock step of U23, and the second disk loss of U13.

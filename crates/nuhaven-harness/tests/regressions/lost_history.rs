@@ -87,8 +87,9 @@ fn saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters
 }
 
 /// [`SENDER`] loses its disk, and fetches a saved update that cannot be decided until `outage_end_ms`. The roster changes
-/// at `change_ms`. Returns whether the next update follows the saved one.
-fn follows_undecided_update(change_ms: u64, outage_end_ms: u64) -> bool {
+/// at `change_ms`. With `keeps_quorum`, a quorum answers the sender throughout. Returns whether the next update follows the
+/// saved one.
+fn follows_undecided_update(change_ms: u64, outage_end_ms: u64, keeps_quorum: bool) -> bool {
     let mut script = Script::new(10);
     let expected = [1000, 15_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
     let mut run = save_at_sender_only(&script, &[0, 2, 3]);
@@ -100,13 +101,13 @@ fn follows_undecided_update(change_ms: u64, outage_end_ms: u64) -> bool {
     run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
     run.simulation.apply_action(&Action::SpreadRoster);
     run.run_until(30_000);
-    // From here on, the sender sees no quorum.
-    run.apply_operations(&[Kill], &[0]);
+    let stopped_nodes = if keeps_quorum { &[][..] } else { &[0] };
+    run.apply_operations(&[Kill], stopped_nodes);
     run.run_until(outage_end_ms);
     assert!(run.list_publications(SENDER).is_empty(), "precondition: the saved update is undecided");
     assert_eq!(run.simulation.get_engine(SENDER).list_pending().len(), 1, "precondition: the next update is pending");
     run.simulation.set_packet_filter(None);
-    run.apply_operations(&[Restart], &[0, 5, 6, 7]);
+    run.apply_operations(&[Restart], &[stopped_nodes, &[5, 6, 7]].concat());
     run.run_for(4 * TOTALITY_MS);
     (0..10).all(|node| run.list_publications(node) == expected)
         && run.get_publication(0, expected[1]).header.prev() == Some(saved)
@@ -115,7 +116,8 @@ fn follows_undecided_update(change_ms: u64, outage_end_ms: u64) -> bool {
 #[test]
 fn next_update_follows_a_committed_one_after_a_disk_loss_and_a_roster_change() {
     let cases = [(2000, 30_000), (12_000, 30_000), (20_000, 30_000), (2000, HOLDER_TIMEOUT_MS + 30_000)];
-    let failed_cases = cases.into_iter().filter(|&(change_ms, end_ms)| !follows_undecided_update(change_ms, end_ms));
+    let failed_cases =
+        cases.into_iter().filter(|&(change_ms, end_ms)| !follows_undecided_update(change_ms, end_ms, false));
     assert_eq!(Vec::from_iter(failed_cases), [], "pairs of change_ms and outage_end_ms");
 }
 
@@ -161,6 +163,13 @@ fn next_update_follows_committed_ones_while_a_restored_copy_of_the_first_is_pend
     run.apply_operations(&[Restart], &[5, 6, 7]);
     run.run_for(4 * TOTALITY_MS);
     assert_eq!(run.get_publication(0, next).header.prev(), Some(last_saved.reference()));
+}
+
+#[test]
+#[should_panic(expected = "known issue U30")]
+fn known_issue_u30_next_update_bypasses_a_saved_one_that_a_quorum_leaves_undecided() {
+    assert!(follows_undecided_update(2000, HOLDER_TIMEOUT_MS / 2, true), "precondition: the sender waits at first");
+    assert!(follows_undecided_update(2000, HOLDER_TIMEOUT_MS + 30_000, true), "known issue U30");
 }
 
 /// Nodes 2 to 4 vote for an update without its payload. Then [`SENDER`] loses its disk, and all holders are revoked.
