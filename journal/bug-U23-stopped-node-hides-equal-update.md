@@ -20,6 +20,8 @@ Further equal updates are indexed by digest and timestamp, so that each copy fin
 
 **Still open.** A node that has pruned the first update by size, remembers it, and has a longer age limit than the sender hides an equal update of a later incarnation. After a step back of the sender's clock, so does any node that remembers it, unless [the sender does too](bug-U39-clock-step-hides-equal-update.md).
 Its signed fields equal those of a retry by a sender that lost its disk and skipped the first copy in a gap, which must be an alias. Applying the rule of `prev` there would only trade the two.
+A later tester showed the same without pruning: if the first update was lost with a disk and delivered `late`, the sender's chain bypasses it, so a node with a longer age limit takes the new one for a retry.
+That is the reverse of [U45](bug-U45-retry-repeats-update.md), and its test is `known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_bypasses_an_equal_one`.
 
 **Tests.** `equal_update_after_the_age_limit_is_a_record_at_a_node_that_was_stopped` and the three tests in `reused_keys.rs` failed before the fix.
 `known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_equals_a_pruned_one` shows the rest.

@@ -2,8 +2,9 @@
 //!
 //! Its metadata is the frontier, the open versions that differ from the [`Snapshot`], the serialized fields of
 //! [`Checkpoint`], its [`Extension`], the versions of the snapshot that a discard has changed, its [`Updates`], its
-//! [`OutdatedUpdates`], the [`PrunedUpdates`] that the snapshot lacks, those that only the snapshot has, and its
-//! [`SavedTip`]. Format 1 lacks the last seven, format 2 the last five, format 3 the last four, and format 4 the last two.
+//! [`OutdatedUpdates`], the [`PrunedUpdates`] that the snapshot lacks, those that only the snapshot has, its
+//! [`SavedTip`] and its [`ReferenceRetention`]. Format 1 lacks the last eight, format 2 the last six, format 3 the last
+//! five, and format 4 the last three.
 
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::storage::{OutdatedUpdates, SavedTip};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::{Block, BlockFile, BlockReader};
 use crate::pruned_updates::{CheckpointUpdates, PrunedUpdate, PrunedUpdates};
 use crate::record::encode_metadata;
+use crate::reference_retention::ReferenceRetention;
 use crate::state::{Checkpoint, Extension, Updates};
 use crate::version_map::StoredVersion;
 use crate::{FileId, FileSystem, StoreError};
@@ -42,7 +44,8 @@ pub fn write_checkpoint(
     let (versions, discards) = log.open_versions.list_changes(log.extension.snapshot);
     let format_3 = (&log.frontier, versions, log, &log.extension, discards, &log.updates);
     let (pruned_updates, removed_slots) = log.pruned_updates.list_changes();
-    let metadata = encode_metadata(&(format_3, (log.outdated_updates, pruned_updates), removed_slots, log.saved_tip));
+    let format_4 = (format_3, (log.outdated_updates, pruned_updates));
+    let metadata = encode_metadata(&(format_4, removed_slots, log.saved_tip, &log.reference_retention));
     let target = BlockFile { file: FileId::Temporary(0), ..file.into() };
     let size = target.write_block(file_system, 0, salt, metadata, [])?;
     file_system.rename_file(target.file, file)?;
@@ -55,8 +58,9 @@ pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Ch
     type Format2 = (Format1, Extension, Vec<MessageRef>);
     type Format3 = (Format2, Updates);
     type Format4 = (Format3, (Option<OutdatedUpdates>, CheckpointUpdates));
+    type Format5 = (Format4, (Vec<Slot>, Option<SavedTip>, ReferenceRetention));
     let from_format_3 = |format_3| ((format_3, Default::default()), Default::default());
-    let (format_4, (removed_slots, saved_tip)): (Format4, (Vec<Slot>, Option<SavedTip>)) = match block.version() {
+    let (format_4, (removed_slots, saved_tip, reference_retention)): Format5 = match block.version() {
         1 => from_format_3(((block.decode_metadata()?, Extension::default(), Vec::new()), Updates::default())),
         2 => from_format_3((block.decode_metadata()?, Updates::default())),
         3 => from_format_3(block.decode_metadata()?),
@@ -67,7 +71,7 @@ pub fn read_checkpoint(file_system: &dyn FileSystem, block: &Block) -> Result<Ch
     let (((frontier, versions, mut log), extension, discards), updates) = format_3;
     let snapshot = extension.snapshot;
     (log.frontier, log.extension, log.updates, log.outdated_updates) = (frontier, extension, updates, outdated_updates);
-    log.saved_tip = saved_tip;
+    (log.saved_tip, log.reference_retention) = (saved_tip, reference_retention);
     if !log.is_valid() {
         return Err(block.to_error());
     }

@@ -33,9 +33,28 @@ pub struct KeyEntry {
 }
 
 impl KeyEntry {
+    /// Returns whether [`SavedKey::from_reference`] has created `key`.
+    pub fn is_reference(&self) -> bool {
+        self.key == SavedKey::from_reference(self.key.key_hash, self.key.reference)
+    }
+
     /// Orders the entries of a file. One entry with each value is kept; see [`SavedKey::supersedes`].
     pub fn compute_sort_key(&self, salt: u64) -> (u64, KeyHash, bool) {
         (compute_hash(salt, self.key.key_hash), self.key.key_hash, self.key.is_from_client)
+    }
+}
+
+/// The lowest [`KeyEntry::saved_at_micros`] of an unexpired entry.
+#[derive(Clone, Copy, Default)]
+pub struct KeyExpiry {
+    pub min_key_micros: u64,
+    /// At most `min_key_micros`. See [`crate::reference_retention`].
+    pub min_reference_micros: u64,
+}
+
+impl KeyExpiry {
+    pub fn is_expired(&self, entry: &KeyEntry) -> bool {
+        entry.saved_at_micros < if entry.is_reference() { self.min_reference_micros } else { self.min_key_micros }
     }
 }
 
@@ -173,7 +192,7 @@ pub fn find_saved_key(
 ) -> Result<Option<SavedKey>, StoreError> {
     let state = shared.state.read();
     let active = [false, true].map(|is_from_client| state.active_keys.get(&(key_hash, is_from_client)).copied());
-    let (files, min_micros, mut entries) = (state.log.updates.key_files.clone(), state.min_key_micros, Vec::new());
+    let (files, expiry, mut entries) = (state.log.updates.key_files.clone(), state.key_expiry, Vec::new());
     // The record of a key can start the segment after that of its delivery.
     let pruned_end = Some(state.retained_segments()[0].offset).filter(|&offset| offset > 0);
     let max_age_micros = state.max_age_micros;
@@ -187,6 +206,6 @@ pub fn find_saved_key(
         }
     }
     entries.extend(active.into_iter().flatten());
-    let unexpired = entries.iter().filter(|entry| entry.saved_at_micros >= min_micros);
+    let unexpired = entries.iter().filter(|entry| !expiry.is_expired(entry));
     Ok(select_key(unexpired.map(|entry| entry.key), max_age_micros))
 }

@@ -27,6 +27,7 @@ mod pruned_updates;
 mod reader;
 mod record;
 mod recovery;
+mod reference_retention;
 mod retained_gaps;
 mod search;
 mod shared;

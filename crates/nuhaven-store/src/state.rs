@@ -17,12 +17,13 @@ use crate::checkpoint::Snapshot;
 use crate::index::recent::RecentIndexes;
 use crate::index::terms::{Term, list_header_terms};
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
-use crate::key_file::{KeyEntry, KeyFile};
+use crate::key_file::{KeyEntry, KeyExpiry, KeyFile};
 use crate::pruned_copies::PrunedCopies;
 use crate::pruned_updates::PrunedUpdates;
 use crate::record::{
     CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference,
 };
+use crate::reference_retention::ReferenceRetention;
 use crate::tail::Tail;
 use crate::version_map::{StoredVersion, VersionMap};
 use crate::{Cursor, FileId};
@@ -35,7 +36,7 @@ const UNDATED_BIT: u64 = 1 << 63;
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// These seven are encoded separately. See [`crate::checkpoint`].
+    /// These eight are encoded separately. See [`crate::checkpoint`].
     #[serde(skip)]
     pub frontier: Frontier,
     #[serde(skip)]
@@ -50,6 +51,8 @@ pub struct Checkpoint {
     pub outdated_updates: Option<OutdatedUpdates>,
     #[serde(skip)]
     pub saved_tip: Option<SavedTip>,
+    #[serde(skip)]
+    pub reference_retention: ReferenceRetention,
     /// Ascending, and contiguous unless pruned. In a [`State`], the last one is the active segment and the others are closed.
     pub segments: Vec<Segment>,
     pub pruned_floors: Floors,
@@ -193,8 +196,7 @@ pub struct State {
     pub unarchived: Vec<PermanentRecord>,
     /// The saved keys of the active segment, by `key_hash` and `is_from_client`.
     pub active_keys: BTreeMap<(KeyHash, bool), KeyEntry>,
-    /// Keys that were saved earlier on the log's clock have expired.
-    pub min_key_micros: u64,
+    pub key_expiry: KeyExpiry,
     /// The number of saved keys that the size limit has room for.
     pub max_key_count: u64,
     /// See [`crate::Config::max_age`].
@@ -426,10 +428,15 @@ impl State {
                 self.log.updates.pruned_copies = copies;
             }
             LogRecord::PrunedUpdates(changes) => self.log.pruned_updates.apply_changes(changes),
-            LogRecord::Unsaved(reference, Some(update)) => _ = self.log.updates.unsaved.insert(reference, update),
-            LogRecord::Unsaved(reference, None) => _ = self.log.updates.unsaved.remove(&reference),
+            LogRecord::Unsaved(reference, update) => self.set_unsaved(reference, update),
             LogRecord::SavedKey(key) => {
                 let entry = KeyEntry { key, saved_at_micros: self.log.extension.clock_micros };
+                if entry.is_reference()
+                    && let Some(UnsavedUpdate { key_hash, failure: None }) =
+                        self.log.updates.unsaved.get(&key.reference)
+                {
+                    self.log.reference_retention.add_reference(*key_hash, key.reference, entry.saved_at_micros);
+                }
                 let older = self.active_keys.entry((key.key_hash, key.is_from_client)).or_insert(entry);
                 if key.supersedes(&older.key) {
                     *older = entry;
@@ -454,6 +461,16 @@ impl State {
         true
     }
 
+    fn set_unsaved(&mut self, reference: MessageRef, update: Option<UnsavedUpdate>) {
+        let previous = match update {
+            Some(update) => self.log.updates.unsaved.insert(reference, update),
+            None => self.log.updates.unsaved.remove(&reference),
+        };
+        if let Some(previous) = previous.filter(|_| update.is_none_or(|update| update.failure.is_some())) {
+            self.log.reference_retention.remove_copy(previous.key_hash, reference, self.log.extension.clock_micros);
+        }
+    }
+
     fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>, header_terms: &[Term]) {
         let last = entry.last_slot();
         match &entry {
@@ -463,7 +480,7 @@ impl State {
                 self.active_segment_mut().last_delivery_micros = Some(time);
                 self.first_delivery_micros.get_or_insert(time);
                 self.log.open_versions.close_slots(last.index(), last);
-                self.log.updates.unsaved.remove(&delivery.reference);
+                self.set_unsaved(delivery.reference, None);
                 self.log.frontier.advance(last, Some(delivery.reference.id), prev);
                 prev.into_iter().for_each(|prev| self.log.pruned_updates.record_fork(last, prev));
             }

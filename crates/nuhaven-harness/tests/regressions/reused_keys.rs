@@ -153,8 +153,7 @@ fn update_with_a_pending_copy_keeps_the_id_of_its_first_copy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U28")]
-fn known_issue_u28_earlier_id_expires_while_its_update_is_pending() {
+fn earlier_id_does_not_expire_while_its_update_is_pending() {
     let mut script = Script::new(10).with_retention(5000, &[]);
     let publication = script.add_publication(100, 0, &[]);
     let mut run = script.start_run();
@@ -168,5 +167,83 @@ fn known_issue_u28_earlier_id_expires_while_its_update_is_pending() {
     assert!(run.simulation.get_engine(0).find_replacement(first_id).is_some(), "precondition: it is signed again");
     run.run_for(2 * TOTALITY_MS);
     assert_eq!(run.simulation.get_engine(0).list_pending().len(), 1, "precondition: the update is pending");
-    assert!(run.simulation.get_engine(0).find_replacement(first_id).is_some(), "known issue U28");
+    assert!(run.simulation.get_engine(0).find_replacement(first_id).is_some(), "first_id has expired");
+}
+
+/// The injected message stands for one that node 0 lost with its disk. Another pending update precedes the retry.
+#[test]
+fn retry_is_no_record_if_the_roster_changes_after_its_lost_original_is_delivered() {
+    let mut script = Script::new(10);
+    let publication = script.add_publication(100, 0, &[]);
+    let mut run = script.start_run();
+    let payload = run.simulation.scenario().generate_payload(publication);
+    drop_packets_with(&mut run, payload.into());
+    run.run_until(1000);
+    let content = Content { key_hash: KeyHash::from_key(b"route-9"), payload: "closed".into(), ..Content::default() };
+    let timestamp_micros = run.simulation.get_engine(0).list_pending()[0].timestamp_micros();
+    run.simulation.get_engine(0).publish_written_at(Default::default(), content.clone(), timestamp_micros).unwrap();
+    let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
+    let original = deliver_text(&mut run, slot, None, timestamp_micros - 10_000_000, "closed");
+    assert!(run.find_delivery(0, original.id).is_some(), "precondition: the sender has delivered the original");
+    assert_eq!(run.simulation.get_engine(0).list_pending().len(), 2, "precondition: the retry is pending");
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    run.run_for(2000);
+    run.simulation.set_packet_filter(None);
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_engine(0).list_pending(), []);
+    for node in 0..10 {
+        let records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
+        let is_update = Vec::from_iter(records.map(|delivery| delivery.header.key_hash() == content.key_hash));
+        assert_eq!(is_update, [true, false], "node {node}");
+    }
+}
+
+/// Node 0 has an age limit of a minute. The retry is signed an hour after the original, and is delivered first.
+#[test]
+fn original_that_follows_its_retry_is_an_alias_at_a_node_with_a_shorter_age_limit() {
+    let script = Script::new(10).with_byzantine(SENDER..10, "silent");
+    let mut run = script.with_retention(60_000, &Vec::from_iter(1..SENDER)).start_run();
+    let content = Content { key_hash: KeyHash::from_key(b"route-9"), payload: "closed".into(), ..Content::default() };
+    let draft = Draft { slot: create_slot(1, 0), content, ..Draft::default() };
+    // Node 0 gets the original after the retry. The other nodes deliver them in the order of their slots.
+    let federation = run.simulation.roster().roster().federation;
+    let message = Draft { federation, ..draft }.sign(&run.simulation.scenario().derive_key(SENDER)).unwrap();
+    let signature = message.header().signature();
+    let filter = move |packet: &Packet| {
+        packet.receiver != MemberId(0) || memchr::memmem::find(&packet.bytes, &signature).is_none()
+    };
+    run.simulation.set_packet_filter(Some(Box::new(filter)));
+    run.send_message(&message);
+    run.run_for(TOTALITY_MS);
+    let retry = deliver_text(&mut run, create_slot(2, 0), None, to_micros(1), "closed");
+    assert_eq!(list_originals(&run), [None], "precondition: node 0 has only one message");
+    assert!(run.find_delivery(0, retry.id).is_some(), "precondition: it is the retry");
+    run.simulation.set_packet_filter(None);
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(list_originals(&run), [None, Some(retry.id)]);
+}
+
+/// The sender's age limit is an hour. It had lost the first message, so its next incarnation bypasses that.
+#[test]
+#[should_panic(expected = "known issue U23")]
+fn known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_bypasses_an_equal_one() {
+    let mut run = start_run();
+    deliver_text(&mut run, create_slot(1, 0), None, 0, "closed");
+    deliver_text(&mut run, create_slot(2, 0), None, to_micros(2), "closed");
+    assert_eq!(list_originals(&run).len(), 2, "precondition: both are delivered");
+    assert_eq!(list_originals(&run), [None, None], "known issue U23");
+}
+
+/// Node 0 has an age limit of a minute, and the sender the default.
+#[test]
+#[should_panic(expected = "known issue U45")]
+fn known_issue_u45_node_with_a_shorter_age_limit_repeats_a_retry_that_follows_its_original() {
+    let script = Script::new(10).with_byzantine(SENDER..10, "silent");
+    let mut run = script.with_retention(60_000, &Vec::from_iter(1..SENDER)).start_run();
+    let original = deliver_text(&mut run, create_slot(1, 0), None, 0, "closed");
+    let retry = deliver_text(&mut run, create_slot(2, 0), None, to_micros(1), "closed");
+    let originals = [1, 0].map(|node| run.find_delivery(node, retry.id).unwrap().notes.duplicate_of);
+    assert_eq!(originals[0], Some(original.id), "precondition: it is an alias at node 1");
+    assert_eq!(originals[1], Some(original.id), "known issue U45");
 }

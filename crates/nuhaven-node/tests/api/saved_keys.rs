@@ -125,6 +125,22 @@ fn fetched_key_expires_an_age_limit_after_its_timestamp() {
     }
 }
 
+/// The key of the last use is valid when the retry is queued, and has expired when the node fetches it.
+#[test]
+fn queued_retry_finds_a_key_that_expires_during_the_recovery() {
+    let (mut network, content, outbox_id) = create_network_with_content();
+    network.nodes[0].start();
+    create_request(&network.nodes[0], "closed", "").expect_status(202);
+    let mut sender = Incarnation::new(&network, 0, 1);
+    let uses = [(EXPIRED_AGE * 2, "open"), (nuhaven_store::Config::new(1).max_age, "closed")].map(|(age, text)| {
+        sender.draft.timestamp_micros = compute_timestamp_micros(age);
+        sender.sign_content(Content { payload: text.into(), ..content.clone() })
+    });
+    recover_messages(&mut network, &uses);
+    assert_eq!(crate::outbox_states::wait_for_outcome(&network.nodes[0], &outbox_id), None);
+    assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.id, get_id(&uses[1]));
+}
+
 /// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.
 fn assert_restore_revives_no_key(is_stopped: bool) {
     const MAX_AGE: Duration = Duration::from_secs(20);

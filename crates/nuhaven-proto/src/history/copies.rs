@@ -8,6 +8,8 @@
 //! | Otherwise descends from the earlier one through `prev` | New: the sender had the earlier one, so its key had expired |
 //! | Otherwise | A copy, within the age limit: the sender had lost the earlier one, and a client has retried it |
 //!
+//! This node's age limit need not be the sender's, so it does not apply if the earlier message is delivered second.
+//!
 //! A sender can descend from a message that it has skipped in a gap. No member served that message, so the second row
 //! applies to a pruned one only within its incarnation.
 
@@ -69,12 +71,12 @@ impl LogHistory<'_> {
         if is_signed_again(header, other) {
             return Poll::Ready(true);
         }
-        if get_offset_micros(header, other) > self.storage.get_max_age_micros() {
-            return Poll::Ready(false);
-        }
         let (slot, other_slot) = (header.slot(), other.slot());
         if slot.chain() <= other_slot.chain() {
             return Poll::Ready(slot.chain() < other_slot.chain());
+        }
+        if get_offset_micros(header, other) > self.storage.get_max_age_micros() {
+            return Poll::Ready(false);
         }
         let (ancestor, prev) = ready!(self.poll_lowest_ancestor(header, other_slot.chain()));
         if prev >= Some(other_slot) {

@@ -11,7 +11,8 @@ use super::{
 };
 use crate::durability::Log;
 use crate::engine::{PublishState, Published};
-use crate::message::{Content, Message};
+use crate::history::is_signed_again;
+use crate::message::{Content, Header, Message};
 use crate::storage::{FailureCause, Origin, Record};
 use crate::types::{MessageId, MessageRef, Seq, Slot};
 use crate::wire::MAX_PULL_TARGETS;
@@ -243,8 +244,9 @@ impl Publisher {
         if let Some(saved) = saved_copy {
             // If the new chain does not descend from the saved message, only a copy keeps the order of the updates.
             // Once it has a copy, a node with a gap before that copy needs every later update in it too.
+            // A retry is no later update, and nodes would take a copy of it that descends from `saved` for a new one.
             let slot = saved.reference.slot;
-            let needs_copy = self.signer.tail.is_some()
+            let needs_copy = (self.signer.tail.is_some() && !is_retry(context.log, header, saved.reference))
                 || stranded.is_above_fork(slot)
                 || (slot < header.slot() && !broadcast.frontier().precedes_latest_chain(slot));
             // The network may still deliver some of the dropped copies, so the stranded updates must be checked again.
@@ -311,6 +313,11 @@ impl Publisher {
                 .prev()
                 .is_none_or(|prev| self.outbox.find_by_id(prev.id).is_some() || is_prev_usable(context, pending, prev))
     }
+}
+
+/// Returns whether `header` and the delivered `saved`, which carry one update, stem from different requests.
+fn is_retry(log: &mut Log, header: &Header, saved: MessageRef) -> bool {
+    log.storage.read_message(saved).is_some_and(|saved| !is_signed_again(header, saved.header()))
 }
 
 /// The other members may still hold a `prev` that this node has pruned, so only a stall shows that it is unusable.

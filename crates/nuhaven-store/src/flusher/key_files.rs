@@ -3,7 +3,7 @@
 use super::Flusher;
 use super::retention::SEGMENTS_PER_MAX_AGE;
 use crate::file_system::sectors::remove_block_file;
-use crate::key_file::{KeyEntry, KeyFile, KeyFileWriter};
+use crate::key_file::{KeyEntry, KeyExpiry, KeyFile, KeyFileWriter};
 use crate::record::LogRecord;
 use crate::shared::Shared;
 use crate::state::State;
@@ -33,10 +33,10 @@ struct MergeInput {
 }
 
 impl MergeInput {
-    fn peek_entry(&mut self, shared: &Shared, min_micros: u64) -> Result<Option<KeyEntry>, StoreError> {
+    fn peek_entry(&mut self, shared: &Shared, expiry: KeyExpiry) -> Result<Option<KeyEntry>, StoreError> {
         while self.entries.is_empty() && self.next_block < self.file.block_count() {
             let entries = self.file.read_block(shared, self.next_block)?;
-            self.entries.extend(entries.iter().rev().filter(|entry| entry.saved_at_micros >= min_micros));
+            self.entries.extend(entries.iter().rev().filter(|entry| !expiry.is_expired(entry)));
             self.next_block += 1;
         }
         Ok(self.entries.last().copied())
@@ -46,10 +46,10 @@ impl MergeInput {
 impl KeyMerge {
     /// Returns whether the inputs are exhausted.
     fn merge_entries(&mut self, shared: &Shared) -> Result<bool, StoreError> {
-        let min_micros = shared.state.read().min_key_micros;
+        let expiry = shared.state.read().key_expiry;
         for _ in 0..MERGE_STEP_ENTRY_COUNT {
             let [older, newer] = &mut self.inputs;
-            let heads = [older.peek_entry(shared, min_micros)?, newer.peek_entry(shared, min_micros)?];
+            let heads = [older.peek_entry(shared, expiry)?, newer.peek_entry(shared, expiry)?];
             let sort_keys = heads.map(|head| head.map(|entry| entry.compute_sort_key(shared.salt)));
             let Some(min_key) = sort_keys.into_iter().flatten().min() else { return Ok(true) };
             let [older, newer] =
@@ -89,14 +89,17 @@ impl Flusher {
         let mut state = self.shared.state.write();
         state.max_key_count = KeyFile::estimate_entry_count(self.get_max_key_bytes());
         state.max_age_micros = self.get_max_age_micros();
-        state.min_key_micros = state.log.extension.clock_micros.saturating_sub(state.max_age_micros);
+        let min_key_micros = state.log.extension.clock_micros.saturating_sub(state.max_age_micros);
+        let retention = &mut state.log.reference_retention;
+        retention.compact_end_times(min_key_micros, self.get_max_age_micros() / SEGMENTS_PER_MAX_AGE);
+        state.key_expiry = KeyExpiry { min_key_micros, min_reference_micros: retention.get_min_micros(min_key_micros) };
     }
 
     /// Deletes one expired file, or runs one step of a merge.
     pub(super) fn maintain_key_files(&mut self) -> Result<(), StoreError> {
         let state = self.shared.state.read();
-        let expired =
-            state.log.updates.key_files.first().filter(|file| file.last_micros < state.min_key_micros).cloned();
+        let min_micros = state.key_expiry.min_reference_micros;
+        let expired = state.log.updates.key_files.first().filter(|file| file.last_micros < min_micros).cloned();
         drop(state);
         if let Some(expired) = expired.filter(|_| self.key_merge.is_none()) {
             return self.replace_key_files(vec![expired], None);

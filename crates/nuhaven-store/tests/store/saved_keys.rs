@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::message::{Content, Draft, Message};
-use nuhaven_proto::storage::{Record, SavedKey, Storage, derive_content_key};
+use nuhaven_proto::storage::{FailureCause, Record, SavedKey, Storage, UnsavedUpdate, derive_content_key};
 use nuhaven_proto::types::{MemberId, MessageRef, Seq, Slot};
 use nuhaven_store::*;
 
@@ -280,4 +280,44 @@ fn keys_that_no_client_caused_stay_within_the_size_limit() {
     store.commit_records(&Vec::from_iter(keys.map(Record::SavedKey)));
     store.advance_minutes(120).unwrap();
     assert!(disk.get_used_bytes() <= MAX_BYTES, "used_bytes {}", disk.get_used_bytes());
+}
+
+#[test]
+fn earlier_ids_expire_an_age_limit_after_their_update_is_delivered_or_fails() {
+    for failure in [None, Some(FailureCause::Damaged)] {
+        let (disk, copies, key) = (MemoryFileSystem::default(), create_chain(0, 0..3, 100), create_key(7));
+        let references = Vec::from_iter(copies.iter().map(|copy| copy.header().reference()));
+        let pending = UnsavedUpdate { key_hash: create_key_hash(1), failure: None };
+        let mut store = open_store(&disk, 1);
+        store.commit_records(&[Record::SavedKey(key), Record::Unsaved(references[0], Some(pending))]);
+        let mut earlier_ids = Vec::new();
+        for (nonce, &[old, new]) in (2..).zip(references.array_windows()) {
+            let earlier_id = SavedKey::from_replacement(old.id, new);
+            earlier_ids.push(earlier_id);
+            store.commit_records(&[
+                Record::Unsaved(new, Some(pending)),
+                Record::SavedKey(earlier_id),
+                Record::Unsaved(old, None),
+            ]);
+            prune_earlier_entries(&mut store, nonce as u16);
+            store.advance_minutes(30 * 60).unwrap();
+            store = open_store(&disk, nonce);
+        }
+        let count_earlier_ids = |store: &mut TestStore| {
+            earlier_ids.iter().filter_map(|entry| store.writer.find_saved_key(entry.key_hash, true)).count()
+        };
+        assert_eq!(count_earlier_ids(&mut store), 2, "the update is pending");
+        assert_eq!(store.writer.find_saved_key(key.key_hash, true), None, "an idempotency key expires as before");
+
+        match failure {
+            None => store.deliver_messages(&copies),
+            _ => store.commit_records(&[Record::Unsaved(references[2], Some(UnsavedUpdate { failure, ..pending }))]),
+        }
+        prune_earlier_entries(&mut store, 4);
+        store.advance_minutes(23 * 60).unwrap();
+        let mut store = open_store(&disk, 4);
+        assert_eq!(count_earlier_ids(&mut store), 2, "23 hours after failure {failure:?}");
+        store.advance_minutes(2 * 60).unwrap();
+        assert_eq!((count_earlier_ids(&mut store), count_key_files(&disk)), (0, 0), "failure {failure:?}");
+    }
 }
