@@ -333,6 +333,41 @@ class CheckerTest(unittest.TestCase):
             self.history.publishes[3:] = [wrong]
             self.assert_violations("responses")
 
+    def add_unverifiable_retry(self) -> Publish:
+        """The first attempt is at 120 and cites an id that node b issued at 115. The retry is at 130."""
+        cited = replace(create_publish(REPLY), key="key-8", start=115, end=115, status=202, id="earlier", seq=5)
+        first = replace(create_publish(REPLY), key="key-9", links=["earlier"], status=NO_RESPONSE, id=None, seq=None)
+        retry = replace(first, start=130, end=130, status=500, code="unverifiable_retry")
+        self.history.publishes += [cited, first, retry]
+        return retry
+
+    def list_violations_after_fault(self, kind: str, time: float, node: str) -> set[str]:
+        self.history.faults = [Fault(kind, time, time + 1, (node,))]
+        return set(check_history(self.history).violations)
+
+    def test_accepts_unverifiable_retry_only_after_disk_loss_since_the_cited_id(self) -> None:
+        retry = self.add_unverifiable_retry()
+        self.history.outbox_reads = [OutboxRead("b", 130, "key-9", "failed", "unverifiable_retry", "q")]
+        promises = {"responses", "outbox"}
+        for kind in ("wipe", "restore"):
+            self.assertFalse(promises & self.list_violations_after_fault(kind, 125, "b"))
+        # Another fault, another node, and a loss before the cited id, before the first attempt, and after the retry.
+        faults = [("kill", 125, "b"), ("wipe", 125, "a"), ("wipe", 112, "b"), ("wipe", 117, "b"), ("wipe", 131, "b")]
+        for fault in faults:
+            self.assertLessEqual(promises, self.list_violations_after_fault(*fault), fault)
+        self.history.publishes.append(replace(self.history.publishes[3], start=127, end=127, id="later", seq=6))
+        for wrong in (
+            replace(retry, links=[]),
+            replace(retry, links=["later"]),
+            replace(retry, code="outcome_unknown"),
+        ):
+            self.history.publishes[5] = wrong
+            self.assertIn("responses", self.list_violations_after_fault("wipe", 125, "b"), wrong)
+
+    def test_rejects_delivery_of_unverifiable_retry(self) -> None:
+        self.history.publishes[2] = replace(create_publish(REPLY), status=500, code="unverifiable_retry")
+        self.assert_violations("authenticity", "responses")
+
     def test_rejects_wrong_lookups(self) -> None:
         for status, digest in ((404, None), (202, None), (503, None), (200, "other")):
             self.history.lookups = [Lookup("a", 130, "first", status, digest)]

@@ -25,6 +25,7 @@ def check_authenticity(index: HistoryIndex, verdict: Verdict) -> None:
         is_published = any(
             (attempt.digest, attempt.size, index.resolve_links(attempt.links)) == content
             and attempt.status in PUBLISHING_STATUSES
+            and attempt.code != "unverifiable_retry"
             for attempt in index.attempts[record.sender, record.key]
         )
         verdict.check_condition("authenticity", is_published, "no accepted request matches {}", record)

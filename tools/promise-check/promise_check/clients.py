@@ -134,7 +134,7 @@ class NodeClients:
                 final_statuses.add(NO_RESPONSE)
             attempt_count = 1
             while (response := self.send_publication(connection, publication)).status not in final_statuses:
-                if time.time() >= end_time:
+                if time.time() >= end_time or response.body.get("code") == "unverifiable_retry":
                     break
                 attempt_count += 1
                 publication = replace(publication, timeout_ms=2000)

@@ -24,6 +24,17 @@ class ResponseChecker:
         is_unsent = bool(attempts) and attempts[-1].seq is None and not self.index.copies[publish.node, attempts[0].key]
         return is_unsent and self.may_lack_link(attempts[-1], time)
 
+    def may_be_unverifiable(self, publish: Publish, time: float) -> bool:
+        """Whether the node lost its disk by `time`, after the first attempt with this key and after a cited id existed."""
+        first_start = self.index.attempts[publish.node, publish.key][0].start
+        for link in publish.links:
+            attempts = self.index.attempts.get(self.index.updates.get(link, ("", "")), [])
+            # No receipt has the id of a copy that its sender has signed by itself.
+            issuing_attempts = [attempt for attempt in attempts if attempt.id == link] or attempts
+            if attempts and self.history.has_lost_disk(publish.node, max(first_start, issuing_attempts[0].start), time):
+                return True
+        return False
+
     def is_valid_status(self, publish: Publish) -> bool:
         def has_fault(*kinds: str) -> bool:
             return self.history.has_fault(kinds, publish.node, publish.start, publish.end)
@@ -43,6 +54,8 @@ class ResponseChecker:
                     attempt.reuses_key and attempt.status in (201, 202) and attempt.start < publish.end
                     for attempt in self.index.attempts[publish.node, publish.key]
                 )
+            case 500, "unverifiable_retry":
+                return self.may_be_unverifiable(publish, publish.end)
             case 201 | 202, _:
                 return not publish.reuses_key or self.index.may_key_be_expired((publish.node, publish.key), publish.end)
         return publish.status in (NOT_SENT, NO_RESPONSE)
@@ -92,6 +105,8 @@ class ResponseChecker:
                 return any(copy.id == read.id for copy in self.index.copies[update])
             case "failed", "unknown_link":
                 return self.may_lack_link(attempts[0], read.time)
+            case "failed", "unverifiable_retry":
+                return self.may_be_unverifiable(attempts[-1], read.time)
             case None, "unknown_message":
                 # A retry replaces a failed update, also if the node refuses that retry.
                 return (
