@@ -133,7 +133,7 @@ impl Outbox {
         let key_hash = submission.await??;
         let error = match outcome.await {
             Ok(PublishOutcome::Accepted(reference, state)) => {
-                self.remove_failed_update(queue_content.key_hash).await;
+                self.remove_failed_update(&queue_content, key_hash, reference.id).await;
                 let outbox_id = create_outbox_id(&Content { key_hash, ..queue_content });
                 return Ok(Accepted { outbox_id, reference: Some(reference), state });
             }
@@ -229,14 +229,30 @@ impl Outbox {
         self.change_files(|outbox| outbox.queue.remove_updates(&[update])).await.map(|()| Some(deletion))
     }
 
-    /// A successful retry replaces a failed update. A retry of the update that already had the key does not.
-    async fn remove_failed_update(self: &Arc<Self>, key_hash: KeyHash) {
+    /// A successful retry replaces a failed update. A retry of the update that already had the key does not, unless
+    /// the failed one has its outbox id and is not known to differ.
+    async fn remove_failed_update(self: &Arc<Self>, content: &Content, message_key_hash: KeyHash, id: MessageId) {
+        let key_hash = content.key_hash;
+        let find_failed_update =
+            move |outbox: &Self| outbox.queue.find_update(key_hash).filter(|update| !update.is_waiting());
+        if find_failed_update(self).is_none() {
+            return;
+        }
+        let outbox_id = create_outbox_id(content);
         let find_replaced = move |outbox: &Self| {
-            let update = outbox.queue.find_update(key_hash);
-            update.filter(|update| !update.is_waiting() && !update.has_key_conflict())
+            find_failed_update(outbox).filter(|update| {
+                !update.has_key_conflict()
+                    || update.has_error_code("unverifiable_retry") && update.outbox_id == outbox_id
+            })
         };
         if find_replaced(self).is_some() {
-            let remove_file = move |outbox: &Self| outbox.queue.remove_updates(find_replaced(outbox).as_slice());
+            let remove_file = move |outbox: &Self| {
+                // A message with the bare key hash has another outbox id.
+                outbox
+                    .replacements
+                    .add_pairs(Vec::from_iter((message_key_hash != key_hash).then_some((outbox_id, id))))?;
+                outbox.queue.remove_updates(find_replaced(outbox).as_slice())
+            };
             // `change_files` has reported the error, and the retry is accepted in any case.
             let _ = self.change_queue(async move |outbox| outbox.change_files(remove_file).await).await;
         }

@@ -1,6 +1,6 @@
 //! An identical retry returns the same update, whatever has become of the messages that it cites.
 
-use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_client::types::{MessageState, Outbox, Receipt};
 use nuhaven_proto::message::Message;
 use nuhaven_proto::storage::Record;
 use reqwest::Method;
@@ -131,6 +131,22 @@ fn queued_retry_that_cites_an_id_which_was_lost_with_the_disk_fails_as_unverifia
     let error_code = receipt.error.map(|error| error.code);
     assert_eq!((receipt.state, error_code.as_deref()), (MessageState::Failed, Some("unverifiable_retry")));
     node.request(Method::DELETE, &format!("/v1/outbox/{}", queued.outbox_id)).expect_status(202);
+}
+
+#[test]
+fn successful_retry_replaces_a_queued_retry_that_failed_as_unverifiable() {
+    let (mut network, first_id, [closed, reply]) = create_thread_with_lost_ids();
+    network.nodes[0].start();
+    let queued: Receipt = create_request(&network.nodes[0], "detour", &format!("link={first_id}")).expect_json(202);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    node.publish("open");
+    assert_eq!(get_entry(node, &queued.outbox_id).receipt.state, MessageState::Failed);
+    assert_eq!(publish_reply(node, &get_id(&closed)), get_id(&reply));
+    assert_eq!(get_entry(node, &queued.outbox_id).receipt.state, MessageState::Saved);
+    node.get(&format!("/v1/messages/{}", queued.outbox_id)).expect_status(200);
+    assert_eq!(node.get("/v1/outbox").expect_json::<Outbox>(200).count, 0);
+    create_request(node, "thanks", &format!("link={}", queued.outbox_id)).expect_status(201);
 }
 
 #[test]
