@@ -22,5 +22,6 @@ mod script;
 mod searches;
 mod sender_order;
 mod signing_again;
+mod skipped_links;
 mod stranded_replies;
 mod update_ancestry;

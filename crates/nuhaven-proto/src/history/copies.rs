@@ -12,13 +12,20 @@
 //!
 //! A sender can descend from a message that it has skipped in a gap. No member served that message, so the second row
 //! applies to a pruned one only within its incarnation.
+//!
+//! The copies of a reply have different digests if the log lacks a cited copy. Then only the first row applies.
 
 use std::task::{Poll, ready};
 
 use super::{History, KeyUse, LogHistory};
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS, bind_timestamp, compute_fallback_digest};
+use crate::roster::MAX_MEMBER_COUNT;
 use crate::storage::{Lookup, derive_alias_key, derive_content_key};
-use crate::types::{MessageRef, Slot};
+use crate::types::{MemberId, MessageRef, Slot};
+
+/// A route changes a timestamp by less than the route count, which is a fraction of the member count. Unlike
+/// [`MAX_COPY_OFFSET_MICROS`], this leaves a sender no time to lose its disk and accept another request.
+const MAX_ROUTE_OFFSET_MICROS: u64 = MAX_MEMBER_COUNT as u64;
 
 impl LogHistory<'_> {
     /// See [`History::poll_key_use`].
@@ -51,7 +58,8 @@ impl LogHistory<'_> {
         for reference in [Some(first), by_content, ready!(by_min_key), ready!(by_max_key)].into_iter().flatten() {
             // A delivery that stays unreadable must not hide this one.
             if let Some(other) = ready!(self.poll_repaired_header(reference))
-                && ready!(self.poll_update_digest(&other)) == digest
+                && (ready!(self.poll_update_digest(&other)) == digest
+                    || ready!(self.poll_is_same_request(header, &other)))
             {
                 equal_headers.push(other);
             }
@@ -64,6 +72,41 @@ impl LogHistory<'_> {
         let content_key =
             if by_content.is_none() { derive_content_key(digest) } else { derive_timed_key(header.timestamp_micros()) };
         Poll::Ready(KeyUse { original: None, content_key: Some(content_key) })
+    }
+
+    /// Returns whether `header` and the delivery `other` sign one request, although their links resolve to other ids.
+    fn poll_is_same_request(&mut self, header: &Header, other: &Header) -> Poll<bool> {
+        if get_offset_micros(header, other) > MAX_ROUTE_OFFSET_MICROS
+            || header.slot().chain() == other.slot().chain()
+            || header.links().len() != other.links().len()
+            || header.compute_update_digest([]) != other.compute_update_digest([])
+        {
+            return Poll::Ready(false);
+        }
+        // The lookups of all links run in parallel.
+        let sender = header.slot().sender;
+        let pairs = header.links().zip(other.links());
+        let results = Vec::from_iter(pairs.map(|links| self.poll_may_be_copies(sender, links.into())));
+        if results.contains(&Poll::Ready(false)) {
+            return Poll::Ready(false);
+        }
+        if results.contains(&Poll::Pending) { Poll::Pending } else { Poll::Ready(true) }
+    }
+
+    /// Returns whether `links` cite one update, or may do so because the log does not retain one of them.
+    fn poll_may_be_copies(&mut self, asking_sender: MemberId, links: [MessageRef; 2]) -> Poll<bool> {
+        let [first, second] = links.map(|link| {
+            self.poll_reference(asking_sender, Lookup::DuplicateOf(link)).map(|original| original.unwrap_or(link).id)
+        });
+        if ready!(first) == ready!(second) {
+            return Poll::Ready(true);
+        }
+        let [first, second] = links.map(|link| link.slot);
+        if first.sender != second.sender || first.chain() == second.chain() {
+            return Poll::Ready(false);
+        }
+        let [first, second] = [first, second].map(|slot| self.poll_delivered_id(asking_sender, slot));
+        Poll::Ready(ready!(first).is_none() || ready!(second).is_none())
     }
 
     /// Applies the module's table to `header` and the retained delivery `other`, which has the same digest.
