@@ -399,6 +399,39 @@ fn holder_serves_the_history_once_its_read_errors_end_after_the_gap_timeout() {
     assert_eq!((run.list_gaps(RETURNING), run.list_publications(RETURNING)), (Vec::new(), Vec::from_iter(0..20)));
 }
 
+/// Nodes 1 and 2 cite each other and restart in turn. Their history is several times the size limit of [`RETURNING`].
+#[test]
+fn holder_that_crashes_during_a_catch_up_is_awaited_for_one_gap_timeout() {
+    const ROUND_COUNT: u64 = 10;
+    const ROUND_MS: u64 = 2500;
+    let (mut script, mut links) = (create_script(0, &[HOLDER, RETURNING]), Vec::new());
+    for (round, turn) in (0..ROUND_COUNT).flat_map(|round| (0..4).map(move |turn| (round, turn))) {
+        let (start_ms, sender) = (ROUND_MS * round + 1000 + 300 * turn, 1 + turn as usize % 2);
+        let last = (0..12).map(|index| script.add_publication(start_ms + index, sender, &links)).max();
+        links = Vec::from_iter(last);
+    }
+    script.set_payload_size(65_536);
+    script.options.retention_bytes_by_node.insert(RETURNING, 8 << 20);
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    for round in 1..ROUND_COUNT {
+        run.run_until(ROUND_MS * round);
+        run.apply_operations(&[Kill, Restart], &[1 + round as usize % 2]);
+    }
+    run.run_until(RESTART_MS + 2 * TOTALITY_MS);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    while run.simulation.get_engine(RETURNING).get_counters().delivered_messages < 30 {
+        assert!(run.get_time_ms() < RESTART_MS + 4 * TOTALITY_MS, "precondition: the catch-up starts");
+        run.run_for(1);
+    }
+    run.apply_operations(&[Kill], &[HOLDER]);
+    run.run_for(GAP_TIMEOUT_MS - 1000);
+    assert_eq!(run.list_gaps(RETURNING), []);
+    run.run_for(2 * TOTALITY_MS);
+    assert!(!run.list_gaps(RETURNING).is_empty(), "precondition: the holder crashed before the end of the catch-up");
+    assert!(run.is_ready(RETURNING), "gaps {:?}", run.list_gaps(RETURNING));
+}
+
 /// The retained message decides the id of the last pruned one, whose header decides all others.
 #[test]
 fn full_backlog_fetches_the_header_of_a_decided_id() {

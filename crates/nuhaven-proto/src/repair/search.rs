@@ -119,6 +119,8 @@ struct Peer {
     silent_since: Option<Duration>,
     /// The first trial pull since it last served.
     pulled_since: Option<Duration>,
+    /// Its last response to a pull of pruned history.
+    responded_at: Duration,
     trial_due_at: Duration,
     has_served: bool,
 }
@@ -126,8 +128,13 @@ struct Peer {
 impl Peer {
     /// A member that has served may be unable to read single records, so it gets the whole timeout for further slots.
     fn has_failed_to_serve(&self, now: Duration, search: &Search) -> bool {
-        self.pulled_since.is_some_and(|since| now >= since + GAP_TIMEOUT)
-            && (!self.has_served || now >= search.extended_at + GAP_TIMEOUT)
+        let are_pulls_overdue = self.pulled_since.is_some_and(|since| now >= since + GAP_TIMEOUT);
+        self.is_unreachable(now) || (are_pulls_overdue && (!self.has_served || now >= search.extended_at + GAP_TIMEOUT))
+    }
+
+    /// Returns whether it has answered neither a search nor a pull for [`GAP_TIMEOUT`], which voids all its claims.
+    fn is_unreachable(&self, now: Duration) -> bool {
+        self.is_silent(now) && now >= self.responded_at + GAP_TIMEOUT
     }
 
     fn is_silent(&self, now: Duration) -> bool {
@@ -163,8 +170,11 @@ impl Searches {
         if outage_time.is_zero() {
             return;
         }
-        let peer_times = self.peers.values_mut().flat_map(|peer| [&mut peer.silent_since, &mut peer.pulled_since]);
-        let request_times = self.requests.values_mut().map(|request| &mut request.asked_at);
+        let peer_times = self
+            .peers
+            .values_mut()
+            .flat_map(|peer| [peer.silent_since.as_mut(), peer.pulled_since.as_mut(), Some(&mut peer.responded_at)]);
+        let request_times = self.requests.values_mut().map(|request| request.asked_at.as_mut());
         let search_times = (self.searches.values_mut())
             .flat_map(|search| [&mut search.progressed_at, &mut search.extended_at, &mut search.head_since]);
         // A response can arrive during an outage.
@@ -311,7 +321,7 @@ impl Searches {
         let (_, search) = self.searches.range_mut(slot.chain()..=slot).next_back()?;
         (slot.index() < search.end).then(|| {
             let peer = &mut self.peers[member];
-            (peer.pulled_since, peer.trial_due_at) = (None, now + MAX_RETRY_INTERVAL);
+            (peer.pulled_since, peer.responded_at, peer.trial_due_at) = (None, now, now + MAX_RETRY_INTERVAL);
             search
         })
     }
@@ -420,7 +430,9 @@ impl Searches {
                 })
                 .map(|run| run.start);
             // No member has been asked for a deferred message.
-            let deferred = (search.holdings.values().flatten())
+            let deferred = (search.holdings.iter())
+                .filter(|(member, _)| !self.peers[**member].is_unreachable(now))
+                .flat_map(|(_, runs)| runs)
                 .filter_map(|run| intersect_runs(&search.deferred, run.start.max(end)..run.end).next());
             let unasked_starts = deferred.chain(search.iter_fetched(end).find(may_be_decided)).map(|run| run.start);
             let awaited_start = served_starts.chain(unasked_starts).min();
