@@ -19,6 +19,8 @@ The release is removed. The other places that discard a payload take only undeci
 
 `updates_that_searching_nodes_have_voted_for_survive_the_loss_of_the_senders_disk`, which failed without the fix.
 
+On four real processes, the original case lost updates in two of three runs without the fix, and in none of four with it.
+
 ## Cost
 
 M37 is open again: a search that waits for an offline member can fill the disk.

@@ -21,6 +21,8 @@ Reading the record again at each search would not have been enough, because no f
 
 `holder_serves_the_history_once_its_read_errors_end_after_the_gap_timeout`, which failed without the fix.
 
+On real processes, in one run, the returning node now has all updates 2 s after the errors end.
+
 ## Cost
 
 Cause 5 of M36 is open again: an unreadable record is awaited for as long as its holder serves other pruned history.

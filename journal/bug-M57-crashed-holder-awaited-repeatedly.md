@@ -23,6 +23,8 @@ Undoing the two rules was rejected, because intact updates between unreadable re
 
 `holder_that_crashes_during_a_catch_up_is_awaited_for_one_gap_timeout`, which failed without the fix.
 
+On real processes, in one run each, the node is now ready 63 s after the crash. Without the fix it was still `recovering` after 130 s.
+
 ## Cost
 
 None. A holder that answers searches but serves nothing more still gets 60 s for each part of a backlog that exceeds a quarter of the size limit, as recorded under M36.
