@@ -11,7 +11,11 @@
 
 **Still open.** Every id that an update has had must lead to it, and an id is a hash, so each takes room. Only fewer signatures would help.
 
-| Option, none built | Why not |
+**Built and reverted.** Saving no entry for a message that was never sent did not make the test pass. It also broke the path from an earlier id to the latest copy:
+`reply_cites_the_copy_of_an_update_that_is_signed_again_during_the_request` and `retry_with_an_unresolved_link_returns_its_update_after_that_was_signed_twice_more` failed.
+Since the fix of [U28](bug-U28-earlier-id-expires-while-pending.md), the age limit of these entries starts at the delivery of the backlog.
+
+| Option, on paper | Why not |
 |---|---|
 | Save only the ids that were sent or shown to a client | A client that lists the outbox sees them all. |
 | Drop the earlier ids once the share is full | A 404 for a pending update is a wrong answer, and the publisher needs them to recognize its own messages. `keys_full` is an explicit error. |

@@ -16,7 +16,7 @@ Idempotency keys expire as before, although their file may stay. The store deriv
 | Expire no key while an update is pending | A busy sender always has one, so its keys would never expire. |
 | Stop the keys' clock while the outbox is stalled | Idempotency keys would outlive the age limit, so an equal update would be `saved` and reach nobody. |
 
-**Tests.** `earlier_id_does_not_expire_while_its_update_is_pending` failed before the fix. `earlier_ids_expire_an_age_limit_after_their_update_is_delivered_or_fails` covers restarts and the deletion of the files.
+**Tests.** `earlier_id_does_not_expire_while_its_update_is_pending` failed before the fix. `earlier_ids_expire_an_age_limit_after_their_update_is_delivered_or_fails` covers restarts and the deletion of the files. The tester's script now gets 200 and no 422, during the outage and after it.
 
 **Cost.** A part of log format 5: about 65 bytes in each checkpoint per pending update with such an entry, by calculation. A key file can count against the share for longer, by the time that an update was pending plus an eighth of the age limit.
 An entry that an earlier release wrote before its last checkpoint expires as before, unless it is newer than one that is kept.

@@ -22,7 +22,7 @@ history. The scripts passed. The test with a fault at each write found it.
 
 **Open.** After the restore of a file system snapshot with no own message since, the node and all peers are in the same state as after a restart. A
 deleted update is then sent: `known_issue_u4_volume_snapshot_revives_a_deleted_update_if_nothing_was_published_since`. Only failing all queued updates
-at every restart would prevent it. The test's snapshot changes the file's `ctime`, but a real one does not, so checking that would only pass the test. A trace at the peers
+at every restart would prevent it. That was built and reverted: the deleted update failed, but so did 11 other outbox tests, among them `queued_updates_survive_a_restart_and_are_signed_in_order` and four that inject a fault at each operation. The test's snapshot changes the file's `ctime`, but a real one does not, so checking that would only pass the test. A trace at the peers
 would need a message that clients do not see, such as an alias of a retained update, which the node may lack. It could not cover a node that stays cut off from the deletion to the restore. Files of release 0.2.0, and file systems without creation times, have this limit for copied backups too.
 
 **Cost.** Outbox format 2. Queued updates that were never sent also fail after a restore, after a move to another file system, and after a second

@@ -15,6 +15,6 @@ Ignoring the receiver's age limit in both orders would hide a saved update that 
 two messages are two updates, and no message states the sender's limit.
 
 **Tests.** `retry_is_no_record_if_the_roster_changes_after_its_lost_original_is_delivered`, `original_that_follows_its_retry_is_an_alias_at_a_node_with_a_shorter_age_limit` and
-`queued_retry_finds_a_key_that_expires_during_the_recovery` failed before their fixes. `known_issue_u45_node_with_a_shorter_age_limit_repeats_a_retry_that_follows_its_original` shows the rest.
+the two tests `queued_retry_finds_a_key_that_expires_*` failed before their fixes. The tester's scripts then showed one record at each node. `known_issue_u45_node_with_a_shorter_age_limit_repeats_a_retry_that_follows_its_original` shows the rest.
 
 **Cost.** One more read for each saved update that is signed again. As in release 0.4.0, an expired update that a node delivers after an equal, newer one is an alias there.

@@ -70,6 +70,8 @@ Each has an expected-failure test.
   corrects that, in up to 10 MB (`subscription_cites_the_copy_that_it_has_returned_after_a_failover`). A new process with a stored checkpoint cannot. Two designs for it were rejected on paper.
   Ids in checkpoints grow with every alias, and released nodes refuse an unknown field. Citing the lower incarnation whenever both are covered is wrong for a client that got the higher one
   and whose checkpoint covers the other through an alias line or a filter, even at its own node.
+  A simpler form was built and reverted: a link keeps its signed id if that has a lower slot than the node's first copy. It passed the expected-failure test, and the 17 other tests of aliases and own updates.
+  But it ignores the client, so by reading, one that has only ever used that node would get a reply that cites an id which it never got. That needs no failover, and is worse than the bug.
 
 **Tests.** `copies_are_aliases_only_if_their_links_name_the_same_updates`, `retry_after_the_size_limit_has_pruned_its_message_returns_that_message`, `pruned_alias_is_neither_cited_nor_missed`,
 `stored_copy_is_an_alias_after_its_original_is_pruned`, and `saved_keys.rs` in the store.

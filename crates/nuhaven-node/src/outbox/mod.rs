@@ -88,6 +88,9 @@ impl StoredOutbox {
         let recovery_result = directory.recover_directory();
         let mut queue = Queue::open(directory.clone())?;
         queue.min_new_number = engine.restore_queue_end(queue.get_end_number());
+        for update in queue.list_updates().iter().filter(|update| update.is_waiting()) {
+            engine.restore_queued_timestamp(update.metadata.timestamp_micros);
+        }
         let horizon = Horizon::open(directory.clone())?;
         engine.restore_queue_horizon(horizon.get_stored());
         let log_seq = engine.get_last_recovered_seq().filter(|_| queue.has_waiting_update());

@@ -126,8 +126,7 @@ fn fetched_key_expires_an_age_limit_after_its_timestamp() {
 }
 
 /// The key of the last use is valid when the retry is queued, and has expired when the node fetches it.
-#[test]
-fn queued_retry_finds_a_key_that_expires_during_the_recovery() {
+fn assert_queued_retry_finds_expired_key(is_restarted: bool) {
     let (mut network, content, outbox_id) = create_network_with_content();
     network.nodes[0].start();
     create_request(&network.nodes[0], "closed", "").expect_status(202);
@@ -136,9 +135,22 @@ fn queued_retry_finds_a_key_that_expires_during_the_recovery() {
         sender.draft.timestamp_micros = compute_timestamp_micros(age);
         sender.sign_content(Content { payload: text.into(), ..content.clone() })
     });
+    if is_restarted {
+        network.nodes[0].stop();
+    }
     recover_messages(&mut network, &uses);
     assert_eq!(crate::outbox_states::wait_for_outcome(&network.nodes[0], &outbox_id), None);
     assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.id, get_id(&uses[1]));
+}
+
+#[test]
+fn queued_retry_finds_a_key_that_expires_during_the_recovery() {
+    assert_queued_retry_finds_expired_key(false);
+}
+
+#[test]
+fn queued_retry_finds_a_key_that_expires_before_a_restart() {
+    assert_queued_retry_finds_expired_key(true);
 }
 
 /// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.

@@ -121,6 +121,11 @@ impl Engine {
         self.publisher.restore_queue_end(queue_end)
     }
 
+    /// Records the timestamp of an update that an earlier process has queued. It must precede all input.
+    pub fn restore_queued_timestamp(&mut self, timestamp_micros: u64) {
+        self.publisher.min_queued_micros = self.publisher.min_queued_micros.min(timestamp_micros);
+    }
+
     /// Sets the last result of [`Self::find_queue_horizon`] in any earlier process. It must precede all input.
     pub fn restore_queue_horizon(&mut self, horizon: Option<QueueHorizon>) {
         self.publisher.queue_horizon = horizon;
