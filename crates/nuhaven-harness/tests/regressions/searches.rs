@@ -370,12 +370,13 @@ fn known_issue_m36_unreadable_segment_is_awaited_while_its_holder_serves_later_h
     assert_eq!(run.list_gaps(RETURNING), []);
     run.run_for(4 * TOTALITY_MS);
     assert!(!run.is_ready(RETURNING), "precondition: the transfer outlasts the gap timeout");
-    assert!(!run.list_gaps(RETURNING).is_empty(), "known issue M36: the unreadable records are still awaited");
+    let has_timely_gap = !run.list_gaps(RETURNING).is_empty();
     run.simulation.apply_action(&Action::SetThrottle(vec![HOLDER], None));
-    run.run_for(2 * TOTALITY_MS);
+    run.run_for(2 * TOTALITY_MS + if has_timely_gap { 0 } else { GAP_TIMEOUT_MS });
     // A segment holds at most eight of the messages.
     let delivered = run.list_publications(RETURNING);
     assert!(delivered.ends_with(&Vec::from_iter(8..1500)), "delivered {delivered:?}");
+    assert!(has_timely_gap, "known issue M36: the unreadable records are still awaited");
 }
 
 #[test]
