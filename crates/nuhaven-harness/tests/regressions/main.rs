@@ -14,6 +14,7 @@ mod network;
 mod pending;
 mod prepared_log;
 mod pruned_copies;
+mod restored_copies;
 mod restored_replies;
 mod retention;
 mod reused_keys;

@@ -478,7 +478,7 @@ fn change_roster(run: &mut Run) {
 }
 
 /// Drops every packet that contains the payload of `publication`.
-fn drop_publication(run: &mut Run, publication: u32) {
+pub fn drop_publication(run: &mut Run, publication: u32) {
     let payload = run.simulation.scenario().generate_payload(publication);
     let filter = move |packet: &Packet| memchr::memmem::find(&packet.bytes, &payload).is_none();
     run.simulation.set_packet_filter(Some(Box::new(filter)));
@@ -489,7 +489,7 @@ fn restart_sender(run: &mut Run) {
 }
 
 /// Runs until node 0 has signed its stranded updates again.
-fn run_until_copies_are_pending(run: &mut Run) {
+pub fn run_until_copies_are_pending(run: &mut Run) {
     let end_ms = run.get_time_ms() + 60_000;
     while run.simulation.get_engine(0).list_pending().is_empty() {
         assert!(run.get_time_ms() < end_ms, "precondition: node 0 signs the updates again");

@@ -65,3 +65,30 @@ fn known_issue_r23_stranded_reply_delays_an_unrelated_update() {
     run.run_until(HOLDER_TIMEOUT_MS / 2);
     assert!(run.list_publications(LACKING).contains(&2), "known issue R23");
 }
+
+/// Returns how many of 30 alternating updates of two senders [`LACKING`] has a minute after they became stranded.
+fn count_spread_updates(has_links: bool) -> usize {
+    let mut script = Script::new(30);
+    for index in 0..30u32 {
+        let links = Vec::from_iter(index.checked_sub(1).filter(|_| has_links));
+        script.add_publication(1000 * u64::from(index), [REPLYING, CITED][index as usize % 2], &links);
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Partition], &Vec::from_iter(2..10));
+    run.run_until(32_000);
+    assert_eq!(run.list_publications(REPLYING).len(), 30, "precondition: the updates are saved");
+    run.apply_operations(&[Kill], &Vec::from_iter(10..30));
+    (10..30).for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
+    run.apply_operations(&[Heal], &[]);
+    run.run_for(60_000);
+    run.list_publications(LACKING).len()
+}
+
+#[test]
+#[should_panic(expected = "known issue R37")]
+fn known_issue_r37_stranded_replies_of_two_senders_spread_one_at_a_time() {
+    assert_eq!(count_spread_updates(false), 30, "precondition: updates without links spread");
+    let spread_count = count_spread_updates(true);
+    assert!(spread_count > 1, "precondition: the first replies spread");
+    assert_eq!(spread_count, 30, "known issue R37");
+}

@@ -97,9 +97,7 @@ impl Publisher {
     /// be compared is used once per roster version, because the members may refuse that fork.
     pub(super) fn take_saved_tip(&mut self, context: &mut Context<'_>) -> Option<MessageRef> {
         // Peers may have supplied only the first copies of a chain. They add no update to the delivered ones.
-        let is_restored_copy =
-            |pending: &Pending| !pending.is_from_client && self.find_saved_copy(context.log, &pending.header).is_some();
-        if !self.outbox.range(..).rev().all(is_restored_copy) {
+        if !self.outbox.range(..).rev().all(|pending| self.is_restored_copy(context.log, pending)) {
             return None;
         }
         let Some(tip) = self.find_saved_tip(context) else {
@@ -109,6 +107,11 @@ impl Publisher {
         self.signer.last_saved = Some(tip);
         self.signer.attempted_fork = Some((tip, context.rosters.current_version()));
         Some(tip)
+    }
+
+    /// Returns whether a peer has supplied `pending`, and its update is saved.
+    pub(super) fn is_restored_copy(&self, log: &mut Log, pending: &Pending) -> bool {
+        !pending.is_from_client && self.find_saved_copy(log, &pending.header).is_some()
     }
 
     /// Returns the `prev` for an incarnation that follows no pending message, if it is not in the latest delivered chain.

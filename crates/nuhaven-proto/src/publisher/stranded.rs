@@ -140,7 +140,11 @@ impl Publisher {
             && self.can_sign_again(context)
         {
             self.dependency_check.reports.clear();
-            self.bypass_stranded(context, prev, stranded);
+            if self.outbox.range(..).any(|pending| self.is_restored_copy(context.log, pending)) {
+                self.drop_restored_messages(context);
+            } else {
+                self.bypass_stranded(context, prev, stranded);
+            }
             return Vec::new();
         }
         if !is_due {
@@ -182,6 +186,18 @@ impl Publisher {
         let chain = context.broadcast.frontier().chains_of(self.member_id).next_back()?;
         let tip = self.dependency_check.lower_tip.or_else(|| get_last_reference(chain))?;
         (tip.slot.seq.roster_version() < context.rosters.current_version()).then_some((tip.slot, Some(tip), Vec::new()))
+    }
+
+    /// Removes the messages that peers have supplied, so that the next check starts at the end of the saved updates.
+    ///
+    /// They are never signed again, and may be only the first copies of a chain. A bypass from their `prev` would
+    /// therefore omit the saved updates after it.
+    fn drop_restored_messages(&mut self, context: &mut Context<'_>) {
+        let client_messages = self.outbox.range(..).filter(|pending| pending.is_from_client);
+        let orphans = self.take_orphans(&client_messages.map(|pending| pending.header.slot().seq).collect());
+        self.replace_orphans(context, orphans, &StrandedSlots::default());
+        (self.dependency_check.subject, self.signer.is_last_saved_stale) = (None, true);
+        self.check_outbox(context);
     }
 
     /// Signs this node's stranded messages up to `prev` again, from the last one with a delivered copy, followed by the
