@@ -1,6 +1,6 @@
-# N27: lowering the size limit pruned the whole history
+# N27 (partly open): lowering the size limit pruned the whole history
 
-**Found by** a tester of the order fixes (model-labelled), on real processes. Log format 5 caused it, and no release has it.
+**Found by** a tester of the order fixes (model-labelled), on real processes. Log format 5 caused the part that is fixed.
 
 **Symptom.** A node with 96 MiB restarted with 16 MiB and kept none of its 1,120 records. Release 0.4.0 kept 214.
 
@@ -9,3 +9,7 @@
 **Fix.** A start that prunes replaces an outdated snapshot as soon as it has freed the space for that, which a full disk may lack before.
 
 **Test.** `lowered_limit_replaces_the_snapshot_instead_of_pruning_every_delivery` runs on a full disk, and keeps 7 deliveries without the fix.
+
+**Open.** The tester's script still keeps nothing at 16 MiB. The snapshot is now replaced, but the old segments have 6.9 MB each, and a file is deleted only once the deliveries
+of its messages, some of which are in the next segment, are pruned too. The last deliveries thus need two files. With the new format's snapshot and the room for its successor, those
+exceed the limit by 0.5 MB. Keeping part of a segment would need its deliveries to be moved (see M45). Test: `known_issue_n27_limit_of_two_old_segments_prunes_every_delivery`.
