@@ -173,6 +173,50 @@ fn retry_of_a_lost_update_does_not_make_the_next_one_skip_a_saved_one() {
     }
 }
 
+/// [`SENDER`] has lost a chain with the updates 1 to 3. It saves the updates `saved_keys` and prunes them, before it and
+/// [`RETURNING`] receive the lost chain. Returns whether [`RETURNING`] marks update 3 `late`, and whether the sender's
+/// next update follows the last saved one.
+fn deliver_lost_chain_after_retries(saved_keys: &[u8]) -> (bool, bool) {
+    let mut script = Script::new(NODE_COUNT).with_retention(60_000, &[0, 2, 3, 4, 5, 6, 7, 8, 9]);
+    let publication = script.add_publication(130_000, SENDER, &[]);
+    let mut run = script.start_run();
+    let lost = sign_chain(&run, 100_000, None, &[1, 2, 3], 0);
+    let signatures = Vec::from_iter(lost.iter().map(|message| message.header().signature().to_vec()));
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        ![SENDER, RETURNING].contains(&packet.receiver.index())
+            || signatures.iter().all(|signature| memchr::memmem::find(&packet.bytes, signature).is_none())
+    })));
+    let last_lost = deliver_messages(&mut run, &lost);
+    change_roster(&mut run, 0);
+    run.run_for(2000);
+    let saved = sign_chain(&run, 200_000, None, saved_keys, 4000);
+    let last_saved = deliver_messages(&mut run, &saved);
+    let list_deliveries = |run: &Run, id| [SENDER, RETURNING].map(|node| run.find_delivery(node, id).is_some());
+    assert_eq!(list_deliveries(&run, last_saved.id), [true; 2], "precondition: the saved chain is delivered");
+    run.run_until(100_000);
+    assert_eq!(list_deliveries(&run, last_lost.id), [false; 2], "precondition: the lost chain is withheld");
+    run.simulation.set_packet_filter(None);
+    run.run_until(129_000);
+    assert_eq!(list_deliveries(&run, last_lost.id), [true; 2], "precondition: the lost chain is delivered");
+    run.run_until(130_000 + TOTALITY_MS);
+    let is_late = run.find_delivery(RETURNING, last_lost.id).unwrap().notes.is_late;
+    (is_late, run.get_publication(0, publication).header.prev() == Some(last_saved))
+}
+
+#[test]
+#[should_panic(expected = "known issue R38")]
+fn known_issue_r38_two_retries_around_a_saved_update_hide_the_late_mark() {
+    assert!(deliver_lost_chain_after_retries(&[1, 9]).0, "precondition: the update is late after one retry");
+    assert!(deliver_lost_chain_after_retries(&[1, 9, 2]).0, "known issue R38: the lost update is not marked late");
+}
+
+#[test]
+#[should_panic(expected = "known issue R38")]
+fn known_issue_r38_next_update_skips_a_pruned_one_between_two_retries() {
+    assert!(deliver_lost_chain_after_retries(&[1, 9]).1, "precondition: prev is the last saved update after one retry");
+    assert!(deliver_lost_chain_after_retries(&[1, 9, 2]).1, "known issue R38: prev is not the last saved update");
+}
+
 #[test]
 fn new_update_follows_all_saved_ones_while_a_restored_copy_of_the_first_is_pending() {
     let mut script = Script::new(NODE_COUNT);

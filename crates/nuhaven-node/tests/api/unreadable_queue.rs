@@ -1,11 +1,11 @@
 //! What an operator sees of an unreadable queued file, and what happens after its rename or removal.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command, time::Duration};
 
-use nuhaven_client::types::{MessageState, Status};
+use nuhaven_client::types::{MessageState, Receipt, Status};
 
 use crate::network::{Node, RequestExt, wait_until};
-use crate::outbox::{get_entry, list_queue_files, list_receipts, read_texts, start_recovering_node};
+use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts, read_texts, start_recovering_node};
 use crate::outbox_states::{create_delete_request, fail_queue_reads, queue_update, wait_for_outcome};
 
 fn find_outbox_problem(node: &Node) -> Option<String> {
@@ -66,4 +66,35 @@ fn renaming_an_unreadable_file_fails_only_its_update() {
 #[test]
 fn removing_an_unreadable_file_fails_only_its_update() {
     check_update_fails_permanently(|path| fs::remove_file(path).unwrap());
+}
+
+/// A FIFO replaces the file of one failed update, so the node's `open` blocks until the test opens the write end.
+#[test]
+#[should_panic(expected = "known issue N30")]
+fn known_issue_n30_blocked_read_of_a_failed_update_blocks_the_retry_of_another() {
+    let mut network = start_recovering_node();
+    let query = format!("link={}", "ab".repeat(32));
+    let ids = ["blocked", "control", "retried"]
+        .map(|text| create_request(&network.nodes[0], text, &query).expect_json::<Receipt>(202).outbox_id);
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    for id in &ids {
+        assert_eq!(wait_for_outcome(node, id).as_deref(), Some("unknown_link"), "precondition: the update has failed");
+    }
+    let path = list_queue_files(node).remove(0);
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    create_request(node, "control", "").expect_status(201);
+
+    // A client that disconnects before its read has started cancels it, so the request is repeated.
+    wait_until("a blocked read", || {
+        node.get(&format!("/v1/outbox/{}", ids[0])).timeout(Duration::from_secs(1)).send().unwrap_err();
+        let status: Status = node.get("/v1/status").expect_json(200);
+        status.problems.iter().any(|problem| problem.kind == "disk_stalled")
+    });
+    let retry = create_request(node, "retried", "").timeout(Duration::from_secs(10)).send();
+    let _write_end = fs::File::options().read(true).write(true).open(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(!retry.as_ref().is_err_and(reqwest::Error::is_timeout), "known issue N30: the retry gets no response");
+    assert_eq!(retry.unwrap().status(), 201);
 }
