@@ -29,12 +29,18 @@ impl Outbox {
 
     /// Returns whether a client has published the failed `update` again. Its file is then obsolete.
     pub fn is_published_again(&self, engine: &mut Engine, update: &QueuedUpdate) -> bool {
-        !update.is_waiting()
-            && !update.has_key_conflict()
-            && engine.find_published_at(update.key_hash, update.metadata.timestamp_micros).is_some_and(|published| {
-                published.state != PublishState::Restored
-                    && self.read_outbox_id(engine, published.reference.id) == Some(update.outbox_id)
-            })
+        self.find_retry_message(engine, update).is_some()
+    }
+
+    /// Returns the message with which a client has published the failed `update` again.
+    pub(super) fn find_retry_message(&self, engine: &mut Engine, update: &QueuedUpdate) -> Option<Published> {
+        if update.is_waiting() || update.has_key_conflict() {
+            return None;
+        }
+        engine.find_published_at(update.key_hash, update.metadata.timestamp_micros).filter(|published| {
+            published.state != PublishState::Restored
+                && self.read_outbox_id(engine, published.reference.id) == Some(update.outbox_id)
+        })
     }
 
     /// Resolves the links that name a message of this node, and selects the key hash with which to publish `content`.

@@ -9,7 +9,7 @@ use nuhaven_proto::types::MessageId;
 use super::directory::is_read_error;
 use super::queue::{QueuedUpdate, Source, create_damage_error};
 use super::{Outbox, find_failed};
-use crate::api::{ApiError, ApiResult, check_storage, wait_until_durable};
+use crate::api::{ApiError, ApiResult, check_storage, read_engine, wait_until_durable};
 use crate::driver::EventLoop;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,7 +39,7 @@ impl Outbox {
     pub async fn run_signer(self: Arc<Self>) {
         // Removes the files of the job that a crash has interrupted. Their keys could expire during a long recovery.
         let _ = self.change_queue(async |outbox| outbox.sign_updates(History::Unchecked).await).await;
-        loop {
+        for poll_index in 0.. {
             let problem = self.sign_queue().await.err().map(|ApiError(problem)| problem);
             if let Some(problem) = &problem {
                 tracing::trace!(cause = problem.detail, "the queued updates must wait");
@@ -48,8 +48,30 @@ impl Outbox {
             self.handle.set_queue_read_error(
                 read_error.map(|problem| format!("queued and new updates wait for a failed read: {}", problem.detail)),
             );
+            // After an error, a later poll checks the update again.
+            let _ = self.remove_obsolete_update(poll_index).await;
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Removes a failed update that was published again, if a disconnection or a crash has left its file.
+    /// Each check may read the log on the engine thread, so `poll_index` selects one failed update in round-robin order.
+    async fn remove_obsolete_update(self: &Arc<Self>, poll_index: u64) -> ApiResult<()> {
+        let mut updates = self.queue.list_updates();
+        updates.retain(|update| !update.is_waiting());
+        let Some(index) = poll_index.checked_rem(updates.len() as u64) else { return Ok(()) };
+        let update = updates.swap_remove(index as usize);
+        check_storage(&self.handle)?;
+        let (outbox, failed) = (self.clone(), update.clone());
+        let search = read_engine(&self.handle, move |engine| outbox.find_retry_message(engine, &failed));
+        let Some(published) = search.await? else { return Ok(()) };
+        wait_until_durable(&self.handle, published.batch).await?;
+        let remove_file = move |outbox: &Self| {
+            // A request may have replaced `update` since the search.
+            let current = outbox.queue.find_update(update.key_hash).filter(|current| Arc::ptr_eq(current, &update));
+            outbox.queue.remove_updates(current.as_slice())
+        };
+        self.change_queue(async move |outbox| outbox.change_files(remove_file).await).await
     }
 
     /// Signs every waiting update or records why it has failed. An error is the reason why some must wait.

@@ -1,5 +1,7 @@
 //! Updates that are published while the node cannot sign or send them.
 
+use std::time::Duration;
+
 use jiff::Timestamp;
 use nuhaven_client::Publication;
 use nuhaven_client::types::{Delivery, MessageState, Outbox, OutboxEntry, Receipt, Status};
@@ -231,4 +233,34 @@ fn failed_queued_update_is_a_problem_until_it_is_deleted() {
     let node = &network.nodes[0];
     node.request(Method::DELETE, &format!("/v1/outbox/{}", receipt.id)).send().unwrap().error_for_status().unwrap();
     wait_until("the problem has ended", || !has_problem(node));
+}
+
+#[test]
+fn failed_queued_update_is_removed_after_a_retry_whose_client_disconnects() {
+    let mut network = start_recovering_node();
+    let receipt: Receipt = create_request(&network.nodes[0], "reply", &format!("link={UNKNOWN_ID}")).expect_json(202);
+    create_request(&network.nodes[0], "other", &format!("link={UNKNOWN_ID}")).expect_status(202);
+    network.start_stopped_nodes();
+    let wait_for_failed_count = |node: &Node, expected_count: usize| {
+        wait_until("the expected number of failed updates", || {
+            let Status { problems, .. } = node.get("/v1/status").expect_json(200);
+            let prefix = format!("{expected_count} ");
+            problems.iter().any(|problem| problem.kind == "failed_updates" && problem.detail.starts_with(&prefix))
+        });
+    };
+    let node = &network.nodes[0];
+    wait_for_failed_count(node, 2);
+    let sync_guard = node.file_system.block_syncs();
+    wait_until("a signed retry", || {
+        assert!(create_request(node, "reply", "").timeout(Duration::from_secs(1)).send().unwrap_err().is_timeout());
+        node.get("/v1/status").expect_json::<Status>(200).buffers.outbox_messages > 0
+    });
+    // Until the signed message is durable, the file is the only record of the update.
+    assert_eq!(list_queue_files(node).len(), 2);
+    // Lets the server detect the disconnection before the outcome arrives.
+    std::thread::sleep(Duration::from_millis(300));
+    drop(sync_guard);
+    wait_until("state saved", || get_entry(node, &receipt.outbox_id).receipt.state == MessageState::Saved);
+    wait_for_failed_count(node, 1);
+    assert_eq!((list_queue_files(node).len(), list_receipts(node).len()), (1, 1));
 }
