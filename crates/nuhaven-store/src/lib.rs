@@ -45,6 +45,7 @@ pub use api::*;
 pub use cursor::Cursor;
 #[cfg(feature = "simulation")]
 pub use file_system::memory::{MemoryFileSystem, StringPool};
+pub use file_system::progress::FileProgress;
 pub use file_system::{FileId, FileSystem, disk::DiskFileSystem};
 pub use filter::Filter;
 pub use flusher::Flusher;

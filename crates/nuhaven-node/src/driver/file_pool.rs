@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use nuhaven_store::FileProgress;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -18,14 +19,14 @@ pub struct FilePool {
     thread_count: usize,
     permits: Arc<Semaphore>,
     clock: Clock,
-    /// Those of the running operations, ascending.
-    start_times: Mutex<Vec<Duration>>,
+    /// One for each running operation, which may access files any number of times.
+    running: Mutex<Vec<Arc<FileProgress>>>,
 }
 
 impl FilePool {
     pub fn new(operation_name: &'static str, thread_count: usize, clock: Clock) -> Arc<Self> {
         let permits = Arc::new(Semaphore::new(thread_count));
-        Arc::new(Self { operation_name, thread_count, permits, clock, start_times: Mutex::default() })
+        Arc::new(Self { operation_name, thread_count, permits, clock, running: Mutex::default() })
     }
 
     /// If the caller is cancelled before a thread is free, `operation` never runs.
@@ -41,35 +42,40 @@ impl FilePool {
         .await
     }
 
-    pub fn get_oldest_start_time(&self) -> Option<Duration> {
-        self.start_times.lock().first().copied()
+    pub fn get_oldest_progress_time(&self) -> Option<Duration> {
+        self.list_progress_times().first().copied()
     }
 
-    /// Returns the start of the newest operation if every thread is in use.
+    /// Returns the latest progress of any operation if every thread is in use.
     pub fn get_exhaustion_time(&self) -> Option<Duration> {
-        self.start_times.lock().get(self.thread_count - 1).copied()
+        self.list_progress_times().get(self.thread_count - 1).copied()
+    }
+
+    /// Returns the start of each running operation's latest file access, ascending.
+    fn list_progress_times(&self) -> Vec<Duration> {
+        let mut times: Vec<_> =
+            self.running.lock().iter().map(|progress| progress.get_time() - self.clock.origin).collect();
+        times.sort();
+        times
     }
 }
 
-/// Removes its start time on a panic too.
+/// Removes its entry from the pool on a panic too.
 struct RunningOperation<'a> {
     pool: &'a FilePool,
-    start_time: Duration,
+    progress: Arc<FileProgress>,
 }
 
 impl<'a> RunningOperation<'a> {
     fn new(pool: &'a FilePool) -> Self {
-        let mut start_times = pool.start_times.lock();
-        let start_time = pool.clock.origin.elapsed();
-        start_times.push(start_time);
-        Self { pool, start_time }
+        let progress = FileProgress::track_current_thread();
+        pool.running.lock().push(progress.clone());
+        Self { pool, progress }
     }
 }
 
 impl Drop for RunningOperation<'_> {
     fn drop(&mut self) {
-        let mut start_times = self.pool.start_times.lock();
-        let index = start_times.partition_point(|time| *time < self.start_time);
-        start_times.remove(index);
+        self.pool.running.lock().retain(|progress| !Arc::ptr_eq(progress, &self.progress));
     }
 }

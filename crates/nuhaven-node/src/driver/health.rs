@@ -40,7 +40,7 @@ impl Health {
             ("disk_stalled", "the disk thread", self.get_disk_progress_time()),
         ];
         let pools =
-            self.file_pools.iter().map(|pool| ("disk_stalled", pool.operation_name, pool.get_oldest_start_time()));
+            self.file_pools.iter().map(|pool| ("disk_stalled", pool.operation_name, pool.get_oldest_progress_time()));
         for (kind, subject, progress_time) in threads.into_iter().chain(pools) {
             let blocked_time = now.saturating_sub(progress_time.unwrap_or(now));
             snapshot.problems.extend((blocked_time >= STALL_TIMEOUT).then(|| NodeProblem {

@@ -9,6 +9,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{sync::Arc, time::SystemTime};
 
+use nuhaven_store::FileProgress;
 use serde::{Serialize, de::DeserializeOwned};
 
 const FORMAT_VERSION: u8 = 2;
@@ -71,6 +72,7 @@ impl Directory {
 
     /// Returns the file offset and the JSON document of each half.
     pub fn read_halves(&self, name: &str) -> io::Result<[(u64, io::Result<Vec<u8>>); 2]> {
+        FileProgress::record_operation();
         let file = File::open(self.path.join(name))?;
         let half_size = file.metadata()?.len() / 2;
         let read_half = |offset| {
@@ -136,6 +138,7 @@ impl Directory {
     }
 
     fn run_operation(&self, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        FileProgress::record_operation();
         self.hook.as_ref().map_or(Ok(()), |hook| hook())?;
         operation()
     }

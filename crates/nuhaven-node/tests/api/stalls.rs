@@ -1,6 +1,7 @@
 //! What clients see while the disk thread or the engine thread is blocked.
 
-use std::{io::Read, sync::Arc, time::Duration};
+use std::time::{Duration, Instant};
+use std::{io::Read, sync::Arc};
 
 use bytes::Bytes;
 use flate2::{Compression, read::GzEncoder};
@@ -168,6 +169,32 @@ fn blocked_reads_of_old_records_are_reported_until_they_end() {
     });
     node.wait_for_status("/readyz", 200);
     wait_until("the end of the problem", || get_status().problems.is_empty());
+}
+
+#[test]
+fn long_searches_on_a_slow_disk_are_not_reported_as_a_stall() {
+    let mut network = Network::start(1, |_| {});
+    (0..100).for_each(|_| drop(network.nodes[0].publish([0; 20_000])));
+    network.nodes[0].stop();
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    node.wait_for_status("/readyz", 200);
+    let sender = node.get("/v1/deliveries?last=1").read_deliveries().next().unwrap().sender;
+    let path = format!("/v1/deliveries?sender={sender}&last=100&payload=false");
+    node.file_system.delay_reads(Some("replay"), Duration::from_millis(100));
+    std::thread::scope(|scope| {
+        let searches = [(); 4].map(|()| scope.spawn(|| node.get(&path).read_deliveries().count()));
+        // It exceeds the stall timeout of 5 s, and is less than the 10 s that the reads of one search take.
+        let deadline = Instant::now() + Duration::from_secs(7);
+        while Instant::now() < deadline {
+            let status: Status = node.get("/v1/status").expect_json(200);
+            assert!(status.problems.iter().all(|problem| problem.kind != "disk_stalled"), "{:?}", status.problems);
+            assert_eq!(status.state, NodeState::Ready);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        node.file_system.delay_reads(None, Duration::ZERO);
+        assert_eq!(searches.map(|search| search.join().unwrap()), [100; 4]);
+    });
 }
 
 #[test]

@@ -18,7 +18,7 @@ use rustix::{fs::FallocateFlags, io::Errno};
 use super::direct::{ALIGNMENT, DirectFile};
 use super::read_ahead::ReadAhead;
 use super::sectors::create_filler;
-use crate::{FileId, FileSystem, StoreError};
+use crate::{FileId, FileProgress, FileSystem, StoreError};
 
 const MAX_OPEN_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(96).unwrap();
 /// Copying this many unused bytes costs about as much as another system call.
@@ -95,6 +95,7 @@ impl DiskFileSystem {
         create: bool,
         operation: impl FnOnce(&Arc<File>) -> io::Result<T>,
     ) -> io::Result<T> {
+        FileProgress::record_operation();
         let open_file = || {
             let mut options = File::options();
             options

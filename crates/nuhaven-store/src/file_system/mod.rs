@@ -4,6 +4,7 @@ mod direct;
 pub mod disk;
 #[cfg(feature = "simulation")]
 pub mod memory;
+pub mod progress;
 mod read_ahead;
 pub mod sectors;
 

@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use self::content::{Chunk, Content};
 pub use self::pool::StringPool;
 use super::sectors::split_sectors;
-use crate::{FileId, FileSystem};
+use crate::{FileId, FileProgress, FileSystem};
 
 /// Small, so that tests with small segments have several blocks in each.
 const DEFAULT_SECTOR_SIZE: u64 = 512;
@@ -33,7 +33,8 @@ pub struct MemoryFileSystem {
     read_count: Arc<AtomicU32>,
     sync_lock: Arc<Mutex<()>>,
     read_lock: Arc<Mutex<()>>,
-    /// The name of the only thread that takes `read_lock`.
+    read_delay: Arc<Mutex<Duration>>,
+    /// The name of the only thread that takes `read_lock` and sleeps for `read_delay`.
     blocked_thread_name: Arc<Mutex<Option<&'static str>>>,
     failing_name_suffix: Arc<Mutex<Option<&'static str>>>,
 }
@@ -86,6 +87,12 @@ impl MemoryFileSystem {
     pub fn block_reads(&self, thread_name: Option<&'static str>) -> MutexGuard<'_, ()> {
         *self.blocked_thread_name.lock() = thread_name;
         self.read_lock.lock()
+    }
+
+    /// Makes each read, or each of one thread, sleep for `read_delay`.
+    pub fn delay_reads(&self, thread_name: Option<&'static str>, read_delay: Duration) {
+        *self.blocked_thread_name.lock() = thread_name;
+        *self.read_delay.lock() = read_delay;
     }
 
     /// Drops or tears unsynced writes and directory operations. Drop the store first.
@@ -180,10 +187,13 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn read_range(&self, file: FileId, range: Range<u64>) -> io::Result<Bytes> {
+        FileProgress::record_operation();
         self.read_count.fetch_add(1, Relaxed);
         let thread_name = *self.blocked_thread_name.lock();
         if thread_name.is_none() || thread_name == std::thread::current().name() {
             drop(self.read_lock.lock());
+            let read_delay = *self.read_delay.lock();
+            std::thread::sleep(read_delay);
         }
         let mut disk = self.disk.lock();
         let Inode { content, failure_counts, .. } = disk.get_inode(file)?;
