@@ -10,6 +10,9 @@
 
 **Test.** `lowered_limit_replaces_the_snapshot_instead_of_pruning_every_delivery` runs on a full disk, and keeps 7 deliveries without the fix.
 
-**Open.** The tester's script still keeps nothing at 16 MiB. The snapshot is now replaced, but the old segments have 6.9 MB each, and a file is deleted only once the deliveries
+**The fix was incomplete.** A tester of it (model-labelled) lost a history of 4.6 MiB in the same way, because only the pruning of a segment trimmed the remembered updates. The start now trims
+them first. That script keeps all 200 records, and `lowered_limit_prunes_no_delivery_for_the_updates_that_it_forgets` fails without the change.
+
+**Open.** The first tester's data still keeps nothing at 16 MiB. The snapshot is now replaced, but the old segments have 6.9 MB each, and a file is deleted only once the deliveries
 of its messages, some of which are in the next segment, are pruned too. The last deliveries thus need two files. With the new format's snapshot and the room for its successor, those
-exceed the limit by 0.5 MB. Keeping part of a segment would need its deliveries to be moved (see M45). Test: `known_issue_n27_limit_of_two_old_segments_prunes_every_delivery`.
+exceed the limit by 0.5 MB. Keeping part of a segment would need its deliveries to be moved (see M45). Test: `known_issue_n27_limit_near_the_old_segment_size_prunes_every_delivery`.

@@ -98,10 +98,16 @@ impl Flusher {
     /// Prunes a log that starts above `max_bytes`. The reserve provides the space for that on a full disk.
     pub(super) fn apply_lowered_limit(&mut self) -> Result<(), StoreError> {
         if self.is_over_limit(0) {
+            let start_bytes = self.shared.state.read().get_disk_bytes();
+            // The next checkpoint stores this change. A crash before it only restores the forgotten updates.
+            let selected = select_remembered_slots(&self.shared.state.read(), &[], self.config.max_bytes);
+            let changes = PrunedUpdates::compute_changes(&self.shared, &[], &selected, self.get_max_age_micros())?;
+            self.shared.state.write().log.pruned_updates.apply_changes(changes);
             self.shared.file_system.remove_file(FileId::Reserve)?;
             self.shared.file_system.sync_directory()?;
             self.shared.state.write().reserve_size = 0;
             self.close_full_segment()?;
+            self.try_replace_snapshot(start_bytes)?;
             self.free_space(0, u64::MAX)?;
             self.shared.damage.lock().index_files.clear();
         }

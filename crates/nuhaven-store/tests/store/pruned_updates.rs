@@ -73,9 +73,9 @@ fn power_loss_at_any_step_of_pruning_forgets_no_update() {
     }
 }
 
-/// Lowers the limit of a full disk to `MAX_BYTES`, and returns the payload bytes that remain after two starts.
-fn measure_retention_after_lowering(old_segment_size: u64) -> u64 {
-    let config = Config { max_bytes: 8 * MAX_BYTES, segment_size: old_segment_size, ..Config::new(1) };
+#[test]
+fn lowered_limit_replaces_the_snapshot_instead_of_pruning_every_delivery() {
+    let config = Config { max_bytes: 8 * MAX_BYTES, segment_size: MAX_BYTES / 16, ..Config::new(1) };
     let disk = MemoryFileSystem::default();
     let mut store = TestStore::try_open(disk.clone(), config).unwrap();
     (0..12).for_each(|sender| store.deliver_messages(&create_chain(sender, 0..1000, 10)));
@@ -83,22 +83,41 @@ fn measure_retention_after_lowering(old_segment_size: u64) -> u64 {
     assert!(store.reader.get_oldest_cursor().position() > 12_000, "precondition: the small updates are pruned");
     drop(store);
     disk.set_capacity(Some(disk.get_used_bytes()));
-    let [_, retained_count] = [2, 3].map(|nonce| {
+    for nonce in [2, 3] {
         let store = try_open_store(&disk, nonce).unwrap();
+        let retained_count = store.reader.get_end_cursor().position() - store.reader.get_oldest_cursor().position();
         assert!(disk.get_used_bytes() <= MAX_BYTES, "{:?}", disk.list_files());
-        store.reader.get_end_cursor().position() - store.reader.get_oldest_cursor().position()
-    });
-    retained_count * 16_000
-}
-
-#[test]
-fn lowered_limit_replaces_the_snapshot_instead_of_pruning_every_delivery() {
-    let retained_bytes = measure_retention_after_lowering(MAX_BYTES / 16);
-    assert!(retained_bytes > MAX_BYTES / 4, "{retained_bytes}");
+        assert!(retained_count * 16_000 > MAX_BYTES / 4, "{retained_count} deliveries: {:?}", disk.list_files());
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue N27")]
-fn known_issue_n27_limit_of_two_old_segments_prunes_every_delivery() {
-    assert_ne!(measure_retention_after_lowering(MAX_BYTES / 2), 0, "known issue N27");
+fn known_issue_n27_limit_near_the_old_segment_size_prunes_every_delivery() {
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), Config { segment_size: MAX_BYTES, ..Config::new(1) }).unwrap();
+    store.deliver_messages(&create_chain(0, 0..990, 16_000));
+    drop(store);
+    let reader = try_open_store(&disk, 2).unwrap().reader;
+    assert_eq!(reader.get_end_cursor().position(), 990, "precondition: the deliveries are durable");
+    assert_ne!(reader.get_oldest_cursor().position(), 990, "known issue N27");
+}
+
+#[test]
+fn lowered_limit_prunes_no_delivery_for_the_updates_that_it_forgets() {
+    let config = Config { max_bytes: 8 * MAX_BYTES, max_age: std::time::Duration::from_secs(60), ..Config::new(1) };
+    let disk = MemoryFileSystem::default();
+    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
+    (0..12).for_each(|sender| store.deliver_messages(&create_chain(sender, 0..1000, 10)));
+    (0..8).for_each(|_| store.advance_minutes(1).unwrap());
+    store.deliver_messages(&create_chain(12, 0..20, 16_000));
+    assert_eq!(store.reader.get_oldest_cursor().position(), 12_000, "precondition: the small updates are pruned");
+    drop(store);
+    for nonce in [2, 3] {
+        let mut store = try_open_store(&disk, nonce).unwrap();
+        store.deliver_messages(&create_chain(12 + nonce as u16, 0..1, 10));
+        store.advance_minutes(1).unwrap();
+        assert_eq!(store.reader.get_oldest_cursor().position(), 12_000, "{:?}", disk.list_files());
+        assert!(disk.get_used_bytes() <= MAX_BYTES, "{:?}", disk.list_files());
+    }
 }
