@@ -247,3 +247,43 @@ fn known_issue_u45_node_with_a_shorter_age_limit_repeats_a_retry_that_follows_it
     assert_eq!(originals[0], Some(original.id), "precondition: it is an alias at node 1");
     assert_eq!(originals[1], Some(original.id), "known issue U45");
 }
+
+/// The injected messages stand for two that node 0 lost with its disk. Only the retry of the first is delivered.
+#[test]
+fn retry_is_no_record_if_the_roster_changes_after_an_earlier_retry_is_delivered() {
+    let mut run = Script::new(10).start_run();
+    run.run_until(1000);
+    let contents = ["first", "second"].map(|text| Content {
+        key_hash: KeyHash::from_key(text.as_bytes()),
+        payload: text.into(),
+        ..Content::default()
+    });
+    let retries = contents.clone().map(|content| {
+        let engine = run.simulation.get_engine(0);
+        engine.publish_written_at(Default::default(), content, 10_000_000).unwrap();
+        engine.list_pending().pop().unwrap()
+    });
+    let drop_retries = |run: &mut Run, first_index: usize| {
+        let signatures = Vec::from_iter(retries[first_index..].iter().map(|header| header.signature()));
+        run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+            signatures.iter().all(|signature| memchr::memmem::find(&packet.bytes, signature).is_none())
+        })));
+    };
+    drop_retries(&mut run, 0);
+    let first = run.inject_message(0, 1, contents[0].clone());
+    let second = run.inject_successor(first, contents[1].clone());
+    run.run_for(500);
+    assert!(run.find_delivery(0, second.id).is_some(), "precondition: the sender has delivered the originals");
+    drop_retries(&mut run, 1);
+    run.run_for(TOTALITY_MS);
+    let alias = run.find_delivery(0, retries[0].id()).expect("precondition: the first retry is delivered");
+    assert_eq!(alias.notes.duplicate_of, Some(first.id), "precondition: it is an alias");
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_engine(0).list_pending(), []);
+    for node in 0..10 {
+        let records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
+        assert_eq!(Vec::from_iter(records.map(|delivery| delivery.header.reference())), [first, second], "node {node}");
+    }
+}

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::outbox::Pending;
+use super::saved_tip::Ancestors;
 use super::stranded::{StrandedSlots, find_later_alias};
 use super::{
     Context, Publisher, STALL_TIMEOUT, VOTE_TIMEOUT, find_replacement, get_delivered_id, has_stalled, record_unsaved,
@@ -142,6 +143,7 @@ impl Publisher {
         let mut new_references = BTreeMap::new();
         // The first delivery of each undelivered orphan that has one.
         let mut saved_references = BTreeMap::new();
+        let mut next_ancestors = None;
         for orphan in &orphans {
             let old = orphan.header.reference();
             let links = orphan.header.links().map(|link| saved_references.get(&link.id).copied().unwrap_or(link));
@@ -149,7 +151,7 @@ impl Publisher {
             if orphan.is_displaced || !context.broadcast.frontier().contains(old.slot) {
                 saved_references.extend(saved_copy.map(|saved| (old.id, saved.reference)));
             }
-            match self.replace_orphan(context, orphan, saved_copy, &new_references, stranded) {
+            match self.replace_orphan(context, orphan, saved_copy, &new_references, stranded, &mut next_ancestors) {
                 Ok(Some(new)) => {
                     tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
                     self.record_replacement(context.log, &orphan.header, new);
@@ -218,7 +220,7 @@ impl Publisher {
     }
 
     /// Returns `None` for a message that no client published and that has no copy. `new_references` has the results for
-    /// the earlier orphans.
+    /// the earlier orphans, and `next_ancestors` caches [`Self::read_next_ancestors`].
     ///
     /// A decided orphan gets a copy too. Otherwise a node could deliver the copies of its successors before it.
     fn replace_orphan(
@@ -228,6 +230,7 @@ impl Publisher {
         saved_copy: Option<Published>,
         new_references: &BTreeMap<MessageId, MessageRef>,
         stranded: &StrandedSlots,
+        next_ancestors: &mut Option<Ancestors>,
     ) -> Result<Option<Published>, FailureCause> {
         let (header, broadcast) = (&orphan.header, context.broadcast);
         let content = read_content(context, orphan, new_references, stranded, saved_copy.is_some());
@@ -246,12 +249,19 @@ impl Publisher {
             // Once it has a copy, a node with a gap before that copy needs every later update in it too.
             // A retry is no later update, and nodes would take a copy of it that descends from `saved` for a new one.
             let slot = saved.reference.slot;
-            let needs_copy = (self.signer.tail.is_some() && !is_retry(context.log, header, saved.reference))
-                || stranded.is_above_fork(slot)
-                || (slot < header.slot() && !broadcast.frontier().precedes_latest_chain(slot));
+            let is_bypassed = slot < header.slot() && !broadcast.frontier().precedes_latest_chain(slot);
+            let needs_copy = if stranded.is_above_fork(slot) {
+                true
+            } else if is_retry(context.log, header, saved.reference) {
+                // The new chain need not continue the latest delivered one.
+                is_bypassed && !next_ancestors.get_or_insert_with(|| self.read_next_ancestors(context)).contains(slot)
+            } else {
+                is_bypassed || self.signer.tail.is_some()
+            };
             // The network may still deliver some of the dropped copies, so the stranded updates must be checked again.
             if !needs_copy && self.dependency_check.bypassed_chains.contains(&slot.chain()) {
                 (self.dependency_check, self.signer.is_last_saved_stale) = (Default::default(), true);
+                *next_ancestors = None;
             }
             if needs_copy && let Err(cause) = &content {
                 tracing::error!(id = %saved.reference.id, %cause, "cannot sign a saved update again; members may lack it");

@@ -395,7 +395,6 @@ impl Publisher {
 
     /// Returns the first slot of a new incarnation and its `prev`.
     fn open_incarnation(&mut self, context: &mut Context<'_>) -> Result<(Slot, Option<MessageRef>), PublishError> {
-        let (sender, broadcast) = (self.member_id, context.broadcast);
         self.record_known_slots(context);
         if self.signer.fork_prev.is_none()
             && let Some(saved) = self.take_saved_tip(context)
@@ -408,10 +407,8 @@ impl Publisher {
         // A log without this record would be taken for one of an earlier format.
         context.log.append(Record::Outdated(self.outdated_updates));
         context.log.append(Record::Incarnation(seq));
-        let latest = broadcast.frontier().chains_of(sender).next_back();
-        let latest = latest.and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? }));
-        let prev = self.outbox.range(..).next_back().map(|pending| pending.header.reference()).max(latest);
-        Ok((Slot { sender, seq }, self.signer.fork_prev.take().unwrap_or(prev)))
+        let prev = self.get_default_prev(context);
+        Ok((Slot { sender: self.member_id, seq }, self.signer.fork_prev.take().unwrap_or(prev)))
     }
 
     fn record_known_slots(&mut self, context: &Context<'_>) {

@@ -96,17 +96,43 @@ impl Publisher {
     /// Returns the `prev` for a new incarnation, if it is not the highest pending or delivered message. A tip that cannot
     /// be compared is used once per roster version, because the members may refuse that fork.
     pub(super) fn take_saved_tip(&mut self, context: &mut Context<'_>) -> Option<MessageRef> {
-        // Peers may have supplied only the first copies of a chain. They add no update to the delivered ones.
-        if !self.outbox.range(..).rev().all(|pending| self.is_restored_copy(context.log, pending)) {
+        if self.has_pending_update(context.log) {
             return None;
         }
         let Some(tip) = self.find_saved_tip(context) else {
-            let latest = context.broadcast.frontier().get_chains(self.member_id).last()?;
-            return get_last_reference(latest).filter(|_| self.outbox.len() > 0);
+            return self.get_latest_delivery(context).filter(|_| self.outbox.len() > 0);
         };
         self.signer.last_saved = Some(tip);
         self.signer.attempted_fork = Some((tip, context.rosters.current_version()));
         Some(tip)
+    }
+
+    /// Returns the delivered ancestors of the next message that this node signs.
+    pub(super) fn read_next_ancestors(&self, context: &mut Context<'_>) -> Ancestors {
+        let mut prev = match self.signer.fork_prev {
+            Some(prev) => prev,
+            None if self.has_pending_update(context.log) => self.get_default_prev(context),
+            None => self.find_saved_tip(context).or(self.get_latest_delivery(context)),
+        };
+        while let Some(pending) = prev.and_then(|prev| self.outbox.find_by_id(prev.id)) {
+            prev = pending.header.prev();
+        }
+        prev.map(|prev| Ancestors::read(context.log.storage.as_mut(), prev.slot)).unwrap_or_default()
+    }
+
+    /// Returns the highest pending or delivered message.
+    pub(super) fn get_default_prev(&self, context: &Context<'_>) -> Option<MessageRef> {
+        let last_pending = self.outbox.range(..).next_back().map(|pending| pending.header.reference());
+        last_pending.max(self.get_latest_delivery(context))
+    }
+
+    fn get_latest_delivery(&self, context: &Context<'_>) -> Option<MessageRef> {
+        context.broadcast.frontier().get_chains(self.member_id).last().and_then(get_last_reference)
+    }
+
+    /// Peers may have supplied only the first copies of a chain. They add no update to the delivered ones.
+    fn has_pending_update(&self, log: &mut Log) -> bool {
+        !self.outbox.range(..).rev().all(|pending| self.is_restored_copy(log, pending))
     }
 
     /// Returns whether a peer has supplied `pending`, and its update is saved.
@@ -202,7 +228,8 @@ pub(super) fn get_last_reference(chain: &Chain) -> Option<MessageRef> {
 }
 
 /// A delivered slot and the slots that its `prev` fields lead to, as far as the log retains them.
-struct Ancestors {
+#[derive(Default)]
+pub(super) struct Ancestors {
     /// The highest such slot of each chain, keyed by [`Slot::chain`].
     last_slots: BTreeMap<Slot, Slot>,
 }
@@ -216,7 +243,7 @@ impl Ancestors {
         Self { last_slots: std::iter::successors(Some(slot), read_prev).map(|slot| (slot.chain(), slot)).collect() }
     }
 
-    fn contains(&self, slot: Slot) -> bool {
+    pub(super) fn contains(&self, slot: Slot) -> bool {
         self.last_slots.get(&slot.chain()).is_some_and(|&last| slot <= last)
     }
 
