@@ -143,3 +143,8 @@ Each seed was traced in a build that logs every signature and delivery. The fixe
 | 812268, at 7c0e4f0 | 0.36 s late after a restart loop of two nodes, like 820395. The cause was not isolated | It passes at 2bbbfba and since |
 
 `known_issue_m10_some_schedules_repeat_an_update` is now `schedules_with_late_copies_keep_every_promise`.
+
+## The series at 55ebb03
+
+Of the first 2698 schedules that finished, from seed 1400001, one had a violation. In 1401368, every node repeated a retry that was signed again behind its lost original ([U45](bug-U45-retry-repeats-update.md)).
+With only that fix applied, it passes. Its trace led to [U46](bug-U46-copy-of-retry-follows-its-original.md).
