@@ -146,5 +146,5 @@ Each seed was traced in a build that logs every signature and delivery. The fixe
 
 ## The series at 55ebb03
 
-Of the first 2698 schedules that finished, from seed 1400001, one had a violation. In 1401368, every node repeated a retry that was signed again behind its lost original ([U45](bug-U45-retry-repeats-update.md)).
+Of the first 2698 schedules that finished, from seed 1400000, one had a violation. In 1401368, every node repeated a retry that was signed again behind its lost original ([U45](bug-U45-retry-repeats-update.md)).
 With only that fix applied, it passes. Its trace led to [U46](bug-U46-copy-of-retry-follows-its-original.md).
