@@ -3,6 +3,7 @@
 **Found by** a tester of the latest fixes (model-labelled), on real processes. The fix of N25 exposed it, so no release has the false problem.
 
 **Symptom.** A client published a failed queued update again, and disconnected while it was pending. The update was saved, but the problem stayed, also after a restart. The outbox listed nothing, and a deletion got 409.
+Once the message was pruned, the update read `failed` again, a reply to it got 422 and a deletion 204. Release 0.4.0 has that part too.
 
 **Cause.** Only the request's task removed the failed update's file, after the outcome. A disconnection or a crash left it. Lookups hide such a file, but the count did not.
 
@@ -14,3 +15,6 @@ Finishing the request's task after a disconnection: a crash would still leave th
 **Test.** `failed_queued_update_is_removed_after_a_retry_whose_client_disconnects`. It also checks that the file outlasts the sync, and that another failed update stays.
 
 **Cost.** Ten key lookups per second while a failed queued update exists. The count can be too high for about 0.1 s per failed update.
+
+**Limit.** A file stays if its message is pruned before the signer checks it, as under release 0.4.0. It then reads `failed` until it is deleted.
+Matching by the key alone was rejected, because that could silently remove a failed update with other content.
