@@ -7,4 +7,7 @@ Nothing is lost or reordered.
 
 **Cause.** The outbox pool has one thread, and `read_queued_payload` uses it. The retry then waits for that thread in `remove_failed_update`, while it holds `queue_lock`.
 
+**Tried.** With that read in the log pool, the test's retry gets 201. The change was not kept, and by reading it is incomplete: `read_queued_payload` also holds `queue_lock` for as long as its client stays connected,
+and repeated requests for the file would take every thread of the log pool.
+
 **Test.** `known_issue_n30_blocked_read_of_a_failed_update_blocks_the_retry_of_another` replaces the file with a FIFO. A retry before the read gets 201, and one after it gets no response in 10 s.
