@@ -29,7 +29,7 @@ after(() => browser.close());
 export function testPage(name, runScenario, device = DESKTOP) {
   test(name, async (context) => {
     const page = await browser.newPage({ locale: "en-GB", timezoneId: "Asia/Kathmandu", ...device });
-    context.after(() => Promise.all([page.close(), repairTestnet()]));
+    context.after(() => Promise.all([page.close(), repairTestnet().then(deleteFailedUpdates)]));
     page.setDefaultTimeout(TIMEOUT_MS);
     /** @type {string[]} */
     const errors = [];
@@ -44,6 +44,13 @@ export function testPage(name, runScenario, device = DESKTOP) {
     await runScenario(page);
     assert.deepEqual(errors, []);
   });
+}
+
+/** A failed update would show the next test's page a fault. */
+async function deleteFailedUpdates() {
+  for (const { state, outbox_id } of (await localNode.fetchJson("/v1/outbox")).outbox) {
+    if (state === "failed") await localNode.fetchText(`/v1/outbox/${outbox_id}`, { method: "DELETE" });
+  }
 }
 
 /** @param {Page} page */
