@@ -128,7 +128,7 @@ The same checker read the commits from 2861ea1 to 2339369, again without running
 
 ## Changes after release 0.4.0
 
-An independent checker (model-labelled), which wrote none of the changes, read those from a069a57 on. It also read e81ed66 to 720d581 and 2339369 to a069a57, which had had no second reader.
+An independent checker (model-labelled), which wrote none of the changes, read those from a069a57 to 5906165. It also read e81ed66 to 720d581 and 2339369 to a069a57, which had had no second reader.
 It ran the tests that it corrected and the new tests of known issues. It did not undo a fix to see a test fail.
 
 ### The two earlier ranges
@@ -154,6 +154,7 @@ ordinary tests with the same or stricter assertions. `request_without_a_cursor_i
 | Expected failures that became tests: M10 (seeds), M20, M35 (two), M36 (corrupt records), M39, M41, N17, Q33, R25, R26, U23 to U25, U28 | Same or stricter assertions. |
 | M37 and the rest of M36 are expected failures again, and the test of a full backlog no longer asserts the disk usage (4f776e7) | Justified: that fix was undone, and the test of M37 has the assertion. The test of M36 also passed on a permanent stall, which is **corrected**. |
 | The promise check accepts `unverifiable_retry` (c5efef1) | **Weaker than the idempotency promise**: it tolerates the open bug U38, so the strict form would fail. It does so only after a disk loss that follows both the cited id and the first attempt, and has negative cases. |
+| The console's tests delete failed updates between cases; the test of N27 has larger old segments | Set-up only. The test of N27 now shows a more extreme case than the example in its row. |
 | Wire version 5, log format 5 | As strict. No released fixture changed, and format 4 and release 0.4.0 have upgrade tests. |
 
 ### Tests of known issues
