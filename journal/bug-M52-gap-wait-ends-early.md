@@ -22,3 +22,5 @@ with unequal retention were in order; three more runs failed their set-up on a l
 
 **Limits.** From reading, without a test: two heads whose timestamps differ by less than the offset that selects a route, or between which the sender's clock went back, can be ordered wrongly.
 After such a clock step and a disk loss, a lost message that follows a gap can lack its `late` mark.
+
+The id M54 was given to a tester's case of this bug on real processes.

@@ -1,4 +1,4 @@
-# N29: `failed_updates` counted an update that was published again
+# N29 (partly open): `failed_updates` counted an update that was published again
 
 **Found by** a tester of the latest fixes (model-labelled), on real processes. The fix of N25 exposed it, so no release has the false problem.
 
@@ -16,5 +16,5 @@ Finishing the request's task after a disconnection: a crash would still leave th
 
 **Cost.** Ten key lookups per second while a failed queued update exists. The count can be too high for about 0.1 s per failed update.
 
-**Limit.** A file stays if its message is pruned before the signer checks it, as under release 0.4.0. It then reads `failed` until it is deleted.
+**Open.** A file stays if its message is pruned before the signer checks it, as under release 0.4.0. It then reads `failed` until it is deleted (`known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed`).
 Matching by the key alone was rejected, because that could silently remove a failed update with other content.

@@ -18,3 +18,5 @@ two messages are two updates, and no message states the sender's limit.
 the two tests `queued_retry_finds_a_key_that_expires_*` failed before their fixes. The tester's scripts then showed one record at each node. `known_issue_u45_node_with_a_shorter_age_limit_repeats_a_retry_that_follows_its_original` shows the rest.
 
 **Cost.** One more read for each saved update that is signed again. As in release 0.4.0, an expired update that a node delivers after an equal, newer one is an alias there.
+
+The ids U43 and U44 were given to the first two symptoms.

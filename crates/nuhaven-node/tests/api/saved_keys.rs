@@ -269,3 +269,25 @@ fn expired_keys_do_not_fill_their_share_after_a_disk_loss() {
     assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT / 2), "precondition: a node with room publishes");
     assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT), "a new update gets keys_full");
 }
+
+/// Release 0.4.0 left the file if the client of the retry disconnected.
+#[test]
+#[should_panic(expected = "known issue N29")]
+fn known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed() {
+    let mut network = create_network();
+    network.nodes[0].start();
+    let query = format!("link={}", crate::network::UNKNOWN_ID);
+    let Receipt { outbox_id, .. } = create_request(&network.nodes[0], "reply", &query).expect_json(202);
+    network.start_stopped_nodes();
+    let node = &mut network.nodes[0];
+    wait_until("the update fails", || get_entry(node, &outbox_id).receipt.state == MessageState::Failed);
+    let path = crate::outbox::list_queue_files(node).remove(0);
+    let content = std::fs::read(&path).unwrap();
+    let saved: Receipt = create_request(node, "reply", "timeout_ms=50000").expect_json(201);
+    prune_message(node, &saved.id);
+    node.stop();
+    std::fs::write(path, content).unwrap();
+    network.start_stopped_nodes();
+    let response = network.nodes[0].get(&format!("/v1/outbox/{outbox_id}")).send().unwrap().text().unwrap();
+    assert!(!response.contains(r#""state":"failed""#), "known issue N29: {response}");
+}
