@@ -89,7 +89,9 @@ impl StoredOutbox {
         let mut queue = Queue::open(directory.clone())?;
         queue.min_new_number = engine.restore_queue_end(queue.get_end_number());
         for update in queue.list_updates().iter().filter(|update| update.is_waiting()) {
-            engine.restore_queued_timestamp(update.metadata.timestamp_micros);
+            for key_hash in update.metadata.bare_key_hash.into_iter().chain([update.key_hash]) {
+                engine.restore_queued_timestamp(key_hash, update.metadata.timestamp_micros);
+            }
         }
         let horizon = Horizon::open(directory.clone())?;
         engine.restore_queue_horizon(horizon.get_stored());

@@ -291,3 +291,21 @@ fn known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed() {
     let response = network.nodes[0].get(&format!("/v1/outbox/{outbox_id}")).send().unwrap().text().unwrap();
     assert!(!response.contains(r#""state":"failed""#), "known issue N29: {response}");
 }
+
+/// The fetched key is valid when another update is queued, and has expired at the restart.
+#[test]
+fn queued_update_keeps_no_expired_key_of_another_update() {
+    let (mut network, content, _) = create_network_with_content();
+    let key_hash = content.key_hash;
+    network.nodes[0].start();
+    create_request(&network.nodes[0], "other", "").expect_status(202);
+    let mut sender = Incarnation::new(&network, 0, 1);
+    sender.draft.timestamp_micros = compute_timestamp_micros(nuhaven_store::Config::new(1).max_age);
+    let message = sender.sign_content(content);
+    network.nodes[0].stop();
+    recover_messages(&mut network, &[message]);
+    network.nodes[0].stop();
+    let (mut writer, ..) =
+        nuhaven_store::open(network.nodes[0].file_system.clone(), nuhaven_store::Config::new(1)).unwrap();
+    assert!(writer.find_saved_key(key_hash, true).is_none());
+}

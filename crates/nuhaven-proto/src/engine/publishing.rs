@@ -122,8 +122,8 @@ impl Engine {
     }
 
     /// Records the timestamp of an update that an earlier process has queued. It must precede all input.
-    pub fn restore_queued_timestamp(&mut self, timestamp_micros: u64) {
-        self.publisher.min_queued_micros = self.publisher.min_queued_micros.min(timestamp_micros);
+    pub fn restore_queued_timestamp(&mut self, key_hash: KeyHash, timestamp_micros: u64) {
+        self.publisher.queued_timestamps.insert(key_hash, timestamp_micros);
     }
 
     /// Sets the last result of [`Self::find_queue_horizon`] in any earlier process. It must precede all input.

@@ -103,8 +103,10 @@ pub struct Publisher {
     /// Whether this process has recorded that another data directory was in use before it.
     is_restore_marked: bool,
     pub queue_horizon: Option<QueueHorizon>,
-    /// The lowest timestamp that a queued update can have.
-    pub min_queued_micros: u64,
+    /// The lowest timestamp of an update that this process queues.
+    min_queued_micros: u64,
+    /// The timestamps of the updates that earlier processes have queued.
+    pub queued_timestamps: BTreeMap<KeyHash, u64>,
     /// The messages that an earlier process has marked with [`Origin::Retired`].
     retired_ids: BTreeSet<MessageId>,
     outbox: Outbox,
@@ -158,6 +160,7 @@ impl Publisher {
             is_restore_marked: false,
             queue_horizon: None,
             min_queued_micros: now.unix_micros,
+            queued_timestamps: BTreeMap::new(),
             retired_ids: retired.map(|(reference, _)| reference.id).collect(),
             outbox: Outbox::default(),
             window: SendWindow::default(),

@@ -194,10 +194,12 @@ impl Publisher {
         let timestamp_micros =
             Some(header.timestamp_micros()).filter(|&micros| is_from_client || micros <= unix_micros);
         let key = SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros };
+        let queued_micros =
+            self.queued_timestamps.get(&key_hash).copied().unwrap_or(u64::MAX).min(self.min_queued_micros);
         // Expired keys of fetched messages would fill the share. A pending copy needs the key however old it is, and a
         // queued retry needs it if it was valid when that was accepted.
         if is_from_client
-            || !key.is_expired_at(unix_micros.min(self.min_queued_micros), log.storage.get_max_age_micros())
+            || !key.is_expired_at(unix_micros.min(queued_micros), log.storage.get_max_age_micros())
             || self.outbox.find_by_key(key_hash).is_some()
         {
             log.append(Record::SavedKey(key));
