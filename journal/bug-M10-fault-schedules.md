@@ -148,3 +148,19 @@ Each seed was traced in a build that logs every signature and delivery. The fixe
 
 Of the first 2698 schedules that finished, from seed 1400000, one had a violation. In 1401368, every node repeated a retry that was signed again behind its lost original ([U45](bug-U45-retry-repeats-update.md)).
 With only that fix applied, it passes. Its trace led to [U46](bug-U46-copy-of-retry-follows-its-original.md).
+
+## The series at 5906165
+
+Of the 10,000 schedules from seed 1500000, 9,999 finished and 7 had a violation. Seed 1507090 had not finished after 8 minutes of CPU time. Only the first row was traced.
+
+| Seed | Violation | At a069a57 | Test |
+|---|---|---|---|
+| 1502236 | 62 pending updates fail and stay undelivered, which is U26 | The same | `known_issue_u26_schedule_*` |
+| 1506122 | An update of an honest sender with an intact disk is marked `late`; the schedule has a roster fork | The same | `known_issue_m10_schedule_marks_*` |
+| 1507010 | An update is never confirmed; the schedule has a roster fork | The same | `known_issue_m10_schedule_never_*` |
+| 1504634 | A delivery is 0.34 s late | Passes | `known_issue_m10_schedule_is_late_*` |
+| 1505135 | 0.03 s late | Passes, with 0.03 s to spare | None |
+| 1509897 | 0.20 s late | Late too | None |
+| 1500286 | 1.35 s late, at 94 nodes | Not run | None; it takes over 9 minutes in a test build |
+
+These tests name seeds, so an unrelated change of timing can also end their failure.

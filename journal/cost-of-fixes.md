@@ -37,3 +37,16 @@ The same command and method, on a host with the same processor. Every run delive
 
 Other tenants delayed the first old run. Against the other two, the new code takes about 7% more CPU per delivery, which three runs cannot confirm.
 The p99 varies too much to show a change. The other costs are wire version 4, log format 4, the 429 `keys_full`, and the waits that each bug's entry names.
+
+## The message path in 0.5.0
+
+The same command and method. Every run delivered all 19,983 messages everywhere without a violation.
+
+| Commit | CPU per delivery, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| c2e6028 (0.2.0) | 89.4, 87.4, 85.8 | 755, 745, 744 | 2,097, 2,599, 2,135 |
+| 5906165 | 86.9, 84.7, 93.7 | 697, 695, 714 | 2,954, 1,871, 2,756 |
+
+The CPU cost is unchanged within these runs. The median p99 is 29% higher, but the ranges overlap, as they did in the other direction for 0.4.0. An earlier series of the same
+commits kept only the nodes' total CPU time: 99, 98 and 89 s against 97, 99 and 103 s. The other costs are wire version 5, log format 5, up to a fifth of a small size limit for remembered
+updates, and the waits that each bug's entry names.
