@@ -58,3 +58,8 @@ The test is `pruned_history_beyond_the_size_limit_is_transferred_about_once`. Wi
 
 Messages that arrive before those that they cite keep the backlog full, so a node mostly still fetches an eighth of its limit per round trip: 9 MB/s with 8 MiB and 120 ms.
 More in flight could exceed the limit whenever one response is withheld. The test is `known_issue_m19_small_size_limit_bounds_the_bytes_fetched_per_round_trip`.
+
+## The promise check at cc4d7b7
+
+One valid run of the documented command, on an otherwise quiet host, with 35,356 messages. It fails: a wiped node with 16 MiB took 9.9 s to become ready and 10.4 s for its slowest delivery,
+against 10.3 s at 0.4.0. The partial fix therefore does not help this case, whose cause was not traced. No other promise had a violation, and the 18 order reports of 0.4.0 did not recur.
