@@ -151,7 +151,7 @@ With only that fix applied, it passes. Its trace led to [U46](bug-U46-copy-of-re
 
 ## The series at 5906165
 
-Of the 10,000 schedules from seed 1500000, 9,999 finished and 7 had a violation. Seed 1507090 had not finished after 8 minutes of CPU time. Only the first row was traced.
+Of the 10,000 schedules from seed 1500000, 8 had a violation. Only the first row was traced.
 
 | Seed | Violation | At a069a57 | Test |
 |---|---|---|---|
@@ -161,6 +161,7 @@ Of the 10,000 schedules from seed 1500000, 9,999 finished and 7 had a violation.
 | 1504634 | A delivery is 0.34 s late | Passes | `known_issue_m10_schedule_is_late_*` |
 | 1505135 | 0.03 s late | Passes, with 0.03 s to spare | None |
 | 1509897 | 0.20 s late | Late too | None |
+| 1507090 | A delivery takes 19 s, at 110 nodes | Not run | None; it takes about 20 minutes of CPU time |
 | 1500286 | 1.35 s late, at 94 nodes | Not run | None; it takes over 9 minutes in a test build |
 
 These tests name seeds, so an unrelated change of timing can also end their failure.
