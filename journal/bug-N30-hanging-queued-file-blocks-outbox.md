@@ -1,13 +1,16 @@
-# N30: one hanging read of a failed update blocks the other queue operations
+# N30: one hanging read of a failed update blocked the other queue operations
 
-**Found by** a tester of the node (model-labelled), on real processes. **Open.** The fix of [N26](bug-N26-hanging-file-blocks-requests.md) caused it, and release 0.4.0 does not have it.
+**Found by** a tester of the node (model-labelled), on real processes. The fix of [N26](bug-N26-hanging-file-blocks-requests.md) caused it, and release 0.4.0 does not have it.
 
 **Symptom.** Two queued updates had failed, and the file of one hung. A client requested it and disconnected. The node reported `cut_off` although new updates got 201, and the retry of the other update got no response.
-Nothing is lost or reordered.
+Nothing was lost or reordered.
 
-**Cause.** The outbox pool has one thread, and `read_queued_payload` uses it. The retry then waits for that thread in `remove_failed_update`, while it holds `queue_lock`.
+**Cause.** The outbox pool has one thread, and `read_queued_payload` used it, under `queue_lock`. A `DELETE` read the file in the same way.
 
-**Tried.** With that read in the log pool, the test's retry gets 201. The change was not kept, and by reading it is incomplete: `read_queued_payload` also holds `queue_lock` for as long as its client stays connected,
-and repeated requests for the file would take every thread of the log pool.
+**Fix.** Both requests read the file in a pool of their own, without `queue_lock`, and then check that the update is still the queue's entry. One file takes at most one thread, however often it is requested.
 
-**Test.** `known_issue_n30_blocked_read_of_a_failed_update_blocks_the_retry_of_another` replaces the file with a FIFO. A retry before the read gets 201, and one after it gets no response in 10 s.
+**Rejected.** Reading in the log pool: repeated requests would take all of its threads, and hanging reads of the log would block the queue.
+
+**Test.** `blocked_read_of_a_failed_update_delays_no_other_update` replaces the file with a FIFO. It asserts what the expected-failure test did, and also the state `ready` and a `GET` and `DELETE` of another update.
+
+**Cost.** Up to four more threads. Four hanging files exhaust the pool, and the node then reports `cut_off`, as it does for the log. The hanging update itself cannot be deleted until its read ends.

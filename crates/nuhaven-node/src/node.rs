@@ -23,7 +23,8 @@ use crate::server::{self, Server};
 
 /// Every file operation may hang, so the roster backup has one more thread, and work that needs no file has another.
 /// All but the first start on demand.
-const MAX_REPLAY_THREADS: usize = driver::LOG_READ_THREAD_COUNT + driver::OUTBOX_THREAD_COUNT + 2;
+const MAX_REPLAY_THREADS: usize =
+    driver::LOG_READ_THREAD_COUNT + driver::QUEUE_READ_THREAD_COUNT + driver::OUTBOX_THREAD_COUNT + 2;
 
 /// What a test driver may substitute.
 pub struct Hooks {

@@ -112,7 +112,7 @@ pub fn create_router(
         .layer(middleware::from_fn_with_state(api, handle_request))
 }
 
-/// Runs `function` off the HTTP thread. File operations go through [`Handle::read_log`] or [`Handle::access_outbox`].
+/// Runs `function` off the HTTP thread. File operations go through a pool of [`Handle`], such as [`Handle::read_log`].
 pub async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(function).await.expect("the blocking task neither panics nor is cancelled")
 }

@@ -1,5 +1,5 @@
 //! Runs the file operations of HTTP tasks. Each pool has its own thread limit, so that operations which hang in one
-//! leave threads for the other, and for work that needs no file.
+//! leave threads for the others, and for work that needs no file.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,6 +11,7 @@ use super::Clock;
 use crate::api::run_blocking;
 
 pub const LOG_READ_THREAD_COUNT: usize = 4;
+pub const QUEUE_READ_THREAD_COUNT: usize = LOG_READ_THREAD_COUNT;
 pub const OUTBOX_THREAD_COUNT: usize = 1;
 
 pub struct FilePool {

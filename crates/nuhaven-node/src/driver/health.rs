@@ -19,7 +19,7 @@ pub struct Health {
     /// The start of the read that the lookup thread is running. Deliveries can wait for it.
     pub lookup_start_time: Option<Duration>,
     /// One blocked operation is a problem. A pool whose threads are all blocked counts as a blocked disk.
-    pub file_pools: [Arc<FilePool>; 2],
+    pub file_pools: [Arc<FilePool>; 3],
 }
 
 impl Health {

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, anyhow};
 pub use event_loop::{EventLoop, Snapshot};
 use file_pool::FilePool;
-pub use file_pool::{LOG_READ_THREAD_COUNT, OUTBOX_THREAD_COUNT};
+pub use file_pool::{LOG_READ_THREAD_COUNT, OUTBOX_THREAD_COUNT, QUEUE_READ_THREAD_COUNT};
 pub use health::STALL_TIMEOUT;
 use health::{Health, MAX_PROGRESS_INTERVAL};
 use nuhaven_client::types::Heartbeat;
@@ -111,6 +111,11 @@ impl Handle {
         }
     }
 
+    /// Runs `read`, which reads a queued update for a client, off the HTTP thread and the thread that changes the outbox.
+    pub async fn read_queue<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
+        self.shared.queue_read_pool.run_operation(read).await
+    }
+
     /// Runs `operation`, which uses files of the outbox directory, off the HTTP thread.
     pub async fn access_outbox<T: Send + 'static>(&self, operation: impl FnOnce() -> T + Send + 'static) -> T {
         self.shared.outbox_pool.run_operation(operation).await
@@ -200,6 +205,7 @@ pub fn start(
     clock: Clock,
 ) -> Result<(Handle, Threads)> {
     let log_pool = FilePool::new("a client's read of the log", LOG_READ_THREAD_COUNT, clock);
+    let queue_read_pool = FilePool::new("a client's read of a queued update", QUEUE_READ_THREAD_COUNT, clock);
     let outbox_pool = FilePool::new("a file operation in the outbox directory", OUTBOX_THREAD_COUNT, clock);
     let shared = Arc::new(Shared {
         waker: Waker::new()?,
@@ -214,12 +220,13 @@ pub fn start(
         clock,
         health: parking_lot::Mutex::new(Health {
             lookup_start_time: None,
-            file_pools: [log_pool.clone(), outbox_pool.clone()],
+            file_pools: [log_pool.clone(), queue_read_pool.clone(), outbox_pool.clone()],
             snapshot: Snapshot::new(protocol.engine(), &endpoint, clock.origin.elapsed()),
             disk_progress_time: Some(clock.origin.elapsed()),
         }),
         log_end: watch::Sender::new(reader.get_end_cursor()),
         log_pool,
+        queue_read_pool,
         outbox_pool,
     });
     let (jobs, job_receiver) = mpsc::channel(MAX_QUEUED_JOBS);
@@ -255,6 +262,7 @@ struct Shared {
     health: parking_lot::Mutex<Health>,
     log_end: watch::Sender<Cursor>,
     log_pool: Arc<FilePool>,
+    queue_read_pool: Arc<FilePool>,
     outbox_pool: Arc<FilePool>,
 }
 

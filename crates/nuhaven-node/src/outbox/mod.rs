@@ -174,44 +174,82 @@ impl Outbox {
         self.queue.list_updates()
     }
 
-    /// Returns `None` if `update` has left the queue.
+    /// Returns `None` if `update` has left the queue or was replaced.
     pub async fn read_queued_payload(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> ApiResult<Option<Bytes>> {
-        let (_guard, outbox) = (self.queue_lock.lock().await, self.clone());
-        self.handle
-            .access_outbox(move || {
-                let Some(update) = outbox.find_queued(update.outbox_id) else { return Ok(None) };
-                match outbox.queue.read_payload(&update) {
-                    Err(error)
-                        if update.is_waiting() || is_read_error(&error) && update.source != Source::DamagedFile =>
-                    {
-                        Err(create_damage_error(&error, &update.get_file_name()))
-                    }
-                    // The error of a failed update reports the damage.
-                    result => Ok(Some(result.unwrap_or_default())),
-                }
-            })
-            .await
+        match self.read_payload_for_client(update.clone()).await {
+            None => Ok(None),
+            Some(Err(error))
+                if update.is_waiting() || is_read_error(&error) && update.source != Source::DamagedFile =>
+            {
+                Err(create_damage_error(&error, &update.get_file_name()))
+            }
+            // The error of a failed update reports the damage.
+            Some(result) => Ok(Some(result.unwrap_or_default())),
+        }
+    }
+
+    /// Reads without `queue_lock`, so that a file which hangs delays no other update. Returns `None` if `update` has
+    /// left the queue or was replaced.
+    async fn read_payload_for_client(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> Option<io::Result<Bytes>> {
+        let (read_guard, outbox, queued) = (update.read_lock.clone().lock_owned().await, self.clone(), update.clone());
+        let read = self.handle.read_queue(move || {
+            let _read_guard = read_guard;
+            outbox.queue.read_payload(&queued)
+        });
+        let result = read.await;
+        // A change removes or renames the file before it updates the index.
+        let _guard = if result.is_err() { Some(self.queue_lock.lock().await) } else { None };
+        self.queue.is_current(&update).then_some(result)
     }
 
     /// Removes the queued or failed update with the outbox id `id`. Returns `None` if it is neither.
     pub async fn discard_update(self: &Arc<Self>, id: MessageId) -> ApiResult<Option<Deletion>> {
-        self.change_queue(async move |outbox| {
-            check_storage(&outbox.handle)?;
-            let deletion = outbox.discard_queued(id).await?;
-            let batch = outbox.handle.call(move |event_loop| {
-                let key_hash = find_failed(event_loop.engine(), id)?.key_hash;
-                event_loop.engine().discard_failed(key_hash)
+        loop {
+            let mut queued = None;
+            if let Some(update) = self.find_queued(id) {
+                let Some(payload) = self.read_payload_for_client(update.clone()).await else { continue };
+                queued = Some((update, payload));
+            }
+            let change = self.change_queue(async move |outbox| {
+                // Another change may have come between the read and `queue_lock`.
+                let current = outbox.find_queued(id);
+                if current.as_ref().map(Arc::as_ptr) != queued.as_ref().map(|(update, _)| Arc::as_ptr(update)) {
+                    return Ok(None);
+                }
+                outbox.discard_read_update(id, queued).await.map(Some)
             });
-            let Some(batch) = batch.await? else { return Ok(deletion) };
-            wait_until_durable(&outbox.handle, batch).await.map(|()| Some(Deletion::OutcomeUnknown))
-        })
-        .await
+            if let Some(deletion) = change.await? {
+                return Ok(deletion);
+            }
+        }
     }
 
-    /// Returns `None` if the update is not in the queue, or is signed.
-    async fn discard_queued(self: &Arc<Self>, id: MessageId) -> ApiResult<Option<Deletion>> {
-        let Some(update) = self.find_queued(id) else { return Ok(None) };
-        let (payload, outbox, queued) = (self.read_payload(update.clone()).await, self.clone(), update.clone());
+    /// The caller must hold `queue_lock`. `queued` is the queue's entry for `id`, with its payload.
+    async fn discard_read_update(
+        self: &Arc<Self>,
+        id: MessageId,
+        queued: Option<(Arc<QueuedUpdate>, io::Result<Bytes>)>,
+    ) -> ApiResult<Option<Deletion>> {
+        check_storage(&self.handle)?;
+        let deletion = match queued {
+            Some((update, payload)) => self.discard_queued(update, payload).await?,
+            None => None,
+        };
+        let batch = self.handle.call(move |event_loop| {
+            let key_hash = find_failed(event_loop.engine(), id)?.key_hash;
+            event_loop.engine().discard_failed(key_hash)
+        });
+        let Some(batch) = batch.await? else { return Ok(deletion) };
+        wait_until_durable(&self.handle, batch).await.map(|()| Some(Deletion::OutcomeUnknown))
+    }
+
+    /// Returns `None` if `update` is signed.
+    async fn discard_queued(
+        self: &Arc<Self>,
+        update: Arc<QueuedUpdate>,
+        payload: io::Result<Bytes>,
+    ) -> ApiResult<Option<Deletion>> {
+        let (outbox, queued) = (self.clone(), update.clone());
         let search = read_engine(&self.handle, move |engine| {
             let mut content = queued.to_content(payload.ok()?);
             let copy = outbox.find_signed_copy(engine, &queued, &mut content).ok()?;
@@ -289,7 +327,8 @@ impl Outbox {
         let (number, payload_size) = (self.queue.get_next_number(key_hash, payload.len())?, payload.len());
         let timestamp_micros = self.handle.call(|event_loop| event_loop.now().unix_micros).await?;
         let metadata = Metadata { timestamp_micros, links, content_type, payload_size, error: None, bare_key_hash };
-        let update = QueuedUpdate { number, key_hash, outbox_id, metadata, source: Source::Request };
+        let update =
+            QueuedUpdate { number, key_hash, outbox_id, metadata, source: Source::Request, read_lock: Arc::default() };
         self.save_horizon().await?;
         let result = self.change_files(move |outbox| outbox.queue.write_update(update, &payload)).await;
         result.map(|()| accepted).map_err(|_| create_unknown_outcome_error("storage failed"))

@@ -41,6 +41,8 @@ pub struct QueuedUpdate {
     pub outbox_id: MessageId,
     pub metadata: Metadata,
     pub source: Source,
+    /// Held by a client's read, so that a file which hangs takes one thread.
+    pub read_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Where this process has a queued update from.
@@ -112,6 +114,11 @@ impl Queue {
     pub fn find_update(&self, key_hash: KeyHash) -> Option<Arc<QueuedUpdate>> {
         let index = self.index.lock();
         index.updates.get(&(*index.numbers.get(&key_hash)?, key_hash)).cloned()
+    }
+
+    /// Returns whether `update` has been neither removed nor replaced.
+    pub fn is_current(&self, update: &Arc<QueuedUpdate>) -> bool {
+        self.find_update(update.key_hash).is_some_and(|current| Arc::ptr_eq(&current, update))
     }
 
     pub fn list_updates(&self) -> Vec<Arc<QueuedUpdate>> {
@@ -266,5 +273,6 @@ pub fn parse_file_name(name: &str) -> Option<QueuedUpdate> {
         outbox_id: create_key_only_id(key_hash),
         metadata: Metadata::default(),
         source,
+        read_lock: Arc::default(),
     })
 }

@@ -68,7 +68,7 @@ impl Outbox {
         wait_until_durable(&self.handle, published.batch).await?;
         let remove_file = move |outbox: &Self| {
             // A request may have replaced `update` since the search.
-            let current = outbox.queue.find_update(update.key_hash).filter(|current| Arc::ptr_eq(current, &update));
+            let current = Some(update).filter(|update| outbox.queue.is_current(update));
             outbox.queue.remove_updates(current.as_slice())
         };
         self.change_queue(async move |outbox| outbox.change_files(remove_file).await).await

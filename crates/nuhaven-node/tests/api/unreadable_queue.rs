@@ -2,7 +2,8 @@
 
 use std::{fs, path::Path, process::Command, time::Duration};
 
-use nuhaven_client::types::{MessageState, Receipt, Status};
+use nuhaven_client::types::{MessageState, NodeState, Receipt, Status};
+use reqwest::Method;
 
 use crate::network::{Node, RequestExt, wait_until};
 use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts, read_texts, start_recovering_node};
@@ -70,11 +71,10 @@ fn removing_an_unreadable_file_fails_only_its_update() {
 
 /// A FIFO replaces the file of one failed update, so the node's `open` blocks until the test opens the write end.
 #[test]
-#[should_panic(expected = "known issue N30")]
-fn known_issue_n30_blocked_read_of_a_failed_update_blocks_the_retry_of_another() {
+fn blocked_read_of_a_failed_update_delays_no_other_update() {
     let mut network = start_recovering_node();
     let query = format!("link={}", "ab".repeat(32));
-    let ids = ["blocked", "control", "retried"]
+    let ids = ["blocked", "control", "retried", "deleted"]
         .map(|text| create_request(&network.nodes[0], text, &query).expect_json::<Receipt>(202).outbox_id);
     network.start_stopped_nodes();
     let node = &network.nodes[0];
@@ -86,15 +86,21 @@ fn known_issue_n30_blocked_read_of_a_failed_update_blocks_the_retry_of_another()
     assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
     create_request(node, "control", "").expect_status(201);
 
-    // A client that disconnects before its read has started cancels it, so the request is repeated.
+    // A client that disconnects before its read has started cancels it, so the requests are repeated.
+    let [blocked_path, deleted_path] = [&ids[0], &ids[3]].map(|id| format!("/v1/outbox/{id}"));
     wait_until("a blocked read", || {
-        node.get(&format!("/v1/outbox/{}", ids[0])).timeout(Duration::from_secs(1)).send().unwrap_err();
+        for method in [Method::GET, Method::DELETE] {
+            node.request(method, &blocked_path).timeout(Duration::from_millis(500)).send().unwrap_err();
+        }
         let status: Status = node.get("/v1/status").expect_json(200);
         status.problems.iter().any(|problem| problem.kind == "disk_stalled")
     });
-    let retry = create_request(node, "retried", "").timeout(Duration::from_secs(10)).send();
+    let status: Status = node.get("/v1/status").expect_json(200);
+    let requests =
+        [create_request(node, "retried", ""), node.get(&deleted_path), node.request(Method::DELETE, &deleted_path)];
+    let status_codes = requests
+        .map(|request| request.timeout(Duration::from_secs(10)).send().ok().map(|response| response.status().as_u16()));
     let _write_end = fs::File::options().read(true).write(true).open(&path).unwrap();
     fs::remove_file(&path).unwrap();
-    assert!(!retry.as_ref().is_err_and(reqwest::Error::is_timeout), "known issue N30: the retry gets no response");
-    assert_eq!(retry.unwrap().status(), 201);
+    assert_eq!((status.state, status_codes), (NodeState::Ready, [Some(201), Some(200), Some(204)]));
 }
