@@ -1,4 +1,4 @@
-//! The data directories of two nodes, as the programs of releases 0.2.0 to 0.4.0 wrote them.
+//! The data directories of two nodes, as the programs of releases 0.2.0 to 0.5.0 wrote them.
 //!
 //! `receipts.json` has the responses, by the text that is both payload and idempotency key.
 //!
@@ -14,6 +14,7 @@
 //! `release-0.4.0` has the same updates without the undelivered copy, and only the release's program wrote it. Node 1 signed
 //! "signed twice" again after a roster change, and node 0 "signed again" before "saved". `earlier-ids.json` has their first
 //! ids. A start with `max_size_mib = 1` pruned the first segment, and only node 1 closed another segment afterwards.
+//! `release-0.5.0` was made in the same way, and neither node has a closed segment.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -35,6 +36,7 @@ use crate::outbox_states::{Backup, read_messages};
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.2.0");
 const RELEASE_0_3_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.3.0");
 const RELEASE_0_4_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.4.0");
+const RELEASE_0_5_0_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.5.0");
 
 fn load_network(fixture: &Path) -> Network {
     // Opening a data directory locks it, also for reading.
@@ -139,7 +141,15 @@ fn pruned_update_of_release_0_3_0_matches_its_undelivered_copy() {
 
 #[test]
 fn pruned_update_of_release_0_4_0_matches_a_later_copy() {
-    let fixture = Path::new(RELEASE_0_4_0_DIRECTORY);
+    check_later_copy(Path::new(RELEASE_0_4_0_DIRECTORY));
+}
+
+#[test]
+fn pruned_update_of_release_0_5_0_matches_a_later_copy() {
+    check_later_copy(Path::new(RELEASE_0_5_0_DIRECTORY));
+}
+
+fn check_later_copy(fixture: &Path) {
     let receipts: BTreeMap<String, Receipt> = read_json(&fixture.join("receipts.json"));
     let outbox_id: MessageId = receipts["signed twice"].outbox_id.parse().unwrap();
     check_pruned_update(fixture, |network, _| {
@@ -186,7 +196,15 @@ fn data_directory_of_release_0_3_0_opens_whole() {
 
 #[test]
 fn data_directory_of_release_0_4_0_opens_whole() {
-    let fixture = Path::new(RELEASE_0_4_0_DIRECTORY);
+    check_data_directory_with_earlier_ids(Path::new(RELEASE_0_4_0_DIRECTORY));
+}
+
+#[test]
+fn data_directory_of_release_0_5_0_opens_whole() {
+    check_data_directory_with_earlier_ids(Path::new(RELEASE_0_5_0_DIRECTORY));
+}
+
+fn check_data_directory_with_earlier_ids(fixture: &Path) {
     let earlier_ids: BTreeMap<String, String> = read_json(&fixture.join("earlier-ids.json"));
     check_data_directory(fixture, |network, receipts| {
         assert_eq!(get_entry(&network.nodes[0], &earlier_ids["signed again"]).receipt, receipts["signed again"]);
