@@ -1,4 +1,4 @@
-# R29 (open): nobody reports a fork that rotates the key of its only node
+# R29: nobody reported a fork that rotates the key of its only node
 
 **Found by** a tester of the operator's tools (model-labelled), on real processes.
 
@@ -7,7 +7,12 @@
 
 **Cause.** The two sides have no session. A rejection introduces a key only for a higher version, and carries no digest.
 
-**Possible fix**, not built. Accept an introduction of an equal version, and request its manifest. That informs only the majority, since the other side's keys are all listed at the forked node.
-Informing it too needs a digest in the rejection, which changes the wire format.
+**Fix.** A member keeps the key that a rejection names for its own version, and accepts a roster-only session once that key authenticates an initiation of the peer. It requests the manifest.
+If the signatures prove a fork, it sends an advertisement and its own manifest, which the forked node checks in the same way. No packet format changes.
 
-**Test.** `known_issue_r29_fork_that_rotates_the_key_of_its_only_node_is_not_reported`.
+Initiating with the named key, as for a newer version, was rejected by reading. Another federation or member at the peer's address names a key for an equal version too,
+and each attempt would reset the `key_mismatch` diagnosis. An initiation's MAC covers the federation and the sender.
+
+**Tests.** `both_sides_report_a_fork_that_rotates_the_key_of_its_only_node`, which also ends the fork, and `key_of_an_equal_version_is_used_only_for_its_own_initiation_and_carries_no_message`.
+
+**Cost.** At most one more key exchange per failed handshake attempt. During such a fork the session is opened every few seconds, so the forked node no longer reports `key_mismatch`. On real processes, all five nodes reported `roster_fork` within 14 s, and at every reading for a minute.

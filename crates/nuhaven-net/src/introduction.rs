@@ -3,6 +3,9 @@
 //! That member names its roster version and transport key: in a rejection if this node knows its address, and otherwise in
 //! an *invitation*, which answers this node's rejection. Nothing vouches for them, so a session with that key carries only
 //! requests for rosters and their responses, which the authorities' signatures authenticate.
+//!
+//! A rejection that names this node's own version shows a possible fork. The engine then requests the peer's manifest, and
+//! answers a validly signed one with its own.
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::roster::RosterPacket;
@@ -13,7 +16,7 @@ use crate::context::Context;
 use crate::socket::Route;
 use crate::wire;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Introduction {
     pub roster_version: u16,
     pub transport_key: [u8; 32],
@@ -52,6 +55,10 @@ pub fn is_roster_request(class: Class, packet: &[u8]) -> bool {
         decode_roster_packet(class, packet),
         Some(RosterPacket::GetManifest { .. } | RosterPacket::GetChunk { .. })
     )
+}
+
+pub fn is_fork_notice(class: Class, packet: &[u8]) -> bool {
+    matches!(decode_roster_packet(class, packet), Some(RosterPacket::Advertisement { .. } | RosterPacket::Manifest(_)))
 }
 
 pub fn is_roster_response(class: Class, packet: &[u8]) -> bool {

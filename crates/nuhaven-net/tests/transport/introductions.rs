@@ -44,6 +44,21 @@ fn introduced_key_carries_only_roster_requests_and_their_responses() {
 }
 
 #[test]
+fn key_of_an_equal_version_is_used_only_for_its_own_initiation_and_carries_no_message() {
+    let mut network = Network::new(2, Config::default(), 0);
+    network.edit_member(1, |member| member.keys = create_key(9).public_keys());
+    network.start_node(1, &create_key(9), get_address(1));
+    assert!(!network.try_delivery(0, 1, 2500));
+    assert_eq!(network.get_counters(0).handshakes, 0);
+    assert!(!network.try_delivery(1, 0, 2000));
+    let advertisement = Packet::Roster(RosterPacket::Advertisement { version: network.roster.version }).encode();
+    assert_eq!(network.delivered, [(1, 0, Class::Control, advertisement)]);
+    network.edit_member(1, |member| member.keys = create_key(1).public_keys());
+    network.restart_node(1);
+    network.assert_delivery(1, 0, 1000);
+}
+
+#[test]
 fn listed_key_connects_again_after_a_false_introduction() {
     let mut network = start_with_rotated_peer();
     network.edit_member(1, |member| member.keys = create_key(1).public_keys());

@@ -51,7 +51,7 @@ pub enum RosterPacket {
         index: u16,
         bytes: Bytes,
     },
-    /// The version of a peer whose key this node does not know yet.
+    /// The version of a peer whose key this node does not know yet, or that does not know this node's key.
     Advertisement {
         version: u16,
     },
@@ -105,6 +105,8 @@ struct Peer {
     version: u16,
     is_response_pending: bool,
     is_predecessor_requested: bool,
+    /// Whether it has advertised the current version without a digest. It then cannot request this node's manifest.
+    needs_fork_notice: bool,
     backoff_exponent: u32,
     next_request: Duration,
 }
@@ -188,14 +190,16 @@ impl RosterSync {
         frontier: &Frontier,
     ) -> Vec<SignedRoster> {
         match packet {
-            RosterPacket::GetManifest { version } => self.send_response(now, peer, || {
-                let manifest = Manifest::clone(&history.get_signed(version)?.manifest);
-                Some((encode_value(&manifest).len(), RosterPacket::Manifest(Box::new(manifest))))
-            }),
+            RosterPacket::GetManifest { version } => self.send_manifest(now, peer, version, history),
             RosterPacket::GetChunk { version, index } => self.send_response(now, peer, || {
                 let bytes = Bytes::from(encode_value(history.get_signed(version)?.get_chunk(index.into())?));
                 Some((bytes.len(), RosterPacket::Chunk { version, index, bytes }))
             }),
+            // With equal versions, a key is unknown only across a fork.
+            RosterPacket::Advertisement { version } if version == history.current_version() => {
+                self.request_manifest(now, peer, version, version);
+                self.peers.entry(peer).or_default().needs_fork_notice = true;
+            }
             RosterPacket::Advertisement { version } => self.handle_advertisement(now, peer, version, history),
             RosterPacket::Manifest(manifest) => self.handle_manifest(now, peer, *manifest, history),
             RosterPacket::Chunk { version, index, bytes } => {
@@ -217,6 +221,13 @@ impl RosterSync {
             self.transfers.iter_mut().for_each(|(_, transfer)| transfer.poll_requests(now, &mut self.packets));
         }
         std::mem::take(&mut self.packets)
+    }
+
+    fn send_manifest(&mut self, now: Duration, peer: MemberId, version: u16, history: &RosterHistory) {
+        self.send_response(now, peer, || {
+            let manifest = Manifest::clone(&history.get_signed(version)?.manifest);
+            Some((encode_value(&manifest).len(), RosterPacket::Manifest(Box::new(manifest))))
+        });
     }
 
     /// Queues the result of `create_response`, a size and a packet, unless `peer` has reached a limit.
@@ -257,6 +268,11 @@ impl RosterSync {
                 let seen = if is_current { &mut self.current_fork } else { &mut self.outdated_fork };
                 let fork = RosterFork { version, held_hash: held.hash(), other_hash: hash };
                 record_fork(seen, now, history, fork, peer_version);
+                if std::mem::take(&mut state.needs_fork_notice) {
+                    // The advertisement makes the peer expect the manifest.
+                    self.packets.push((peer, RosterPacket::Advertisement { version }));
+                    self.send_manifest(now, peer, version, history);
+                }
             }
             return;
         }

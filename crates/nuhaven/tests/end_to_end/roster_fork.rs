@@ -1,7 +1,6 @@
 //! A node that has accepted another roster than its peers.
 
 use std::fs;
-use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -74,8 +73,7 @@ fn forked_node_starts_with_a_rotated_key_and_sends_its_pending_update() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R29")]
-fn known_issue_r29_fork_that_rotates_the_key_of_its_only_node_is_not_reported() {
+fn both_sides_report_a_fork_that_rotates_the_key_of_its_only_node() {
     let testnet = start_testnet();
     let key = testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
     sign_edit(&testnet, "minority", &format!("rotate --name node-0000 --public-key {key}"));
@@ -85,11 +83,15 @@ fn known_issue_r29_fork_that_rotates_the_key_of_its_only_node_is_not_reported() 
     fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("testnet/node-0000/node.key")).unwrap();
     fs::copy(testnet.resolve_path("minority"), testnet.nodes[0].data_directory.with_added_extension("roster")).unwrap();
     let _node = testnet.spawn_client(0, "run");
-    let has_fork = |index| testnet.spawn_client(index, "status").expect_success().read_stdout().contains("roster_fork");
-    wait_for_status(&testnet, 0, |text| text.contains("key_mismatch") || text.contains("roster_fork"));
-    let deadline = Instant::now() + Duration::from_secs(20);
-    wait_until("a node reports the fork, or the deadline", || (0..5).any(has_fork) || Instant::now() >= deadline);
-    assert!((0..5).any(has_fork), "known issue R29: no node reports the fork");
+    (0..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("roster_fork: ")));
+    assert_ne!(testnet.spawn_client(0, "status --json").expect_json()["state"], "ready");
+    let mut ids = vec![testnet.publish_message(1, b"during the fork")];
+    apply_edit(&testnet, 1, "majority", &format!("rotate --name node-0000 --public-key {key}"));
+    for index in 0..5 {
+        wait_for_status(&testnet, index, |text| text.contains("version 3,") && !text.contains("roster_fork"));
+    }
+    ids.push(testnet.publish_message(0, b"after the fork"));
+    assert_eq!(testnet.wait_for_deliveries(0, 2).read_fields("id"), ids);
 }
 
 fn start_testnet() -> Testnet {
