@@ -1,6 +1,6 @@
-# R37: stranded replies of two senders spread one at a time
+# R37: stranded replies of two senders spread one in 7 s
 
-**Found by** a tester of the core (model-labelled), on real processes. **Open.** Release 0.4.0 has it too.
+**Found by** a tester of the core (model-labelled), on real processes. Release 0.4.0 has it too.
 
 **Symptom.** Two senders saved 30 alternating replies, and a roster change revoked the other holders. After 90 s another member had 11 of them, and a new update was still pending.
 Without the links, the tester had all updates after 20 s. Nothing is lost or reordered.
@@ -8,11 +8,14 @@ Without the links, the tester had all updates after 20 s. Nothing is lost or reo
 **Cause.** Each copy cites the other sender's stranded original. Once it is first in the outbox, its sender waits 3 s for echoes and 10 s for the sample's answers, although it has found that chain stranded before.
 The bypass can then replace only the links whose copies are delivered, which is one. Each sender therefore advances by one reply in about 13 s.
 
-**Considered, by reading only.** No fix was built.
+**Fix.** The sender remembers the chains of other senders that a check has found stranded, until its outbox is empty. While its first pending message is part of a bypass and has no echo quorum,
+it signs again as soon as each link into those chains has a delivered copy. The holders may have returned since the check, so such a bypass only replaces links, and fails no update for them.
 
-| Option | Why it is no small change |
-|---|---|
-| Remember the stranded chains, and bypass as soon as the cited copy is delivered | Each bypass signs the whole outbox again, so 500 replies take about 60,000 signatures and log records, then without a pause. The finding also goes stale if holders return |
-| Sign a copy only once the copies of its links are delivered | It avoids the repeated signing. But the outbox is one signed chain, so the remaining saved updates and all later ones would need a durable, unsigned queue |
+**Not built.** Signing a copy only once its links have copies would avoid the repeated signing, but needs a durable, unsigned queue for the remaining saved updates and all later ones.
 
-**Test.** `known_issue_r37_stranded_replies_of_two_senders_spread_one_at_a_time`: 7 of 30 replies spread in a minute, and all 30 updates without links.
+**Tests.** `stranded_conversation_of_two_senders_spreads_within_a_minute` had 7 of 30 replies before. In it, two checks now take 24 s, and then three replies spread per second.
+`new_reply_to_a_stranded_conversation_waits_for_the_copy_of_its_link` and the two tests `stranded_conversation_keeps_its_order_*` add a new reply, restarts, another member's disk loss,
+a roster change, a partition and returning holders. On 30 real processes of a debug build on a busy machine, all members had the 30 replies and a new update after 58 s. With release 0.5.0 they had 11 after 90 s.
+
+**Cost.** As before, each step signs the whole outbox again in a new incarnation, so 500 replies take about 60,000 signatures and log records, by calculation. That work is no longer spread over an hour.
+A conversation still takes one broadcast per reply, because a copy cites the id of the one before, and its senders' new updates wait for it.

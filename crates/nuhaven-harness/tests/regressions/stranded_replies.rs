@@ -1,6 +1,8 @@
 //! A saved reply that too few members hold, while the sender of the message that it cites is offline.
 
-use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart};
+use std::ops::Range;
+
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
 
 use crate::script::{Run, Script, TOTALITY_MS};
@@ -66,29 +68,94 @@ fn known_issue_r23_stranded_reply_delays_an_unrelated_update() {
     assert!(run.list_publications(LACKING).contains(&2), "known issue R23");
 }
 
-/// Returns how many of 30 alternating updates of two senders [`LACKING`] has a minute after they became stranded.
-fn count_spread_updates(has_links: bool) -> usize {
+/// Only [`REPLYING`], [`CITED`] and the killed nodes from 10 hold publications 0 to 29, which alternate between the two.
+/// With `has_links`, each cites the one before. The roster change revokes `revoked_nodes`. `later` has the time, the
+/// sender and the links of each further publication.
+fn strand_conversation(has_links: bool, revoked_nodes: Range<usize>, later: &[(u64, usize, &[u32])]) -> Run {
     let mut script = Script::new(30);
     for index in 0..30u32 {
         let links = Vec::from_iter(index.checked_sub(1).filter(|_| has_links));
         script.add_publication(1000 * u64::from(index), [REPLYING, CITED][index as usize % 2], &links);
     }
+    later.iter().for_each(|&(at_ms, node, links)| _ = script.add_publication(at_ms, node, links));
     let mut run = script.start_run();
     run.apply_operations(&[Partition], &Vec::from_iter(2..10));
     run.run_until(32_000);
     assert_eq!(run.list_publications(REPLYING).len(), 30, "precondition: the updates are saved");
     run.apply_operations(&[Kill], &Vec::from_iter(10..30));
-    (10..30).for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
+    revoked_nodes.for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
     run.apply_operations(&[Heal], &[]);
-    run.run_for(60_000);
-    run.list_publications(LACKING).len()
+    run
+}
+
+/// Returns when both senders have found the other's chain stranded, and most copies are still pending.
+fn run_until_copies_spread(run: &mut Run) {
+    while run.list_publications(LACKING).len() < 8 {
+        assert!(run.get_time_ms() < 300_000, "precondition: the first copies spread");
+        run.run_for(100);
+    }
+}
+
+/// Asserts that nodes 0 to 9 have publications 0 to `end - 1` in order, and none marked `late`.
+#[track_caller]
+fn assert_conversation(run: &Run, end: u32) {
+    for node in 0..10 {
+        assert_eq!(run.list_publications(node), Vec::from_iter(0..end), "node {node}");
+        let mut records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
+        assert!(records.all(|delivery| !delivery.notes.is_late), "node {node}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue R37")]
-fn known_issue_r37_stranded_replies_of_two_senders_spread_one_at_a_time() {
-    assert_eq!(count_spread_updates(false), 30, "precondition: updates without links spread");
-    let spread_count = count_spread_updates(true);
-    assert!(spread_count > 1, "precondition: the first replies spread");
-    assert_eq!(spread_count, 30, "known issue R37");
+fn stranded_conversation_of_two_senders_spreads_within_a_minute() {
+    for has_links in [false, true] {
+        let mut run = strand_conversation(has_links, 10..30, &[]);
+        run.run_for(60_000);
+        assert_eq!(run.list_publications(LACKING).len(), 30, "has_links {has_links}");
+    }
+}
+
+#[test]
+fn new_reply_to_a_stranded_conversation_waits_for_the_copy_of_its_link() {
+    let mut run = strand_conversation(true, 10..30, &[(79_000, REPLYING, &[29])]);
+    run.run_until(79_000);
+    assert!((3..25).contains(&run.list_publications(LACKING).len()), "precondition: the copies are spreading");
+    run.run_for(60_000);
+    assert_conversation(&run, 31);
+}
+
+#[test]
+fn stranded_conversation_keeps_its_order_across_a_fault_between_two_copies() {
+    let faults: [fn(&mut Run); 5] = [
+        |run| run.apply_operations(&[Kill, Restart], &[REPLYING]),
+        |run| run.apply_operations(&[Kill, Restart], &Vec::from_iter(0..10)),
+        |run| run.apply_operations(&[Wipe, Restart], &[LACKING]),
+        |run| {
+            run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+            run.simulation.apply_action(&Action::ApplyRoster { node: LACKING });
+        },
+        |run| {
+            run.apply_operations(&[Partition], &[CITED]);
+            run.run_for(TOTALITY_MS);
+            run.apply_operations(&[Heal], &[]);
+        },
+    ];
+    for apply_fault in faults {
+        let mut run = strand_conversation(true, 10..30, &[]);
+        run_until_copies_spread(&mut run);
+        apply_fault(&mut run);
+        run.run_for(90_000);
+        assert_conversation(&run, 30);
+    }
+}
+
+#[test]
+fn stranded_conversation_keeps_its_order_if_its_holders_return_between_two_copies() {
+    let mut run = strand_conversation(true, 12..30, &[]);
+    run_until_copies_spread(&mut run);
+    run.apply_operations(&[Restart], &[10, 11]);
+    run.run_for(30_000);
+    let original = run.get_publication(REPLYING, 29).header.id();
+    assert!(run.find_delivery(LACKING, original).is_some(), "precondition: the originals spread");
+    assert_conversation(&run, 30);
 }

@@ -353,7 +353,8 @@ fn read_content(
     for link in &mut content.links {
         let lost_link = FailureCause::LostLink(link.id);
         if link.slot.sender != sender && stranded.contains(link.slot) {
-            let awaited_link = (is_saved && stranded.may_get_copy(context, *link)).then_some(*link);
+            let is_awaited = stranded.is_cached || (is_saved && stranded.may_get_copy(context, *link));
+            let awaited_link = is_awaited.then_some(*link);
             *link = find_later_alias(context, *link).or(awaited_link).ok_or(lost_link)?;
             continue;
         }

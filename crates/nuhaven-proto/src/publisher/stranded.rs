@@ -33,6 +33,8 @@ pub struct DependencyCheck {
     timer: Timer,
     /// The last incarnation that this process has opened to bypass stranded messages.
     pub forked_chain: Option<Slot>,
+    /// For each chain of another sender that the pending messages may cite, the first slot that was found stranded.
+    stranded_links: BTreeMap<Slot, Slot>,
     /// This node's chains whose last message is stranded, and whose updates have a copy or cannot get one.
     pub bypassed_chains: BTreeSet<Slot>,
     /// The end of the saved updates, if it is below the latest chain and no own message has been delivered since.
@@ -55,6 +57,8 @@ pub struct StrandedSlots {
     fork_slot: Option<Slot>,
     /// Whether the queries have lasted [`HOLDER_TIMEOUT`], and an update that cites no stranded slot is pending.
     is_overdue: bool,
+    /// Whether an earlier check has found `first_slots`. Their holders may have returned, so no update fails for them.
+    pub is_cached: bool,
     /// The stranded messages to sign again. A second read of one could fail.
     pub messages: BTreeMap<MessageId, Message>,
 }
@@ -119,6 +123,7 @@ impl Publisher {
 
     /// Bypasses the stranded dependencies. Returns the slots to ask each member for.
     pub fn poll_dependency_queries(&mut self, context: &mut Context<'_>) -> Vec<(MemberId, Slot)> {
+        self.replace_stranded_links(context);
         let Some((subject, prev, links)) = self.find_dependencies(context) else {
             self.dependency_check.subject.take_if(|_| !self.dependency_check.reports.is_empty());
             return Vec::new();
@@ -134,17 +139,16 @@ impl Publisher {
         });
         stranded.is_overdue = stranded.is_overdue
             && self.outbox.range(..).any(|pending| !pending.header.links().any(|link| stranded.contains(link.slot)));
+        let links = stranded.first_slots.iter().filter(|first| first.sender != self.member_id);
+        for &first in links {
+            check.stranded_links.entry(first.chain()).and_modify(|slot| *slot = first.min(*slot)).or_insert(first);
+        }
         let is_due = !check.reports.is_empty() && check.timer.try_fire(context.now.monotonic, QUERY_INTERVAL);
         if !stranded.first_slots.is_empty()
             && !self.is_copy_awaited(context, prev, &stranded)
             && self.can_sign_again(context)
         {
-            self.dependency_check.reports.clear();
-            if self.outbox.range(..).any(|pending| self.is_restored_copy(context.log, pending)) {
-                self.drop_restored_messages(context);
-            } else {
-                self.bypass_stranded(context, prev, stranded);
-            }
+            self.bypass_stranded(context, prev, stranded);
             return Vec::new();
         }
         if !is_due {
@@ -163,6 +167,28 @@ impl Publisher {
             is_unconfirmed
         });
         queries
+    }
+
+    /// Signs a bypass again as soon as each link of its first pending message that was found stranded has a delivered
+    /// copy. In a thread, that copy waits for this node's previous one, so another check would delay every reply.
+    fn replace_stranded_links(&mut self, context: &mut Context<'_>) {
+        let check = &mut self.dependency_check;
+        let Some(Pending { header, .. }) = self.outbox.range(..).next() else { return check.stranded_links.clear() };
+        if check.forked_chain != Some(header.slot().chain())
+            || header.slot().seq.roster_version() != context.rosters.current_version()
+            || context.broadcast.has_echo_quorum(header.reference())
+        {
+            return;
+        }
+        let first_slots = check.stranded_links.values().copied().collect();
+        let stranded = StrandedSlots { first_slots, is_cached: true, ..Default::default() };
+        let (prev, links) = (header.prev(), Vec::from_iter(header.links().filter(|link| stranded.contains(link.slot))));
+        if !links.is_empty()
+            && links.into_iter().all(|link| find_later_alias(context, link).is_some())
+            && self.can_sign_again(context)
+        {
+            self.bypass_stranded(context, prev, stranded);
+        }
     }
 
     /// Returns whether the first pending message repeats a saved reply, and waits for a copy of what it cites.
@@ -208,6 +234,10 @@ impl Publisher {
         mut prev: Option<MessageRef>,
         mut stranded: StrandedSlots,
     ) {
+        self.dependency_check.reports.clear();
+        if self.outbox.range(..).any(|pending| self.is_restored_copy(context.log, pending)) {
+            return self.drop_restored_messages(context);
+        }
         tracing::warn!(slots = ?stranded.first_slots, "too few members hold messages that this node has delivered");
         let (now, (mut message_count, mut byte_count)) = (context.now.monotonic, self.get_outbox_size());
         let previous_state = (self.dependency_check.lower_tip, self.dependency_check.bypassed_chains.clone());
