@@ -4,6 +4,7 @@
 
 mod disk_loss;
 mod duplicates;
+mod enrolment;
 mod gaps;
 mod health;
 mod links;

@@ -64,7 +64,8 @@ impl Script {
         let roles = assign_roles(&self.arguments, self.behaviors.clone());
         let scenario = Scenario::from_parts(&self.arguments, roles, self.publications.clone(), Vec::new());
         let logs = (0..scenario.node_count()).map(|_| Vec::new()).collect();
-        let is_running = vec![true; scenario.node_count()];
+        let founder_count = scenario.node_count() - self.options.joining_node_count;
+        let is_running = (0..scenario.node_count()).map(|node| node < founder_count).collect();
         Run { simulation: Simulation::new(scenario, self.options.clone()).unwrap(), logs, is_running }
     }
 }
@@ -111,6 +112,13 @@ impl Run {
                 }
             }
         }
+    }
+
+    /// Signs a roster version that adds the next `added_count` nodes, and starts them.
+    pub fn add_members(&mut self, added_count: usize) {
+        let member_count = self.simulation.roster().roster().members.len();
+        self.simulation.apply_action(&Action::ChangeMembers { added_count, revoked_nodes: Vec::new() });
+        self.is_running[member_count..][..added_count].fill(true);
     }
 
     /// Drops every packet for which `is_reachable(sender, receiver)` is false.
