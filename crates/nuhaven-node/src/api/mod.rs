@@ -27,8 +27,8 @@ use axum::routing::{get, post};
 use bytes::Bytes;
 use nuhaven_proto::{engine::Engine, types::MemberId};
 use nuhaven_store::Reader;
-pub use pool::{Lease, Pool};
-use pool::{MAX_UNLEASED_SIZE, MemoryPool};
+use pool::MemoryPool;
+pub use pool::{Lease, MAX_UNLEASED_SIZE, Pool};
 pub use problem::ApiError;
 
 use crate::driver::Handle;

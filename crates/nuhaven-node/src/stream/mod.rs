@@ -9,7 +9,7 @@ pub mod encode;
 mod progress;
 mod resume;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::{convert::Infallible, ops::Range, pin::Pin, sync::Arc, time::Duration};
 
 use alias::AliasResolver;
@@ -23,6 +23,7 @@ use nuhaven_client::types::{
     BLOCKED_TIMEOUT, CURSOR_HEADER, Checkpoint, END_CURSOR_HEADER, END_LINE_HEADER, Heartbeat, LastSeen, NodeState,
     Progress, StreamLine,
 };
+use nuhaven_proto::types::Slot;
 use nuhaven_store::{Cursor, Filter, ReadError, Reader};
 use parking_lot::Mutex;
 use progress::{FrontierReport, MAX_ENTRIES_PER_LINE, create_entry, is_unseen, list_segment_entries};
@@ -30,7 +31,7 @@ use resume::{Action, SeenCopies, SeenSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::api::{Api, ApiError, ApiResult, Caller, Lease, Pool};
+use crate::api::{Api, ApiError, ApiResult, Caller, Lease, MAX_UNLEASED_SIZE, Pool};
 use crate::driver::Stopped;
 use crate::server::Protection;
 
@@ -53,11 +54,20 @@ pub struct Streams {
     pool: Pool,
     cache: Mutex<ChunkCache>,
     pub aliases: AliasResolver,
+    /// By token index, the sorted checkpoint entries of its last stream that reached [`CHECKPOINT_TIMEOUT`]. A checkpoint
+    /// names a stranded message for good, so every later stream would wait again. Any client can name a future slot,
+    /// so these are of older roster versions, and affect no other token.
+    stranded_entries: Mutex<HashMap<usize, Vec<Slot>>>,
 }
 
 impl Streams {
     pub fn new(max_count: usize) -> Self {
-        Self { pool: Pool::new(max_count), cache: Mutex::default(), aliases: AliasResolver::default() }
+        Self {
+            pool: Pool::new(max_count),
+            cache: Mutex::default(),
+            aliases: AliasResolver::default(),
+            stranded_entries: Mutex::default(),
+        }
     }
 
     pub fn count_open(&self) -> usize {
@@ -200,6 +210,9 @@ impl DeliveryStream {
         });
         seen.remove_pruned_entries(&pruned_frontier);
         seen.remove_passed_entries(reader, start);
+        let stranded_entries =
+            api.streams.stranded_entries.lock().get(&caller.token.index).cloned().unwrap_or_default();
+        seen.end_wait(|slot| stranded_entries.binary_search(&slot).is_ok());
         let seen_lease = api.memory.reserve_bytes(&caller, seen.get_memory_size())?;
         let gap_lease = api.memory.reserve_bytes(&caller, gaps.capacity() * size_of::<SlotRange>())?;
         Ok(Self {
@@ -353,8 +366,13 @@ impl DeliveryStream {
         if self.api.handle.get_heartbeat() != (Heartbeat { state: NodeState::Ready, lag_ms: 0 }) {
             blocked.last_lag = now;
         }
-        if let Some((seen, _)) = &mut self.seen {
-            seen.is_waiting_enabled &= now < blocked.last_lag + CHECKPOINT_TIMEOUT;
+        if let Some((seen, _)) = self.seen.as_mut().filter(|_| now >= blocked.last_lag + CHECKPOINT_TIMEOUT) {
+            let (mut slots, version) = (seen.end_wait(|_| true), self.api.handle.get_roster().version);
+            slots.retain(|slot| slot.seq.roster_version() < version);
+            slots.truncate(MAX_UNLEASED_SIZE / size_of::<Slot>());
+            if !slots.is_empty() {
+                self.api.streams.stranded_entries.lock().insert(self.caller.token.index, slots.to_vec());
+            }
         }
         sleep(BLOCKED_POLL_INTERVAL).await;
         Ok(Bytes::new())

@@ -63,20 +63,20 @@ pub struct SeenSet {
     delivered_end: u64,
     /// The position after the last record of a sender that the client has seen, if all of them are delivered.
     seen_ends: HashMap<MemberId, u64>,
-    /// Cleared when the undelivered entries evidently name no message.
-    pub is_waiting_enabled: bool,
 }
 
 struct SeenEntry {
     last: Slot,
     is_delivered: bool,
+    /// Cleared when it evidently names no message that this node will deliver.
+    is_awaited: bool,
 }
 
 impl SeenSet {
     pub fn new(checkpoint: &Checkpoint) -> Self {
         let slots = checkpoint.entries().map(|seen| Slot { sender: MemberId(seen.sender_id), seq: Seq(seen.seq) });
-        let entries = slots.map(|last| SeenEntry { last, is_delivered: false }).collect();
-        Self { entries, delivered_end: 0, seen_ends: HashMap::new(), is_waiting_enabled: true }
+        let entries = slots.map(|last| SeenEntry { last, is_delivered: false, is_awaited: true }).collect();
+        Self { entries, delivered_end: 0, seen_ends: HashMap::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,6 +89,16 @@ impl SeenSet {
 
     pub fn list_slots(&self) -> Vec<Slot> {
         self.entries.iter().map(|entry| entry.last).collect()
+    }
+
+    /// Ends the wait for the entries for which `has_timed_out` holds. Returns those that were not found in the log.
+    pub fn end_wait(&mut self, has_timed_out: impl Fn(Slot) -> bool) -> Vec<Slot> {
+        let entries = self.entries.iter_mut().filter(|entry| !entry.is_delivered && has_timed_out(entry.last));
+        let end_entry_wait = |entry: &mut SeenEntry| {
+            entry.is_awaited = false;
+            entry.last
+        };
+        entries.map(end_entry_wait).collect()
     }
 
     /// Returns the part of `slots` that the client has not seen.
@@ -154,7 +164,7 @@ impl SeenSet {
                 // A slot without a position is pruned, or is in a gap, which may be anywhere in the log.
                 let position = reader.find_position(entry.last)?;
                 seen_end = seen_end.max(position.map_or_else(|| reader.get_end_cursor().position(), |index| index + 1));
-            } else if self.is_waiting_enabled {
+            } else if entry.is_awaited {
                 return Ok(None);
             }
         }

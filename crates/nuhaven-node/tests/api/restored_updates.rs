@@ -1,7 +1,10 @@
 //! Updates whose history this node has lost, has pruned or never gets.
 
-use nuhaven_client::types::{Checkpoint, MessageState, Receipt};
+use nuhaven_client::types::{Checkpoint, MessageState, Receipt, StreamLine};
+use nuhaven_node::files::read_roster;
 use nuhaven_proto::storage::Record;
+use nuhaven_proto::types::Seq;
+use reqwest::Method;
 
 use crate::aliases::create_plain;
 use crate::history::{Incarnation, append_records, find_bytes, get_id, write_deliveries};
@@ -46,6 +49,44 @@ fn known_issue_r18_failover_repeats_an_update_whose_original_never_spreads() {
     checkpoint.advance(2, stranded.header().slot().seq.0);
     let ids = network.nodes[0].resume(&checkpoint, "").read_ids();
     assert!(ids.is_empty(), "known issue R18");
+}
+
+/// Resumes twice under roster version 2. Each request has the roster version of an undelivered checkpoint entry, and a
+/// token index. Returns whether the stream reports a wait of over 10 s before its first record.
+fn list_waits(requests: [(u16, usize); 2]) -> [bool; 2] {
+    let network = Network::start(1, |_| {});
+    let node = &network.nodes[0];
+    let first = read_roster(&node.config.roster_file).unwrap();
+    let second = first.create_successor(network.spec.derive_authority_seed(), |_| {}).unwrap();
+    node.request(Method::PUT, "/v1/roster").body(second.encode()).expect_status(200);
+    node.publish("open");
+    requests.map(|(version, token_index)| {
+        let mut checkpoint = Checkpoint::default();
+        checkpoint.advance(0, Seq::new(version, 1, 0).0);
+        let request = node.request_without_token(Method::POST, "/v1/deliveries?follow=true").json(&checkpoint);
+        let lines = request.bearer_auth(node.read_token(token_index)).read_lines();
+        let lags = lines.map_while(|line| match line {
+            StreamLine::Heartbeat(heartbeat) => Some(heartbeat.lag_ms),
+            StreamLine::Delivery(_) => None,
+            line => panic!("expected a heartbeat or a delivery, found {line:?}"),
+        });
+        lags.max() > Some(10_000)
+    })
+}
+
+#[test]
+fn only_the_first_stream_waits_for_a_stranded_entry() {
+    assert_eq!(list_waits([(1, 0), (1, 0)]), [true, false]);
+}
+
+#[test]
+fn timeout_of_a_stream_ends_no_wait_of_another_token() {
+    assert_eq!(list_waits([(1, 2), (1, 0)]), [true, true]);
+}
+
+#[test]
+fn every_stream_waits_for_an_entry_of_the_current_roster_version() {
+    assert_eq!(list_waits([(2, 0), (2, 0)]), [true, true]);
 }
 
 /// Only node 0 holds its saved update, and a sector of that fails `failure_count` reads while a later update is pending.
