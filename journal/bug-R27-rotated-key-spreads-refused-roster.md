@@ -17,4 +17,14 @@ A stopped federation is worse than a skipped readiness check.
 A receiver cannot apply that check, since a stale node must adopt versions that are in force whoever is ready. A sender that withholds its `roster_file` until a peer has it would
 close the documented way out of `cannot spread`.
 
+**Why no fix exists without a handover**, by reasoning. Version 3 lists members 0 to 2, and version 4 adds member 3. `apply` at member 0 refuses version 4, since the others have not started. Member 0 is then cut off.
+
+| Run | Meanwhile | Then |
+|---|---|---|
+| 1 | Nothing | Members 1 and 3 start with version 4 and no data |
+| 2 | Members 1 and 2 become `ready`, and `apply` accepts version 4 there. Member 2 is destroyed, and member 1 loses its disk | The same |
+
+The three running nodes have the same files and get the same packets in both runs, even if member 0 remembers its refusal. In run 2, version 4 is in force, and has a quorum only if member 0 adopts it.
+So a rule that keeps version 4 out in run 1 stops the federation in run 2, as the undone fix did. Only a certificate of the old quorum inside the roster file would differ, and requiring one would forbid replacing dead members.
+
 **Tests.** `known_issue_r27_member_with_a_rotated_key_spreads_a_refused_version` and `known_issue_r27_member_with_an_accepted_key_spreads_a_refused_roster_file`.

@@ -21,5 +21,8 @@ The first version did that after 10 s too, and schedule 800118 then reordered sa
 **Tests.** `saved_updates_that_only_their_sender_holds_are_signed_again`, `reply_to_a_stranded_message_fails_durably_and_blocks_no_later_update`, `reply_does_not_fail_while_the_holders_of_its_link_are_offline`,
 `sign_refuses_more_new_members_than_can_learn_the_history` and `apply_refuses_further_growth_until_the_added_members_are_ready`.
 
+`regressions/enrolment.rs` covers growth with an offline founder and with pruned history. Two of the finders' scripts expected the original id at every member, which the limit excludes. They now expect
+the copy under a new id, or a failed reply with `failed_updates` and no blocked update, and pass with release 0.5.0.
+
 **Cost.** Growth from 1 to 3,000 members takes 16 versions. After a roster change or a start, each sender whose last message has an older version queries its sample for it.
 A stranded dependency delays its sender by 10 to 15 s, and the other members get the update under a new id.
