@@ -68,20 +68,25 @@ fn known_issue_r23_stranded_reply_delays_an_unrelated_update() {
     assert!(run.list_publications(LACKING).contains(&2), "known issue R23");
 }
 
-/// Only [`REPLYING`], [`CITED`] and the killed nodes from 10 hold publications 0 to 29, which alternate between the two.
+/// Only [`REPLYING`], [`CITED`] and the killed nodes from 10 hold the first `count` publications, which alternate between the two.
 /// With `has_links`, each cites the one before. The roster change revokes `revoked_nodes`. `later` has the time, the
 /// sender and the links of each further publication.
-fn strand_conversation(has_links: bool, revoked_nodes: Range<usize>, later: &[(u64, usize, &[u32])]) -> Run {
+fn strand_conversation(
+    count: u32,
+    has_links: bool,
+    revoked_nodes: Range<usize>,
+    later: &[(u64, usize, &[u32])],
+) -> Run {
     let mut script = Script::new(30);
-    for index in 0..30u32 {
+    for index in 0..count {
         let links = Vec::from_iter(index.checked_sub(1).filter(|_| has_links));
         script.add_publication(1000 * u64::from(index), [REPLYING, CITED][index as usize % 2], &links);
     }
     later.iter().for_each(|&(at_ms, node, links)| _ = script.add_publication(at_ms, node, links));
     let mut run = script.start_run();
     run.apply_operations(&[Partition], &Vec::from_iter(2..10));
-    run.run_until(32_000);
-    assert_eq!(run.list_publications(REPLYING).len(), 30, "precondition: the updates are saved");
+    run.run_until(1000 * u64::from(count + 2));
+    assert_eq!(run.list_publications(REPLYING).len(), count as usize, "precondition: the updates are saved");
     run.apply_operations(&[Kill], &Vec::from_iter(10..30));
     revoked_nodes.for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
     run.apply_operations(&[Heal], &[]);
@@ -109,15 +114,25 @@ fn assert_conversation(run: &Run, end: u32) {
 #[test]
 fn stranded_conversation_of_two_senders_spreads_within_a_minute() {
     for has_links in [false, true] {
-        let mut run = strand_conversation(has_links, 10..30, &[]);
+        let mut run = strand_conversation(30, has_links, 10..30, &[]);
         run.run_for(60_000);
         assert_eq!(run.list_publications(LACKING).len(), 30, "has_links {has_links}");
     }
 }
 
 #[test]
+#[should_panic(expected = "known issue R37")]
+fn known_issue_r37_long_stranded_conversation_reaches_the_incarnation_limit() {
+    let mut run = strand_conversation(150, true, 10..30, &[]);
+    run.run_for(300_000);
+    let spread_count = run.list_publications(LACKING).len();
+    assert!(spread_count > 100, "precondition: the first replies spread, but spread_count is {spread_count}");
+    assert_eq!(spread_count, 150, "known issue R37");
+}
+
+#[test]
 fn new_reply_to_a_stranded_conversation_waits_for_the_copy_of_its_link() {
-    let mut run = strand_conversation(true, 10..30, &[(79_000, REPLYING, &[29])]);
+    let mut run = strand_conversation(30, true, 10..30, &[(79_000, REPLYING, &[29])]);
     run.run_until(79_000);
     assert!((3..25).contains(&run.list_publications(LACKING).len()), "precondition: the copies are spreading");
     run.run_for(60_000);
@@ -141,7 +156,7 @@ fn stranded_conversation_keeps_its_order_across_a_fault_between_two_copies() {
         },
     ];
     for apply_fault in faults {
-        let mut run = strand_conversation(true, 10..30, &[]);
+        let mut run = strand_conversation(30, true, 10..30, &[]);
         run_until_copies_spread(&mut run);
         apply_fault(&mut run);
         run.run_for(90_000);
@@ -151,7 +166,7 @@ fn stranded_conversation_keeps_its_order_across_a_fault_between_two_copies() {
 
 #[test]
 fn stranded_conversation_keeps_its_order_if_its_holders_return_between_two_copies() {
-    let mut run = strand_conversation(true, 12..30, &[]);
+    let mut run = strand_conversation(30, true, 12..30, &[]);
     run_until_copies_spread(&mut run);
     run.apply_operations(&[Restart], &[10, 11]);
     run.run_for(30_000);
