@@ -7,6 +7,7 @@ mod duplicates;
 mod enrolment;
 mod gaps;
 mod health;
+mod late_marks;
 mod links;
 mod lost_history;
 #[expect(dead_code, reason = "the node's API tests use the other functions")]

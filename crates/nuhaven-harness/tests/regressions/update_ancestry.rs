@@ -13,13 +13,13 @@ use rand_chacha::ChaCha12Rng;
 use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
 
 const NODE_COUNT: usize = 10;
-const SENDER: usize = 1;
+pub const SENDER: usize = 1;
 const RETURNING: usize = 9;
 /// The wall clock at the start of a simulation.
 const START_UNIX_MICROS: u64 = 1_800_000_000_000_000;
 
 /// Signs a roster version with the same members, and applies it at `node`.
-fn change_roster(run: &mut Run, node: usize) {
+pub fn change_roster(run: &mut Run, node: usize) {
     run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
     run.simulation.apply_action(&Action::ApplyRoster { node });
 }
@@ -126,17 +126,22 @@ fn copy_that_is_delivered_after_the_saved_updates_are_pruned_does_not_become_the
 }
 
 /// Signs a chain of [`SENDER`] under the current roster version, with one update per element of `keys`.
-fn sign_chain(
+fn sign_chain(run: &Run, incarnation: u32, prev: Option<MessageRef>, keys: &[u8], timestamp_ms: u64) -> Vec<Message> {
+    sign_numbered_chain(run, incarnation, prev, keys.iter().map(|&key| key.into()), timestamp_ms)
+}
+
+/// Like [`sign_chain`], for more than 256 distinct `keys`.
+pub fn sign_numbered_chain(
     run: &Run,
     incarnation: u32,
     mut prev: Option<MessageRef>,
-    keys: &[u8],
+    keys: impl Iterator<Item = u32>,
     timestamp_ms: u64,
 ) -> Vec<Message> {
     let (roster, signing_key) = (run.simulation.roster().roster(), run.simulation.scenario().derive_key(SENDER));
-    let sign_update = |(index, &key): (u32, &u8)| {
+    let sign_update = |(index, key): (u32, u32)| {
         let slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(roster.version, incarnation, index) };
-        let content = Content { key_hash: KeyHash([key; 16]), ..Content::default() };
+        let content = Content { key_hash: KeyHash::from_key(&key.to_le_bytes()), ..Content::default() };
         let timestamp_micros = START_UNIX_MICROS + 1000 * timestamp_ms;
         let draft = Draft { federation: roster.federation, slot, prev, timestamp_micros, content };
         let message = draft.sign(&signing_key).unwrap();
@@ -204,17 +209,17 @@ fn deliver_lost_chain_after_retries(saved_keys: &[u8]) -> (bool, bool) {
 }
 
 #[test]
-#[should_panic(expected = "known issue R38")]
-fn known_issue_r38_two_retries_around_a_saved_update_hide_the_late_mark() {
-    assert!(deliver_lost_chain_after_retries(&[1, 9]).0, "precondition: the update is late after one retry");
-    assert!(deliver_lost_chain_after_retries(&[1, 9, 2]).0, "known issue R38: the lost update is not marked late");
+fn lost_update_is_late_after_a_saved_one_between_retries() {
+    for saved_keys in [&[1, 9][..], &[1, 9, 2]] {
+        assert!(deliver_lost_chain_after_retries(saved_keys).0, "saved_keys {saved_keys:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue R38")]
-fn known_issue_r38_next_update_skips_a_pruned_one_between_two_retries() {
-    assert!(deliver_lost_chain_after_retries(&[1, 9]).1, "precondition: prev is the last saved update after one retry");
-    assert!(deliver_lost_chain_after_retries(&[1, 9, 2]).1, "known issue R38: prev is not the last saved update");
+fn next_update_follows_a_pruned_one_between_retries() {
+    for saved_keys in [&[1, 9][..], &[1, 9, 2]] {
+        assert!(deliver_lost_chain_after_retries(saved_keys).1, "saved_keys {saved_keys:?}");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Answers questions about the log without blocking. What is not in memory goes to the log's background reader.
 
 mod copies;
+mod late;
 
 pub use copies::is_signed_again;
 
@@ -10,8 +11,8 @@ use std::task::{Poll, ready};
 use crate::durability::Log;
 use crate::frontier::Chain;
 use crate::member_table::MemberTable;
-use crate::message::{Header, MAX_COPY_OFFSET_MICROS, UpdateDigest};
-use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage, derive_alias_key};
+use crate::message::{Header, UpdateDigest};
+use crate::storage::{Found, Lookup, LookupOwner, Purpose, Storage};
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 
 /// Bounds the unfinished lookups that one sender's messages cause.
@@ -65,6 +66,8 @@ pub struct Lookups {
     key_positions: [BTreeMap<(MemberId, KeyHash), u64>; 2],
     /// For a message and an earlier incarnation, the furthest ancestor above that incarnation that a search has reached.
     ancestors: [BTreeMap<(Slot, Slot), Slot>; 2],
+    /// For an incarnation and a newer one, the index below which the newer one has no update that makes the first `late`.
+    compared_ends: [BTreeMap<(Slot, Slot), u32>; 2],
     /// The lookups in which a read has failed since the last [`Self::take_awaiting_repair`].
     unreadable: BTreeSet<Lookup>,
     /// The senders that wait for a failed read, or whose next delivery may repeat a damaged message.
@@ -98,6 +101,7 @@ impl Lookups {
         self.results[1] = std::mem::take(&mut self.results[0]);
         self.key_positions[1] = std::mem::take(&mut self.key_positions[0]);
         self.ancestors[1] = std::mem::take(&mut self.ancestors[0]);
+        self.compared_ends[1] = std::mem::take(&mut self.compared_ends[0]);
     }
 }
 
@@ -140,45 +144,6 @@ impl<'a> LogHistory<'a> {
     fn poll_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Poll<Option<MessageRef>> {
         let position = self.lookups.key_positions.iter().find_map(|positions| positions.get(&(sender, key_hash)));
         self.poll_reference(sender, Lookup::Key(sender, key_hash, position.copied().unwrap_or(0)))
-    }
-
-    /// Returns whether the update in the delivered `slot` is also delivered below `end`.
-    fn poll_has_copy_below(&mut self, slot: Slot, end: Slot) -> Poll<bool> {
-        let (first_id, has_copy) = if let Some(reference) = ready!(self.poll_reference(slot.sender, Lookup::Id(slot))) {
-            let Some(header) = ready!(self.poll_header(reference)) else { return Poll::Ready(false) };
-            let first = ready!(self.poll_key_use(&header)).original.unwrap_or(reference);
-            (first.id, first.slot < end)
-        } else {
-            let Some(pruned) = self.storage.find_pruned_copy(slot, end) else { return Poll::Ready(false) };
-            pruned
-        };
-        if has_copy {
-            return Poll::Ready(true);
-        }
-        self.poll_key(slot.sender, derive_alias_key(first_id, end.seq.roster_version()))
-            .map(|alias| alias.is_some_and(|alias| alias.slot < end))
-    }
-
-    /// Returns the last and the first slot of `chain` that are not inside a retained gap.
-    fn find_delivered_ends(&mut self, chain: &Chain) -> Option<[Slot; 2]> {
-        let (dropped, chain_end) = (self.storage.list_dropped_indexes(chain.last), chain.last.end());
-        let gaps = dropped.get(1..).unwrap_or_default();
-        let start = gaps.first().filter(|gap| gap.start == 0).map_or(0, |gap| gap.end);
-        let end = gaps.last().filter(|gap| gap.end == chain_end).map_or(chain_end, |gap| gap.start);
-        (start < end).then(|| [end - 1, start].map(|index| chain.last.with_index(index)))
-    }
-
-    /// Returns whether the delivered `slot` is a copy of an ancestor of `header` that is inside a gap. Only the timestamp
-    /// shows that, which a copy keeps.
-    fn poll_repeats_skipped_ancestor(&mut self, slot: Slot, header: &Header) -> Poll<bool> {
-        if header.prev().is_none_or(|prev| self.storage.get_gap_floor(prev.slot) == 0) {
-            return Poll::Ready(false);
-        }
-        let Some(reference) = ready!(self.poll_reference(slot.sender, Lookup::Id(slot))) else {
-            return Poll::Ready(false);
-        };
-        let max_timestamp_micros = header.timestamp_micros().saturating_add(MAX_COPY_OFFSET_MICROS);
-        self.poll_header(reference).map(|copy| copy.is_some_and(|copy| copy.timestamp_micros() <= max_timestamp_micros))
     }
 
     /// Like [`History::poll_header`], but waits for the repair of a delivered message that is damaged.
@@ -236,13 +201,8 @@ impl History for LogHistory<'_> {
 
     fn poll_is_late(&mut self, header: &Header, newer_chains: &[Chain]) -> Poll<bool> {
         for chain in newer_chains {
-            // A sender signs its copies before any new update, so both ends of a chain show what lies between them.
-            for newer in self.find_delivered_ends(chain).into_iter().flatten() {
-                if !ready!(self.poll_has_copy_below(newer, header.slot()))
-                    && !ready!(self.poll_repeats_skipped_ancestor(newer, header))
-                {
-                    return Poll::Ready(true);
-                }
+            if ready!(self.poll_has_newer_update(chain, header)) {
+                return Poll::Ready(true);
             }
         }
         Poll::Ready(false)
