@@ -3,7 +3,7 @@
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::{FailureCause, Problem, PublishError};
-use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{Class, KeyHash, MessageId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire;
 
@@ -276,6 +276,71 @@ fn signing_again_continues_after_an_interruption_at_any_sync() {
         pending_counts.range(61..120).count() > 1,
         "precondition: the log ends between copies; pending_counts {pending_counts:?}"
     );
+}
+
+/// Lets node 0 exchange only probes, so that it stays connected, and send only `messages`.
+fn isolate_sender(run: &mut Run, messages: &[Message]) {
+    let allowed = Vec::from_iter(messages.iter().map(|message| message.bytes().clone()));
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        let control = (packet.class == Class::Control).then(|| wire::Packet::decode(&packet.bytes)).flatten();
+        matches!(control, Some(wire::Packet::Probe(_) | wire::Packet::ProbeReply(_)))
+            || (packet.receiver.index() != 0 && (packet.sender.index() != 0 || allowed.contains(&packet.bytes)))
+    })));
+}
+
+/// Node 0 gets no votes, and signs its updates under three roster versions. Its log has room for `free_bytes` of the third
+/// chain. The network delivers the first message of the first chain and all of the second. Returns the number of
+/// pending copies in the third chain after a restart, and how many of the updates the next one descends from.
+fn publish_after_interrupted_copies(update_count: usize, free_bytes: u64) -> (usize, usize) {
+    let mut script = Script::new(5);
+    script.options.segment_size = Some(8192);
+    let mut run = script.start_run();
+    isolate_sender(&mut run, &[]);
+    for number in 0..update_count {
+        let content = create_content(&number.to_string(), "update", &[]);
+        run.simulation.get_engine(0).publish(Default::default(), content).unwrap();
+    }
+    for delivered_count in [1, update_count] {
+        run.run_for(1000);
+        let engine = run.simulation.get_engine(0);
+        let headers = engine.list_pending().into_iter().take(delivered_count);
+        let messages = Vec::from_iter(headers.map(|header| engine.read_pending(header.id()).unwrap()));
+        isolate_sender(&mut run, &messages);
+        messages.iter().for_each(|message| run.send_message(message));
+        run.run_for(TOTALITY_MS);
+        if delivered_count == update_count {
+            run.simulation.apply_action(&Action::FillDisk { node: 0, free_bytes });
+        }
+        run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+        (0..5).for_each(|node| run.simulation.apply_action(&Action::ApplyRoster { node }));
+    }
+    assert_eq!(run.iter_deliveries(1).count(), 1 + update_count, "precondition: the second chain is delivered");
+    run.run_for(500);
+    run.simulation.apply_action(&Action::FreeDisk { node: 0 });
+    let copy_count = run.simulation.get_engine(0).get_status().outbox_messages as usize - update_count;
+    run.simulation.set_packet_filter(None);
+    let next = loop {
+        run.run_for(1);
+        match run.simulation.get_engine(0).publish(Default::default(), create_content("next", "update", &[])) {
+            Err(PublishError::Recovering) => assert!(run.get_time_ms() < 60_000, "precondition: the recovery ends"),
+            result => break result.unwrap().reference,
+        }
+    };
+    run.run_for(2 * TOTALITY_MS);
+    let get_header = |reference: MessageRef| &run.find_delivery(1, reference.id).unwrap().header;
+    let ancestors = std::iter::successors(get_header(next).prev(), |&ancestor| get_header(ancestor).prev());
+    (copy_count, std::collections::BTreeSet::from_iter(ancestors.map(|ancestor| get_header(ancestor).key_hash())).len())
+}
+
+#[test]
+fn next_update_follows_all_saved_ones_after_a_crash_between_their_copies() {
+    const UPDATE_COUNT: usize = 60;
+    let results =
+        (0..200_000).step_by(10_000).map(|free_bytes| publish_after_interrupted_copies(UPDATE_COUNT, free_bytes));
+    let results = Vec::from_iter(results);
+    let is_interrupted = results.iter().any(|(copy_count, _)| (1..UPDATE_COUNT).contains(copy_count));
+    assert!(is_interrupted, "precondition: the log ends between copies; results {results:?}");
+    assert!(results.iter().all(|&(_, ancestor_count)| ancestor_count == UPDATE_COUNT), "results {results:?}");
 }
 
 /// Returns whether node 0 marks a copy that becomes deliverable after it has pruned the original.

@@ -203,8 +203,16 @@ impl Publisher {
                 || context.broadcast.is_decided(pending.header.reference())
         });
         let chain: Vec<_> = self.outbox.iter_chain(last).collect();
+        // A crash can keep only the first copies of a chain. Those of later updates are signed again unless they are
+        // saved, so a successor of this chain could skip saved updates.
+        let is_interrupted = chain.iter().all(|pending| {
+            pending.is_from_client
+                && pending.is_from_earlier_process()
+                && self.find_saved_copy(context.log, &pending.header).is_some()
+        });
         if !chain.iter().all(|pending| is_committed(pending) || self.is_echoable(context, pending))
-            || chain.last().is_some_and(|first| !is_committed(first) && self.is_redundant(context, first))
+            || (chain.last())
+                .is_some_and(|first| !is_committed(first) && (is_interrupted || self.is_redundant(context, first)))
         {
             return committed;
         }
