@@ -317,7 +317,7 @@ fn publish_after_interrupted_copies(update_count: usize, free_bytes: u64) -> (us
     assert_eq!(run.iter_deliveries(1).count(), 1 + update_count, "precondition: the second chain is delivered");
     run.run_for(500);
     run.simulation.apply_action(&Action::FreeDisk { node: 0 });
-    let copy_count = run.simulation.get_engine(0).get_status().outbox_messages as usize - update_count;
+    let copy_count = run.simulation.get_engine(0).get_status().outbox_messages - update_count;
     run.simulation.set_packet_filter(None);
     let next = loop {
         run.run_for(1);
