@@ -16,5 +16,5 @@ Finishing the request's task after a disconnection: a crash would still leave th
 
 **Cost.** Ten key lookups per second while a failed queued update exists. The count can be too high for about 0.1 s per failed update.
 
-**Open.** A file stays if its message is pruned before the signer checks it, as under release 0.4.0. It then reads `failed` until it is deleted (`known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed`).
-Matching by the key alone was rejected, because that could silently remove a failed update with other content.
+**Open.** [U50](bug-U50-failed-entry-outlasts-its-retry.md) recognizes a pruned retry by the timestamp in its saved key. Keys of release 0.4.0 have none, so such a file reads `failed` until it is deleted
+(`known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed`). Matching by the key alone could silently remove a failed update that is newer than the message.

@@ -117,11 +117,12 @@ pub async fn delete_outbox_entry(State(api): State<Arc<Api>>, PathId(id): PathId
     match deletion {
         Some(Deletion::NeverSent) => Ok(StatusCode::NO_CONTENT),
         Some(Deletion::OutcomeUnknown) => Ok(StatusCode::ACCEPTED),
-        None => Err(ApiError::new(
-            409,
-            "already_signed",
-            format!("update {id} is signed and peers may hold it; publish a correction"),
-        )),
+        None => {
+            // Another request may have deleted the update since the first lookup.
+            find_message(&api, id, false).await?;
+            let detail = format!("update {id} is signed and peers may hold it; publish a correction");
+            Err(ApiError::new(409, "already_signed", detail))
+        }
     }
 }
 

@@ -88,6 +88,15 @@ impl Directory {
         Ok([0, half_size].map(|offset| (offset, read_half(offset))))
     }
 
+    /// Overwrites one half of a file with the other. That keeps the file's [creation time](Self::get_creation_time).
+    pub fn copy_half(&self, name: &str, source_offset: u64, target_offset: u64) -> io::Result<()> {
+        let file = File::options().read(true).write(true).open(self.path.join(name))?;
+        let mut half = vec![0; source_offset.abs_diff(target_offset) as usize];
+        file.read_exact_at(&mut half, source_offset)?;
+        self.run_operation(|| file.write_all_at(&half, target_offset))?;
+        self.run_operation(|| file.sync_data())
+    }
+
     /// `create_value` gets the file's [creation time](Self::get_creation_time).
     pub fn write_file<T: Serialize>(
         &self,

@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use nuhaven_proto::engine::{Engine, FailedUpdate, PublishError, PublishState, Published};
-use nuhaven_proto::message::Content;
+use nuhaven_proto::message::{Content, Header};
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
 use nuhaven_store::ReadError;
 
@@ -34,27 +34,45 @@ impl Outbox {
 
     /// Returns the message with which a client has published the failed `update` again.
     pub(super) fn find_retry_message(&self, engine: &mut Engine, update: &QueuedUpdate) -> Option<Published> {
-        if update.is_waiting() || update.has_key_conflict() {
+        if update.is_waiting() {
             return None;
         }
-        engine.find_published_at(update.key_hash, update.metadata.timestamp_micros).filter(|published| {
-            published.state != PublishState::Restored
-                && self.read_outbox_id(engine, published.reference.id) == Some(update.outbox_id)
-        })
+        let published = engine.find_published_at(update.key_hash, update.metadata.timestamp_micros)?;
+        let is_later = |timestamp_micros| timestamp_micros > update.metadata.timestamp_micros;
+        let is_retry = match self.read_header(engine, published.reference.id).ok()? {
+            Some(header) if get_outbox_id(&header) == update.outbox_id && !update.has_key_conflict() => true,
+            // The message that caused a conflict is earlier than `update`, even if it has the same outbox id.
+            Some(header) => {
+                is_matching_id(get_outbox_id(&header), update.outbox_id) && is_later(header.timestamp_micros())
+            }
+            None => !update.has_key_conflict() && engine.find_key_timestamp(update.key_hash).is_some_and(is_later),
+        };
+        (is_retry && published.state != PublishState::Restored).then_some(published)
     }
 
     /// Resolves the links that name a message of this node, and selects the key hash with which to publish `content`.
+    /// `timestamp_micros` is that of the request.
     pub(super) fn resolve_content(
         &self,
         engine: &mut Engine,
         content: &mut Content,
         bare_key_hash: Option<KeyHash>,
+        timestamp_micros: u64,
     ) -> Result<(), ReadError> {
         content.key_hash =
             bare_key_hash.filter(|hash| engine.find_published(*hash).is_some()).unwrap_or(content.key_hash);
         content.record_request();
+        let key_hash = content.key_hash;
         for link in content.links.iter_mut().filter(|link| link.slot == UNKNOWN_SLOT) {
-            *link = self.resolve_link(engine, link.id)?.unwrap_or(*link);
+            let Some(reference) = self.resolve_link(engine, link.id)? else { continue };
+            // A pruned message matches by its key alone, and the outbox id may be that of an earlier update with the
+            // key. That suffices to recognize a retry, but not to sign a link.
+            if parse_outbox_id(link.id).is_none()
+                || engine.find_published_at(key_hash, timestamp_micros).is_some()
+                || self.read_header(engine, reference.id)?.is_some()
+            {
+                *link = reference;
+            }
         }
         Ok(())
     }
@@ -66,7 +84,7 @@ impl Outbox {
         update: &QueuedUpdate,
         content: &mut Content,
     ) -> Result<Result<Option<Published>, PublishError>, ReadError> {
-        self.resolve_content(engine, content, update.metadata.bare_key_hash)?;
+        self.resolve_content(engine, content, update.metadata.bare_key_hash, update.metadata.timestamp_micros)?;
         Ok(engine.find_same_update(content, update.metadata.timestamp_micros))
     }
 
@@ -86,13 +104,15 @@ impl Outbox {
     /// A message that is pruned or damaged matches by its key alone.
     fn find_by_outbox_id(&self, engine: &mut Engine, id: MessageId) -> Option<MessageRef> {
         let reference = engine.find_published(parse_outbox_id(id)?)?.reference;
-        self.read_outbox_id(engine, reference.id).is_none_or(|actual| is_matching_id(id, actual)).then_some(reference)
+        let header = self.read_header(engine, reference.id).unwrap_or_default();
+        header.is_none_or(|header| is_matching_id(id, get_outbox_id(&header))).then_some(reference)
     }
 
-    fn read_outbox_id(&self, engine: &mut Engine, id: MessageId) -> Option<MessageId> {
+    /// Returns `None` if the message is neither pending nor retained.
+    fn read_header(&self, engine: &mut Engine, id: MessageId) -> Result<Option<Header>, ReadError> {
         match engine.read_pending(id) {
-            Some(message) => Some(get_outbox_id(message.header())),
-            None => self.reader.read_by_id(id, false).ok()?.map(|(_, delivery)| get_outbox_id(&delivery.header)),
+            Some(message) => Ok(Some(message.header().clone())),
+            None => Ok(self.reader.read_by_id(id, false)?.map(|(_, delivery)| delivery.header)),
         }
     }
 }

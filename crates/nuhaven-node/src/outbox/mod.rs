@@ -86,6 +86,7 @@ impl StoredOutbox {
     pub fn open(data_directory: &Path, engine: &mut Engine, hook: Option<OperationHook>) -> io::Result<Self> {
         let directory = Directory::new(data_directory, hook);
         let recovery_result = directory.recover_directory();
+        verify::repair_files(&directory)?;
         let mut queue = Queue::open(directory.clone())?;
         queue.min_new_number = engine.restore_queue_end(queue.get_end_number());
         for update in queue.list_updates().iter().filter(|update| update.is_waiting()) {
@@ -124,7 +125,7 @@ impl Outbox {
         let (reply, outcome) = tokio::sync::oneshot::channel();
         let submission = self.handle.call(move |event_loop| {
             let (unix_micros, engine) = (event_loop.now().unix_micros, event_loop.engine());
-            engine.try_read(|engine| outbox.resolve_content(engine, &mut content, bare_key_hash))??;
+            engine.try_read(|engine| outbox.resolve_content(engine, &mut content, bare_key_hash, unix_micros))??;
             let key_hash = content.key_hash;
             // Only a retry or a refusal may overtake a queued update.
             if !is_behind_queue
@@ -258,7 +259,7 @@ impl Outbox {
             let is_first_attempt = queued.source == Source::Request && queued.metadata.bare_key_hash.is_none();
             let is_unknown = engine.state() == engine::NodeState::Recovering && !is_first_attempt
                 || queued.is_waiting() && queued.source != Source::Request
-                || queued.source == Source::DamagedFile
+                || matches!(queued.source, Source::CopiedFile | Source::DamagedFile)
                 || queued.has_error_code("outcome_unknown")
                 || queued.has_error_code("unverifiable_retry")
                 || matches!(copy, Err(PublishError::Damaged(_) | PublishError::UnverifiableRetry { .. }));

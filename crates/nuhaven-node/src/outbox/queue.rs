@@ -97,7 +97,12 @@ impl Queue {
             Err(error) if is_read_error(&error) && update.source != Source::DamagedFile => {
                 return Err(add_file_name(error, &update.get_file_name()));
             }
-            Err(error) => return self.mark_damaged(update, &error),
+            Err(error) => {
+                let creation_time = self.directory.get_creation_time(&update.get_file_name()).unwrap_or_default();
+                let age = creation_time.unwrap_or_else(SystemTime::now).duration_since(SystemTime::UNIX_EPOCH);
+                update.metadata.timestamp_micros = age.unwrap_or_default().as_micros() as u64;
+                return self.mark_damaged(update, &error);
+            }
         };
         update.metadata = file.metadata;
         update.outbox_id = create_outbox_id(&update.to_content(payload));
@@ -243,10 +248,9 @@ impl QueuedUpdate {
     }
 
     /// Returns the names to remove, in an order that never leaves a failed update with only its `update` file.
-    fn list_file_names(&self) -> Vec<String> {
-        let mut names = vec![self.format_file_name("update"), self.get_file_name()];
-        names.dedup();
-        names
+    /// An operator may have renamed the file.
+    fn list_file_names(&self) -> [String; 2] {
+        ["update", "damaged"].map(|extension| self.format_file_name(extension))
     }
 
     fn format_file_name(&self, extension: &str) -> String {

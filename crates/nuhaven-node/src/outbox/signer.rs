@@ -193,7 +193,12 @@ impl Outbox {
             }
             Source::CopiedFile | Source::DamagedFile => true,
         };
-        let result = match engine.try_read(|engine| self.find_signed_copy(engine, update, content))??? {
+        let copy = match engine.try_read(|engine| self.find_signed_copy(engine, update, content))?? {
+            // Another directory may have sent the update before its key expired and was used again.
+            Err(PublishError::KeyReused(_)) if is_outcome_unknown => None,
+            copy => copy?,
+        };
+        let result = match copy {
             Some(published) => Ok(published),
             None if history == History::Unchecked => Err(PublishError::Recovering),
             None if is_outcome_unknown => {

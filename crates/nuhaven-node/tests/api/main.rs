@@ -4,6 +4,7 @@ mod aliases;
 mod catch_up;
 mod checkpoints;
 mod deliveries;
+mod failed_entries;
 mod faults;
 mod filters;
 mod history;

@@ -156,6 +156,26 @@ fn queued_update_survives_one_damaged_sector_and_reports_more() {
 }
 
 #[test]
+fn start_repairs_the_damaged_copy_of_a_queued_update() {
+    for offset in [0, 4096] {
+        let mut network = start_recovering_node();
+        let node = &mut network.nodes[0];
+        let Receipt { id, .. } = create_request(node, "closed", "").expect_json(202);
+        node.stop();
+        let path = list_queue_files(node).remove(0);
+        let mut content = std::fs::read(&path).unwrap();
+        content[offset..offset + 4096].fill(0);
+        std::fs::write(path, content).unwrap();
+        assert!(nuhaven_node::verify_outbox(&node.config.data_directory).unwrap()[0].is_repairable);
+        node.start();
+        assert_eq!(get_entry(node, &id).receipt.state, MessageState::Queued);
+        assert_eq!(nuhaven_node::verify_outbox(&node.config.data_directory).unwrap(), []);
+        network.start_stopped_nodes();
+        network.nodes[0].wait_for_delivery(&id);
+    }
+}
+
+#[test]
 fn pending_update_is_listed_read_and_cited() {
     let mut network = Network::start(2, |_| {});
     network.nodes[1].stop();

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use nuhaven_client::types::{MessageState, Receipt, Status};
 use nuhaven_proto::message::{Content, Message};
 use nuhaven_proto::storage::{Record, SavedKey, Storage};
-use nuhaven_proto::types::{KeyHash, MessageRef};
+use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
 use nuhaven_store::MemoryFileSystem;
 
 use crate::aliases::create_plain;
@@ -26,12 +26,12 @@ fn create_network() -> Network {
     network
 }
 
-fn compute_timestamp_micros(age: Duration) -> u64 {
+pub fn compute_timestamp_micros(age: Duration) -> u64 {
     (std::time::UNIX_EPOCH.elapsed().unwrap() - age).as_micros() as u64
 }
 
 /// Starts all nodes. Node 0 has an empty disk, and fetches its `messages` from the others.
-fn recover_messages(network: &mut Network, messages: &[Message]) {
+pub fn recover_messages(network: &mut Network, messages: &[Message]) {
     let deliveries = Vec::from_iter(messages.iter().map(create_plain));
     network.nodes[1..].iter().for_each(|node| write_deliveries(node, &deliveries));
     network.start_stopped_nodes();
@@ -39,7 +39,7 @@ fn recover_messages(network: &mut Network, messages: &[Message]) {
 }
 
 /// Returns a stopped network with empty disks, and the content and outbox id of the request "closed" at node 0.
-fn create_network_with_content() -> (Network, Content, String) {
+pub fn create_network_with_content() -> (Network, Content, String) {
     let mut network = create_network();
     network.start_stopped_nodes();
     // The key hash and the outbox id depend on the token, so a real request supplies them.
@@ -97,13 +97,15 @@ fn retry_and_reply_find_the_last_fetched_use_of_a_key_after_it_is_pruned() {
     recover_messages(&mut network, &uses);
     let (node, last_id) = (&network.nodes[0], get_id(&uses[2]));
     assert_eq!(publish_text(node, "closed"), last_id);
+    let query = format!("timeout_ms=50000&link={outbox_id}");
+    let reply: Receipt = create_request(node, "detour", &query).expect_json(201);
+    network.nodes[1].wait_for_delivery(&reply.id);
+    let records = network.nodes[1].get("/v1/deliveries?last=1").read_deliveries();
+    assert_eq!(Vec::from_iter(records.flat_map(|record| record.links)), [last_id.as_str()]);
     prune_message(node, &last_id);
     assert_eq!(publish_text(node, "closed"), last_id);
     create_request(node, "closed", "").body("open").expect_problem(422, "key_reused");
-    let reply: Receipt = create_request(node, "detour", &format!("timeout_ms=50000&link={outbox_id}")).expect_json(201);
-    network.nodes[1].wait_for_delivery(&reply.id);
-    let records = network.nodes[1].get("/v1/deliveries?last=1").read_deliveries();
-    assert_eq!(Vec::from_iter(records.flat_map(|record| record.links)), [last_id]);
+    assert_eq!(create_request(node, "detour", &query).expect_json::<Receipt>(201), reply);
 }
 
 /// The first key is fetched shortly before its expiry, and the second long after it.
@@ -270,10 +272,27 @@ fn expired_keys_do_not_fill_their_share_after_a_disk_loss() {
     assert!(!refuses_update_after_disk_loss(EXCESS_KEY_COUNT), "a new update gets keys_full");
 }
 
-/// Release 0.4.0 left the file if the client of the retry disconnected.
+#[test]
+fn leftover_file_of_a_pruned_retry_does_not_read_failed() {
+    let response = look_up_leftover_file(|_, _| {});
+    assert!(response.contains("unknown_message"), "{response}");
+}
+
+/// Release 0.4.0 left the file if the client of the retry disconnected, and saved its keys without a timestamp.
 #[test]
 #[should_panic(expected = "known issue N29")]
 fn known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed() {
+    let response = look_up_leftover_file(|node, key_hash| {
+        let config = nuhaven_store::Config::new(1);
+        let key = nuhaven_store::open(node.file_system.clone(), config).unwrap().0.find_saved_key(key_hash, true);
+        let key = SavedKey { timestamp_micros: None, ..key.unwrap() };
+        append_records(node, [Record::SavedKey(key)]);
+    });
+    assert!(!response.contains(r#""state":"failed""#), "known issue N29: {response}");
+}
+
+/// Returns the response for a failed update whose file outlasts its pruned retry. `edit_log` gets the stopped node.
+fn look_up_leftover_file(edit_log: impl FnOnce(&Node, KeyHash)) -> String {
     let mut network = create_network();
     network.nodes[0].start();
     let query = format!("link={}", crate::network::UNKNOWN_ID);
@@ -287,9 +306,9 @@ fn known_issue_n29_leftover_file_of_a_pruned_retry_reads_failed() {
     prune_message(node, &saved.id);
     node.stop();
     std::fs::write(path, content).unwrap();
+    edit_log(node, KeyHash(*outbox_id.parse::<MessageId>().unwrap().0.last_chunk().unwrap()));
     network.start_stopped_nodes();
-    let response = network.nodes[0].get(&format!("/v1/outbox/{outbox_id}")).send().unwrap().text().unwrap();
-    assert!(!response.contains(r#""state":"failed""#), "known issue N29: {response}");
+    network.nodes[0].get(&format!("/v1/outbox/{outbox_id}")).send().unwrap().text().unwrap()
 }
 
 /// The fetched key is valid when another update is queued, and has expired at the restart.

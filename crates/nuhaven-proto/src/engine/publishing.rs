@@ -93,6 +93,11 @@ impl Engine {
         self.publisher.find_published(self.durability.log(), key_hash, timestamp_micros)
     }
 
+    /// Returns the timestamp of the saved update with `key_hash`, also if it is pruned. Log formats before 5 lack it.
+    pub fn find_key_timestamp(&mut self, key_hash: KeyHash) -> Option<u64> {
+        self.durability.log().storage.find_saved_key(key_hash, true)?.timestamp_micros
+    }
+
     /// Returns this node's own message with this id, unless its delivery is durable.
     pub fn find_pending(&self, id: MessageId) -> Option<(MessageRef, PublishState)> {
         let find_unsynced = || {

@@ -1,0 +1,16 @@
+# U51: a link to an outbox id cited another update with the same key
+
+**Found by** a tester of the clients (model-labelled), on real processes. Releases 0.4.0 and 0.5.0 have it.
+
+**Symptom.** "Closed" was deleted from the queue, and "open" was saved with its key. Once "open" was pruned, a reply to the outbox id of "closed" got 201, and cited "open".
+
+**Cause.** A pruned message matches an outbox id by its key alone.
+
+**Fix.** That match now only serves to recognize a retry. A new update needs the cited header, so the outbox id of a pruned message gets 422 `unknown_link`, as its message id does and as the documents say.
+
+**Rejected.** Keeping the id's content bytes with every saved key: it changes the log format, to allow a link that the promises exclude.
+
+**Tests.** `outbox_id_of_a_deleted_update_does_not_cite_a_pruned_one_with_its_key` fails without the fix. `retry_and_reply_find_the_last_fetched_use_of_a_key_after_it_is_pruned` relied on the old answer.
+It now sends its reply before the pruning, and retries it afterwards.
+
+**Cost.** A new reply cannot cite a pruned update by its outbox id. While the cited header is damaged, it gets 503, or waits if it is queued. Each such link reads one more header.
