@@ -13,6 +13,7 @@ mod lost_history;
 #[expect(dead_code, reason = "the node's API tests use the other functions")]
 #[path = "../../../nuhaven-node/tests/api/network.rs"]
 mod network;
+mod partial_partitions;
 mod pending;
 mod prepared_log;
 mod pruned_copies;

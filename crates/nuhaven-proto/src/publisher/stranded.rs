@@ -41,7 +41,7 @@ pub struct DependencyCheck {
     pub lower_tip: Option<MessageRef>,
 }
 
-/// A member's answers for one slot since it has been voting.
+/// A member's answers for one slot since it has been voting, and not ready for that slot.
 struct Report {
     first_at: Duration,
     last_at: Duration,
@@ -112,12 +112,19 @@ impl DependencyCheck {
 
 impl Publisher {
     /// Records an answer of a sample member. One that is not voting is behind, so what it lacks shows nothing.
+    /// One that is ready for a slot of the current roster version spreads it like a holder, and may only lack a quorum.
     pub fn record_answer(&mut self, now: Duration, member: MemberId, is_voting: bool, answer: &Answer) {
         let Some(reports) = self.dependency_check.reports.get_mut(&answer.slot) else { return };
         let delivered = answer.votes.iter().filter(|(_, votes)| votes.contains(Votes::DELIVERED));
         let pruned_end = answer.floor.map(|floor| floor.last_index.saturating_add(1));
         let delivered_end = delivered.map(|(reference, _)| reference.slot.end()).chain(pruned_end).max().unwrap_or(0);
-        let first_at = reports.get(&member).filter(|_| is_voting).map_or(now, |report| report.first_at);
+        let is_ready =
+            self.dependency_check.subject.is_some_and(|(version, _)| version == answer.slot.seq.roster_version())
+                && answer
+                    .votes
+                    .iter()
+                    .any(|(reference, votes)| reference.slot == answer.slot && votes.contains(Votes::READY));
+        let first_at = reports.get(&member).filter(|_| is_voting && !is_ready).map_or(now, |report| report.first_at);
         reports.insert(member, Report { first_at, last_at: now, delivered_end });
     }
 
