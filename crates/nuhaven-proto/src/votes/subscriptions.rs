@@ -58,9 +58,11 @@ struct Subscription {
     has_merged_votes: bool,
     is_requested: bool,
     delivered_count: u64,
-    /// Unanswered requests, and when to send the next.
+    /// Unanswered requests. The next is due two round trips after `request_at`.
     request_count: u32,
     request_at: Duration,
+    /// At the last request. A lower present value replaces it, because it falls by seconds when a congested link recovers.
+    round_trip_time: Duration,
     unsubscribe_at: Duration,
 }
 
@@ -103,7 +105,9 @@ impl Subscriptions {
 
     /// Sends the outstanding requests again at once.
     pub fn reset_timeouts(&mut self) {
-        self.subscriptions.iter_mut().for_each(|subscription| subscription.request_at = Duration::ZERO);
+        self.subscriptions
+            .iter_mut()
+            .for_each(|subscription| (subscription.request_at, subscription.round_trip_time) = Default::default());
     }
 
     fn get_subscription(&mut self, voter: Voter) -> &mut Subscription {
@@ -205,16 +209,17 @@ impl Subscriptions {
                 self.restart_stream(voter);
             }
             let subscription = self.get_subscription(voter);
-            let is_due = (!has_base(subscription) || subscription.is_behind) && now >= subscription.request_at;
-            is_due.then_some((subscription.request_at, voter))
+            let needs_request = !has_base(subscription) || subscription.is_behind;
+            let round_trip_time = needs_request.then(|| get_round_trip_time(voter.member))??;
+            let due_at = subscription.request_at + 2 * round_trip_time.min(subscription.round_trip_time);
+            (now >= due_at).then_some((due_at, voter, round_trip_time))
         });
         // Liars can be due again at once, so the voter that was asked longest ago goes first.
         let mut due: Vec<_> = due.collect();
-        due.sort_by_key(|&(request_at, _)| request_at);
-        for (_, voter) in due {
+        due.sort_by_key(|&(due_at, ..)| due_at);
+        for (_, voter, round_trip_time) in due {
             let subscription = self.get_subscription(voter);
             let has_base = has_base(subscription);
-            let Some(round_trip_time) = get_round_trip_time(voter.member) else { continue };
             let since = if has_base { subscription.position } else { StreamPosition { kind, ..Default::default() } };
             let lost_count =
                 subscription.waiting_frames.last().map_or(1, |(number, _)| number.saturating_sub(since.number));
@@ -230,7 +235,7 @@ impl Subscriptions {
             let subscription = self.get_subscription(voter);
             let backoff = (MIN_REQUEST_TIMEOUT * (1 << subscription.request_count.min(4))).min(MAX_REQUEST_TIMEOUT);
             let transfer_time = if has_base { Duration::ZERO } else { MERGED_TRANSFER_TIME };
-            subscription.request_at = now + 2 * round_trip_time + backoff + transfer_time;
+            (subscription.request_at, subscription.round_trip_time) = (now + backoff + transfer_time, round_trip_time);
             subscription.request_count += 1;
             subscription.is_requested = true;
             requests.push((

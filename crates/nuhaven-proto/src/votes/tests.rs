@@ -237,3 +237,17 @@ fn stream_with_tags_of_another_size_is_requested_again() {
     assert_eq!(link.apply_rules(), []);
     assert_eq!((link.repair_streams(), link.apply_rules().len(), link.repair_streams()), (7, 1, 0));
 }
+
+#[test]
+fn frame_request_timeout_follows_a_falling_round_trip_time() {
+    let mut link = Link::new(10, |_| 1);
+    let (voter, requested_at) = (link.voters[0].0, 2 * link.now);
+    link.subscriptions.restart_stream(voter);
+    let request_counts = [(0, 4000), (2000, 4000), (2000, 100), (2100, 100)].map(|(elapsed_ms, round_trip_ms)| {
+        let now = requested_at + Duration::from_millis(elapsed_ms);
+        link.subscriptions
+            .poll_requests(now, &link.limits, &[voter], |_| Some(Duration::from_millis(round_trip_ms)))
+            .len()
+    });
+    assert_eq!(request_counts, [1, 0, 1, 0]);
+}
