@@ -151,17 +151,17 @@ With only that fix applied, it passes. Its trace led to [U46](bug-U46-copy-of-re
 
 ## The series at 5906165
 
-Of the 10,000 schedules from seed 1500000, 8 had a violation. Only the first row was traced.
+Of the 10,000 schedules from seed 1500000, 8 had a violation. The last seven were traced at 309a6a6, which has the same engine, in a build that logs packets and stalls.
+An earlier version of this table took the feature `fork` for a roster fork. It is a disk loss during a partition.
 
-| Seed | Violation | At a069a57 | Test |
-|---|---|---|---|
-| 1502236 | 62 pending updates fail and stay undelivered, which is U26 | The same | `known_issue_u26_schedule_*` |
-| 1506122 | An update of an honest sender with an intact disk is marked `late`; the schedule has a roster fork | The same | `known_issue_m10_schedule_marks_*` |
-| 1507010 | An update is never confirmed; the schedule has a roster fork | The same | `known_issue_m10_schedule_never_*` |
-| 1504634 | A delivery is 0.34 s late | Passes | `known_issue_m10_schedule_is_late_*` |
-| 1505135 | 0.03 s late | Passes, with 0.03 s to spare | None |
-| 1509897 | 0.20 s late | Late too | None |
-| 1507090 | A delivery takes 19 s, at 110 nodes | Not run | None; it takes about 20 minutes of CPU time |
-| 1500286 | 1.35 s late, at 94 nodes | Not run | None; it takes over 9 minutes in a test build |
+| Seed | Violation | Cause |
+|---|---|---|
+| 1502236 | 62 pending updates fail and stay undelivered | [U26](bug-U26-lost-message-fails-newer-update.md) |
+| 1507010 | An update is never confirmed | U26: after a wipe and a power loss, a peer shows the sender a message of its lost disk |
+| 1506122 | An update of an honest sender with an intact disk is marked `late` | [R39](bug-R39-partition-fails-reply.md) |
+| 1509897 | A delivery is 0.20 s late | [M58](bug-M58-stale-frame-request-timeout.md) |
+| 1504634 | 0.39 s late | [M59](bug-M59-recovery-repeats-confirmation.md) |
+| 1505135 | 0.06 s late | [M60](bug-M60-checker-ignores-return-of-holder.md), a fault of the checker |
+| 1500286, 1507090 | 1.35 s late at 94 nodes, and a delivery of 19 s at 110 | M61: one chain per round uses up the limit on queried voters |
 
-These tests name seeds, so an unrelated change of timing can also end their failure.
+Four `known_issue_*` tests named these seeds, so any change of timing could end their failure. Each cause now has a scripted test instead.

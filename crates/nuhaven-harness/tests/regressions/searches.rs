@@ -48,6 +48,23 @@ fn history_that_a_slow_holder_serves_is_not_a_gap() {
 }
 
 #[test]
+#[should_panic(expected = "known issue M60")]
+fn known_issue_m60_checker_allows_no_time_after_the_return_of_the_only_holder() {
+    let mut script = create_script(100, &[HOLDER]);
+    script.arguments.retention_bytes = Some(64 << 20);
+    let mut run = run_until_pruned(&script);
+    run.apply_operations(&[Kill], &[HOLDER]);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    // No round trip fits between the holder's return and the deadline.
+    run.run_for(TOTALITY_MS - 1);
+    run.apply_operations(&[Restart], &[HOLDER]);
+    run.run_for(TOTALITY_MS);
+    assert_eq!(run.list_publications(RETURNING).len(), 100, "precondition: the history arrives in time");
+    let violations = run.simulation.finish().violations;
+    assert!(violations.is_empty(), "known issue M60: {violations:#?}");
+}
+
+#[test]
 fn gap_is_recorded_at_once_if_every_member_lacks_the_history() {
     let mut run = run_until_pruned(&create_script(100, &[RETURNING]));
     // The second node is told by the first, which retains its own gap across a restart, that it lacks those slots too.

@@ -1,7 +1,6 @@
 //! Determinism, the models of CPU, network and disk, and the quick set of random schedules.
 
 use clap::Parser;
-use nuhaven_harness::checker::Promise;
 use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Action, Options, Packet, Schedule, Throttle, simulate_scenario};
@@ -60,36 +59,6 @@ fn random_schedules_keep_every_promise() {
         let report = Schedule::from_seed(seed).run().unwrap();
         assert!(report.violations.is_empty(), "simulate --schedules 1 --seed {seed}: {:#?}", report.violations);
     });
-}
-
-/// Panics with the name of `issue` only if the schedule violates `promise`.
-fn assert_promise_is_kept(issue: &str, seed: u64, promise: Promise) {
-    let violations = Schedule::from_seed(seed).run().unwrap().violations;
-    assert!(!violations.counts.contains_key(&promise), "known issue {issue}: {violations:#?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue U26")]
-fn known_issue_u26_schedule_fails_pending_updates() {
-    assert_promise_is_kept("U26", 1_502_236, Promise::Liveness);
-}
-
-#[test]
-#[should_panic(expected = "known issue M10")]
-fn known_issue_m10_schedule_is_late_after_a_disk_loss_on_a_slow_link() {
-    assert_promise_is_kept("M10", 1_504_634, Promise::Totality);
-}
-
-#[test]
-#[should_panic(expected = "known issue M10")]
-fn known_issue_m10_schedule_never_confirms_an_update() {
-    assert_promise_is_kept("M10", 1_507_010, Promise::Liveness);
-}
-
-#[test]
-#[should_panic(expected = "known issue M10")]
-fn known_issue_m10_schedule_marks_an_update_late_after_a_fork_and_a_partition() {
-    assert_promise_is_kept("M10", 1_506_122, Promise::NoReordering);
 }
 
 #[test]
