@@ -31,3 +31,12 @@ A third developer (model-labelled) checked two more, also by reasoning:
 ## Cost
 
 The node waits 60 s for more reports before it records that gap.
+
+## The attempt
+
+A fourth developer (model-labelled) built the only rule that needs no new data: before it records a gap, the node decides the signed run that it has fetched at the head.
+The test of M15 then passed. But in `second_version_of_pruned_history_is_not_delivered_from_its_only_holder`, the node delivered "open" where all others had delivered "closed". The rule was dropped, and that test stays.
+
+No rule at the returning node can do better. Take two runs in which a sender signs A and B for one slot. In the first, the members decide A and an honest holder retains it. In the second, they decide B,
+and a Byzantine holder offers A with the same packets. Once the others have pruned that slot and its successors, they have only a later id, and no member has the headers that lead back from it. The node cannot tell the runs apart,
+so delivering A in the first breaks consistency in the second. A fix needs evidence that is written before the pruning: signed reports, or an id per pruned slot.

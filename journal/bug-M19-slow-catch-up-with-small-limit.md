@@ -63,3 +63,33 @@ More in flight could exceed the limit whenever one response is withheld. The tes
 
 One valid run of the documented command, on an otherwise quiet host, with 35,356 messages. It fails: a wiped node with 16 MiB took 9.9 s to become ready and 10.4 s for its slowest delivery,
 against 10.3 s at 0.4.0. The partial fix therefore does not help this case, whose cause was not traced. No other promise had a violation, and the 18 order reports of 0.4.0 did not recur.
+
+## Third fix: the case of the promise check
+
+A trace of a wiped node with 16 MiB, on the data of such a run (33,000 messages in about 70 chains, three holders), showed three causes.
+
+| | Cause | Fix |
+|---|---|---|
+| 1 | Only the stall check, every 100 ms, queued pulls of pruned history. A full backlog thus advanced by one reserve, one lookahead of headers or one chain per interval, on any link. | The batch in which a full backlog advances also refills it. |
+| 2 | The catch-up prunes about 130 segments with deliveries. Each ranked all 6,000 remembered deliveries, with several searches per slot: 40% of the disk thread's CPU time. | The searches run once per chain, with the same result. |
+| 3 | The log writes about 235 MB in 180 segments, because it copies most messages at their delivery and relocates the waiting ones. Each segment needs several syncs. | **None.** |
+
+`pruned_incarnations_beyond_the_size_limit_arrive_within_the_totality_limit` takes 6.2 simulated seconds without the first change, and 1.5 with it.
+For the second, a temporary assertion compared the old and the new selection in all store and regression tests, and found no difference.
+
+Real processes, on that data and under 300 messages/s. **The host had two to four runnable threads per core**, so the threads waited longer than they ran.
+
+| | Before | After |
+|---|---|---|
+| Seconds until `ready`, alternately | 27.4, 24.3, 24.5 | 19.5, 20.7, 12.4 |
+| CPU seconds of the disk thread | 4.8, 4.3, 4.7 | 3.5, 3.7, 3.2 |
+| Seconds until `ready` with the data in memory; one run each | 9.8 | 8.4, of which the engine waited 3.7 for a core |
+
+**These runs do not show that the promise check passes.** The simulated case with 120 ms is unchanged (6.7 and 6.8 s until `ready`), because round trips bound it.
+
+Cost: a node whose full backlog advances scans its undelivered versions once per batch instead of once per stall check.
+
+What failed: counting the sizes of known headers against each chain's share, so that no chain takes the whole window. The peak of the fetched bytes fell from 12.9 to 10.6 MB,
+but with 120 ms only 5,100 of 9,200 messages were delivered after 8 s.
+
+Not tried: the engine spent 30% of its CPU time on one lookup in every key file per own message, and key files are merged only between flushes.

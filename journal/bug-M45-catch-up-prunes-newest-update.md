@@ -8,7 +8,7 @@ client that was connected during the catch-up got it.
 
 **Cause.** A catch-up delivers each sender's chain as fast as it arrives, so a quiet sender's whole chain lies in the first segment. Retention removes a prefix of the log.
 
-**Options.** None was built.
+**Options.** Only the first was built; see below.
 
 | Option | Why not |
 |---|---|
@@ -16,5 +16,11 @@ client that was connected during the catch-up got it.
 | The same, but wait only for chains that are advancing | With full logs, the busy chains start with a search and are not advancing, which is the tester's case. |
 | Fetch only as much history as fits | It skips messages that members hold, and the next live traffic prunes the closure anyway. |
 | Prune by timestamp instead of by position | This is the fix. Retained deliveries would have to be moved to the end of the log while keeping their cursors, and cursors, floors and the 410 rule all assume a pruned prefix. A hostile timestamp would also keep its message longest. |
+
+**The attempt.** A head in the backlog waited while another sender's backlog had an older or unknown head that did not depend on it. The test of M45 then passed, but
+`gap_is_recorded_after_the_timeout_and_delays_no_other_sender` failed: unrelated updates were undelivered after 15 s. It was dropped.
+
+No order of delivery can fix it. Let the older history exceed the limit and arrive more than 5 s late, as from a slow or paused holder. Totality then requires the closure first, the history may not be skipped,
+and a log that prunes a prefix must drop the closure to take it. Only the last option remains, which changes the log format and the meaning of a cursor.
 
 **Test.** `known_issue_m45_catch_up_prunes_the_newest_update_before_older_ones`.

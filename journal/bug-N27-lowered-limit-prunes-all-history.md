@@ -16,3 +16,7 @@ them first. That script keeps all 200 records, and `lowered_limit_prunes_no_deli
 **Open.** The first tester's data still keeps nothing at 16 MiB. The snapshot is now replaced, but the old segments have 6.9 MB each, and a file is deleted only once the deliveries
 of its messages, some of which are in the next segment, are pruned too. The last deliveries thus need two files. With the new format's snapshot and the room for its successor, those
 exceed the limit by 0.5 MB. Keeping part of a segment would need its deliveries to be moved (see M45). Test: `known_issue_n27_limit_near_the_old_segment_size_prunes_every_delivery`.
+
+**A failed attempt.** The size limit no longer pruned the last segment with deliveries if that was over twice the present segment size. The test then kept 241 of 990 deliveries, but in 8.5 MB with a limit of 4 MiB,
+which defeats the remedy for a full disk. The next delivery pruned them all anyway, and `a_burst_beyond_max_bytes_is_readable_by_a_follower_that_has_read_nothing` failed. It was dropped.
+Files are deleted whole, so a log that keeps a delivery of a file larger than the limit exceeds the limit. A fix needs a record that prunes part of a segment, and a way to free part of a file: a new log format, which was not built.

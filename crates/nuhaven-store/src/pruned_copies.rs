@@ -1,8 +1,9 @@
 //! What the log remembers about pruned aliases.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use foldhash::HashSet;
 use nuhaven_proto::message::UpdateDigest;
 use nuhaven_proto::storage::derive_content_key;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
@@ -75,7 +76,7 @@ impl PrunedCopies {
     }
 
     /// Adds the aliases among `entries`, the oldest retained ones. It keeps those in `selected` whoever cites them.
-    pub fn add_aliases(&mut self, state: &State, entries: &[StoredEntry], selected: &BTreeSet<Slot>) {
+    pub fn add_aliases(&mut self, state: &State, entries: &[StoredEntry], selected: &HashSet<Slot>) {
         for delivery in entries.iter().filter_map(StoredEntry::as_delivery) {
             let (MessageRef { slot, id }, Some(duplicate_of)) = (delivery.reference, delivery.notes.duplicate_of)
             else {

@@ -7,6 +7,7 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::{HashSet, HashSetExt};
 use nuhaven_proto::MAX_OUTBOX_MESSAGES;
 use nuhaven_proto::frontier::Frontier;
 use nuhaven_proto::message::compute_fallback_digest;
@@ -126,15 +127,17 @@ impl PrunedUpdates {
             (first_index.min(fork.first_index), discarded_end.max(fork.discarded_end));
     }
 
-    /// Returns whether `delivered` may repeat a message that this node has discarded, and has not delivered since.
-    fn may_repeat_discarded(&self, frontier: &Frontier, delivered: Slot) -> bool {
-        let earlier = self.forks.range(*Slot::range_of(delivered.sender).start()..delivered.chain());
-        let mut distances = earlier
-            .rev()
-            .map_while(|(&chain, fork)| Some((chain, fork, count_deliveries_between(frontier, chain, delivered)?)));
-        distances.any(|(chain, fork, distance)| {
-            frontier.get_next_index(chain) < fork.discarded_end && fork.first_index + distance < fork.discarded_end
-        })
+    /// Returns the end of the indexes of `chain` that may repeat a message that this node has discarded, and has not
+    /// delivered since.
+    fn find_repeated_end(&self, frontier: &Frontier, chain: Slot) -> u32 {
+        let earlier = self.forks.range(*Slot::range_of(chain.sender).start()..chain).rev();
+        let distances =
+            earlier.map_while(|(&other, fork)| Some((other, fork, count_deliveries_between(frontier, other, chain)?)));
+        let undelivered = distances.filter(|(other, fork, _)| frontier.get_next_index(*other) < fork.discarded_end);
+        let ends = undelivered.map(|(_, fork, distance)| {
+            fork.discarded_end.saturating_sub(fork.first_index).min(MAX_DISTANCE).saturating_sub(distance)
+        });
+        ends.max().unwrap_or(0)
     }
 
     pub fn get_id(&self, slot: Slot) -> Option<MessageId> {
@@ -175,7 +178,7 @@ impl PrunedUpdates {
     pub fn compute_changes(
         shared: &Shared,
         entries: &[StoredEntry],
-        selected: &BTreeSet<Slot>,
+        selected: &HashSet<Slot>,
         max_age_micros: u64,
     ) -> Result<PrunedUpdateChanges, StoreError> {
         let state = shared.state.read();
@@ -218,7 +221,7 @@ impl PrunedUpdates {
 
 /// Selects the deliveries to remember, among the remembered ones and `entries`. It includes aliases, because the two
 /// copies of a reply have equal digests only if the aliases that they cite are resolved.
-pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], max_bytes: u64) -> BTreeSet<Slot> {
+pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], max_bytes: u64) -> HashSet<Slot> {
     let (log, mut open_ends) = (&state.log, BTreeMap::new());
     for slot in log.open_versions.messages().map(|(reference, _)| reference.slot) {
         open_ends.entry(slot.chain()).and_modify(|end| *end = slot.end().max(*end)).or_insert(slot.end());
@@ -230,16 +233,26 @@ pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], max_bytes
         .collect();
     slots.sort_unstable();
     slots.dedup();
-    let (mut selected, mut ranked) = (BTreeSet::new(), Vec::new());
+    // An entry of format 3 would hide an equal update however long after its key has expired.
+    let permanent = log.pruned_updates.updates.iter().filter(|(_, update)| update.expires_at_micros == u64::MAX);
+    let permanent_slots = HashSet::from_iter(permanent.map(|(&slot, _)| slot));
+    let (mut selected, mut ranked) = (HashSet::with_capacity(slots.len()), Vec::new());
     for slots in slots.chunk_by(|slot, next| slot.sender == next.sender) {
-        let get_open_distance = |slot| get_open_copy_distance(&log.frontier, &open_ends, slot);
-        selected.extend(sort_by_distance(slots, get_open_distance).take(MAX_COPIES_PER_SENDER as usize));
-        // An entry of format 3 would hide an equal update however long after its key has expired.
-        let can_expire =
-            |slot| log.pruned_updates.updates.get(&slot).is_none_or(|update| update.expires_at_micros < u64::MAX);
-        let get_distance = |slot| get_boundary_distance(&log.frontier, slot).filter(|_| can_expire(slot));
-        let copies = slots.iter().rev().filter(|&&slot| log.pruned_updates.may_repeat_discarded(&log.frontier, slot));
-        ranked.extend(sort_by_distance(slots, get_distance).enumerate().chain(copies.copied().enumerate()));
+        let (mut open_distances, mut boundary_distances, mut copies) = (Vec::new(), Vec::new(), Vec::new());
+        // This runs for every pruned segment, and so up to 100 times per second in a catch-up with a small size limit.
+        for slots in slots.chunk_by(|slot, next| slot.chain() == next.chain()) {
+            let distances = ChainDistances::new(&log.frontier, &open_ends, slots[0].chain());
+            let repeated_end = log.pruned_updates.find_repeated_end(&log.frontier, slots[0].chain());
+            for &slot in slots {
+                let add_slot = |distance| (distance, Reverse(slot));
+                open_distances.extend(distances.get_open_copy_distance(slot).map(add_slot));
+                let distance = distances.get_boundary_distance(slot).filter(|_| !permanent_slots.contains(&slot));
+                boundary_distances.extend(distance.map(add_slot));
+                copies.extend((slot.index() < repeated_end).then_some(slot));
+            }
+        }
+        selected.extend(sort_by_distance(open_distances).take(MAX_COPIES_PER_SENDER as usize));
+        ranked.extend(sort_by_distance(boundary_distances).enumerate().chain(copies.into_iter().rev().enumerate()));
     }
     // Each sender gets an equal share, and those that need more divide what the others leave.
     ranked.sort_unstable();
@@ -253,43 +266,58 @@ pub fn select_remembered_slots(state: &State, entries: &[StoredEntry], max_bytes
     selected
 }
 
-fn sort_by_distance(slots: &[Slot], get_distance: impl Fn(Slot) -> Option<u32>) -> impl Iterator<Item = Slot> {
-    let mut ranked = Vec::from_iter(slots.iter().filter_map(|&slot| Some((get_distance(slot)?, Reverse(slot)))));
-    ranked.sort_unstable();
-    ranked.into_iter().map(|(_, Reverse(slot))| slot)
+fn sort_by_distance(mut distances: Vec<(u32, Reverse<Slot>)>) -> impl Iterator<Item = Slot> {
+    distances.sort_unstable();
+    distances.into_iter().map(|(_, Reverse(slot))| slot)
 }
 
-fn count_successors(frontier: &Frontier, delivered: Slot) -> u32 {
-    frontier.get_next_index(delivered).saturating_sub(delivered.end())
+/// Counts the deliveries between the incarnations `earlier` and `later`. `None` if they are too many for copies.
+fn count_deliveries_between(frontier: &Frontier, earlier: Slot, later: Slot) -> Option<u32> {
+    let chains = frontier.get_chains(later.sender);
+    let following = &chains[chains.partition_point(|other| other.last.chain() <= earlier)..];
+    let mut lengths = following.iter().take_while(|other| other.last < later).map(|other| other.last.end());
+    lengths.try_fold(0, |sum, count| Some(sum + count).filter(|&sum| sum < MAX_DISTANCE))
 }
 
-/// Counts the deliveries after the incarnation `chain` and before `delivered`. `None` if they are too many for copies.
-fn count_deliveries_between(frontier: &Frontier, chain: Slot, delivered: Slot) -> Option<u32> {
-    let chains = frontier.get_chains(delivered.sender);
-    let later = &chains[chains.partition_point(|other| other.last.chain() <= chain)..];
-    let lengths = later.iter().take_while(|other| other.last < delivered).map(|other| other.last.end());
-    let mut counts = std::iter::once(delivered.index()).chain(lengths);
-    counts.try_fold(0, |sum, count| Some(sum + count).filter(|&sum| sum < MAX_DISTANCE))
+/// The inputs of the distances that all delivered slots of one incarnation share.
+struct ChainDistances {
+    next_index: u32,
+    /// The number of its sender's delivered incarnations from this one on.
+    weight: u32,
+    /// The deliveries between it and the nearest earlier incarnation with stored messages.
+    earlier_open_distance: Option<u32>,
+    /// The highest end of the stored messages among the later incarnations that may still start with copies.
+    later_open_end: u32,
 }
 
-/// Returns the distance to the nearer end of the incarnation, weighted so that the later incarnations keep more slots.
-fn get_boundary_distance(frontier: &Frontier, delivered: Slot) -> Option<u32> {
-    let chains = frontier.get_chains(delivered.sender);
-    let weight = chains.len() - chains.partition_point(|chain| chain.last < delivered);
-    let distance = delivered.index().min(count_successors(frontier, delivered));
-    (distance < MAX_DISTANCE).then(|| (distance + 1).saturating_mul(weight as u32))
-}
-
-/// Returns the number of deliveries between `delivered` and stored messages of another incarnation that may repeat it.
-/// `open_ends` has the end of the undelivered messages of each chain.
-fn get_open_copy_distance(frontier: &Frontier, open_ends: &BTreeMap<Slot, u32>, delivered: Slot) -> Option<u32> {
-    let distances = open_ends.range(Slot::range_of(delivered.sender)).filter_map(|(&open_chain, &open_end)| {
-        match open_chain.cmp(&delivered.chain()) {
-            Ordering::Less => count_deliveries_between(frontier, open_chain, delivered),
-            Ordering::Equal => None,
-            Ordering::Greater => Some(count_successors(frontier, delivered))
-                .filter(|&count| count < open_end && frontier.get_next_index(open_chain) < MAX_COPIES_PER_SENDER),
+impl ChainDistances {
+    /// `open_ends` has the end of the undelivered messages of each chain.
+    fn new(frontier: &Frontier, open_ends: &BTreeMap<Slot, u32>, chain: Slot) -> Self {
+        let (chains, open) = (frontier.get_chains(chain.sender), open_ends.range(Slot::range_of(chain.sender)));
+        let earlier = open.clone().rfind(|&(&other, _)| other < chain);
+        let later = open.filter(|&(&other, _)| other > chain && frontier.get_next_index(other) < MAX_COPIES_PER_SENDER);
+        Self {
+            next_index: frontier.get_next_index(chain),
+            weight: (chains.len() - chains.partition_point(|other| other.last < chain)) as u32,
+            earlier_open_distance: earlier.and_then(|(&other, _)| count_deliveries_between(frontier, other, chain)),
+            later_open_end: later.map(|(_, &end)| end).max().unwrap_or(0),
         }
-    });
-    distances.min().filter(|&distance| distance < MAX_COPIES_PER_SENDER)
+    }
+
+    fn count_successors(&self, delivered: Slot) -> u32 {
+        self.next_index.saturating_sub(delivered.end())
+    }
+
+    /// Returns the distance to the nearer end of the incarnation, weighted so that the later incarnations keep more slots.
+    fn get_boundary_distance(&self, delivered: Slot) -> Option<u32> {
+        let distance = delivered.index().min(self.count_successors(delivered));
+        (distance < MAX_DISTANCE).then(|| (distance + 1).saturating_mul(self.weight))
+    }
+
+    /// Returns the number of deliveries between `delivered` and stored messages of another incarnation that may repeat it.
+    fn get_open_copy_distance(&self, delivered: Slot) -> Option<u32> {
+        let earlier = self.earlier_open_distance.map(|distance| distance + delivered.index());
+        let later = Some(self.count_successors(delivered)).filter(|&count| count < self.later_open_end);
+        earlier.into_iter().chain(later).min().filter(|&distance| distance < MAX_COPIES_PER_SENDER)
+    }
 }

@@ -161,6 +161,38 @@ fn known_issue_m15_history_before_a_gap_is_skipped_if_one_member_holds_it() {
     assert_eq!(delivered, Vec::from_iter(0..50), "known issue M15");
 }
 
+/// The packets that reach [`RETURNING`] offer as little proof as in M15, so a fix of that must keep this test passing.
+#[test]
+fn second_version_of_pruned_history_is_not_delivered_from_its_only_holder() {
+    const SENDER: usize = 5;
+    let create_content = |payload: &'static str| Content { payload: payload.into(), ..Content::default() };
+    let mut run = create_script(0, &[HOLDER]).start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    run.run_until(1000);
+    run.set_reachability(|sender, receiver| (sender, receiver) == (SENDER, HOLDER));
+    let second_version = run.inject_message(SENDER, 1, create_content("open"));
+    run.run_for(500);
+    // The holder never learns of the decided version, and so keeps offering its own.
+    run.set_reachability(|sender, receiver| {
+        ![sender, receiver].contains(&HOLDER) && ![sender, receiver].contains(&RETURNING)
+    });
+    run.run_for(TOTALITY_MS);
+    let decided = run.inject_message(SENDER, 1, create_content("closed"));
+    let successor = run.inject_successor(decided, create_content("still closed"));
+    run.inject_successor(successor, create_content("closed all day"));
+    run.run_until(RESTART_MS);
+    assert!(run.find_delivery(1, decided.id).is_some(), "precondition: the other version is decided");
+    run.set_reachability(|sender, receiver| {
+        ![sender, receiver].contains(&HOLDER) || [sender, receiver].contains(&RETURNING)
+    });
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(GAP_TIMEOUT_MS + 2 * TOTALITY_MS);
+    let counters = run.simulation.get_engine(RETURNING).get_counters();
+    assert!(counters.pulled_messages > 0, "precondition: the holder serves its version");
+    assert!(run.find_delivery(RETURNING, second_version.id).is_none());
+    assert_eq!(counters.skipped_messages, 3);
+}
+
 #[test]
 fn holder_whose_report_cannot_decide_its_messages_does_not_delay_later_ones() {
     let mut script = create_script(50, &[HOLDER]);
@@ -418,8 +450,8 @@ fn holder_serves_the_history_once_its_read_errors_end_after_the_gap_timeout() {
 }
 
 /// Nodes 1 and 2 cite each other and restart in turn. Their history is several times the size limit of [`RETURNING`].
-#[test]
-fn holder_that_crashes_during_a_catch_up_is_awaited_for_one_gap_timeout() {
+/// Returns once [`RETURNING`], with a limit of 8 MiB, has delivered 30 of the 480 maps that only [`HOLDER`] retains.
+fn start_catch_up_from_one_holder() -> Run {
     const ROUND_COUNT: u64 = 10;
     const ROUND_MS: u64 = 2500;
     let (mut script, mut links) = (create_script(0, &[HOLDER, RETURNING]), Vec::new());
@@ -442,12 +474,32 @@ fn holder_that_crashes_during_a_catch_up_is_awaited_for_one_gap_timeout() {
         assert!(run.get_time_ms() < RESTART_MS + 4 * TOTALITY_MS, "precondition: the catch-up starts");
         run.run_for(1);
     }
+    run
+}
+
+#[test]
+fn holder_that_crashes_during_a_catch_up_is_awaited_for_one_gap_timeout() {
+    let mut run = start_catch_up_from_one_holder();
     run.apply_operations(&[Kill], &[HOLDER]);
     run.run_for(GAP_TIMEOUT_MS - 1000);
     assert_eq!(run.list_gaps(RETURNING), []);
     run.run_for(2 * TOTALITY_MS);
     assert!(!run.list_gaps(RETURNING).is_empty(), "precondition: the holder crashed before the end of the catch-up");
     assert!(run.is_ready(RETURNING), "gaps {:?}", run.list_gaps(RETURNING));
+}
+
+#[test]
+#[should_panic(expected = "known issue M62")]
+fn known_issue_m62_holder_that_stops_serving_is_awaited_for_each_part_of_a_full_backlog() {
+    let mut run = start_catch_up_from_one_holder();
+    run.simulation
+        .set_packet_filter(Some(Box::new(|packet| packet.sender.index() != HOLDER || packet.class != Class::Pull)));
+    let timeout_count = (1..=40).find(|_| {
+        run.run_for(GAP_TIMEOUT_MS + TOTALITY_MS);
+        run.is_ready(RETURNING)
+    });
+    let timeout_count = timeout_count.expect("precondition: the search ends");
+    assert_eq!(timeout_count, 1, "known issue M62");
 }
 
 /// The retained message decides the id of the last pruned one, whose header decides all others.

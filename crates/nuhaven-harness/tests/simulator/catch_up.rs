@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
-use nuhaven_harness::scenario::Scenario;
+use nuhaven_harness::scenario::{Network, Scenario};
 use nuhaven_harness::simulator::{Action, Options, Simulation, Throttle};
 use nuhaven_proto::engine::NodeState;
 use nuhaven_proto::message::Content;
@@ -252,6 +252,28 @@ fn fetch_pruned_backlog() -> [bool; 2] {
 fn later_messages_in_a_full_backlog_do_not_delay_the_next_ones() {
     let [_, is_complete] = fetch_pruned_backlog();
     assert!(is_complete, "the catch-up has stalled");
+}
+
+/// Each incarnation gets room in the full backlog only once the one before it is delivered.
+#[test]
+fn pruned_incarnations_beyond_the_size_limit_arrive_within_the_totality_limit() {
+    const WIPE_MS: u64 = 130_000;
+    let restart_times_ms = (0..60).map(|index| index * 2000);
+    let add_load = |script: Script, at_ms| script.with_load(at_ms + 500..at_ms + 900, 1..2);
+    let mut script = restart_times_ms.clone().fold(Script::new().with_retention(4000), add_load);
+    script.publications.iter_mut().for_each(|item| item.size = 65_536);
+    script.arguments.network = Network::Lan;
+    script.options.max_age_by_node = [0, 13, 14, 15].map(|node| (node, Duration::from_secs(3600))).into();
+    script.options.retention_bytes_by_node.insert(0, 8 << 20);
+    let message_count = script.publications.len() as u64;
+    let mut simulation = script.start();
+    for at_ms in restart_times_ms {
+        [Kill, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(at_ms, operation, [1]));
+    }
+    [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(WIPE_MS, operation, [0]));
+    simulation.run_until_ms(WIPE_MS + 5000);
+    let counters = simulation.get_engine(0).get_counters();
+    assert_eq!((counters.delivered_messages, counters.skipped_messages), (message_count, 0));
 }
 
 #[test]

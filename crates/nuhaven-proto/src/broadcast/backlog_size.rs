@@ -18,11 +18,13 @@ pub struct BacklogSize {
     retention_bytes: u64,
     fetched_bytes: u64,
     later_bytes: u64,
+    /// Whether a fetched message has been delivered, or a header of pruned history has arrived, since the last measurement.
+    has_advanced: bool,
 }
 
 impl Default for BacklogSize {
     fn default() -> Self {
-        Self { retention_bytes: u64::MAX, fetched_bytes: 0, later_bytes: 0 }
+        Self { retention_bytes: u64::MAX, fetched_bytes: 0, later_bytes: 0, has_advanced: false }
     }
 }
 
@@ -42,6 +44,19 @@ impl BacklogSize {
 
     pub(super) fn is_full(&self) -> bool {
         self.fetched_bytes >= self.retention_bytes / FETCHED_DIVISOR
+    }
+
+    /// Returns whether a full backlog may permit further pulls than at the last [`Broadcast::measure_backlog`].
+    pub fn needs_refill(&self) -> bool {
+        self.has_advanced && self.is_full()
+    }
+
+    pub(super) fn record_delivery(&mut self, chain: &Chain) {
+        self.has_advanced |= chain.next_index < chain.pulled_end;
+    }
+
+    pub(super) fn record_header(&mut self, chain: &Chain, index: u32) {
+        self.has_advanced |= index < chain.floor;
     }
 
     /// Returns the end of the slots of `chain` whose payloads may be fetched.

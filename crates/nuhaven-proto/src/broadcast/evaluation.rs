@@ -393,6 +393,7 @@ impl Broadcast {
         if !chain.versions[position].is_history {
             self.charge_incarnation(&header);
         }
+        self.backlog_size.record_delivery(chain);
         chain.advance(self.now, header.slot().index(), Some(header.id()));
         Some(Delivery { header, is_late, key_use, own_digest, unverified_links: links.unverified_links })
     }

@@ -172,6 +172,8 @@ impl Broadcast {
         if is_stored {
             chain.set_stored_size(position, size);
             self.backlog_size.record_message(chain, reference.slot.index(), size);
+        } else {
+            self.backlog_size.record_header(chain, reference.slot.index());
         }
         chain.discard_timeout_start = self.now;
         // An arrival ends the pull of its slot, in which another version may still be missing.

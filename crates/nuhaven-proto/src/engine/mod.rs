@@ -477,6 +477,7 @@ impl Protocol for Engine {
         let is_batch_due = is_maintenance_due || self.get_batch_time().is_some_and(|due_at| due_at <= now);
         if is_batch_due && self.timers.batch.try_start(now, self.get_batch_interval()) {
             self.run_batch(queues);
+            self.refill_backlog();
             self.update_mode();
             if is_maintenance_due {
                 self.run_maintenance(queues);

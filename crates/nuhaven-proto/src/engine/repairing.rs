@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::Engine;
-use crate::broadcast::{Broadcast, Certainty, Ends};
+use crate::broadcast::{Broadcast, Certainty, Ends, PrunedHistory};
 use crate::flow::{Allowances, Share};
 use crate::history::LogHistory;
 use crate::repair::{DamagedMessages, Extent, PullLimits, PullPlan, QueryInput};
@@ -337,12 +337,15 @@ impl Engine {
                 slots.chunks(MAX_QUERY_SLOTS).for_each(|slots| self.send_packet(peer, &Packet::Query(slots.to_vec())));
             }
         }
-        // A node without a quorum cannot reach every holder, and one with a stale roster does not know them. One with
-        // a version of a discarded branch takes them for forgers.
-        if !self.liveness.is_disconnected() && self.confirmation.is_confirmed() && !self.rosters.has_discarded_version()
-        {
+        if self.may_search() {
             self.search_history();
         }
+    }
+
+    /// A node without a quorum cannot reach every holder, and one with a stale roster does not know them. One with a
+    /// version of a discarded branch takes them for forgers.
+    fn may_search(&self) -> bool {
+        !self.liveness.is_disconnected() && self.confirmation.is_confirmed() && !self.rosters.has_discarded_version()
     }
 
     /// Asks all members for what the usual peers lack, and records a gap for pruned history that none of them serves.
@@ -381,12 +384,7 @@ impl Engine {
         });
         let histories = self.broadcast.list_pruned_histories();
         self.searches.update_searches(now, &histories, list_members, |slot| self.broadcast.frontier().contains(slot));
-        let served = histories.iter().flat_map(|history| self.searches.list_served_slots(now, history));
-        for (slot, certainty) in
-            self.broadcast.sort_missing_slots(served.map(|slot| (slot, Certainty::Committed)).collect())
-        {
-            self.requester.add_missing(now, slot, certainty);
-        }
+        self.queue_served_slots(&histories);
         for (holder, slot) in self.searches.poll_trial_pulls(now) {
             pulls.entry(holder).or_default().extend(self.broadcast.find_target(slot));
         }
@@ -398,6 +396,30 @@ impl Engine {
         while self.record_gaps() {
             self.apply_rules();
         }
+    }
+
+    fn queue_served_slots(&mut self, histories: &[PrunedHistory]) {
+        let now = self.now.monotonic;
+        let served = histories.iter().flat_map(|history| self.searches.list_served_slots(now, history));
+        for (slot, certainty) in
+            self.broadcast.sort_missing_slots(served.map(|slot| (slot, Certainty::Committed)).collect())
+        {
+            self.requester.add_missing(now, slot, certainty);
+        }
+    }
+
+    /// Queues the next pulls of a full backlog as soon as it has advanced. If only the stall check did that, a catch-up
+    /// would fetch at most one reserve per interval of that check, on any link.
+    pub(super) fn refill_backlog(&mut self) {
+        if self.requester.has_queued_committed() || !self.broadcast.backlog_size().needs_refill() || !self.may_search()
+        {
+            return;
+        }
+        self.broadcast.measure_backlog();
+        self.apply_rules();
+        let histories = self.broadcast.list_pruned_histories();
+        self.searches.set_histories(self.now.monotonic, &histories);
+        self.queue_served_slots(&histories);
     }
 
     /// Returns whether it has recorded a gap.

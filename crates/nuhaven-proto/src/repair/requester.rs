@@ -188,6 +188,10 @@ impl Requester {
         self.pulls.contains_key(&slot)
     }
 
+    pub fn has_queued_committed(&self) -> bool {
+        !self.queued_committed.is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.pulls.is_empty() && self.queues.iter().all(VecDeque::is_empty)
     }

@@ -225,6 +225,11 @@ impl Searches {
                 self.searches.insert(first, Search { end, nonce, progressed_at: now, ..Search::default() });
             }
         }
+        self.set_histories(now, histories);
+    }
+
+    /// Updates the missing slots of the existing searches.
+    pub fn set_histories(&mut self, now: Duration, histories: &[PrunedHistory]) {
         for history in histories {
             let head = history.range.first;
             for (&first, search) in self.searches.range_mut(head.chain()..=head.with_index(u32::MAX)) {
