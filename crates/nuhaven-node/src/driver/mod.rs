@@ -300,6 +300,7 @@ fn flush_log(mut flusher: Flusher, shared: &Shared, engine_thread: &Thread, cloc
     let record_progress = || shared.health.lock().disk_progress_time = Some(clock.origin.elapsed());
     while flusher.wait_for_batch(MAINTENANCE_INTERVAL) && shared.storage_failure.get().is_none() {
         record_progress();
+        flusher.advance_clock(clock.now());
         let batch = flusher.flush_batches()?;
         if shared.durable_batch.fetch_max(batch, Ordering::AcqRel) < batch {
             engine_thread.unpark();

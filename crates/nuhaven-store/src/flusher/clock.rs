@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::Flusher;
+use super::{Flusher, Now};
 use crate::StoreError;
 use crate::record::LogRecord;
 use crate::state::State;
@@ -19,6 +19,8 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Clock {
     /// The last durable reading.
     pub written_micros: u64,
+    /// The monotonic time of the last [`Flusher::advance_clock`].
+    pub advanced_at: Option<Duration>,
 }
 
 impl Clock {
@@ -30,9 +32,16 @@ impl Clock {
 }
 
 impl Flusher {
-    pub(super) fn advance_clock(&mut self, elapsed: Duration, unix_micros: u64) -> Result<(), StoreError> {
-        let mut state = self.shared.state.write();
-        state.advance_clock(elapsed.min(MAX_STEP).as_micros() as u64, unix_micros);
+    /// Adds the time since the last call to the log's clock. A key is dated by the reading that precedes its flush, and
+    /// expires early if that is stale.
+    pub fn advance_clock(&mut self, now: Now) {
+        let last = self.clock.advanced_at.replace(now.monotonic).unwrap_or(now.monotonic);
+        let step = now.monotonic.saturating_sub(last).min(MAX_STEP);
+        self.shared.state.write().advance_clock(step.as_micros() as u64, now.unix_micros);
+    }
+
+    pub(super) fn write_clock_if_due(&mut self) -> Result<(), StoreError> {
+        let state = self.shared.state.read();
         let micros = state.log.extension.clock_micros;
         let has_entries = !state.positions().is_empty();
         drop(state);

@@ -43,6 +43,7 @@ enum Step {
 ///
 /// ```text
 /// while flusher.wait_for_batch(Duration::from_secs(1)) {
+///     flusher.advance_clock(read_clocks());
 ///     report_durable_batch(flusher.flush_batches()?);
 ///     flusher.run_maintenance(read_clocks())?;
 /// }
@@ -99,7 +100,7 @@ impl Flusher {
             is_starting: true,
             may_pass_as_torn,
             maintained_batch: 0,
-            clock: clock::Clock { written_micros },
+            clock: clock::Clock { written_micros, advanced_at: None },
             snapshot_writer: None,
             postings_build: None,
             relocation: None,
@@ -217,7 +218,8 @@ impl Flusher {
                 (flusher.last_retry, flusher.min_deletion_offset, flusher.has_failed_allocation) =
                     (now.monotonic, 0, false);
             }
-            flusher.advance_clock(elapsed, now.unix_micros)?;
+            flusher.advance_clock(now);
+            flusher.write_clock_if_due()?;
             flusher.update_key_limits();
             flusher.enforce_max_age()?;
             flusher.enforce_max_bytes(0, retention::MIN_RELOCATION_BUDGET)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::storage::Storage;
+use nuhaven_proto::storage::{Record, SavedKey, Storage};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::*;
 
@@ -55,4 +55,37 @@ fn age_accumulates_across_restarts_of_an_idle_store() {
         store.reader.get_statistics().entry_count
     });
     assert_eq!(entry_counts, [1, 1, 1, 1, 1, 0, 0]);
+}
+
+fn create_key() -> SavedKey {
+    let (key_hash, reference) = (create_key_hash(1), Default::default());
+    SavedKey { key_hash, reference, content_key: key_hash, is_from_client: true, timestamp_micros: Some(0) }
+}
+
+#[test]
+fn restarts_add_no_age() {
+    let (disk, config) = (MemoryFileSystem::default(), Config { max_age: Duration::from_secs(4), ..Config::new(1) });
+    TestStore::open(&disk, 1).commit_records(&[Record::SavedKey(create_key())]);
+    for index in 0..12 {
+        let mut store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
+        store.flusher.run_maintenance(store.now).unwrap();
+        store.deliver_messages(&create_chain(0, index..index + 1, 10));
+        assert!(store.writer.find_saved_key(create_key().key_hash, true).is_some(), "expired at restart {index}");
+    }
+}
+
+/// The disk thread has had no maintenance pass for 50 s when it writes the key.
+#[test]
+fn key_is_dated_by_the_clock_at_its_flush() {
+    let config = Config { max_age: Duration::from_secs(90), ..Config::new(1) };
+    let mut store = TestStore::try_open(MemoryFileSystem::default(), config).unwrap();
+    store.advance_minutes(1).unwrap();
+    store.now.monotonic += Duration::from_secs(50);
+    store.flusher.advance_clock(store.now);
+    store.commit_records(&[Record::SavedKey(create_key())]);
+    let is_saved = [(); 2].map(|()| {
+        store.advance_minutes(1).unwrap();
+        store.writer.find_saved_key(create_key().key_hash, true).is_some()
+    });
+    assert_eq!(is_saved, [true, false]);
 }

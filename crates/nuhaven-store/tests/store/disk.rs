@@ -18,6 +18,8 @@ fn format_version_5_matches_its_fixture() {
     let outdated_updates = OutdatedUpdates { last_incarnation: Some(open_reference.slot.chain().seq), queue_end: 300 };
     let saved_tip = SavedTip { tip: open_reference, latest_slot: create_slot(0, 9) };
     store.commit_records(&[Record::Outdated(outdated_updates), Record::SavedTip(saved_tip)]);
+    // The clock of the fixture reads 500 ms.
+    store.flusher.advance_clock(nuhaven_proto::types::Now { monotonic: Duration::from_millis(59_500), ..store.now });
     store.advance_minutes(1).unwrap();
     store.deliver_messages(&create_chain(2, 0..1, 12_000));
     store.commit_records(&[Record::Votes(open_reference, nuhaven_proto::types::Votes::READY)]);
