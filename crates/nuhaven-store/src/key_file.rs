@@ -207,5 +207,17 @@ pub fn find_saved_key(
     }
     entries.extend(active.into_iter().flatten());
     let unexpired = entries.iter().filter(|entry| !expiry.is_expired(entry));
-    Ok(select_key(unexpired.map(|entry| entry.key), max_age_micros))
+    let keys = unexpired.map(|entry| read_missing_timestamp(shared, entry));
+    Ok(select_key(keys.collect::<Result<Vec<_>, _>>()?, max_age_micros))
+}
+
+/// A client's key of log format 3 or 4 has no timestamp, so it gets that of its message while the log retains it.
+fn read_missing_timestamp(shared: &Shared, entry: &KeyEntry) -> Result<SavedKey, StoreError> {
+    let key = entry.key;
+    if key.timestamp_micros.is_some() || !key.is_from_client || entry.is_reference() {
+        return Ok(key);
+    }
+    let delivery = shared.find_delivery(Key::Slot(key.reference.slot))?;
+    let header = shared.read_delivered_message(delivery, Some(key.reference.id))?.into_header();
+    Ok(SavedKey { timestamp_micros: header.map(|header| header.timestamp_micros()), ..key })
 }

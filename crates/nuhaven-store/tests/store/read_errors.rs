@@ -21,7 +21,8 @@ fn create_store(disk: &MemoryFileSystem) -> (TestStore, Vec<Message>) {
 
 fn create_key(message: &Message) -> SavedKey {
     let (key_hash, reference) = (message.header().key_hash(), message.header().reference());
-    SavedKey { key_hash, reference, content_key: key_hash, is_from_client: true, timestamp_micros: None }
+    let timestamp_micros = Some(message.header().timestamp_micros());
+    SavedKey { key_hash, reference, content_key: key_hash, is_from_client: true, timestamp_micros }
 }
 
 fn find_offset(disk: &MemoryFileSystem, pattern: &[u8]) -> u64 {

@@ -119,6 +119,35 @@ fn known_issue_u31_key_of_a_backup_hides_its_later_use_under_a_raised_age_limit(
     assert!(prefers_fetched_key(2), "known issue U31");
 }
 
+/// A backup of log format 4 has a client's key without a timestamp. Returns whether a fetched key wins that was written
+/// `hours` after that key's message. The age limit is 24 hours.
+fn prefers_fetched_key_after_upgrade(hours: u64, is_pruned: bool) -> bool {
+    let (mut store, messages) = (open_store(&MemoryFileSystem::default(), 1), create_chain(0, 0..1, 10));
+    let first = SavedKey { reference: messages[0].header().reference(), timestamp_micros: None, ..create_key(0) };
+    let first = SavedKey { content_key: create_key_hash(1), ..first };
+    store.deliver_messages(&messages);
+    store.commit_records(&[Record::SavedKey(first)]);
+    if is_pruned {
+        prune_earlier_entries(&mut store, 1);
+    }
+    let timestamp_micros = Some(messages[0].header().timestamp_micros() + hours * 3_600_000_000);
+    let fetched = SavedKey { key_hash: first.key_hash, is_from_client: false, timestamp_micros, ..create_key(1) };
+    store.commit_records(&[Record::SavedKey(fetched)]);
+    store.writer.find_saved_key(first.key_hash, true) == Some(fetched)
+}
+
+#[test]
+fn key_without_a_timestamp_expires_by_that_of_its_message() {
+    assert_eq!([23, 25].map(|hours| prefers_fetched_key_after_upgrade(hours, false)), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "known issue U31")]
+fn known_issue_u31_key_without_a_timestamp_hides_its_later_use_once_its_message_is_pruned() {
+    assert!(prefers_fetched_key_after_upgrade(25, false), "precondition: a retained message dates the key");
+    assert!(prefers_fetched_key_after_upgrade(25, true), "known issue U31");
+}
+
 #[test]
 fn power_loss_at_any_step_of_a_merge_loses_no_key() {
     let (original, keys) = (MemoryFileSystem::default(), Vec::from_iter((0..1500).map(create_key)));
