@@ -12,7 +12,7 @@ signed "road open" with "lost 2" as its `prev`. A node that caught up delivered 
 
 **Rejected.** Without the stop at an equal `timestamp`, each comparison would read a whole chain of copies, and one failed update in it would make the sender skip all later ones.
 
-**Not changed.** A retry within 1 s of the lost request counts as signed again. The `late` mark read only both ends of a newer chain, which became [R38](bug-R38-two-retries-hide-saved-update.md).
+**Not changed.** A retry within 1 s of the lost request counted as signed again until [U49](bug-U49-immediate-retry-skips-saved-update.md). The `late` mark read only both ends of a newer chain, which became [R38](bug-R38-two-retries-hide-saved-update.md).
 
 **Test.** `retry_of_a_lost_update_does_not_make_the_next_one_skip_a_saved_one` failed without the fix.
 The tester's script showed the wrong `prev` in 2 of 2 runs without the fix, and in none with it.

@@ -23,8 +23,19 @@ Its signed fields equal those of a retry by a sender that lost its disk and skip
 A later tester showed the same without pruning: if the first update was lost with a disk and delivered `late`, the sender's chain bypasses it, so a node with a longer age limit takes the new one for a retry.
 That is the reverse of [U45](bug-U45-retry-repeats-update.md), and its test is `known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_bypasses_an_equal_one`.
 
+**Attempts.** Each of these was built, and passed the tests of its case:
+
+| Rule | Fixes | Fails |
+|---|---|---|
+| A message that descends from a pruned one is new | The pruned cases | `retry_that_descends_from_its_skipped_original_is_an_alias_where_that_is_remembered`: a repeat with equal limits |
+| A message that bypasses an equal one is new | The `late` case | `retry_after_a_disk_loss_is_one_message_and_links_to_both_copies_resolve`: a repeat after an ordinary disk loss |
+| A message that descends from a retained one is an alias within the age limit | The repeated retry | `equal_updates_are_records_at_a_node_with_a_longer_age_limit`: a hidden update |
+
+**No rule at the receiver can fix it.** In each row, the two cases can give the receiver the same settings and the same signed messages, and need opposite answers. They differ only in the sender's age limit, its clock or its lost disk.
+A fix needs a signed field for that, which is a new message format that every released verifier refuses. The sender cannot refuse the request instead: it knows neither the receivers' limits nor a key that it has lost.
+
 **Tests.** `equal_update_after_the_age_limit_is_a_record_at_a_node_that_was_stopped` and the three tests in `reused_keys.rs` failed before the fix.
-`known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_equals_a_pruned_one` shows the rest.
+The tests `known_issue_u23_node_*` show the rest: after a restart, a roster change, a clock step and a `late` delivery.
 
 **Cost.** A message whose key is in the log takes three more index lookups, and one header read for each incarnation since an equal one. That was not measured. A retry after a disk loss is now a record in two rare cases, by reading:
 at a node that retains the first copy but was offline for the sender's whole search, and if the node also retains earlier uses of that key, one of them a later use with the same content.

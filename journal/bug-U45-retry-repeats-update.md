@@ -13,6 +13,8 @@ Ignoring the receiver's age limit in both orders would hide a saved update that 
 
 **Still open.** A node with a shorter age limit that delivers the original first repeats a retry that is signed more than that limit later. The signed fields equal those of the open case of U23, in which the same
 two messages are two updates, and no message states the sender's limit.
+Ignoring the receiver's limit was built. It passed the test of U45, and hid a saved update in `update_that_bypasses_an_expired_equal_one_is_a_record`.
+Node 0 has the same limit and gets the same messages in both tests, so no rule passes both.
 
 **Tests.** `retry_is_no_record_if_the_roster_changes_after_its_lost_original_is_delivered`, `original_that_follows_its_retry_is_an_alias_at_a_node_with_a_shorter_age_limit` and
 the two tests `queued_retry_finds_a_key_that_expires_*` failed before their fixes. The tester's scripts then showed one record at each node. `known_issue_u45_node_with_a_shorter_age_limit_repeats_a_retry_that_follows_its_original` shows the rest.

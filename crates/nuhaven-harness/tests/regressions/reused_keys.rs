@@ -1,8 +1,8 @@
 //! An update that repeats an expired idempotency key and its content is new, and its own copies are aliases.
 
-use nuhaven_harness::scenario::Operation::{Kill, Restart};
+use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::simulator::{Action, Packet};
-use nuhaven_proto::engine::PublishError;
+use nuhaven_proto::engine::{PublishError, PublishState};
 use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 
@@ -91,18 +91,71 @@ fn retry_of_a_lost_use_is_an_alias_and_a_later_equal_update_is_a_record() {
     assert_eq!(list_originals(&run), [None, None, Some(lost.id), Some(lost.id), None]);
 }
 
-/// The age limit stands in for a size limit. The sender's own age limit is 3.6 s.
+/// Node 0 prunes an update with `first_micros`. An equal one with `second_micros` descends from it in a later incarnation.
+/// The age limit of 5 s stands in for a size limit.
+fn assert_update_after_pruning_is_a_record(first_micros: u64, second_micros: u64, has_roster_change: bool) {
+    let script = Script::new(10).with_byzantine(SENDER..10, "silent");
+    let mut run = script.with_retention(5000, &Vec::from_iter(1..SENDER)).start_run();
+    let first = deliver_text(&mut run, create_slot(1, 0), None, first_micros, "closed");
+    if has_roster_change {
+        run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+        run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    }
+    run.run_for(3 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_reader(0).find_by_id(first.id).unwrap(), None, "precondition: node 0 prunes it");
+    let seq = Seq::new(run.simulation.roster().roster().version, 2 * INCARNATION_STEP, 0);
+    let second = deliver_text(&mut run, Slot { seq, ..first.slot }, Some(first), second_micros, "closed");
+    assert_eq!(run.find_delivery(1, second.id).unwrap().notes.duplicate_of, None, "precondition: it is a new update");
+    assert_eq!(list_originals(&run), [None, None], "known issue U23");
+}
+
+/// The sender's own age limit is 3.6 s.
 #[test]
 #[should_panic(expected = "known issue U23")]
 fn known_issue_u23_node_with_a_longer_age_limit_hides_an_update_that_equals_a_pruned_one() {
+    assert_update_after_pruning_is_a_record(0, 4_000_000, false);
+}
+
+#[test]
+#[should_panic(expected = "known issue U23")]
+fn known_issue_u23_node_with_a_longer_age_limit_hides_an_equal_update_after_a_roster_change() {
+    assert_update_after_pruning_is_a_record(0, 4_000_000, true);
+}
+
+/// The sender has the age limit of node 0. It has forgotten the first update, so it signs the second.
+#[test]
+#[should_panic(expected = "known issue U23")]
+fn known_issue_u23_node_hides_an_equal_update_after_a_clock_step_back() {
+    assert_update_after_pruning_is_a_record(to_micros(2), to_micros(1), false);
+}
+
+/// All nodes prune the first copy, and node 0 skips it after a disk loss. The age limit stands in for a size limit. The
+/// two messages are related like those of [`assert_update_after_pruning_is_a_record`].
+#[test]
+fn retry_that_descends_from_its_skipped_original_is_an_alias_where_that_is_remembered() {
+    let mut run = Script::new(10).with_retention(5000, &[]).start_run();
+    let content = Content { key_hash: KeyHash::from_key(b"route-9"), payload: "closed".into(), ..Content::default() };
+    let publish_at = |run: &mut Run, micros| {
+        run.simulation.get_engine(0).publish_written_at(Default::default(), content.clone(), micros).unwrap().reference
+    };
+    let first = publish_at(&mut run, 0);
+    run.run_for(4 * TOTALITY_MS);
+    run.apply_operations(&[Wipe, Restart], &[0]);
+    run.run_for(2 * TOTALITY_MS);
+    let retry = publish_at(&mut run, 4_000_000);
+    run.run_for(TOTALITY_MS);
+    let delivery = run.find_delivery(1, retry.id).unwrap();
+    assert_eq!((delivery.header.prev(), delivery.notes.duplicate_of), (Some(first), Some(first.id)));
+}
+
+/// The sender and node 0 have an age limit of a minute. Node 0 gets the messages of the test of U45.
+#[test]
+fn update_that_bypasses_an_expired_equal_one_is_a_record() {
     let script = Script::new(10).with_byzantine(SENDER..10, "silent");
-    let mut run = script.with_retention(5000, &Vec::from_iter(1..SENDER)).start_run();
-    let first = deliver_text(&mut run, create_slot(1, 0), None, 0, "closed");
-    run.run_for(3 * TOTALITY_MS);
-    assert_eq!(run.simulation.get_reader(0).find_by_id(first.id).unwrap(), None, "precondition: node 0 prunes it");
-    let second = deliver_text(&mut run, create_slot(2, 0), Some(first), 4_000_000, "closed");
-    assert_eq!(run.find_delivery(1, second.id).unwrap().notes.duplicate_of, None, "precondition: it is a new update");
-    assert_eq!(list_originals(&run), [None, None], "known issue U23");
+    let mut run = script.with_retention(60_000, &[]).start_run();
+    deliver_text(&mut run, create_slot(1, 0), None, 0, "closed");
+    deliver_text(&mut run, create_slot(2, 0), None, to_micros(1), "closed");
+    assert_eq!(list_originals(&run), [None, None]);
 }
 
 /// The clock of node 0 is an hour ahead at the first use of the key.
@@ -286,4 +339,51 @@ fn retry_is_no_record_if_the_roster_changes_after_an_earlier_retry_is_delivered(
         let records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
         assert_eq!(Vec::from_iter(records.map(|delivery| delivery.header.reference())), [first, second], "node {node}");
     }
+}
+
+/// Node 0 has a thread of three updates pending when it delivers a thread with the same keys that it lost with its disk.
+/// The first lost update has `lost_text`. Returns the states of the pending updates, and after a roster change the
+/// number of records at node 1.
+fn deliver_lost_thread(lost_text: &'static str) -> (Vec<PublishState>, usize) {
+    let mut run = Script::new(10).start_run();
+    run.run_until(1000);
+    let create_content = |index: usize, text: &'static str, cited: &[MessageRef]| Content {
+        key_hash: KeyHash([index as u8; 16]),
+        payload: text.into(),
+        links: cited.to_vec(),
+        ..Content::default()
+    };
+    let (mut pending, mut lost) = (Vec::new(), Vec::<MessageRef>::new());
+    for (index, text) in ["open", "acknowledged", "thanks"].into_iter().enumerate() {
+        let (engine, content) = (run.simulation.get_engine(0), create_content(index, text, &pending));
+        pending.push(engine.publish_written_at(Default::default(), content, 10_000_000).unwrap().reference);
+    }
+    let signatures =
+        Vec::from_iter(run.simulation.get_engine(0).list_pending().iter().map(|header| header.signature()));
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        signatures.iter().all(|signature| memchr::memmem::find(&packet.bytes, signature).is_none())
+    })));
+    lost.push(run.inject_message(0, 1, create_content(0, lost_text, &[])));
+    for (index, text) in [(1, "acknowledged"), (2, "thanks")] {
+        lost.push(run.inject_successor(lost[index - 1], create_content(index, text, &lost)));
+    }
+    run.run_for(2000);
+    assert!(run.find_delivery(0, lost[2].id).is_some(), "precondition: the sender has delivered the lost thread");
+    let engine = run.simulation.get_engine(0);
+    let states = Vec::from_iter((0..3).map(|index| engine.find_published(KeyHash([index; 16])).unwrap().state));
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_engine(0).list_pending(), []);
+    (states, run.iter_deliveries(1).filter(|delivery| delivery.notes.duplicate_of.is_none()).count())
+}
+
+#[test]
+fn pending_retries_of_a_lost_thread_are_saved() {
+    assert_eq!(deliver_lost_thread("open"), (vec![PublishState::Saved; 3], 3));
+}
+
+#[test]
+fn pending_reply_is_not_taken_for_a_lost_reply_to_other_content() {
+    assert_eq!(deliver_lost_thread("closed"), (vec![PublishState::Pending; 3], 6));
 }

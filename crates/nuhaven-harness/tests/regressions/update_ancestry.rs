@@ -163,6 +163,15 @@ fn deliver_messages(run: &mut Run, messages: &[Message]) -> MessageRef {
 /// The lower chain was lost with a disk. The higher one ends with a client's retry of its first updates.
 #[test]
 fn retry_of_a_lost_update_does_not_make_the_next_one_skip_a_saved_one() {
+    assert_next_update_follows_retries(4000);
+}
+
+#[test]
+fn retry_within_a_second_does_not_make_the_next_update_skip_a_saved_one() {
+    assert_next_update_follows_retries(500);
+}
+
+fn assert_next_update_follows_retries(retry_delay_ms: u64) {
     for saved_keys in [&[9, 1][..], &[9, 1, 2], &[1, 9, 2]] {
         let mut script = Script::new(NODE_COUNT);
         let publication = script.add_publication(13_000, SENDER, &[]);
@@ -171,7 +180,7 @@ fn retry_of_a_lost_update_does_not_make_the_next_one_skip_a_saved_one() {
         deliver_messages(&mut run, &lost);
         change_roster(&mut run, 0);
         run.run_for(2000);
-        let saved = sign_chain(&run, 200_000, None, saved_keys, 4000);
+        let saved = sign_chain(&run, 200_000, None, saved_keys, retry_delay_ms);
         let last_saved = deliver_messages(&mut run, &saved);
         run.run_until(13_000 + TOTALITY_MS);
         assert_eq!(run.get_publication(0, publication).header.prev(), Some(last_saved), "saved_keys {saved_keys:?}");

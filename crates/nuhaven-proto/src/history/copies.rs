@@ -76,7 +76,7 @@ impl LogHistory<'_> {
 
     /// Returns whether `header` and the delivery `other` sign one request, although their links resolve to other ids.
     fn poll_is_same_request(&mut self, header: &Header, other: &Header) -> Poll<bool> {
-        if get_offset_micros(header, other) > MAX_ROUTE_OFFSET_MICROS
+        if !is_same_request_time(header.timestamp_micros(), other.timestamp_micros())
             || header.slot().chain() == other.slot().chain()
             || header.links().len() != other.links().len()
             || header.compute_update_digest([]) != other.compute_update_digest([])
@@ -178,7 +178,13 @@ impl LogHistory<'_> {
     }
 }
 
-/// Returns whether two messages with the same update stem from one request, as opposed to a client's retry.
+/// Returns whether two timestamps with one idempotency key differ only by their routes, and so stem from one request.
+pub fn is_same_request_time(first_micros: u64, second_micros: u64) -> bool {
+    first_micros.abs_diff(second_micros) <= MAX_ROUTE_OFFSET_MICROS
+}
+
+/// Returns whether two messages with the same update are too close for its key to expire between them. That holds for
+/// the copies of one request, and for a client's immediate retry.
 pub fn is_signed_again(header: &Header, other: &Header) -> bool {
     get_offset_micros(header, other) <= MAX_COPY_OFFSET_MICROS
 }

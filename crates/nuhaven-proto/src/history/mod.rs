@@ -3,7 +3,7 @@
 mod copies;
 mod late;
 
-pub use copies::is_signed_again;
+pub use copies::{is_same_request_time, is_signed_again};
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};

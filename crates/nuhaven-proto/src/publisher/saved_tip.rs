@@ -18,7 +18,7 @@ use super::outbox::Pending;
 use super::{Context, MAX_OUTBOX_MESSAGES, Publisher, find_replacement};
 use crate::durability::Log;
 use crate::frontier::Chain;
-use crate::history::is_signed_again;
+use crate::history::is_same_request_time;
 use crate::message::Header;
 use crate::storage::{DeliveryNotes, Record, Recovered, SavedTip, Storage, derive_alias_key};
 use crate::types::{MessageId, MessageRef, Slot};
@@ -200,7 +200,8 @@ impl Publisher {
                 // The aliases of a pruned message may be pruned too.
                 return (first.slot.index() >= log.storage.get_retention_floor(first.slot)).then_some(false);
             };
-            if log.storage.read_message(copy).is_some_and(|copy| is_signed_again(&header, copy.header())) {
+            let copy_micros = log.storage.read_message(copy).map(|copy| copy.header().timestamp_micros());
+            if copy_micros.is_some_and(|micros| is_same_request_time(header.timestamp_micros(), micros)) {
                 break;
             }
             next = header.prev();

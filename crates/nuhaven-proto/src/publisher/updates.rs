@@ -3,12 +3,15 @@
 //! The log expires a key on its own clock. That clock has not counted the time in which another data directory of this
 //! member was in use, so the keys from before that time also expire an age limit after their timestamps.
 
+use std::collections::BTreeMap;
+
 use super::outbox::Pending;
 use super::outdated::precedes_restore;
 use super::{Context, Publisher, requests};
 use crate::durability::Log;
 use crate::engine::{Event, PublishError, PublishState, Published};
 use crate::frontier::Frontier;
+use crate::history::is_same_request_time;
 use crate::message::{Content, Header, UpdateDigest};
 use crate::storage::{Record, SavedKey, derive_content_key, derive_replacement_key};
 use crate::types::{KeyHash, MessageId, MessageRef, Slot};
@@ -216,15 +219,44 @@ impl Publisher {
 
     /// Returns the id of the first delivered copy of each link, or its own id if there is none.
     fn resolve_links(&self, log: &mut Log, links: impl Iterator<Item = MessageRef>) -> Vec<MessageId> {
-        let mut find_original_id = |link: MessageRef| match self.outbox.find_by_id(link.id) {
-            Some(pending) => {
-                let retained = log.storage.find_by_key(self.member_id, pending.header.key_hash());
-                let key = log.storage.find_saved_key(pending.header.key_hash(), retained.is_some())?;
-                (!is_key_expired(log, &key, pending.header.timestamp_micros())).then_some(key.reference.id)
+        let (links, mut first_ids) = (Vec::from_iter(links), BTreeMap::new());
+        // A thread of pending replies can be too deep for recursion.
+        let mut stack = links.clone();
+        while let Some(link) = stack.pop() {
+            if !first_ids.contains_key(&link) {
+                match self.find_first_id(log, link, &first_ids) {
+                    Ok(id) => _ = first_ids.insert(link, id.unwrap_or(link.id)),
+                    Err(unresolved) => stack.extend([link].into_iter().chain(unresolved)),
+                }
             }
-            None => log.storage.find_duplicate_of(link),
+        }
+        links.iter().map(|link| first_ids[link]).collect()
+    }
+
+    /// Returns the id of another, earlier delivery of the update in `link`. An error lists the links of `link` that the
+    /// result depends on, and that `first_ids` lacks.
+    fn find_first_id(
+        &self,
+        log: &mut Log,
+        link: MessageRef,
+        first_ids: &BTreeMap<MessageRef, MessageId>,
+    ) -> Result<Option<MessageId>, Vec<MessageRef>> {
+        let Some(Pending { header, .. }) = self.outbox.find_by_id(link.id) else {
+            return Ok(log.storage.find_duplicate_of(link));
         };
-        links.map(|link| find_original_id(link).unwrap_or(link.id)).collect()
+        let retained = log.storage.find_by_key(self.member_id, header.key_hash());
+        let key = log.storage.find_saved_key(header.key_hash(), retained.is_some());
+        let Some(key) = key.filter(|key| !is_key_expired(log, key, header.timestamp_micros())) else { return Ok(None) };
+        if key.timestamp_micros.is_some_and(|micros| is_same_request_time(micros, header.timestamp_micros())) {
+            return Ok(Some(key.reference.id));
+        }
+        // Another request has saved the key. After a disk loss, it can have had other content.
+        let unresolved = Vec::from_iter(header.links().filter(|link| !first_ids.contains_key(link)));
+        if !unresolved.is_empty() {
+            return Err(unresolved);
+        }
+        let digest = header.compute_update_digest(header.links().map(|link| first_ids[&link]));
+        Ok((derive_content_key(digest) == key.content_key).then_some(key.reference.id))
     }
 }
 
