@@ -26,10 +26,19 @@ A clock that steps back to within 5 ms of the first request would defeat it, tog
 | Compute the skipped id from the cited copy | It hashes a `prev` and a timestamp that the node has never seen. |
 | Index the deliveries by a digest without links | A delivery has one secondary key, and stored logs and the publisher use the present one. |
 
-**Still open.** The node finds the earlier copy only as the first retained delivery with its key. It repeats the reply if an earlier update has that key, or if it has pruned the earlier copy,
-because both are found by a digest with links. It also repeats a client's retry after a disk loss that cites another copy: that has a new timestamp, like a reply to another update.
+**A reused key.** The node found the earlier copy only as the first retained delivery with its key. A later reply with that key is now indexed by a digest without its link ids, unless
+an earlier one has that digest. Otherwise it gets the former keys, which lookups still use, so stored logs keep working. The sender reads the message that it finds by the new key, and compares its links.
 
-**Tests.** In `skipped_links.rs`, `copy_of_a_reply_is_an_alias_if_the_cited_original_is_inside_a_gap` fails without the fix, and two tests check that other links give a record.
-`known_issue_u40_copy_of_a_reply_with_a_reused_key_is_a_record_after_a_gap` shows the rest.
+**Still open.**
 
-**Cost.** Up to four lookups for each link, only for a message that has the key, payload and timestamp of a delivery with another digest. That was not measured.
+| Case | Why |
+|---|---|
+| A client's retry after a disk loss cites another copy | No fix is possible: it has a new timestamp, like a reply to another update, and the node lacks what would relate the links. Ignoring the timestamp was built, and hid the reply of `later_request_with_another_link_is_a_record` |
+| The node has pruned the earlier copy | It remembers 16 bytes of a digest with links. Replacing that loses retries, and with two halves of 8 bytes a hostile sender could find a collision. A second digest is a new log format. Not built |
+| An earlier reply has the digest without link ids | A delivery has one secondary key, and this reply needs the one with links for its retries. A further key is a new log format. Not built |
+
+**Tests.** In `skipped_links.rs`, `copy_of_a_reply_is_an_alias_if_the_cited_original_is_inside_a_gap` and `copy_of_a_reply_with_a_reused_key_is_an_alias_after_a_gap` fail without their fixes, and three tests check that other links give a record.
+The tests `known_issue_u40_*` show the open cases. The fix for a reused key was not run on real processes.
+
+**Cost.** Up to four lookups for each link, only for a message that has the key, payload and timestamp of a delivery with another digest, and one more for each reply with a used key. That was not measured.
+Release 0.5.0 does not find a reply by the new key, so after a downgrade it can repeat its copy.

@@ -90,6 +90,11 @@ impl Content {
     pub fn compute_update_digest(&self, link_ids: impl IntoIterator<Item = MessageId>) -> UpdateDigest {
         compute_update_digest(self.key_hash, blake3::hash(&self.payload).into(), &self.content_type, link_ids)
     }
+
+    /// Equals [`Header::compute_unlinked_digest`] of a message with this content.
+    pub fn compute_unlinked_digest(&self) -> UpdateDigest {
+        self.compute_update_digest(self.links.iter().map(|_| MessageId::default()))
+    }
 }
 
 /// A message before it is signed.
@@ -241,6 +246,11 @@ impl Header {
     /// `link_ids` has the id of the first copy of each link, because copies of a reply may cite different copies of an update.
     pub fn compute_update_digest(&self, link_ids: impl IntoIterator<Item = MessageId>) -> UpdateDigest {
         compute_update_digest(self.key_hash(), self.payload_hash(), self.content_type(), link_ids)
+    }
+
+    /// Returns the update digest with default link ids, which is equal for all copies of a reply whatever they cite.
+    pub fn compute_unlinked_digest(&self) -> UpdateDigest {
+        self.compute_update_digest(self.links().map(|_| MessageId::default()))
     }
 
     /// Hashes `id`, the update digest with the signed links, and the interval of `timestamp_micros`.

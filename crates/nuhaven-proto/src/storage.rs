@@ -393,8 +393,8 @@ pub struct DeliveryNotes {
     pub duplicate_of: Option<MessageId>,
     /// Bit `i` is set if the id of link `i` could not be matched to a delivered message.
     pub unverified_links: u64,
-    /// The result of [`derive_content_key`], for a first copy whose idempotency key an earlier update has too. If an
-    /// earlier update has that content key, the digest is bound to the timestamp.
+    /// The result of [`derive_content_key`], for a first copy whose idempotency key an earlier update has too. Its
+    /// digest is the first that no earlier update has: without the link ids, with them, or bound to the timestamp.
     pub content_key: Option<KeyHash>,
 }
 

@@ -36,19 +36,21 @@ struct Thread {
 }
 
 impl Thread {
-    /// With `is_key_reused`, an update with another payload has had the key of the reply.
-    fn start_run(is_key_reused: bool) -> Self {
+    /// An update with each of `earlier_texts` has had the key of the reply, and has cited another sender.
+    fn start_run(earlier_texts: &[&'static str]) -> Self {
         let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
         run.apply_operations(&[Kill], &[RETURNING]);
         let cited = run.inject_message(SENDER, 1, create_update("closed", &[]));
         run.run_until(8000);
+        let other_sender_update = run.inject_message(SENDER - 1, 1, create_update("flooded", &[]));
         let extend_chain = |run: &mut Run, prev| {
-            let content = Content { payload: "earlier".into(), ..create_update("detour", &[]) };
-            if is_key_reused { deliver_successor(run, prev, 0, content) } else { prev }
+            earlier_texts.iter().fold(prev, |prev, &text| {
+                let content = Content { payload: text.into(), ..create_update("detour", &[other_sender_update]) };
+                deliver_successor(run, prev, 0, content)
+            })
         };
         let prev = extend_chain(&mut run, cited);
         let reply = deliver_successor(&mut run, prev, REPLY_MICROS, create_update("detour", &[cited]));
-        let other_sender_update = run.inject_message(SENDER - 1, 1, create_update("flooded", &[]));
         let slot = Slot { sender: MemberId(SENDER as u16), seq: Seq::new(1, 100_000, 0) };
         let cited_copy = run.inject_draft(Draft { slot, content: create_update("closed", &[]), ..Draft::default() });
         run.run_for(300);
@@ -58,13 +60,22 @@ impl Thread {
 
     /// Delivers a second reply. Returns whether [`PEER`] and [`RETURNING`] each have an alias among the two.
     fn find_aliases(mut self, offset_micros: u64, content: Content) -> [bool; 2] {
+        let second = deliver_successor(&mut self.run, self.tail, REPLY_MICROS + offset_micros, content);
+        self.restart_returning_node();
+        self.list_alias_flags(second)
+    }
+
+    fn restart_returning_node(&mut self) {
         let run = &mut self.run;
-        let second = deliver_successor(run, self.tail, REPLY_MICROS + offset_micros, content);
         run.run_until(16_000);
         run.apply_operations(&[Restart], &[RETURNING]);
         run.run_for(TOTALITY_MS);
         let gap_ends = Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last));
         assert_eq!(gap_ends, [self.reply.slot.with_index(0)], "precondition: only the cited original is skipped");
+    }
+
+    fn list_alias_flags(&self, second: MessageRef) -> [bool; 2] {
+        let run = &self.run;
         [PEER, RETURNING].map(|node| {
             let deliveries = [self.reply, second].map(|reply| run.find_delivery(node, reply.id).expect("precondition"));
             deliveries.iter().any(|delivery| delivery.notes.duplicate_of.is_some())
@@ -76,7 +87,7 @@ impl Thread {
 #[test]
 fn copy_of_a_reply_is_an_alias_if_the_cited_original_is_inside_a_gap() {
     for offset_micros in [0, 300] {
-        let thread = Thread::start_run(false);
+        let thread = Thread::start_run(&[]);
         let content = create_update("detour", &[thread.cited_copy]);
         assert_eq!(thread.find_aliases(offset_micros, content), [true, true], "offset {offset_micros}");
     }
@@ -85,7 +96,7 @@ fn copy_of_a_reply_is_an_alias_if_the_cited_original_is_inside_a_gap() {
 /// The sender has lost its disk, and 20 ms later a client has used the key for a reply to another update.
 #[test]
 fn later_request_with_another_link_is_a_record() {
-    let mut thread = Thread::start_run(false);
+    let mut thread = Thread::start_run(&[]);
     thread.tail = deliver_successor(&mut thread.run, thread.tail, 0, create_update("open", &[]));
     let content = create_update("detour", &[thread.tail]);
     assert_eq!(thread.find_aliases(20_000, content), [false, false]);
@@ -100,18 +111,60 @@ fn reply_that_cannot_be_a_copy_is_a_record_despite_an_equal_timestamp() {
         |thread| Content { payload: "other".into(), ..create_update("detour", &[thread.cited_copy]) },
     ];
     for (index, create_content) in content_factories.into_iter().enumerate() {
-        let thread = Thread::start_run(false);
+        let thread = Thread::start_run(&[]);
         let content = create_content(&thread);
         assert_eq!(thread.find_aliases(0, content), [false, false], "content {index}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue U40")]
-fn known_issue_u40_copy_of_a_reply_with_a_reused_key_is_a_record_after_a_gap() {
-    let thread = Thread::start_run(true);
-    let content = create_update("detour", &[thread.cited_copy]);
-    let [is_alias_at_peer, is_alias_after_gap] = thread.find_aliases(0, content);
+fn copy_of_a_reply_with_a_reused_key_is_an_alias_after_a_gap() {
+    for earlier_texts in [&["earlier"][..], &["detour"], &["earlier", "later"]] {
+        let thread = Thread::start_run(earlier_texts);
+        let content = create_update("detour", &[thread.cited_copy]);
+        assert_eq!(thread.find_aliases(0, content), [true, true], "earlier_texts {earlier_texts:?}");
+    }
+}
+
+#[test]
+fn later_request_with_a_reused_key_and_another_link_is_a_record() {
+    let mut thread = Thread::start_run(&["earlier"]);
+    thread.tail = deliver_successor(&mut thread.run, thread.tail, 0, create_update("open", &[]));
+    let content = create_update("detour", &[thread.tail]);
+    assert_eq!(thread.find_aliases(20_000, content), [false, false]);
+}
+
+fn assert_alias_after_gap([is_alias_at_peer, is_alias_after_gap]: [bool; 2]) {
     assert!(is_alias_at_peer, "precondition: the second reply is a copy");
     assert!(is_alias_after_gap, "known issue U40");
+}
+
+#[test]
+#[should_panic(expected = "known issue U40")]
+fn known_issue_u40_copy_of_a_reply_is_a_record_after_two_earlier_uses_of_its_key() {
+    let thread = Thread::start_run(&["earlier", "detour"]);
+    let content = create_update("detour", &[thread.cited_copy]);
+    assert_alias_after_gap(thread.find_aliases(0, content));
+}
+
+#[test]
+#[should_panic(expected = "known issue U40")]
+fn known_issue_u40_copy_of_a_pruned_reply_is_a_record_after_a_gap() {
+    let mut thread = Thread::start_run(&[]);
+    thread.restart_returning_node();
+    thread.run.run_for(4 * TOTALITY_MS);
+    let retained = thread.run.simulation.get_reader(RETURNING).find_by_id(thread.reply.id).unwrap();
+    assert_eq!(retained, None, "precondition: the first reply is pruned");
+    let content = create_update("detour", &[thread.cited_copy]);
+    let second = deliver_successor(&mut thread.run, thread.tail, REPLY_MICROS, content);
+    thread.run.run_for(TOTALITY_MS);
+    assert_alias_after_gap(thread.list_alias_flags(second));
+}
+
+#[test]
+#[should_panic(expected = "known issue U40")]
+fn known_issue_u40_retry_of_a_reply_is_a_record_after_a_gap() {
+    let thread = Thread::start_run(&[]);
+    let content = create_update("detour", &[thread.cited_copy]);
+    assert_alias_after_gap(thread.find_aliases(2_000_000, content));
 }

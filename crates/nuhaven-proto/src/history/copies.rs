@@ -47,15 +47,18 @@ impl LogHistory<'_> {
         let Some(first) = ready!(self.poll_key(sender, header.key_hash())) else {
             return Poll::Ready(KeyUse::default());
         };
-        // The index has the first delivery with each key: by `key_hash`, then by content, then by content and time.
+        // The index has the first delivery with each key: by `key_hash`, then by content without the link ids, then with
+        // them, then by content and time.
         let digest = ready!(self.poll_update_digest(header));
         let derive_timed_key = |micros| derive_content_key(bind_timestamp(digest, micros));
         let [min_key, max_key] = header.get_copy_timestamps().map(derive_timed_key);
-        let [by_content, by_min_key, by_max_key] =
-            [derive_content_key(digest), min_key, max_key].map(|key| self.poll_key(sender, key));
-        let by_content = ready!(by_content);
+        let content_keys = [header.compute_unlinked_digest(), digest].map(derive_content_key);
+        let [by_unlinked, by_content, by_min_key, by_max_key] =
+            [content_keys[0], content_keys[1], min_key, max_key].map(|key| self.poll_key(sender, key));
+        let by_content = [ready!(by_unlinked), ready!(by_content)];
+        let references = [Some(first), by_content[0], by_content[1], ready!(by_min_key), ready!(by_max_key)];
         let mut equal_headers = Vec::new();
-        for reference in [Some(first), by_content, ready!(by_min_key), ready!(by_max_key)].into_iter().flatten() {
+        for reference in references.into_iter().flatten() {
             // A delivery that stays unreadable must not hide this one.
             if let Some(other) = ready!(self.poll_repaired_header(reference))
                 && (ready!(self.poll_update_digest(&other)) == digest
@@ -69,8 +72,8 @@ impl LogHistory<'_> {
         {
             return Poll::Ready(KeyUse { original: Some(nearest.reference()), content_key: None });
         }
-        let content_key =
-            if by_content.is_none() { derive_content_key(digest) } else { derive_timed_key(header.timestamp_micros()) };
+        let unused_index = by_content.iter().position(Option::is_none);
+        let content_key = unused_index.map_or(derive_timed_key(header.timestamp_micros()), |index| content_keys[index]);
         Poll::Ready(KeyUse { original: None, content_key: Some(content_key) })
     }
 
@@ -78,8 +81,7 @@ impl LogHistory<'_> {
     fn poll_is_same_request(&mut self, header: &Header, other: &Header) -> Poll<bool> {
         if !is_same_request_time(header.timestamp_micros(), other.timestamp_micros())
             || header.slot().chain() == other.slot().chain()
-            || header.links().len() != other.links().len()
-            || header.compute_update_digest([]) != other.compute_update_digest([])
+            || header.compute_unlinked_digest() != other.compute_unlinked_digest()
         {
             return Poll::Ready(false);
         }

@@ -46,7 +46,8 @@ impl Publisher {
         let Some((first, first_content_key)) = saved.or(pending) else { return Ok(None) };
         let link_ids = self.resolve_links(log, content.links.iter().copied());
         let content_key = derive_content_key(content.compute_update_digest(link_ids));
-        let candidates = [saved, self.find_later_use(log, content_key, timestamp_micros), pending];
+        let later_use = self.find_later_use(log, content_key, content.compute_unlinked_digest(), timestamp_micros);
+        let candidates = [saved, later_use, pending];
         let copy = select_copy(content_key, candidates);
         copy.iter().for_each(|copy| self.save_request(log, content, copy.reference));
         match copy.or_else(|| select_requested_copy(log, content.request_digest?, candidates)) {
@@ -154,7 +155,9 @@ impl Publisher {
     ) -> Option<Published> {
         let saved = self.find_saved(log, header.key_hash(), header.timestamp_micros())?;
         let content_key = derive_content_key(header.compute_update_digest(self.resolve_links(log, links)));
-        select_copy(content_key, [Some(saved), self.find_later_use(log, content_key, header.timestamp_micros())])
+        let later_use =
+            self.find_later_use(log, content_key, header.compute_unlinked_digest(), header.timestamp_micros());
+        select_copy(content_key, [Some(saved), later_use])
     }
 
     fn find_saved(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> Option<Candidate> {
@@ -168,8 +171,17 @@ impl Publisher {
     }
 
     /// Returns the delivery with `content_key` if an earlier update has the same idempotency key.
-    fn find_later_use(&self, log: &mut Log, content_key: KeyHash, timestamp_micros: u64) -> Option<Candidate> {
-        let reference = log.storage.find_by_key(self.member_id, content_key)?;
+    fn find_later_use(
+        &self,
+        log: &mut Log,
+        content_key: KeyHash,
+        unlinked_digest: UpdateDigest,
+        timestamp_micros: u64,
+    ) -> Option<Candidate> {
+        let Some(reference) = log.storage.find_by_key(self.member_id, content_key) else {
+            let reference = log.storage.find_by_key(self.member_id, derive_content_key(unlinked_digest))?;
+            return self.read_candidate(log, reference, timestamp_micros).filter(|(_, key)| *key == Some(content_key));
+        };
         self.read_candidate(log, reference, timestamp_micros).map(|(saved, _)| (saved, Some(content_key)))
     }
 
