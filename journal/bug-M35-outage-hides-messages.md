@@ -25,8 +25,13 @@ If the sector stays bad and no peer has the update, the sender's later updates w
 those in place of the digest. A message that is signed again keeps all three. The cost is one scan of the segment's metadata, on the disk thread.
 The tests are `pruning_remembers_an_update_whose_sector_is_unreadable` and `copy_of_an_update_that_was_pruned_while_unreadable_is_an_alias`.
 
-**Open.** A client's retry after the sender's disk loss has a new timestamp, and is still a record: `known_issue_m35_retry_repeats_an_update_that_was_pruned_while_unreadable`.
-So is any copy if the whole segment is unreadable. The options were rejected by reasoning:
+**A client's retry after the sender's disk loss** has a new timestamp, and was still a record. The remembered id proves the content: it hashes the content, the slot, the `prev` and the timestamp.
+The node rebuilds that header from the retry, with the remembered predecessor and each microsecond of the remembered millisecond, and compares the ids. Other content cannot match.
+That takes up to 2,000 hashes of a header, only for a message with the key and the size of such an entry. It was not run on real processes.
+`retry_of_an_update_that_was_pruned_while_unreadable_is_an_alias` failed before, and `id_of_an_update_that_was_pruned_while_unreadable_identifies_only_its_retry` checks each kind of `prev` and other content.
+
+**Open.** The header cannot be rebuilt if the age limit has changed, from which the entry's timestamp is derived, if the node has forgotten the `prev`, or if the retry cites another copy of a link.
+Any copy is a record if the whole segment is unreadable. No fix is possible there, because the node then has nothing about the content, and its peers may have pruned it. The tests are `known_issue_m35_*`. These options were rejected by reasoning:
 
 | Option | Why not |
 |---|---|

@@ -16,6 +16,8 @@
 //! | | | content type; the canonical header ends here |
 //! | | | payload |
 
+use std::ops::Range;
+
 use bytes::{BufMut, Bytes};
 use smallvec::SmallVec;
 
@@ -123,10 +125,7 @@ impl Draft {
         buffer.put_u32_le(payload.len() as u32);
         buffer.put_slice(blake3::hash(payload).as_bytes());
         buffer.put_slice(&[u8::from(self.prev.is_some()), links.len() as u8, content_type.len() as u8]);
-        for reference in self.prev.iter().chain(links) {
-            write_slot(&mut buffer, reference.slot);
-            buffer.put_slice(&reference.id.0);
-        }
+        self.prev.iter().chain(links).for_each(|&reference| write_reference(&mut buffer, reference));
         buffer.put_slice(content_type.as_bytes());
         let signature = key.sign(&compute_id(&buffer).0);
         buffer[..SIGNATURE_SIZE].copy_from_slice(&signature);
@@ -265,6 +264,26 @@ impl Header {
         [micros.saturating_sub(MAX_COPY_OFFSET_MICROS), micros.saturating_add(MAX_COPY_OFFSET_MICROS)]
     }
 
+    /// Returns whether `original` is this message in another slot, with `prev` and one of `timestamps_micros`. It hashes
+    /// the header once for each timestamp.
+    pub fn is_repetition_of(
+        &self,
+        original: MessageRef,
+        prev: Option<MessageRef>,
+        mut timestamps_micros: Range<u64>,
+    ) -> bool {
+        let mut bytes = self.bytes[..SLOT_OFFSET].to_vec();
+        write_slot(&mut bytes, original.slot);
+        bytes.put_slice(&self.bytes[TIMESTAMP_OFFSET..FIXED_SIZE]);
+        bytes[COUNTS_OFFSET] = prev.is_some().into();
+        prev.into_iter().chain(self.links()).for_each(|reference| write_reference(&mut bytes, reference));
+        bytes.put_slice(self.content_type().as_bytes());
+        timestamps_micros.any(|micros| {
+            bytes[TIMESTAMP_OFFSET..KEY_HASH_OFFSET].copy_from_slice(&micros.to_le_bytes());
+            compute_id(&bytes) == original.id
+        })
+    }
+
     fn read_array<const SIZE: usize>(&self, offset: usize) -> [u8; SIZE] {
         *self.bytes[offset..].first_chunk().expect("decode checked the header size")
     }
@@ -370,6 +389,11 @@ fn compute_id(signed_header: &[u8]) -> MessageId {
 fn write_slot(buffer: &mut Vec<u8>, slot: Slot) {
     buffer.put_u16_le(slot.sender.0);
     buffer.put_u64_le(slot.seq.0);
+}
+
+fn write_reference(buffer: &mut Vec<u8>, reference: MessageRef) {
+    write_slot(buffer, reference.slot);
+    buffer.put_slice(&reference.id.0);
 }
 
 fn decode_slot([low, high, seq @ ..]: [u8; 10]) -> Slot {

@@ -91,6 +91,12 @@ pub trait Storage: Send {
     /// Like [`Self::list_pruned_updates`], for a message that need not be signed yet.
     fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)>;
 
+    /// Returns the last of [`Self::list_pruned_updates`] that was pruned with an unreadable header, if its id shows that
+    /// it had the content of `header`.
+    fn find_unreadable_original(&mut self, _header: &Header) -> Option<MessageRef> {
+        None
+    }
+
     /// Returns the id of the first copy of the update in the pruned `slot`, if the log still has it, and whether that
     /// delivery is an alias or has a pruned alias below `end`.
     fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)>;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::{HashSet, HashSetExt};
 use nuhaven_proto::MAX_OUTBOX_MESSAGES;
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::message::compute_fallback_digest;
+use nuhaven_proto::message::{Header, compute_fallback_digest};
 use nuhaven_proto::storage::derive_content_key;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
 use serde::{Deserialize, Serialize};
@@ -156,6 +156,29 @@ impl PrunedUpdates {
             Ordering::Greater => timestamp_micros <= update.expires_at_micros,
         });
         candidates.map(|(&slot, update)| (MessageRef { slot, id: update.id }, update.content_key)).collect()
+    }
+
+    /// See [`nuhaven_proto::storage::Storage::find_unreadable_original`]. Apart from the content, the id hashes the slot,
+    /// the `prev`, and a timestamp of which the entry has the millisecond.
+    pub fn find_unreadable_original(
+        &self,
+        frontier: &Frontier,
+        header: &Header,
+        max_age_micros: u64,
+    ) -> Option<MessageRef> {
+        let candidates = self.list_candidates(header.slot(), header.key_hash(), header.timestamp_micros());
+        let (original, micros) = candidates.into_iter().rev().find_map(|(original, content_key)| {
+            let micros = self.updates[&original.slot].expires_at_micros.checked_sub(max_age_micros)?;
+            let digest = compute_fallback_digest(header.key_hash(), header.payload_size(), micros);
+            (derive_content_key(digest) == content_key).then_some((original, micros))
+        })?;
+        let prev = match original.slot.index().checked_sub(1).map(|index| original.slot.with_index(index)) {
+            Some(slot) => self.get_id(slot).map(|id| MessageRef { slot, id }),
+            None => (frontier.chains_of(original.slot.sender).rfind(|chain| chain.last < original.slot))
+                .and_then(|chain| Some(MessageRef { slot: chain.last, id: chain.last_id? })),
+        };
+        let is_repetition = |prev| header.is_repetition_of(original, prev, micros..micros.saturating_add(1000));
+        (is_repetition(prev) || prev.is_some() && is_repetition(None)).then_some(original)
     }
 
     pub fn apply_changes(&mut self, changes: impl IntoIterator<Item = (Slot, Option<PrunedUpdate>)>) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering};
 
 use foldhash::HashMap;
-use nuhaven_proto::message::{Message, UpdateDigest};
+use nuhaven_proto::message::{Header, Message, UpdateDigest};
 use nuhaven_proto::storage::{
     Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, SavedKey, Storage, to_displaced_reference,
 };
@@ -400,6 +400,11 @@ impl Storage for Writer {
 
     fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)> {
         self.shared.state.read().log.pruned_updates.list_candidates(slot, key_hash, timestamp_micros)
+    }
+
+    fn find_unreadable_original(&mut self, header: &Header) -> Option<MessageRef> {
+        let state = self.shared.state.read();
+        state.log.pruned_updates.find_unreadable_original(&state.log.frontier, header, state.max_age_micros)
     }
 
     fn mark_unrepairable(&mut self, reference: MessageRef) {

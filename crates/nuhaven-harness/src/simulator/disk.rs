@@ -222,6 +222,10 @@ impl Storage for ObservedStorage {
         self.writer.list_pruned_uses(slot, key_hash, timestamp_micros)
     }
 
+    fn find_unreadable_original(&mut self, header: &Header) -> Option<MessageRef> {
+        self.writer.find_unreadable_original(header)
+    }
+
     fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
         self.writer.find_pruned_copy(slot, end)
     }

@@ -392,11 +392,10 @@ fn copy_of_an_update_that_was_pruned_while_unreadable_is_an_alias() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M35")]
-fn known_issue_m35_retry_repeats_an_update_that_was_pruned_while_unreadable() {
+fn retry_of_an_update_that_was_pruned_while_unreadable_is_an_alias() {
     assert!(
         !is_record_after_unreadable_pruning("open", 60_000_000, 0),
         "precondition: a readable update is remembered"
     );
-    assert!(!is_record_after_unreadable_pruning("open", 60_000_000, u32::MAX), "known issue M35");
+    assert!(!is_record_after_unreadable_pruning("open", 60_000_000, u32::MAX), "the retry is a record");
 }

@@ -159,7 +159,8 @@ impl LogHistory<'_> {
     }
 
     fn poll_pruned_original(&mut self, header: &Header) -> Poll<Option<MessageRef>> {
-        for (original, content_key) in self.storage.list_pruned_updates(header).into_iter().rev() {
+        let candidates = self.storage.list_pruned_updates(header);
+        for &(original, content_key) in candidates.iter().rev() {
             let fallback_digests = (header.get_copy_timestamps())
                 .map(|micros| compute_fallback_digest(header.key_hash(), header.payload_size(), micros));
             if fallback_digests.map(derive_content_key).contains(&content_key)
@@ -168,7 +169,7 @@ impl LogHistory<'_> {
                 return Poll::Ready(Some(original));
             }
         }
-        Poll::Ready(None)
+        Poll::Ready(if candidates.is_empty() { None } else { self.storage.find_unreadable_original(header) })
     }
 
     /// A copy in a newer roster version can be decided long after its original, if that is its `prev`.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use nuhaven_proto::message::Message;
+use nuhaven_proto::keys::NodeKey;
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::storage::{DeliveryNotes, Found, Lookup, Record, SavedKey, Storage};
 use nuhaven_proto::types::{MemberId, Seq, Slot};
 use nuhaven_store::*;
@@ -241,6 +242,85 @@ fn remembers_pruned_update(has_read_errors: bool) -> bool {
 fn pruning_remembers_an_update_whose_sector_is_unreadable() {
     assert!(remembers_pruned_update(false), "precondition: the store remembers a readable update");
     assert!(remembers_pruned_update(true), "a copy of the update would be a record");
+}
+
+/// Two incarnations of two messages each, whose timestamps lie within their milliseconds.
+fn sign_linked_incarnations() -> Vec<Message> {
+    let mut prev = None;
+    let sign_message = |index: u32| {
+        let slot = Slot { seq: Seq::new(1, 1 + index / 2, index % 2), ..create_slot(0, 0) };
+        let (key_hash, payload) = (create_key_hash(index.into()), vec![1; 30_000].into());
+        let content = Content {
+            key_hash,
+            payload,
+            links: Vec::from_iter(prev),
+            content_type: "text/plain".into(),
+            ..Content::default()
+        };
+        let draft = Draft { slot, prev, timestamp_micros: 7000 + 333 * u64::from(index), content, ..Draft::default() };
+        let message = draft.sign(&NodeKey::from_seed([1; 32])).unwrap();
+        prev = Some(message.header().reference());
+        message
+    };
+    (0..4).map(sign_message).collect()
+}
+
+/// Prunes `messages` under an age limit of 2 minutes after `inject_fault`, and opens the store with `max_age_minutes`.
+fn prune_with_fault(messages: &[Message], max_age_minutes: u64, inject_fault: impl Fn(&MemoryFileSystem)) -> TestStore {
+    let disk = MemoryFileSystem::default().with_sector_size(SECTOR_SIZE);
+    let open_store = |nonce, minutes| {
+        let config = Config { max_age: Duration::from_mins(minutes), scrub_bytes_per_second: 0, ..Config::new(nonce) };
+        TestStore::try_open(disk.clone(), config).unwrap()
+    };
+    open_store(1, 2).deliver_messages(messages);
+    let mut store = open_store(2, 2);
+    inject_fault(&disk);
+    store.advance_minutes(62).unwrap();
+    assert_eq!(store.reader.get_statistics().entry_count, 0, "precondition: the messages are pruned");
+    drop(store);
+    open_store(3, max_age_minutes)
+}
+
+/// Prunes the message at `index` while its header is unreadable. Returns whether a retry with `payload_byte` finds it.
+fn finds_unreadable_original(index: usize, payload_byte: u8, max_age_minutes: u64) -> bool {
+    let messages = sign_linked_incarnations();
+    let mut store = prune_with_fault(&messages, max_age_minutes, |disk| {
+        let offset = find_offset(disk, &messages[index].header().signature());
+        disk.fail_sector(FileId::Segment(0), offset, u32::MAX).unwrap();
+    });
+    let content = Content { payload: vec![payload_byte; 30_000].into(), ..messages[index].to_content() };
+    let retry = sign_content(Slot { seq: Seq::new(1, 9, 0), ..create_slot(0, 0) }, 60_000_000, content);
+    let original = store.writer.find_unreadable_original(retry.header());
+    original.inspect(|&original| assert_eq!(original, messages[index].header().reference())).is_some()
+}
+
+#[test]
+fn id_of_an_update_that_was_pruned_while_unreadable_identifies_only_its_retry() {
+    for index in 0..4 {
+        assert_eq!([1, 2].map(|byte| finds_unreadable_original(index, byte, 2)), [true, false], "index {index}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue M35")]
+fn known_issue_m35_retry_of_an_unreadable_update_is_a_record_under_another_age_limit() {
+    assert!(finds_unreadable_original(1, 1, 2), "precondition: the same age limit identifies the retry");
+    assert!(finds_unreadable_original(1, 1, 3), "known issue M35");
+}
+
+#[test]
+#[should_panic(expected = "known issue M35")]
+fn known_issue_m35_pruning_forgets_the_updates_of_an_unreadable_segment() {
+    let messages = sign_linked_incarnations();
+    let copy = sign_content(Slot { seq: Seq::new(1, 9, 0), ..create_slot(0, 0) }, 7000, messages[0].to_content());
+    let [readable_count, unreadable_count] = [None, Some("0000000000000000.log")].map(|file_name| {
+        prune_with_fault(&messages, 2, |disk| disk.fail_reads(file_name))
+            .writer
+            .list_pruned_updates(copy.header())
+            .len()
+    });
+    assert_eq!(readable_count, 1, "precondition: the store remembers a readable update");
+    assert_eq!(unreadable_count, 1, "known issue M35");
 }
 
 /// Returns the number of entries an hour after the expiry of an unreadable segment with two deliveries.
