@@ -16,4 +16,8 @@ The links have no form that both have: a request may cite an outbox id, and sign
 | Add a hash of the links only to the id of a queued reply, and ignore it once that is signed | Not built. The id would change at signing, and a deleted update would still read `saved`. |
 | Let the saved message take precedence | That is U1: the update that is never sent reads `saved` at once. |
 
+**No fix is possible with this message format.** A node with an empty disk and no peers must give a retry its earlier outbox id, so the id is a function of the request. If that function covers the links,
+the node must later decide from the signed message alone whether the id is its own. That message lacks the id which the request cited if the link was signed again, as in [U38](bug-U38-retry-cites-lost-id.md).
+The node then either answers 404 for a saved update, or ignores the links, which is this bug.
+
 **Test.** `known_issue_u14_updates_that_differ_only_in_links_share_an_outbox_id`.

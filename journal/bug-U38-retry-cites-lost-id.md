@@ -21,6 +21,7 @@ The error has its own code because a queued update that fails with `outcome_unkn
 
 **Still open.** The retry does not return its update, and the first id stays unknown. No surviving data ties that id to the copy: it hashes a header that no peer received, with a random
 incarnation and a randomly adjusted timestamp, so it cannot be computed again. A fix needs the earlier ids or the request digest in the signed message, which is a new message format.
+Without one, no fix is possible: a retry and a request that cites another lost message both name an id that nothing at the node or its peers mentions, and they need 201 and 422.
 A link that cites the `outbox_id` is not affected while that update's key is known.
 
 **Tests.** `retry_that_cites_an_id_which_was_lost_with_the_disk_is_neither_refused_nor_confirmed`, `queued_retry_that_cites_an_id_which_was_lost_with_the_disk_fails_as_unverifiable` and
