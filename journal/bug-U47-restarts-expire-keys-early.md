@@ -1,4 +1,4 @@
-# U47: an idempotency key expired before the age limit
+# U47 (partly fixed): an idempotency key expired before the age limit
 
 **Found by** a tester (model-labelled), as an unexplained 422 under an age limit of 6 s. A developer (model-labelled) reproduced it on real processes of release 0.5.0.
 
@@ -17,3 +17,14 @@
 `format_version_5_matches_its_fixture` relied on the 500 ms, and now advances the clock by that time itself. The fixture is unchanged.
 
 **Cost.** Every sync has a clock record of up to 11 bytes, and takes the state lock once more. That was not measured.
+
+## A recovery that exceeds the age limit
+
+**Symptom.** On real processes, a node with an age limit of 6 s lost its disk, queued a retry and fetched its first copy. Its recovery then waited 60 s for an offline member. The retry failed with the same 422.
+
+**Cause.** A queued update is judged by its own timestamp, but is compared only after the recovery. The fetched key had expired on the log's clock by then.
+
+**Fix.** The publisher keeps the saved key of each queued update in memory, and uses it only for that update's timestamp. The retry leaves the outbox, and its id then reads 404 like that of any pruned update.
+`queued_retry_finds_its_key_after_a_recovery_that_exceeds_the_age_limit` fails without it. It costs one key lookup for each queued update, and an entry until the process ends.
+
+**Still open.** The fix fails if the node also restarts after that key has expired: `known_issue_u47_*`. Keeping the key on disk would need an exception in the expiry and the merges of key files, and was not built.

@@ -6,10 +6,13 @@
 
 **Cause.** `has_all_updates` stops at a message that was signed again, and took any two timestamps within 1 s for that.
 
-**Fix.** It uses the bound of [U40](bug-U40-gap-repeats-replies.md), the 5 ms by which a route can change a timestamp.
+The check for the `late` mark of [R38](bug-R38-two-retries-hide-saved-update.md) did the same.
+
+**Fix.** Both use the bound of [U40](bug-U40-gap-repeats-replies.md), the 5 ms by which a route can change a timestamp.
 
 **Not changed.** The alias rule keeps the 1 s, since no key expires that fast and such a retry must be an alias too. A sender may sign such a retry again, which every node makes an alias by that rule.
+The test for a copy of an ancestor inside a gap keeps it too, and was not examined.
 
-**Test.** `retry_within_a_second_does_not_make_the_next_update_skip_a_saved_one` failed before the fix.
+**Tests.** `retry_within_a_second_does_not_make_the_next_update_skip_a_saved_one` and `lost_update_is_late_after_a_saved_one_between_retries_within_a_second` fail without the fix.
 
 **Cost.** None beyond that of R33.

@@ -190,7 +190,7 @@ fn assert_next_update_follows_retries(retry_delay_ms: u64) {
 /// [`SENDER`] has lost a chain with the updates 1 to 3. It saves the updates `saved_keys` and prunes them, before it and
 /// [`RETURNING`] receive the lost chain. Returns whether [`RETURNING`] marks update 3 `late`, and whether the sender's
 /// next update follows the last saved one.
-fn deliver_lost_chain_after_retries(saved_keys: &[u8]) -> (bool, bool) {
+fn deliver_lost_chain_after_retries(saved_keys: &[u8], retry_delay_ms: u64) -> (bool, bool) {
     let mut script = Script::new(NODE_COUNT).with_retention(60_000, &[0, 2, 3, 4, 5, 6, 7, 8, 9]);
     let publication = script.add_publication(130_000, SENDER, &[]);
     let mut run = script.start_run();
@@ -203,7 +203,7 @@ fn deliver_lost_chain_after_retries(saved_keys: &[u8]) -> (bool, bool) {
     let last_lost = deliver_messages(&mut run, &lost);
     change_roster(&mut run, 0);
     run.run_for(2000);
-    let saved = sign_chain(&run, 200_000, None, saved_keys, 4000);
+    let saved = sign_chain(&run, 200_000, None, saved_keys, retry_delay_ms);
     let last_saved = deliver_messages(&mut run, &saved);
     let list_deliveries = |run: &Run, id| [SENDER, RETURNING].map(|node| run.find_delivery(node, id).is_some());
     assert_eq!(list_deliveries(&run, last_saved.id), [true; 2], "precondition: the saved chain is delivered");
@@ -220,14 +220,19 @@ fn deliver_lost_chain_after_retries(saved_keys: &[u8]) -> (bool, bool) {
 #[test]
 fn lost_update_is_late_after_a_saved_one_between_retries() {
     for saved_keys in [&[1, 9][..], &[1, 9, 2]] {
-        assert!(deliver_lost_chain_after_retries(saved_keys).0, "saved_keys {saved_keys:?}");
+        assert!(deliver_lost_chain_after_retries(saved_keys, 4000).0, "saved_keys {saved_keys:?}");
     }
+}
+
+#[test]
+fn lost_update_is_late_after_a_saved_one_between_retries_within_a_second() {
+    assert!(deliver_lost_chain_after_retries(&[1, 9, 2], 500).0, "the lost update is not marked late");
 }
 
 #[test]
 fn next_update_follows_a_pruned_one_between_retries() {
     for saved_keys in [&[1, 9][..], &[1, 9, 2]] {
-        assert!(deliver_lost_chain_after_retries(saved_keys).1, "saved_keys {saved_keys:?}");
+        assert!(deliver_lost_chain_after_retries(saved_keys, 4000).1, "saved_keys {saved_keys:?}");
     }
 }
 

@@ -326,7 +326,14 @@ impl Outbox {
         }
         check_storage(&self.handle)?;
         let (number, payload_size) = (self.queue.get_next_number(key_hash, payload.len())?, payload.len());
-        let timestamp_micros = self.handle.call(|event_loop| event_loop.now().unix_micros).await?;
+        let registration = self.handle.call(move |event_loop| {
+            let unix_micros = event_loop.now().unix_micros;
+            for key_hash in bare_key_hash.into_iter().chain([key_hash]) {
+                event_loop.engine().restore_queued_timestamp(key_hash, unix_micros);
+            }
+            unix_micros
+        });
+        let timestamp_micros = registration.await?;
         let metadata = Metadata { timestamp_micros, links, content_type, payload_size, error: None, bare_key_hash };
         let update =
             QueuedUpdate { number, key_hash, outbox_id, metadata, source: Source::Request, read_lock: Arc::default() };

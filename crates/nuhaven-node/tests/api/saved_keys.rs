@@ -155,6 +155,54 @@ fn queued_retry_finds_a_key_that_expires_before_a_restart() {
     assert_queued_retry_finds_expired_key(true);
 }
 
+/// Node 0 queues a retry and fetches its first copy. It prunes that copy by age before its recovery ends, and then
+/// restarts if `is_restarted`. Returns the error codes in its outbox, and the number of records of the update at node 1.
+fn queue_retry_during_long_recovery(is_restarted: bool) -> (Vec<String>, usize) {
+    let (mut network, content, _) = create_network_with_content();
+    network.nodes[0].config.retention.max_age_hours = 4.0 / 3600.0;
+    network.nodes[0].start();
+    create_request(&network.nodes[0], "closed", "").expect_status(202);
+    let first = Incarnation::new(&network, 0, 1).with_present_time().sign_content(content);
+    // A smaller message would be served from the journal in memory.
+    let withheld = Incarnation::new(&network, 1, 1).sign_text(&format!("{:60000}", "withheld"));
+    let disks = Vec::from_iter(network.nodes[1..].iter().map(|node| node.file_system.clone()));
+    for node in &network.nodes[1..] {
+        write_deliveries(node, &[create_plain(&withheld)]);
+    }
+    let read_guards = Vec::from_iter(disks.iter().map(|disk| disk.block_reads(Some("lookup"))));
+    for node in &network.nodes[1..] {
+        write_deliveries(node, &[create_plain(&first)]);
+    }
+    network.nodes[1..].iter_mut().for_each(Node::start);
+    let (node, path) = (&mut network.nodes[0], format!("/v1/messages/{}", get_id(&first)));
+    node.wait_for_status(&path, 200);
+    // The key expires in the maintenance pass that prunes the message.
+    node.wait_for_status(&path, 503);
+    if is_restarted {
+        node.stop();
+        node.start();
+    }
+    drop(read_guards);
+    node.wait_for_status("/readyz", 200);
+    let last_id = node.publish("last");
+    let codes = crate::outbox::list_receipts(node).into_iter().filter_map(|receipt| Some(receipt.error?.code));
+    let codes = codes.collect();
+    network.nodes[1].wait_for_delivery(&last_id);
+    let texts = crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries"));
+    (codes, texts.iter().filter(|text| *text == "closed").count())
+}
+
+#[test]
+fn queued_retry_finds_its_key_after_a_recovery_that_exceeds_the_age_limit() {
+    assert_eq!(queue_retry_during_long_recovery(false), (vec![], 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue U47")]
+fn known_issue_u47_queued_retry_fails_after_a_restart_in_a_recovery_that_exceeds_the_age_limit() {
+    assert_eq!(queue_retry_during_long_recovery(true), (vec![], 1), "known issue U47");
+}
+
 /// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.
 fn assert_restore_revives_no_key(is_stopped: bool) {
     const MAX_AGE: Duration = Duration::from_secs(20);

@@ -126,9 +126,13 @@ impl Engine {
         self.publisher.restore_queue_end(queue_end)
     }
 
-    /// Records the timestamp of an update that an earlier process has queued. It must precede all input.
+    /// Records the timestamp of a queued update, whose key then stays known for that timestamp. For an update of an
+    /// earlier process, it must precede all input.
     pub fn restore_queued_timestamp(&mut self, key_hash: KeyHash, timestamp_micros: u64) {
-        self.publisher.queued_timestamps.insert(key_hash, timestamp_micros);
+        // After a read error, the update depends on the log's key alone.
+        let _ = self.try_read(|engine| {
+            engine.publisher.record_queued_update(engine.durability.log(), key_hash, timestamp_micros)
+        });
     }
 
     /// Sets the last result of [`Self::find_queue_horizon`] in any earlier process. It must precede all input.

@@ -5,7 +5,7 @@
 
 use std::task::{Poll, ready};
 
-use super::{History, LogHistory, MAX_LOOKUPS_PER_SENDER, is_signed_again};
+use super::{History, LogHistory, MAX_LOOKUPS_PER_SENDER, is_same_request_time};
 use crate::frontier::Chain;
 use crate::message::{Header, MAX_COPY_OFFSET_MICROS};
 use crate::storage::{Lookup, derive_alias_key};
@@ -105,7 +105,11 @@ impl LogHistory<'_> {
             None => return self.poll_repeats_skipped_ancestor(slot, header),
         };
         let [newer, copy] = [self.poll_delivered_header(slot), self.poll_header(copy)];
-        Poll::Ready(ready!(newer).zip(ready!(copy)).is_some_and(|(newer, copy)| is_signed_again(&newer, &copy)))
+        Poll::Ready(
+            ready!(newer)
+                .zip(ready!(copy))
+                .is_some_and(|(newer, copy)| is_same_request_time(newer.timestamp_micros(), copy.timestamp_micros())),
+        )
     }
 
     /// Returns a delivery below `end` of the update in the delivered `slot`.

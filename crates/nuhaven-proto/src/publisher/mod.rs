@@ -105,8 +105,9 @@ pub struct Publisher {
     pub queue_horizon: Option<QueueHorizon>,
     /// The lowest timestamp of an update that this process queues.
     min_queued_micros: u64,
-    /// The timestamps of the updates that earlier processes have queued.
-    pub queued_timestamps: BTreeMap<KeyHash, u64>,
+    /// The timestamp of each queued update, and the last saved key that the log has had for it. That key can expire
+    /// during a recovery, but the update is judged by its own timestamp.
+    queued_keys: BTreeMap<KeyHash, (u64, Option<crate::storage::SavedKey>)>,
     /// The messages that an earlier process has marked with [`Origin::Retired`].
     retired_ids: BTreeSet<MessageId>,
     outbox: Outbox,
@@ -160,7 +161,7 @@ impl Publisher {
             is_restore_marked: false,
             queue_horizon: None,
             min_queued_micros: now.unix_micros,
-            queued_timestamps: BTreeMap::new(),
+            queued_keys: BTreeMap::new(),
             retired_ids: retired.map(|(reference, _)| reference.id).collect(),
             outbox: Outbox::default(),
             window: SendWindow::default(),

@@ -162,7 +162,8 @@ impl Publisher {
 
     fn find_saved(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> Option<Candidate> {
         let retained = log.storage.find_by_key(self.member_id, key_hash);
-        if let Some(key) = log.storage.find_saved_key(key_hash, retained.is_some()) {
+        let queued_key = || self.queued_keys.get(&key_hash).filter(|&&(micros, _)| micros == timestamp_micros)?.1;
+        if let Some(key) = log.storage.find_saved_key(key_hash, retained.is_some()).or_else(queued_key) {
             let is_expired = is_key_expired(log, &key, timestamp_micros);
             return (!is_expired).then(|| (create_saved(log, key.reference), Some(key.content_key)));
         }
@@ -197,7 +198,7 @@ impl Publisher {
 
     /// Saves the key of the delivered `header`. `reference` is the first delivery of its update.
     pub(super) fn save_key(
-        &self,
+        &mut self,
         log: &mut Log,
         unix_micros: u64,
         header: &Header,
@@ -210,7 +211,7 @@ impl Publisher {
             Some(header.timestamp_micros()).filter(|&micros| is_from_client || micros <= unix_micros);
         let key = SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros };
         let queued_micros =
-            self.queued_timestamps.get(&key_hash).copied().unwrap_or(u64::MAX).min(self.min_queued_micros);
+            self.queued_keys.get(&key_hash).map_or(u64::MAX, |&(micros, _)| micros).min(self.min_queued_micros);
         // Expired keys of fetched messages would fill the share. A pending copy needs the key however old it is, and a
         // queued retry needs it if it was valid when that was accepted.
         if is_from_client
@@ -218,7 +219,15 @@ impl Publisher {
             || self.outbox.find_by_key(key_hash).is_some()
         {
             log.append(Record::SavedKey(key));
+            if let Some((_, queued_key)) = self.queued_keys.get_mut(&key_hash) {
+                *queued_key = log.storage.find_saved_key(key_hash, true);
+            }
         }
+    }
+
+    /// See [`crate::engine::Engine::restore_queued_timestamp`].
+    pub fn record_queued_update(&mut self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) {
+        self.queued_keys.insert(key_hash, (timestamp_micros, log.storage.find_saved_key(key_hash, true)));
     }
 
     fn compute_content_key(&self, log: &mut Log, header: &Header) -> KeyHash {
