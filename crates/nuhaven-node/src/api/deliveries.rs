@@ -80,7 +80,9 @@ pub async fn list_deliveries(
         } else {
             find_page_start(&api, start..end, record_count, &options).await?
         };
-        if position > start.position() {
+        // A search ends at the oldest retained entry, so the stream must report a cursor that was pruned meanwhile.
+        let is_cursor_pruned = !options.is_start_movable && start.position() < reader.get_oldest_cursor().position();
+        if position > start.position() && !is_cursor_pruned {
             start = reader.get_cursor(position);
         }
     }
@@ -311,8 +313,12 @@ async fn compute_frontier(
     let mut next_indexes: BTreeMap<_, _> = end_slots.iter().map(|slot| (slot.chain(), slot.index() + 1)).collect();
     let mut cursor = start;
     while cursor.position() < end.position() {
-        let (reader, options) = (reader.clone(), ReadOptions { with_payload: false, ..Default::default() });
-        for entry in handle.read_log(move || reader.read_entries(cursor, options)).await? {
+        let (log, options) = (reader.clone(), ReadOptions { with_payload: false, ..Default::default() });
+        let entries = match handle.read_log(move || log.read_entries(cursor, options)).await {
+            Err(ReadError::Pruned { .. }) => return Ok(reader.get_pruned_frontier()),
+            result => result?,
+        };
+        for entry in entries {
             let range = SlotRange::from(&entry.body);
             next_indexes.entry(range.last.chain()).and_modify(|index| *index = range.first_index.min(*index));
             cursor = entry.cursor;

@@ -287,3 +287,37 @@ fn blocked_engine_thread_is_reported_until_it_continues() {
     node.wait_for_delivery(&id);
     node.wait_for_status("/readyz", 200);
 }
+
+/// Returns the response to `path`, whose reads are blocked while more than 8 MiB is published.
+fn request_during_pruning(node: &Node, path: &str) -> reqwest::blocking::Response {
+    let get_oldest_cursor = || node.get("/v1/status").expect_json::<Status>(200).storage.oldest_cursor;
+    std::thread::scope(|scope| {
+        let read_guard = node.file_system.block_reads(Some("replay"));
+        let response = scope.spawn(|| node.get(path).send().unwrap());
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(!response.is_finished(), "precondition: the request needs a read");
+        let oldest_cursor = get_oldest_cursor();
+        (0..160).for_each(|_| drop(node.publish([1; 65_536])));
+        wait_until("pruning", || get_oldest_cursor() != oldest_cursor);
+        drop(read_guard);
+        response.join().unwrap()
+    })
+}
+
+#[test]
+fn filtered_page_reports_a_cursor_that_is_pruned_during_its_search() {
+    let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    publish_old_message(node);
+    let cursor = node.get("/v1/status").expect_json::<Status>(200).storage.oldest_cursor;
+    let path = format!("/v1/deliveries?sender=node-0000&payload=false&after={cursor}&before=end&last=1000");
+    assert_eq!(request_during_pruning(node, &path).status(), 410);
+}
+
+#[test]
+fn checkpoint_request_is_not_refused_during_pruning() {
+    let network = Network::start(1, |node| node.config.retention.max_size_mib = 8);
+    let node = &network.nodes[0];
+    publish_old_message(node);
+    assert_eq!(request_during_pruning(node, "/v1/checkpoint?last=45").status(), 200);
+}
