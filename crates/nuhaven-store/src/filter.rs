@@ -25,6 +25,15 @@ impl Filter {
         *self == Self::default()
     }
 
+    pub fn has_time_range(&self) -> bool {
+        self.since_micros.is_some() || self.until_micros.is_some()
+    }
+
+    pub fn matches_timestamp(&self, header: &Header) -> bool {
+        self.since_micros.is_none_or(|since| header.timestamp_micros() >= since)
+            && self.until_micros.is_none_or(|until| header.timestamp_micros() < until)
+    }
+
     /// A gap matches any content type and time, because its messages may have.
     pub fn matches(&self, body: &EntryBody) -> bool {
         let has_sender = |sender| self.senders.is_empty() || self.senders.contains(&sender);
@@ -34,8 +43,7 @@ impl Filter {
         };
         let has_type = |pattern: &String| MediaType::parse(header.content_type()).matches(MediaType::parse(pattern));
         has_sender(header.slot().sender)
-            && self.since_micros.is_none_or(|since| header.timestamp_micros() >= since)
-            && self.until_micros.is_none_or(|until| header.timestamp_micros() < until)
+            && self.matches_timestamp(header)
             && (self.content_types.is_empty() || self.content_types.iter().any(has_type))
             && (self.cited_ids.is_empty() || iter_cited_ids(header, notes).any(|id| self.cited_ids.contains(&id)))
     }

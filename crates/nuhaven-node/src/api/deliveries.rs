@@ -15,7 +15,7 @@ use super::messages::{Found, find_message};
 use super::request::{PathId, Query, create_parameter_error};
 use super::stream_parameters::{FilterParameters, FormatParameters};
 use super::{Api, ApiError, ApiResult, Caller};
-use crate::stream::alias::{find_original, list_copy_ids};
+use crate::stream::alias::{find_matching_original, find_original, list_copy_ids};
 use crate::stream::{DeliveryStream, SlotRange, StreamOptions};
 
 /// The size that a checkpoint may have on top of [`CHECKPOINT_ENTRY_SIZE`] for each incarnation that the node knows.
@@ -251,7 +251,7 @@ async fn find_page_start(
             let read_options = ReadOptions { max_count, with_payload: false, ..defaults };
             let page = reader.search_entries(range.clone(), &filter, Direction::Backward, read_options)?;
             for entry in &page.entries {
-                if with_aliases || find_original(&reader, &entry.body)?.is_none() {
+                if with_aliases || find_matching_original(&reader, &entry.body, Some(&filter))?.is_none() {
                     (start_position, record_count) = (entry.cursor.position() - 1, record_count - 1);
                 }
             }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuhaven_proto::message::Header;
 use nuhaven_proto::types::{MessageId, MessageRef};
-use nuhaven_store::{EntryBody, ReadError, Reader};
+use nuhaven_store::{EntryBody, Filter, ReadError, Reader};
 
 /// 128 KiB, which saves 99% of the lookups with 10,000 aliases.
 const BITMAP_WORD_COUNT: usize = 1 << 14;
@@ -79,6 +79,36 @@ pub fn find_original(reader: &Reader, body: &EntryBody) -> Result<Option<Message
     Ok(is_same_update(reader, &original.header, &delivery.header)?.then_some(id))
 }
 
+/// Like [`find_original`], among the copies that `filter` selects. A retry after a disk loss has its own timestamp.
+pub fn find_matching_original(
+    reader: &Reader,
+    body: &EntryBody,
+    filter: Option<&Filter>,
+) -> Result<Option<MessageId>, ReadError> {
+    let original_id = find_original(reader, body)?;
+    let filter = filter.filter(|filter| original_id.is_some() && filter.has_time_range());
+    let (Some(filter), EntryBody::Delivery(delivery)) = (filter, body) else { return Ok(original_id) };
+    let id = delivery.header.id();
+    for copy_id in reader.list_copy_ids(id)?.into_iter().take_while(|copy_id| *copy_id != id) {
+        if is_matching_copy(reader, &delivery.header, copy_id, Some(filter))? {
+            return Ok(Some(copy_id));
+        }
+    }
+    Ok(None)
+}
+
+/// Checks a message that the log marks as a copy of `header`. If it is pruned or unrepairable, that mark decides.
+pub fn is_matching_copy(
+    reader: &Reader,
+    header: &Header,
+    copy_id: MessageId,
+    filter: Option<&Filter>,
+) -> Result<bool, ReadError> {
+    let Some(copy) = reader.read_header_by_id(copy_id)? else { return Ok(true) };
+    Ok(filter.is_none_or(|filter| filter.matches_timestamp(&copy.header))
+        && is_same_update(reader, header, &copy.header)?)
+}
+
 /// Like [`find_original`]. For an unrepairable message, only the log's mark remains to decide.
 fn find_original_by_id(reader: &Reader, id: MessageId) -> Result<Option<MessageId>, ReadError> {
     let Some(marked_id) = reader.find_duplicate_of(id)? else { return Ok(None) };
@@ -102,7 +132,7 @@ pub fn list_copy_ids(reader: &Reader, id: MessageId) -> Result<Vec<MessageId>, R
 }
 
 /// Checks two messages that the log marks as copies. For a link that is pruned, only that mark remains to decide.
-pub fn is_same_update(reader: &Reader, first: &Header, second: &Header) -> Result<bool, ReadError> {
+fn is_same_update(reader: &Reader, first: &Header, second: &Header) -> Result<bool, ReadError> {
     let [mut first_ids, mut second_ids] =
         [first, second].map(|header| Vec::from_iter(header.links().map(|link| link.id)));
     for (first_id, second_id) in first_ids.iter_mut().zip(&mut second_ids).filter(|(first, second)| first != second) {

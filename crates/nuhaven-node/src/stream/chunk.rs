@@ -11,7 +11,7 @@ use nuhaven_proto::types::{MessageId, Slot};
 use nuhaven_store::{Cursor, Delivery, Direction, Entry, EntryBody, Filter, ReadError, ReadOptions, Reader};
 use tokio::sync::Mutex;
 
-use super::alias::{AliasResolver, find_original};
+use super::alias::{AliasResolver, find_matching_original};
 use super::encode::{DeliveryWriter, JsonWriter, encode_canonical_header, get_member_name};
 
 const MAX_CHUNK_RECORDS: u64 = 512;
@@ -170,8 +170,9 @@ impl Chunk {
         let max_bytes =
             (TOTAL_CHUNK_MESSAGE_BYTES / stream_count.max(1)).clamp(CHUNK_MESSAGE_BYTES.start, CHUNK_MESSAGE_BYTES.end);
         let options = ReadOptions { max_count, max_bytes, with_payload: format.with_payload };
-        let (end, entries) = if let Some(filter) = filter.filter(|_| !is_shared) {
-            let page = reader.search_entries(range.clone(), &filter, Direction::Forward, options)?;
+        let filter = filter.as_deref().filter(|_| !is_shared);
+        let (end, entries) = if let Some(filter) = filter {
+            let page = reader.search_entries(range.clone(), filter, Direction::Forward, options)?;
             (page.next, page.entries)
         } else {
             let entries = reader.read_entries(range.start, options)?;
@@ -186,7 +187,7 @@ impl Chunk {
         for &Entry { cursor, ref body } in &entries {
             let (start, slots, mut message_id) = (output.len(), SlotRange::from(body), None);
             let mut citation_range = start..start;
-            match (body, find_original(reader, body)?) {
+            match (body, find_matching_original(reader, body, filter)?) {
                 (EntryBody::Gap(_), _) => format.write_gap(&mut output, cursor, slots, roster),
                 (EntryBody::Delivery(_), Some(_)) if !format.with_aliases => continue,
                 (EntryBody::Delivery(delivery), Some(original)) => {

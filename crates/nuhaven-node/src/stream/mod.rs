@@ -437,14 +437,16 @@ impl DeliveryStream {
 
     async fn load_chunk(&self, end: Cursor) -> Result<Arc<Chunk>, ReadError> {
         let (streams, format) = (&self.api.streams, self.format);
-        let find_cached = || streams.cache.lock().find(format, self.cursor);
+        // A time range decides which copy of an update is the record.
+        let is_shareable = !self.filter.as_deref().is_some_and(Filter::has_time_range);
+        let find_cached = || streams.cache.lock().find(format, self.cursor).filter(|_| is_shareable);
         if let Some(chunk) = find_cached() {
             return Ok(chunk);
         }
         let is_tail = self.has_reached_end && end.position() - self.cursor.position() <= MAX_TAIL_DISTANCE;
         let (api, stream_count) = (self.api.clone(), streams.count_open());
         // A damaged record must not block the streams whose filter skips it.
-        let is_shared = is_tail && stream_count > 1 && self.blocked.is_none();
+        let is_shared = is_shareable && is_tail && stream_count > 1 && self.blocked.is_none();
         let max_count = if is_shared || self.seen.is_some() { u64::MAX } else { self.remaining_count };
         let request = ChunkRequest {
             format,

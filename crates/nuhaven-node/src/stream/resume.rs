@@ -11,7 +11,7 @@ use nuhaven_proto::message::Header;
 use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
 use nuhaven_store::{Cursor, Filter, ReadError, Reader};
 
-use super::alias::is_same_update;
+use super::alias::is_matching_copy;
 use super::chunk::{Record, SlotRange};
 
 /// They take 64 KiB per stream.
@@ -131,7 +131,11 @@ impl SeenSet {
     ) -> Result<Vec<Action>, ReadError> {
         let mut actions = Vec::with_capacity(records.len());
         for record in records {
-            actions.push(if record.matches(filter) { self.choose_action(reader, record)? } else { Action::Skip });
+            actions.push(if record.matches(filter) {
+                self.choose_action(reader, record, filter)?
+            } else {
+                Action::Skip
+            });
             if matches!(actions.last(), Some(Action::Wait)) {
                 break;
             }
@@ -139,7 +143,12 @@ impl SeenSet {
         Ok(actions)
     }
 
-    fn choose_action(&mut self, reader: &Reader, record: &Record) -> Result<Action, ReadError> {
+    fn choose_action(
+        &mut self,
+        reader: &Reader,
+        record: &Record,
+        filter: Option<&Filter>,
+    ) -> Result<Action, ReadError> {
         let id = match (self.find_unseen(record.slots), record.message_id) {
             (None, _) => return Ok(Action::Skip),
             (Some(unseen), _) if unseen != record.slots => return Ok(Action::SendGap(unseen)),
@@ -149,7 +158,7 @@ impl SeenSet {
         match self.find_seen_end(reader, record.slots.last.sender)? {
             None => Ok(Action::Wait),
             Some(seen_end) if record.cursor.position() >= seen_end => Ok(Action::Send),
-            Some(_) => self.check_copies(reader, id),
+            Some(_) => self.check_copies(reader, id, filter),
         }
     }
 
@@ -181,14 +190,13 @@ impl SeenSet {
         self.entries.shrink_to_fit();
     }
 
-    fn check_copies(&self, reader: &Reader, id: MessageId) -> Result<Action, ReadError> {
+    /// A checkpoint also covers the copies that `filter` has skipped, which its client has not seen.
+    fn check_copies(&self, reader: &Reader, id: MessageId, filter: Option<&Filter>) -> Result<Action, ReadError> {
         for copy_id in reader.list_copy_ids(id)?.into_iter().filter(|copy_id| *copy_id != id) {
             if let Some(copy) = reader.find_by_id(copy_id)?
                 && self.find_unseen(copy.slot.into()).is_none()
                 && let Some(original) = reader.read_header_by_id(id)?
-                && reader
-                    .read_header_by_id(copy_id)?
-                    .map_or(Ok(true), |copy| is_same_update(reader, &original.header, &copy.header))?
+                && is_matching_copy(reader, &original.header, copy_id, filter)?
             {
                 return Ok(Action::SendAlias(original.header, copy_id));
             }

@@ -208,3 +208,30 @@ fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
         assert!(!lines.contains(&format!("{first_id} []")), "{lines:?}");
     }
 }
+
+#[test]
+fn time_filter_selects_the_same_copy_in_either_order() {
+    let mut network = Network::create(4, |_| {});
+    let copies = [1, 2, 3].map(|number| {
+        let mut sender = Incarnation::new(&network, 2, number);
+        sender.draft.timestamp_micros = u64::from(number) * 10_000_000;
+        sender.sign_text("closed")
+    });
+    let [original, retry, last_retry] = &copies;
+    let (until, since) = ("until=1970-01-01T00:00:15Z", "since=1970-01-01T00:00:15Z");
+    for (node, [first, second]) in network.nodes.iter_mut().zip([[original, retry], [retry, original]]) {
+        write_deliveries(node, &[create_plain(first), create_copy(second, first), create_copy(last_retry, first)]);
+        node.start();
+        for (filter, expected, skipped) in [(until, original, retry), (since, retry, original)] {
+            for query in ["", "&last=1", "&last=5"] {
+                assert_eq!(node.get(&format!("/v1/deliveries?{filter}{query}")).read_ids(), [get_id(expected)]);
+            }
+            // A filtered checkpoint also covers the copies that its filter has skipped.
+            assert_eq!(node.resume(&create_checkpoint(skipped), filter).read_ids(), [get_id(expected)]);
+            assert!(node.resume(&create_checkpoint(expected), filter).read_ids().is_empty());
+        }
+        assert!(node.resume(&create_checkpoint(last_retry), since).read_ids().is_empty());
+        let expected = [(get_id(retry), None), (get_id(last_retry), Some(get_id(retry)))];
+        assert_eq!(read_id_pairs(node.get(&format!("/v1/deliveries?{since}&aliases=true"))), expected);
+    }
+}
