@@ -18,10 +18,12 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
+from urllib.parse import quote
 from urllib.request import ProxyHandler, Request, build_opener
 
 SEQ_INDEX_BITS = 18  # seq >> SEQ_INDEX_BITS identifies an incarnation of the sender.
 SILENCE_TIMEOUT_SECONDS = 6
+BLOCKED_TIMEOUT_SECONDS = 30  # A stream without `follow` can wait this long for a record.
 MAX_LAG_MS = 5000
 OPENER = build_opener(ProxyHandler({}))  # A proxy from the environment would receive the token.
 
@@ -32,6 +34,8 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     federation: str | None = None
     max_lag_ms = MAX_LAG_MS
     pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried without progress.
+    gap_urls: set[str] = set()  # The nodes that have refused the checkpoint, or were left at a gap, since it advanced.
+    retry_times: dict[str, float] = {}
     for api_url, token in itertools.cycle(nodes):
         url = f"{api_url}/v1/deliveries?follow=true&aliases=true"
         if api_url in pruned_urls:
@@ -42,7 +46,7 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                 request = Request(f"{api_url}/v1/status", None, headers)
                 with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
                     federation = json.load(response)["federation"]
-            checkpoint = {"federation": federation, "last_seen": list(last_seen.values())}
+            checkpoint: dict[str, Any] = {"federation": federation, "last_seen": list(last_seen.values())}
             request = Request(url, json.dumps(checkpoint).encode(), headers)
             with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
                 for line in map(json.loads, response):
@@ -61,17 +65,66 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                             max_lag_ms = MAX_LAG_MS
                         continue
                     record = line.get("gap") or line.get("alias") or line
-                    sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
-                    last_seen[sender_id, int(seq) >> SEQ_INDEX_BITS] = {"sender_id": sender_id, "seq": seq}
-                    pruned_urls.clear()
-                    yield record
+                    served_seq = None
+                    # Only the gaps of pruned records have the stream's start cursor.
+                    if "gap" in line and record["cursor"] != response.headers["Nuhaven-Cursor"]:
+                        checkpoint["last_seen"] = list(last_seen.values())
+                        others = [node for node in nodes if node[0] != api_url and node[0] not in gap_urls]
+                        seqs = [find_first_served_seq(node, checkpoint, record, retry_times) for node in others]
+                        if served_seq := min(filter(None, seqs), default=None):
+                            record["last_seq"] = str(served_seq - 1)
+                    if not served_seq or served_seq > int(record["first_seq"]):
+                        sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
+                        last_seen[sender_id, int(seq) >> SEQ_INDEX_BITS] = {"sender_id": sender_id, "seq": seq}
+                        gap_urls.clear()
+                        pruned_urls.clear()
+                        yield record
+                    if served_seq:
+                        gap_urls.add(api_url)
+                        pruned_urls.clear()
+                        raise ConnectionError(f"the node has a gap at seq {served_seq}, which another node may serve")
         except (OSError, HTTPException, ValueError) as error:
             print(f"{api_url}: {error!r}", file=sys.stderr)
+            if is_refusal(error):
+                gap_urls.add(api_url)
             if isinstance(error, HTTPError) and error.code == 410:
                 pruned_urls.add(api_url)
             elif isinstance(error, HTTPError) and is_deferred(error):
                 pruned_urls.clear()  # That node may retain the messages.
         time.sleep(0.5)
+
+
+def find_first_served_seq(
+    node: tuple[str, str], checkpoint: dict[str, Any], gap: dict[str, Any], retry_times: dict[str, float]
+) -> int | None:
+    """Return the lowest seq in `gap` that `node` may serve, or None if there is none or the node is not healthy."""
+    api_url, token = node
+    headers = {"Authorization": f"Bearer {token}"}
+    first_seq, last_seq, start = int(gap["first_seq"]), int(gap["last_seq"]), time.monotonic()
+    if start < retry_times.get(api_url, start):
+        return None
+    try:
+        with OPENER.open(Request(f"{api_url}/v1/status", None, headers), timeout=SILENCE_TIMEOUT_SECONDS) as response:
+            status = json.load(response)
+    except (OSError, HTTPException, ValueError):
+        # Nodes that hang must not delay each of many gaps.
+        retry_times[api_url] = time.monotonic() + (time.monotonic() - start)
+        return None
+    if status["state"] != "ready" or status["lag_ms"] > MAX_LAG_MS:
+        return None
+    url = f"{api_url}/v1/deliveries?payload=false&accept_gap=true&sender={quote(gap['sender'])}"
+    try:
+        request = Request(url, json.dumps(checkpoint).encode(), headers)
+        with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS + BLOCKED_TIMEOUT_SECONDS) as response:
+            seqs = (int(line["seq"]) for line in map(json.loads, response) if "seq" in line)
+            return next((seq for seq in seqs if first_seq <= seq <= last_seq), None)
+    except (OSError, HTTPException, ValueError) as error:
+        return None if is_refusal(error) else first_seq
+
+
+def is_refusal(error: Exception) -> bool:
+    """Return whether a retry of the request would fail too."""
+    return isinstance(error, HTTPError) and error.code < 500 and not is_deferred(error)
 
 
 def is_deferred(error: HTTPError) -> bool:

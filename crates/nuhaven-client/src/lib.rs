@@ -22,6 +22,7 @@
 mod aliases;
 mod client;
 mod error;
+mod gaps;
 mod publish;
 mod stream;
 mod subscription;

@@ -9,7 +9,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{check_id, send_request};
 use crate::types::{
-    BLOCKED_TIMEOUT, Checkpoint, Delivery, END_LINE_HEADER, END_LINE_MEDIA_TYPE, MAX_UPLOAD_TIME_PER_BYTE, StreamLine,
+    BLOCKED_TIMEOUT, CURSOR_HEADER, Checkpoint, Delivery, END_LINE_HEADER, END_LINE_MEDIA_TYPE,
+    MAX_UPLOAD_TIME_PER_BYTE, StreamLine,
 };
 use crate::{Client, Error, Result};
 
@@ -169,6 +170,11 @@ pub struct DeliveryStream {
 }
 
 impl DeliveryStream {
+    /// The gap lines of pruned records have this cursor, unlike a gap that is an entry of the log.
+    pub(crate) fn is_start_cursor(&self, cursor: &str) -> bool {
+        self.response.headers().get(CURSOR_HEADER).is_some_and(|value| value == cursor)
+    }
+
     /// Returns the next line, or `None` at the end of the stream. An error line becomes [`Error::Refused`].
     pub async fn next_event(&mut self) -> Result<Option<StreamLine>> {
         match self.next_line().await?.map(StreamLine::parse).transpose()? {

@@ -4,14 +4,15 @@
 //! set of seen messages is therefore a causally closed prefix of each incarnation, and any other node's log without
 //! that set continues it in causal order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::aliases::SeenAliases;
+use crate::gaps::{GapSearchResult, search_gap};
 use crate::publish::compute_retry_delay;
 use crate::stream::limit_duration;
 use crate::types::{
@@ -51,7 +52,7 @@ impl SubscriptionOptions {
 #[derive(Debug)]
 pub enum Event {
     Delivery(Delivery),
-    /// Messages that the current node will never deliver.
+    /// Messages that the current node will never deliver, and that no other healthy node can continue with.
     Gap(Gap),
     /// A further id of a message that an earlier event returned.
     Alias(Alias),
@@ -84,6 +85,12 @@ pub struct Subscription {
     /// The clients that have answered 410 since the last sign that a node can serve the checkpoint. A gap is accepted
     /// only when one of them is selected again, because another node may retain the messages.
     pruned_indexes: BTreeSet<usize>,
+    /// The search for the messages of the last gap line. The stream is not read while it runs.
+    gap_search: Option<BoxFuture<'static, GapSearchResult>>,
+    /// The clients that have refused the checkpoint, or were left at a gap, since it last advanced. A search skips them.
+    gap_indexes: BTreeSet<usize>,
+    /// See [`GapSearchResult::retry_times`].
+    gap_retry_times: HashMap<usize, Instant>,
     /// The clients that have opened a stream, which shows that their URLs are correct.
     connected_indexes: BTreeSet<usize>,
     /// Failures since the last received line.
@@ -118,6 +125,9 @@ impl Subscription {
             probe: None,
             tried_indexes: BTreeSet::new(),
             pruned_indexes: BTreeSet::new(),
+            gap_search: None,
+            gap_indexes: BTreeSet::new(),
+            gap_retry_times: HashMap::new(),
             connected_indexes: BTreeSet::new(),
             failure_count: 0,
             refusal_count: 0,
@@ -151,6 +161,7 @@ impl Subscription {
         let is_transient = error.is_transient()
             || error.is_missing_proxy_route() && self.connected_indexes.contains(&self.client_index);
         self.pruned_indexes.extend(is_acceptable_gap.then_some(self.client_index));
+        self.gap_indexes.extend((!is_transient && !is_error_line).then_some(self.client_index));
         self.refusal_count =
             if is_transient || is_error_line || is_acceptable_gap { 0 } else { self.refusal_count + 1 };
         let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
@@ -161,6 +172,12 @@ impl Subscription {
 
     async fn read_event(&mut self) -> Result<Event> {
         loop {
+            if let Some(search) = &mut self.gap_search {
+                let result = search.await;
+                if let Some(event) = self.finish_gap_search(result) {
+                    return Ok(event);
+                }
+            }
             let stream = match &mut self.connection {
                 Connection::Open(stream) => stream,
                 Connection::Opening(opening) => {
@@ -179,13 +196,42 @@ impl Subscription {
                     Some(index) => self.select_client(index, Duration::ZERO),
                     None => (self.probe, self.tried_indexes) = (None, BTreeSet::new()),
                 },
-                line = stream.next_event() => {
-                    if let Some(event) = self.handle_line(line?.ok_or(Error::StreamClosed)?) {
-                        return Ok(event);
+                line = stream.next_event() => match line?.ok_or(Error::StreamClosed)? {
+                    StreamLine::Gap(gap) if !stream.is_start_cursor(&gap.cursor) => self.start_gap_search(gap),
+                    line => {
+                        if let Some(event) = self.handle_line(line) {
+                            return Ok(event);
+                        }
                     }
                 }
             }
         }
+    }
+
+    fn start_gap_search(&mut self, gap: Gap) {
+        self.gap_retry_times.retain(|_, retry_time| *retry_time > Instant::now());
+        let mut clients: Vec<_> = self.clients.iter().cloned().enumerate().collect();
+        clients.retain(|(index, _)| {
+            *index != self.client_index
+                && !self.gap_indexes.contains(index)
+                && !self.gap_retry_times.contains_key(index)
+        });
+        self.gap_search = Some(search_gap(clients, gap, self.checkpoint.clone(), self.options.clone()).boxed());
+    }
+
+    /// Accepts the part of the gap before the first message that another node serves, and continues at that node.
+    fn finish_gap_search(&mut self, GapSearchResult { gap, source, retry_times }: GapSearchResult) -> Option<Event> {
+        self.gap_search = None;
+        self.gap_retry_times.extend(retry_times);
+        let Some((seq, index)) = source else { return self.handle_line(StreamLine::Gap(gap)) };
+        let prefix = (seq > gap.first_seq).then(|| Gap { last_seq: seq - 1, ..gap });
+        let event = prefix.and_then(|prefix| self.handle_line(StreamLine::Gap(prefix)));
+        self.refusal_count = 0;
+        self.gap_indexes.insert(self.client_index);
+        // This node has accepted the checkpoint, so no pruned range may be accepted in its place.
+        self.pruned_indexes.clear();
+        self.select_client(index, Duration::ZERO);
+        event
     }
 
     fn handle_line(&mut self, line: StreamLine) -> Option<Event> {
@@ -198,6 +244,7 @@ impl Subscription {
             StreamLine::Progress(Progress { heartbeat, last_seen, .. }) => {
                 if last_seen.iter().any(|seen| !self.checkpoint.contains(seen.sender_id, seen.seq)) {
                     self.pruned_indexes.clear();
+                    self.gap_indexes.clear();
                 }
                 last_seen.iter().for_each(|seen| self.checkpoint.advance(seen.sender_id, seen.seq));
                 return Some(self.handle_heartbeat(heartbeat));
@@ -209,6 +256,7 @@ impl Subscription {
         }
         self.checkpoint.advance(sender_id, seq);
         self.pruned_indexes.clear();
+        self.gap_indexes.clear();
         match &mut event {
             Event::Delivery(delivery) => self.aliases.resolve_citations(delivery),
             Event::Alias(alias) => self.aliases.add_alias(alias),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use nuhaven_client::types::{Checkpoint, Delivery, Problem};
+use nuhaven_client::types::{Checkpoint, Delivery, Gap, Problem};
 use nuhaven_client::{Client, Error, Event, Publication, Subscription, SubscriptionOptions};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -344,4 +344,54 @@ async fn gap_is_not_accepted_after_one_503_of_a_node_that_retains_the_messages()
     assert_eq!(collect_seqs(&mut subscription, 2).await.unwrap(), [1, 2]);
     let requests = pruned.get_requests();
     assert!(!requests.iter().any(|request| request.contains("accept_gap=true")), "{requests:?}");
+}
+
+fn format_gap(first_seq: u64, last_seq: u64) -> String {
+    let gap = Gap { cursor: "cursor".into(), sender: "sender".into(), sender_id: 0, first_seq, last_seq };
+    json!({ "gap": gap }).to_string() + "\n"
+}
+
+#[tokio::test]
+async fn recorded_gap_is_not_accepted_after_one_failure_of_a_healthy_node() {
+    for failure in [Reply::Disconnect, create_refusal(429), create_node_unavailable()] {
+        let first = MockNode::start(vec![Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]))]).await;
+        let replies = vec![create_healthy_status(), failure, Reply::Stall(format_deliveries(&[1, 2, 3]))];
+        let second = MockNode::start(replies).await;
+        let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
+        assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [1]);
+    }
+}
+
+#[tokio::test]
+async fn recorded_gap_is_accepted_if_the_node_that_serves_it_refuses_the_checkpoint() {
+    let create_stream = || Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]));
+    let first = MockNode::start(vec![create_stream(), create_stream()]).await;
+    let replies = vec![create_healthy_status(), Reply::Close(200, format_deliveries(&[1])), create_refusal(410)];
+    let second = MockNode::start(replies).await;
+    assert_eq!(collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 1).await.unwrap(), [3]);
+    assert_eq!(second.get_requests().len(), 3);
+}
+
+#[tokio::test]
+async fn silent_node_does_not_delay_each_recorded_gap() {
+    let lines = (0..1000).map(|index| format_gap(2 * index + 1, 2 * index + 1) + &format_deliveries(&[2 * index + 2]));
+    let first = MockNode::start(vec![Reply::Stall(lines.collect())]).await;
+    let silent = MockNode::start(vec![]).await;
+    let mut subscription = create_subscription(&[&first, &silent], Duration::from_secs(2));
+    assert_eq!(collect_seqs(&mut subscription, 1000).await.unwrap().last(), Some(&2000));
+}
+
+/// Neither node can continue the checkpoint without a gap, and only a node's own log is in causal order.
+#[tokio::test]
+#[should_panic(expected = "known issue Q38")]
+async fn known_issue_q38_each_node_has_a_gap_before_the_messages_of_the_other_gap() {
+    let seq = 1 << 18;
+    let create_stream = || Reply::Stall(format_gap(1, 1) + &format_deliveries(&[seq, 2]));
+    let replies = vec![create_stream(), create_healthy_status(), Reply::Close(200, format_deliveries(&[seq]))];
+    let first = MockNode::start(replies).await;
+    let stream = Reply::Stall(format_gap(seq, seq) + &format_deliveries(&[1, 2]));
+    let second =
+        MockNode::start(vec![create_healthy_status(), Reply::Close(200, format_deliveries(&[1])), stream]).await;
+    let seqs = collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 2).await.unwrap();
+    assert!(!seqs.contains(&2), "known issue Q38: the subscription returned {seqs:?}");
 }

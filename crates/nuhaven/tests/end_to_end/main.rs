@@ -8,6 +8,7 @@ mod consumers;
 mod diagnostics;
 mod examples;
 mod failover;
+mod gaps;
 mod incomplete_responses;
 mod lifecycle;
 mod outbox;
