@@ -10,7 +10,7 @@ mod terminal;
 
 use std::{path::PathBuf, pin::pin, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{FutureExt, future::OptionFuture};
 use nuhaven_client::types::{Checkpoint, Heartbeat, NodeState, StreamLine};
 use nuhaven_client::{Event, Subscription, SubscriptionOptions};
@@ -24,7 +24,7 @@ use crate::signals::listen_for_shutdown;
 use checkpoint::{CheckpointFile, Position};
 use consumer::Consumer;
 pub use start::warn_if_incomplete;
-use start::{get_end_checkpoint, get_start_checkpoint};
+use start::{get_end_checkpoint, get_start_checkpoint, is_pruned};
 
 /// Time that the consumer has to take its current record after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -67,6 +67,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     );
     let (clients, filter) = (node.connect_all()?, filter.into_filter());
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
+    let mut counted_log = None;
     let mut checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
         // Without `federation`, a subscription would skip the pruned messages silently.
         (Some(mut checkpoint), _) if checkpoint == Checkpoint::default() => {
@@ -75,7 +76,10 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         }
         (Some(checkpoint), _) => checkpoint,
         (None, Some(record_count)) => {
-            get_start_checkpoint(&clients, record_count, &filter, fields.aliases, !no_follow).await?
+            let (checkpoint, log) =
+                get_start_checkpoint(&clients, record_count, &filter, fields.aliases, !no_follow).await?;
+            counted_log = Some(log);
+            checkpoint
         }
         (None, None) => Checkpoint::default(),
     };
@@ -92,7 +96,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         accept_gap,
         ..SubscriptionOptions::default()
     };
-    let mut subscription = Subscription::new(clients, checkpoint.clone(), options.clone());
+    let mut subscription = Subscription::new(clients.clone(), checkpoint.clone(), options.clone());
     let mut reporter = HealthReporter { options, warnings: Vec::new() };
     // Otherwise the default signal action ends the process, even while a write to stdout blocks.
     let handles_signals = file.is_some() || command.is_some();
@@ -114,12 +118,25 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 Some(()) = &mut shutdown => break,
                 event = position.save_during(read_event(&mut subscription)) => event??,
             };
+            let event = match event {
+                Err(error) if is_pruned(&error) => {
+                    let skip = counted_log.as_ref().map(|log| log.skip_pruned_records(position.checkpoint()));
+                    let Some(advanced) = OptionFuture::from(skip).await.flatten() else {
+                        bail!("{error}; pass --accept-gap to continue after the gap");
+                    };
+                    subscription = Subscription::new(clients.clone(), advanced.clone(), reporter.options.clone());
+                    position.update_checkpoint(|checkpoint| *checkpoint = advanced);
+                    continue;
+                }
+                event => event.map_err(|error| anyhow!("{error}"))?,
+            };
             let Some(record) = reporter.handle_event(event) else {
                 if position.checkpoint() != subscription.checkpoint() {
                     position.update_checkpoint(|checkpoint| checkpoint.clone_from(subscription.checkpoint()));
                 }
                 continue;
             };
+            counted_log = None;
             if fields.aliases || !matches!(record, StreamLine::Alias(_)) {
                 let cancellation = async {
                     (&mut shutdown).await.expect("only a command or a checkpoint makes a consumer wait");
@@ -143,18 +160,12 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
 }
 
 /// Flushes standard output if the next event has not arrived yet.
-async fn read_event(subscription: &mut Subscription) -> Result<Event> {
-    let result = match subscription.next_event().now_or_never() {
-        Some(result) => result,
-        None => {
-            flush_stdout()?;
-            subscription.next_event().await
-        }
-    };
-    result.map_err(|error| {
-        let is_pruned = error.problem().is_some_and(|problem| problem.status == 410);
-        anyhow!("{error}{}", if is_pruned { "; pass --accept-gap to continue after the gap" } else { "" })
-    })
+async fn read_event(subscription: &mut Subscription) -> Result<nuhaven_client::Result<Event>> {
+    if let Some(result) = subscription.next_event().now_or_never() {
+        return Ok(result);
+    }
+    flush_stdout()?;
+    Ok(subscription.next_event().await)
 }
 
 /// Prints changes of the connection's health on stderr.

@@ -12,6 +12,30 @@ use crate::record::{get_cursor, get_seq_range};
 
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The log in which `--last` has counted records.
+pub struct CountedLog {
+    client: Client,
+    end: Checkpoint,
+}
+
+impl CountedLog {
+    /// Returns `checkpoint` with the records before `end` that the node has pruned since, or `None` if it lacks none.
+    /// They no longer count among the last ones, unless the subscriber has returned an earlier record.
+    pub async fn skip_pruned_records(&self, checkpoint: &Checkpoint) -> Option<Checkpoint> {
+        let mut advanced = checkpoint.clone();
+        for LastSeen { sender_id, seq } in self.client.get_checkpoint(u64::MAX).await.ok()?.checkpoint.entries() {
+            if let Some(end_seq) = self.end.get_last_seq(sender_id, seq) {
+                advanced.advance(sender_id, seq.min(end_seq));
+            }
+        }
+        (advanced != *checkpoint).then_some(advanced)
+    }
+}
+
+pub fn is_pruned(error: &nuhaven_client::Error) -> bool {
+    error.problem().is_some_and(|problem| problem.status == 410)
+}
+
 /// Returns the checkpoint `record_count` matching records before the end of the log of a node that is not recovering.
 ///
 /// It reads all nodes concurrently, because the subscriber skips whatever is published while it waits for one.
@@ -21,20 +45,26 @@ pub async fn get_start_checkpoint(
     filter: &Filter,
     with_aliases: bool,
     waits_for_recovery: bool,
-) -> Result<Checkpoint> {
+) -> Result<(Checkpoint, CountedLog)> {
     let read_node = async |client: &Client| {
         let status = client.get_status().await?;
         if status.state == NodeState::Recovering {
             return Ok((status, None));
         }
-        Ok((status, Some(read_checkpoint(client, record_count, filter, with_aliases).await?)))
+        loop {
+            let log = CountedLog { client: client.clone(), end: client.get_checkpoint(0).await?.checkpoint };
+            match read_checkpoint(&log, record_count, filter, with_aliases).await {
+                Err(error) if is_pruned(&error) => {}
+                result => return Ok((status, Some((result?, log)))),
+            }
+        }
     };
     let mut is_first_attempt = true;
     loop {
         let responses: FuturesUnordered<_> = clients.iter().map(&read_node).collect();
-        if let (state, Some(checkpoint)) = select_response(responses).await? {
+        if let (state, Some(start)) = select_response(responses).await? {
             print_incomplete_warning(state);
-            return Ok(checkpoint);
+            return Ok(start);
         }
         ensure!(waits_for_recovery, "the node is recovering, and --last counts from the end of its log; retry later");
         if std::mem::take(&mut is_first_attempt) {
@@ -90,19 +120,18 @@ fn print_incomplete_warning(state: NodeState) {
 }
 
 async fn read_checkpoint(
-    client: &Client,
+    CountedLog { client, end }: &CountedLog,
     record_count: u64,
     filter: &Filter,
     with_aliases: bool,
-) -> Result<Checkpoint> {
-    let end = client.get_checkpoint(0).await?.checkpoint;
+) -> nuhaven_client::Result<Checkpoint> {
     if record_count == 0 {
-        return Ok(end);
+        return Ok(end.clone());
     }
     let options = StreamOptions { payload: false, filter: filter.clone(), ..StreamOptions::without_follow() };
     let first_options = StreamOptions { aliases: Some(with_aliases), limit: Some(1), ..options.clone() };
     let first_line = client.stream_deliveries(&Start::Last(record_count), first_options).await?.next_event().await?;
-    let Some(first_cursor) = first_line.as_ref().and_then(get_cursor) else { return Ok(end) };
+    let Some(first_cursor) = first_line.as_ref().and_then(get_cursor) else { return Ok(end.clone()) };
     // Each incarnation is rewound to its first record from there on. That includes aliases, because a node omits a
     // message if the checkpoint contains its alias.
     let mut stream = client.stream_deliveries(&Start::After(first_cursor.to_owned()), options).await?;

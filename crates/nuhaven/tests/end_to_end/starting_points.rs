@@ -1,20 +1,27 @@
 //! Where a subscriber starts if a log is empty or a node is recovering.
 
-use std::{fs, net::TcpListener};
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, mpsc};
+use std::{fs, thread};
 
 use nuhaven_node::Config;
 use rustix::process::Signal;
 
 use crate::support::{Testnet, select_node, wait_until};
 
-#[test]
-fn checkpoint_of_an_empty_log_notices_pruning() {
-    let testnet = Testnet::start_with(1, |node| {
+fn start_pruning_node() -> Testnet {
+    Testnet::start_with(1, |node| {
         let text = fs::read_to_string(&node.config).unwrap();
         let mut config = Config::parse(&text).unwrap();
         config.retention.max_size_mib = 1;
         fs::write(&node.config, config.to_toml().unwrap()).unwrap();
-    });
+    })
+}
+
+#[test]
+fn checkpoint_of_an_empty_log_notices_pruning() {
+    let testnet = start_pruning_node();
     let subscribe = |file| testnet.spawn_client(0, &format!("subscribe --no-follow --checkpoint {file}"));
     subscribe("new").expect_success();
     fs::write(testnet.resolve_path("released"), r#"{"last_seen":[]}"#).unwrap();
@@ -79,4 +86,60 @@ fn starting_point_does_not_wait_for_a_node_that_hangs() {
     wait_until("the subscriber connects", || subscriber.read_stderr().contains("connected to"));
     testnet.publish_message(0, b"later order");
     assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
+}
+
+/// Returns the URL of a proxy for `node_url`. The first request that contains `pattern` sends a channel to the
+/// returned receiver, and is forwarded when that channel is dropped.
+fn start_blocking_proxy(node_url: &str, pattern: &'static str) -> (String, mpsc::Receiver<mpsc::Sender<()>>) {
+    let (listener, node_address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node_url.replace("http://", ""));
+    let (url, (sender, receiver)) = (format!("http://{}", listener.local_addr().unwrap()), mpsc::channel());
+    let sender = Arc::new(Mutex::new(Some(sender)));
+    thread::spawn(move || {
+        for mut client in listener.incoming().map(Result::unwrap) {
+            let (mut server, sender) = (TcpStream::connect(&node_address).unwrap(), sender.clone());
+            let (mut source, mut destination) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut source, &mut destination));
+            thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(size @ 1..) = client.read(&mut buffer) {
+                    let request = String::from_utf8_lossy(&buffer[..size]);
+                    let is_match = request.contains(pattern);
+                    if let Some(sender) = sender.lock().unwrap().take_if(|_| is_match) {
+                        let (guard, release) = mpsc::channel();
+                        sender.send(guard).unwrap();
+                        release.recv().unwrap_err();
+                    }
+                    server.write_all(&buffer[..size]).unwrap();
+                }
+            });
+        }
+    });
+    (url, receiver)
+}
+
+#[test]
+fn last_starts_at_a_retained_record_if_pruning_overtakes_its_search() {
+    // The request that lists the records, and the subscription's first request.
+    for pattern in ["after=", "POST"] {
+        let testnet = start_pruning_node();
+        let get_oldest_cursor =
+            || testnet.spawn_client(0, "status --json").expect_json()["storage"]["oldest_cursor"].clone();
+        let publish_until_pruning = || {
+            let oldest_cursor = get_oldest_cursor();
+            while get_oldest_cursor() == oldest_cursor {
+                testnet.publish_message(0, &[0; 65_536]);
+            }
+        };
+        publish_until_pruning();
+        let (node, newest_id) = (&testnet.nodes[0], testnet.publish_message(0, b"newest"));
+        let (url, requests) = start_blocking_proxy(&node.api, pattern);
+        let arguments = format!("subscribe --json --no-follow --last 1000 --api {url} --token {}", node.token);
+        let subscriber = testnet.spawn_command(&arguments);
+        let request_guard = requests.recv().unwrap();
+        publish_until_pruning();
+        publish_until_pruning();
+        drop(request_guard);
+        let ids = subscriber.expect_success().read_fields("id");
+        assert!(ids.contains(&newest_id), "{pattern}: {ids:?}");
+    }
 }
