@@ -62,7 +62,7 @@ pub async fn wait_for_outcome(client: &Client, id: &str, timeout: Duration) -> n
     loop {
         let result = client.get_outbox_entry(id).await;
         let is_final = match &result {
-            Ok(entry) => matches!(entry.receipt.state, MessageState::Saved | MessageState::Failed),
+            Ok(entry) => has_final_state(&entry.receipt),
             Err(error) => !error.is_transient(),
         };
         if is_final || start.elapsed() >= timeout {
@@ -70,6 +70,12 @@ pub async fn wait_for_outcome(client: &Client, id: &str, timeout: Duration) -> n
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// A recovering node may find that a failed update was saved. One that needs a new key may never finish its recovery.
+fn has_final_state(Receipt { state, provisional, error, .. }: &Receipt) -> bool {
+    let needs_new_key = error.as_ref().is_some_and(|error| matches!(&*error.code, "revoked" | "equivocated"));
+    *state == MessageState::Saved || *state == MessageState::Failed && (!provisional || needs_new_key)
 }
 
 /// Returns the name of the state, and the cause of a failure.

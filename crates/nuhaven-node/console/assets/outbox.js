@@ -158,7 +158,11 @@ function applyLookup(update, result) {
   const [{ id, seq, state, error, provisional }, absence] =
     typeof result === "string" ? [update, result] : [result, undefined];
   const isUnchanged =
-    id === update.id && state === update.state && error?.detail === update.error?.detail && absence === update.absence;
+    id === update.id &&
+    state === update.state &&
+    error?.detail === update.error?.detail &&
+    absence === update.absence &&
+    (!error || provisional === update.provisional);
   Object.assign(update, { id, seq, state, error, provisional, absence });
   if (isUnchanged) return;
   items.delete(update);
@@ -166,11 +170,12 @@ function applyLookup(update, result) {
 }
 
 /** @param {Update} update */
-function getRowState({ state, seq, error, absence }) {
+function getRowState({ state, seq, error, absence, provisional }) {
   if (absence || !error) return absence ?? state;
   if (["outcome_unknown", "unverifiable_retry"].includes(error.code)) return "outcomeUnknown";
   // Peers may hold a signed or damaged update, and a new key lets the node send those that its old key blocks.
-  return seq || ["damaged", "revoked", "equivocated"].includes(error.code) ? "stopped" : state;
+  if (seq || ["damaged", "revoked", "equivocated"].includes(error.code)) return "stopped";
+  return provisional ? "checking" : state;
 }
 
 /** @param {Update} update */
@@ -189,7 +194,7 @@ function createRow(entry) {
   const [label, severity] = STATES[state];
   const note = createElement("p", { className: "muted" }, describeUpdate(entry));
   const actions = createElement("div", { className: "row" });
-  if (severity !== "error" && !entry.absence) actions.append(createReplyButton(cacheQuote(entry)));
+  if (!entry.error && !entry.absence) actions.append(createReplyButton(cacheQuote(entry)));
   if (state === "saved") actions.append(createElement("a", { className: "action", href: `#message=${id}` }, "Thread"));
   else actions.append(createButton("Download", () => downloadPayload(entry)));
   if (state === "unknown") actions.append(createButton("Remove", () => dismissUpdate(entry)));

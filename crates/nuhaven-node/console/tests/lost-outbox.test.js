@@ -149,3 +149,14 @@ testPage("does not say that a signed update which failed will never be sent", as
   const text = await page.locator("#outbox li").innerText();
   assert.match(text, /^Failed.*stopped sending it.*both copies are damaged/s);
 });
+
+testPage("does not say that a provisionally failed update will never be sent", async (page) => {
+  const entry = await localNode.fetchJson(`/v1/outbox/${await localNode.publishMessage("Levee report")}`);
+  const error = { status: 422, code: "unknown_link", detail: "the link is unknown" };
+  const json = { ...entry, state: "failed", seq: undefined, error, provisional: true };
+  await page.route(/v1\/outbox\?/, (route) => route.fulfill({ json: { count: 1, outbox: [json] } }));
+  await page.route(`**/v1/outbox/${entry.outbox_id}`, (route) => route.fulfill({ json }));
+  assert.match(await page.locator("#outbox li").innerText(), /^Checking.*cannot tell yet/s);
+  json.provisional = false;
+  assert.match(await getOutboxRow(page, "Failed", "Levee report").innerText(), /will never be sent/);
+});

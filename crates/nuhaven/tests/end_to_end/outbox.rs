@@ -1,10 +1,11 @@
 //! `publish` at a node that is cut off, and `outbox`.
 
-use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::{fs, net::TcpListener};
 
 use rustix::process::Signal;
 
-use crate::support::{Testnet, wait_until};
+use crate::support::{Testnet, spawn_nuhaven, wait_until};
 
 #[test]
 fn updates_queued_while_cut_off_survive_a_restart_and_are_followed_to_saved() {
@@ -82,5 +83,31 @@ fn publish_fails_if_its_queued_update_is_deleted_and_verify_reads_the_outbox() {
         content[offset] ^= 1;
         fs::write(&path, &content).unwrap();
         spawn_client("storage verify").expect_failure(expected_advice);
+    }
+}
+
+#[test]
+fn wait_continues_after_a_provisional_failure_unless_the_node_needs_a_new_key() {
+    for (code, is_saved) in [("unknown_link", true), ("revoked", false)] {
+        let (listener, id) = (TcpListener::bind("127.0.0.1:0").unwrap(), "1".repeat(64));
+        let arguments =
+            format!("outbox {id} --wait --json --token token --api http://{}", listener.local_addr().unwrap());
+        let saved = serde_json::json!({
+            "id": id, "outbox_id": id, "sender": "", "state": "saved",
+            "timestamp": "", "links": [], "content_type": "", "size": 0,
+        });
+        let mut failed = saved.clone();
+        (failed["state"], failed["provisional"]) = ("failed".into(), true.into());
+        failed["error"] = serde_json::json!({"title": "", "status": 422, "code": code, "detail": ""});
+        std::thread::spawn(move || {
+            for entry in [failed, saved] {
+                let mut socket = listener.accept().unwrap().0;
+                BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
+                write!(socket, "HTTP/1.1 200 \r\nconnection: close\r\n\r\n{entry}").unwrap();
+            }
+        });
+        let mut process = spawn_nuhaven(&std::env::temp_dir(), &arguments, b"");
+        assert_eq!(process.wait_for_exit().success(), is_saved, "{}", process.read_stderr());
+        assert_eq!(process.read_fields("state"), [if is_saved { "saved" } else { "failed" }]);
     }
 }
