@@ -86,14 +86,16 @@ export class Thread {
     }
     for (const [id, cursor] of this.#replyCursors) {
       if (this.#isStopped || this.#replyCount >= this.#limit) break;
-      const query = new URLSearchParams({ limit: String(PAGE_MESSAGE_COUNT) });
+      const query = new URLSearchParams({ limit: String(PAGE_MESSAGE_COUNT), aliases: "true" });
       if (cursor) query.set("after", cursor);
       const page = await getRecords(`v1/messages/${id}/replies?${query}`).catch(ignoreNotFound);
-      for (const record of page?.records ?? []) {
-        this.#replyCursors.set(id, record.cursor);
-        this.#hasLostReply ||= !("id" in record);
-        if (!("id" in record) || this.#entries.has(record.id)) continue;
-        this.#addEntry(record);
+      for (const line of page?.lines ?? []) {
+        const record = "alias" in line ? line.alias : "gap" in line ? line.gap : line;
+        if ("cursor" in record) this.#replyCursors.set(id, record.cursor);
+        if ("alias" in line) this.#removeCopy(line.alias.id, line.alias.duplicate_of);
+        this.#hasLostReply ||= "gap" in line;
+        if (!("id" in line) || this.#entries.has(line.id)) continue;
+        this.#addEntry(line);
         this.#replyCount++;
       }
     }
@@ -104,6 +106,21 @@ export class Thread {
   #addEntry(delivery) {
     this.#entries.set(delivery.id, { delivery });
     this.#replyCursors.set(delivery.id, undefined);
+  }
+
+  /**
+   * A rebuilt log may hold two copies of a displayed update in the opposite order.
+   * @param {string} aliasId
+   * @param {string} originalId
+   */
+  #removeCopy(aliasId, originalId) {
+    const original = this.#entries.get(originalId);
+    if (!original) return;
+    this.#entries.get(aliasId)?.item?.remove();
+    this.#entries.delete(aliasId);
+    if (this.#selectedId !== aliasId) return;
+    this.#selectedId = originalId;
+    if (original.item) original.item.ariaCurrent = "true";
   }
 
   /** @param {Delivery} delivery */

@@ -39,7 +39,11 @@ export interface Problem {
 }
 
 export type StreamLine =
-  Delivery | { gap: Gap } | { alias: LastSeen } | { heartbeat: { last_seen?: LastSeen[] } } | { error: Problem };
+  | Delivery
+  | { gap: Gap }
+  | { alias: LastSeen & { cursor: string; id: string; duplicate_of: string } }
+  | { heartbeat: { last_seen?: LastSeen[] } }
+  | { error: Problem };
 
 export interface Receipt {
   id: string;

@@ -99,3 +99,24 @@ testPage("reaches all older messages after the rebuild", async (page) => {
   }
   assert.deepEqual([...seenIds], [...new Set([unreadId, ...(await listLogIds())])]);
 });
+
+testPage("shows one copy of a reply in an open thread if the rebuilt log has the other as its record", async (page) => {
+  const id = await localNode.publishMessage("Who has a pump?");
+  const replyId = await localNode.publishMessage("Crew 3 has one.", { links: [id] });
+  const reply = await localNode.fetchJson(`/v1/messages/${replyId}`);
+  await page.goto(`${localNode.api}/#message=${id}`);
+  await page.getByText("2 messages, oldest first").waitFor();
+  const copy = { ...reply, id: "1".repeat(64), cursor: "1" };
+  const later = { ...reply, id: "2".repeat(64), cursor: "3", payload: btoa("Crew 4 has two.") };
+  await page.route(`**/${id}/replies?*`, (route) => {
+    const query = new URL(route.request().url()).searchParams;
+    if (query.get("after") === reply.cursor)
+      return route.fulfill({ status: 409, json: { status: 409, code: "unknown_history", detail: "" } });
+    const aliases = query.has("aliases") ? [{ alias: { ...reply, cursor: "2", duplicate_of: copy.id } }] : [];
+    const lines = query.has("after") ? [] : [copy, ...aliases, later];
+    return route.fulfill({ body: lines.map((line) => `${JSON.stringify(line)}\n`).join("") });
+  });
+  await page.locator("#thread .payload", { hasText: "Crew 4" }).waitFor();
+  const expectedTexts = ["Who has a pump?", "Crew 3 has one.", "Crew 4 has two."];
+  assert.deepEqual(await page.locator("#thread .payload").allTextContents(), expectedTexts);
+});
