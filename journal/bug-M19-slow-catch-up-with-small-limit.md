@@ -93,3 +93,6 @@ What failed: counting the sizes of known headers against each chain's share, so 
 but with 120 ms only 5,100 of 9,200 messages were delivered after 8 s.
 
 Not tried: the engine spent 30% of its CPU time on one lookup in every key file per own message, and key files are merged only between flushes.
+
+On that overloaded host the promise check still fails: the last wiped node was `ready` after 14.0 s, against 13.8 s with release 0.5.0; one run each, both with a saturated recorder.
+The run with the fix also reported 2 lookups and 21 responses. The five that were examined concern records that the node had just pruned, as its `oldest_cursor` shows. The checker missed that, because its cursor client got 410 before it reached that cursor.

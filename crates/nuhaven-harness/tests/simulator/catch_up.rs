@@ -230,9 +230,9 @@ fn known_issue_m12_backlog_that_fits_the_link_in_five_seconds_takes_longer() {
     assert_eq!(counts[0], 168, "known issue M12");
 }
 
-/// Wipes a node with 8 MiB when only three of nine others retain its backlog of about 38 MB. Returns whether it has
-/// delivered that backlog after 5 s and after 12 s.
-fn fetch_pruned_backlog() -> [bool; 2] {
+/// Wipes a node with 8 MiB when only three of nine others retain its backlog of about 38 MB. Returns that node, and
+/// the number of messages in the backlog.
+fn wipe_behind_pruned_backlog() -> (Simulation, usize, u64) {
     let scenario = parse_scenario("--nodes 10 --rate 300 --duration 45");
     let count_publications = |node| scenario.publications.iter().filter(|item| item.node == node).count();
     let node = (0..10).min_by_key(|&node| count_publications(node)).unwrap();
@@ -241,6 +241,12 @@ fn fetch_pruned_backlog() -> [bool; 2] {
     let options = Options { retention_bytes_by_node: limits.collect(), ..Options::default() };
     let mut simulation = Simulation::new(scenario, options).unwrap();
     [Wipe, Restart].into_iter().for_each(|operation| simulation.apply_operation_at(30_000, operation, [node]));
+    (simulation, node, backlog_count)
+}
+
+/// Returns whether the wiped node has delivered its backlog after 5 s and after 12 s.
+fn fetch_pruned_backlog() -> [bool; 2] {
+    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog();
     [35_000, 42_000].map(|at_ms| {
         simulation.run_until_ms(at_ms);
         let counters = simulation.get_engine(node).get_counters();
@@ -281,4 +287,18 @@ fn pruned_incarnations_beyond_the_size_limit_arrive_within_the_totality_limit() 
 fn known_issue_m19_small_size_limit_bounds_the_bytes_fetched_per_round_trip() {
     let [is_on_time, _] = fetch_pruned_backlog();
     assert!(is_on_time, "known issue M19");
+}
+
+#[test]
+#[should_panic(expected = "known issue M64")]
+fn known_issue_m64_catch_up_of_many_senders_exceeds_the_size_limit() {
+    let (mut simulation, node, backlog_count) = wipe_behind_pruned_backlog();
+    let measure_usage = |at_ms| {
+        simulation.run_until_ms(at_ms);
+        simulation.get_file_system(node).get_used_bytes()
+    };
+    let peak_bytes = (30_000..=42_000).step_by(100).map(measure_usage).max().unwrap();
+    let delivered_count = simulation.get_engine(node).get_counters().delivered_messages;
+    assert!(delivered_count >= backlog_count, "precondition: the backlog is delivered");
+    assert!(peak_bytes <= 2 * (8 << 20), "known issue M64: peak_bytes {peak_bytes}");
 }
