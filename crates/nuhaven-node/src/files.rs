@@ -1,6 +1,7 @@
 //! A node's key, token and roster files.
 
 use std::fs::{self, File, OpenOptions};
+use std::io::ErrorKind;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{io::Write, ops::RangeInclusive};
@@ -104,6 +105,15 @@ pub(crate) fn write_token_marker(config: &Config) -> Result<()> {
         tracing::warn!("cannot record the use of api.tokens beside the data directory: {error:#}");
     }
     inside
+}
+
+/// Fails unless `data_directory` is a readable directory, or is missing below one. A start then creates it.
+pub(crate) fn check_data_directory(data_directory: &Path) -> Result<()> {
+    let path = std::path::absolute(data_directory)?;
+    let is_missing = |path: &&Path| path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound);
+    let nearest_entry = path.ancestors().find(|ancestor| !is_missing(ancestor)).unwrap_or(&path);
+    fs::read_dir(nearest_entry).with_context(|| format!("cannot open data_directory {data_directory:?}"))?;
+    Ok(())
 }
 
 /// Fails if another member has used `data_directory`, because its log holds that member's votes, keys and updates.

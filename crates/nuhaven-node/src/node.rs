@@ -15,7 +15,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::api::{self, Tokens};
 use crate::config::Config;
 use crate::driver::{self, Clock};
-use crate::files::{check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker};
+use crate::files::{
+    check_data_directory, check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker,
+};
 use crate::logger::{flush_logger, install_logger};
 use crate::outbox::{OperationHook, Outbox, StoredOutbox};
 use crate::roster_backup::RosterBackup;
@@ -63,6 +65,7 @@ pub struct CheckReport {
 pub fn check_config(config: &Config) -> Result<CheckReport> {
     config.validate()?;
     let keys = read_key(&config.key_file)?.public_keys();
+    check_data_directory(&config.data_directory)?;
     check_token_marker(config)?;
     Tokens::load(&config.api.tokens)?;
     config.api.tls.as_ref().map(server::load_tls).transpose()?;
@@ -70,6 +73,7 @@ pub fn check_config(config: &Config) -> Result<CheckReport> {
         server::read_certificates("ca_file", ca_file)?;
     }
     let rosters = RosterHistory::new(read_roster(&config.roster_file)?, &[])?;
+    RosterBackup::new(&config.data_directory).select_latest(rosters.current().clone())?;
     let roster = rosters.current().roster();
     let member = roster.members.iter().find(|member| member.keys == keys && !member.is_revoked);
     Ok(CheckReport {

@@ -104,3 +104,27 @@ fn record_of_the_owner_has_no_content_that_can_be_damaged() {
     let testnet = Testnet::start(1);
     assert_eq!(fs::read(testnet.nodes[0].data_directory.join("0.member-id")).unwrap(), b"");
 }
+
+#[test]
+fn config_check_refuses_a_corrupt_roster_backup_and_a_file_as_data_directory() {
+    let testnet = Testnet::start(1);
+    testnet.kill_node(0);
+    let expect_refusal = |reason| {
+        for command in ["config check", "run"] {
+            testnet.spawn_client(0, command).expect_failure(reason);
+        }
+    };
+    let data_directory = &testnet.nodes[0].data_directory;
+    let backup_path = data_directory.with_added_extension("roster");
+    fs::write(&backup_path, "corrupt").unwrap();
+    expect_refusal("replace it with the current signed roster");
+    fs::remove_file(&backup_path).unwrap();
+    fs::remove_dir_all(data_directory).unwrap();
+    testnet.spawn_client(0, "config check").expect_success();
+    assert!(!data_directory.exists());
+    fs::write(data_directory, "").unwrap();
+    expect_refusal("cannot open data_directory");
+    fs::remove_file(data_directory).unwrap();
+    std::os::unix::fs::symlink("missing", data_directory).unwrap();
+    expect_refusal("cannot open data_directory");
+}
