@@ -5,7 +5,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, IoSlice};
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -111,13 +111,20 @@ impl DiskFileSystem {
     }
 }
 
+/// Excludes the holes of a sparse copy. `st_blocks` counts units of 512 bytes.
+fn get_allocated_size(metadata: &fs::Metadata) -> u64 {
+    metadata.len().min(metadata.blocks() * 512)
+}
+
 impl FileSystem for DiskFileSystem {
     fn list_files(&self) -> io::Result<BTreeMap<FileId, u64>> {
         let mut sizes = BTreeMap::new();
         for entry in fs::read_dir(&self.path).map_err(|error| add_path(error, &self.path))? {
             let entry = entry?;
             if let Some(file) = entry.file_name().to_str().and_then(FileId::parse) {
-                sizes.insert(file, fs::metadata(entry.path())?.len());
+                let metadata = fs::metadata(entry.path())?;
+                sizes
+                    .insert(file, if file == FileId::Reserve { get_allocated_size(&metadata) } else { metadata.len() });
             }
         }
         Ok(sizes)
@@ -192,7 +199,7 @@ impl FileSystem for DiskFileSystem {
     fn allocate_file(&self, file: FileId, size: u64) -> io::Result<()> {
         self.use_file(file, true, |handle| match rustix::fs::fallocate(handle, FallocateFlags::empty(), 0, size) {
             Err(Errno::OPNOTSUPP) => {
-                let offset = handle.metadata()?.len();
+                let offset = get_allocated_size(&handle.metadata()?);
                 handle.write_all_at(&create_filler(size.saturating_sub(offset)), offset)
             }
             result => Ok(result?),

@@ -16,7 +16,7 @@ use crate::block::BlockFile;
 
 /// A flat directory. File contents are durable after `sync_file`, and names after `sync_directory`.
 pub trait FileSystem: Send + Sync + 'static {
-    /// Returns the size of each file.
+    /// Returns the size of each file. Of [`FileId::Reserve`], only the bytes that occupy the disk count.
     fn list_files(&self) -> io::Result<BTreeMap<FileId, u64>>;
 
     /// Fails unless the whole range exists. An unreadable sector gives [`io::ErrorKind::InvalidData`].

@@ -1,5 +1,6 @@
 //! Real files and threads, and the pinned format.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -44,6 +45,19 @@ fn a_directory_in_use_is_refused() {
     std::fs::write(directory.join("abc.log"), "an operator's file").unwrap();
     TestStore::try_open(DiskFileSystem::open(&directory).unwrap(), create_config(2)).unwrap();
     assert!(directory.join("abc.log").exists());
+}
+
+#[test]
+fn start_allocates_the_reserve_of_a_sparse_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || TestStore::try_open(DiskFileSystem::open(directory.path()).unwrap(), Config::new(1)).unwrap();
+    let reserve_path = directory.path().join(FileId::Reserve.to_string());
+    drop(open_store());
+    let expected_size = reserve_path.metadata().unwrap().len();
+    std::fs::File::create(&reserve_path).unwrap().set_len(2 * expected_size).unwrap();
+    let _store = open_store();
+    let allocated_size = reserve_path.metadata().unwrap().blocks() * 512;
+    assert!(expected_size > 0 && allocated_size >= expected_size, "{allocated_size} of {expected_size} bytes");
 }
 
 #[test]
