@@ -41,8 +41,8 @@ impl Flusher {
         if self.get_free_space().is_none() { self.close_segment() } else { Ok(()) }
     }
 
-    /// Archives the active segment's permanent records, starts the next segment, and writes the indexes. A crash
-    /// before the new checkpoint is durable undoes the first step. After it, the next start completes the last step.
+    /// Archives the active segment's permanent records, writes its indexes, and starts the next segment. A failure
+    /// before the new checkpoint is durable undoes all steps, so a start on a full disk has no index to write.
     pub(super) fn close_segment(&mut self) -> Result<(), StoreError> {
         self.write_tail()?;
         let (file_system, salt) = (&*self.shared.file_system, self.shared.salt);
@@ -65,16 +65,16 @@ impl Flusher {
             state.log.updates.key_files.extend(key_file);
             state.active_keys.clear();
         });
-        let checkpoint_size = write_checkpoint(file_system, FileId::Segment(segment.end_offset()), salt, &state.log)?;
-        self.count_written_bytes(checkpoint_size);
-        if state.required_snapshot != state.log.extension.snapshot {
-            remove_block_file(file_system, state.required_snapshot.file())?;
-        }
         let (mut run, mut postings_size) = (None, None);
         if segment.entry_count > 0 && !self.is_starting {
             self.write_table(&segment, state.active_index.iter_entries())?;
             run = Some(self.write_run(&segment, &state.active_index)?);
             postings_size = Some((segment.offset, self.write_postings(&segment, &state.active_postings)?));
+        }
+        let checkpoint_size = write_checkpoint(file_system, FileId::Segment(segment.end_offset()), salt, &state.log)?;
+        self.count_written_bytes(checkpoint_size);
+        if state.required_snapshot != state.log.extension.snapshot {
+            remove_block_file(file_system, state.required_snapshot.file())?;
         }
         state.with_upgraded(|state| {
             Arc::make_mut(&mut state.runs).extend(run);

@@ -250,3 +250,25 @@ fn pending_updates_under_a_third_of_the_limit_do_not_raise_it() {
         assert!(disk.get_used_bytes() <= max_bytes, "{:?}", disk.list_files());
     }
 }
+
+#[test]
+fn restart_serves_reads_at_whichever_write_the_disk_has_filled() {
+    let config = Config { segment_size: 4096, ..Config::new(1) };
+    let messages = create_chain(0, 0..100, 1000);
+    for free_bytes in (0..40_000).step_by(512) {
+        let disk = MemoryFileSystem::default();
+        let mut store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
+        store.deliver_messages(&messages[..20]);
+        disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+        let failed_index = (20..messages.len()).find(|&index| {
+            store.writer.append(Record::Message(&messages[index]));
+            store.writer.append(Record::Delivery(messages[index].header(), &DeliveryNotes::default()));
+            store.writer.start_sync();
+            store.flusher.flush_batches().is_err()
+        });
+        drop(store);
+        let store = TestStore::try_open(disk, config.clone())
+            .unwrap_or_else(|error| panic!("the start fails with free_bytes {free_bytes}: {error}"));
+        assert!(store.read_all_entries().unwrap().len() >= failed_index.unwrap());
+    }
+}
