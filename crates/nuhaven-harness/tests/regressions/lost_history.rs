@@ -7,7 +7,7 @@ use nuhaven_proto::message::{Content, Draft};
 use nuhaven_proto::storage::FailureCause;
 use nuhaven_proto::types::{Class, KeyHash, MessageRef, Seq, Slot};
 
-use crate::script::{Run, Script, TOTALITY_MS};
+use crate::script::{Run, Script, TOTALITY_MS, get_publication_index};
 use crate::stranded_replies::HOLDER_TIMEOUT_MS;
 
 const SENDER: usize = 1;
@@ -87,9 +87,14 @@ fn saved_update_precedes_the_next_one_after_a_disk_loss_while_half_of_its_voters
 }
 
 /// [`SENDER`] loses its disk, and fetches a saved update that cannot be decided until `outage_end_ms`. The roster changes
-/// at `change_ms`. With `keeps_quorum`, a quorum answers the sender throughout. Returns whether the next update follows the
-/// saved one.
-fn follows_undecided_update(change_ms: u64, outage_end_ms: u64, keeps_quorum: bool) -> bool {
+/// at `change_ms`. With `keeps_quorum`, a quorum answers the sender throughout. `apply_fault` runs at the end of that
+/// outage. The updates are publications 0 and 1. Returns the run and the saved message.
+fn run_with_undecided_update(
+    change_ms: u64,
+    outage_end_ms: u64,
+    keeps_quorum: bool,
+    apply_fault: impl FnOnce(&mut Run),
+) -> (Run, MessageRef) {
     let mut script = Script::new(10);
     let expected = [1000, 15_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
     let mut run = save_at_sender_only(&script, &[0, 2, 3]);
@@ -106,11 +111,25 @@ fn follows_undecided_update(change_ms: u64, outage_end_ms: u64, keeps_quorum: bo
     run.run_until(outage_end_ms);
     assert!(run.list_publications(SENDER).is_empty(), "precondition: the saved update is undecided");
     assert_eq!(run.simulation.get_engine(SENDER).list_pending().len(), 1, "precondition: the next update is pending");
+    apply_fault(&mut run);
     run.simulation.set_packet_filter(None);
     run.apply_operations(&[Restart], &[stopped_nodes, &[5, 6, 7]].concat());
     run.run_for(4 * TOTALITY_MS);
-    (0..10).all(|node| run.list_publications(node) == expected)
-        && run.get_publication(0, expected[1]).header.prev() == Some(saved)
+    (run, saved)
+}
+
+/// Returns whether the next update of [`run_with_undecided_update`] follows the saved message.
+fn follows_undecided_update(change_ms: u64, outage_end_ms: u64, keeps_quorum: bool) -> bool {
+    let (run, saved) = run_with_undecided_update(change_ms, outage_end_ms, keeps_quorum, |_| ());
+    (0..10).all(|node| run.list_publications(node) == [0, 1]) && run.get_publication(0, 1).header.prev() == Some(saved)
+}
+
+/// Like [`follows_undecided_update`], for any copy of the saved update, after the sender's wait for it has timed out.
+fn follows_overdue_update(apply_fault: impl FnOnce(&mut Run)) -> bool {
+    let (run, _) = run_with_undecided_update(2000, HOLDER_TIMEOUT_MS + 30_000, true, apply_fault);
+    let prev = run.get_publication(0, 1).header.prev().and_then(|prev| run.find_delivery(0, prev.id));
+    (0..10).all(|node| run.list_publications(node) == [0, 1] && !run.get_publication(node, 0).notes.is_late)
+        && prev.and_then(get_publication_index) == Some(0)
 }
 
 #[test]
@@ -166,10 +185,36 @@ fn next_update_follows_committed_ones_while_a_restored_copy_of_the_first_is_pend
 }
 
 #[test]
+fn next_update_follows_a_saved_one_that_a_quorum_leaves_undecided() {
+    assert!(follows_undecided_update(2000, HOLDER_TIMEOUT_MS / 2, true), "the sender does not wait for the original");
+    assert!(follows_overdue_update(|_| ()), "the sender has no copy");
+    assert!(
+        follows_overdue_update(|run| run.apply_operations(&[Kill, Restart], &[SENDER])),
+        "a restart drops the copy"
+    );
+}
+
+/// The sender cannot tell its lost update from one that was signed with a stolen key.
+#[test]
+fn new_key_does_not_sign_the_copy_of_an_undecided_update() {
+    let (run, _) = run_with_undecided_update(2000, HOLDER_TIMEOUT_MS + 30_000, true, |run| {
+        run.simulation.apply_action(&Action::RotateKey { node: SENDER });
+        run.simulation.apply_action(&Action::SpreadRoster);
+    });
+    let version = run.simulation.roster().roster().version;
+    let with_new_key = run.iter_deliveries(0).filter(|delivery| delivery.header.slot().seq.roster_version() == version);
+    assert_eq!(Vec::from_iter(with_new_key.map(get_publication_index)), [Some(1)]);
+}
+
+#[test]
 #[should_panic(expected = "known issue U30")]
-fn known_issue_u30_next_update_bypasses_a_saved_one_that_a_quorum_leaves_undecided() {
-    assert!(follows_undecided_update(2000, HOLDER_TIMEOUT_MS / 2, true), "precondition: the sender waits at first");
-    assert!(follows_undecided_update(2000, HOLDER_TIMEOUT_MS + 30_000, true), "known issue U30");
+fn known_issue_u30_second_roster_change_drops_the_copy_of_an_undecided_update() {
+    let is_ordered = follows_overdue_update(|run| {
+        run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+        run.simulation.apply_action(&Action::SpreadRoster);
+        run.run_for(TOTALITY_MS);
+    });
+    assert!(is_ordered, "known issue U30");
 }
 
 /// Nodes 2 to 4 vote for an update without its payload. Then [`SENDER`] loses its disk, and all holders are revoked.

@@ -84,8 +84,13 @@ impl Publisher {
             self.repair_started_at.get_or_insert(now);
             return;
         }
+        let mut stranded = StrandedSlots::default();
+        // Copies would follow the kept messages, which are newer.
+        if kept.is_empty() {
+            stranded.overdue_messages = self.list_overdue_messages(context);
+        }
         let orphans = self.take_orphans(&kept);
-        self.replace_orphans(context, orphans, &StrandedSlots::default());
+        self.replace_orphans(context, orphans, &stranded);
     }
 
     /// Lists the slots of the unreadable messages to request from peers now.
@@ -243,10 +248,13 @@ impl Publisher {
         let (header, broadcast) = (&orphan.header, context.broadcast);
         let content = read_content(context, orphan, new_references, stranded, saved_copy.is_some());
         if !orphan.is_from_client {
-            let copy = content
-                .ok()
-                .and_then(|content| self.find_same_update(context.log, &content, header.timestamp_micros()).ok()?);
-            return Ok(copy.filter(|copy| copy.state != PublishState::Restored));
+            let Ok(content) = content else { return Ok(None) };
+            return Ok(match self.find_same_update(context.log, &content, header.timestamp_micros()) {
+                Ok(None) if stranded.overdue_messages.contains(&header.slot().seq) => {
+                    Some(self.sign_copy(context, content, orphan))
+                }
+                copy => copy.ok().flatten().filter(|copy| copy.state != PublishState::Restored),
+            });
         }
         // Two pending messages of clients have one key only if a crash has interrupted `replace_orphans`.
         if let Some(copy) = self.outbox.find_by_key(header.key_hash()).filter(|copy| copy.is_from_client) {
@@ -303,7 +311,7 @@ impl Publisher {
     }
 
     fn sign_copy(&mut self, context: &mut Context<'_>, content: Content, original: &Pending) -> Published {
-        self.sign_message(context, content, original.header.timestamp_micros())
+        self.sign_message(context, content, original.header.timestamp_micros(), original.is_from_client)
             .expect("the content was signed before, and can_sign_again has left an incarnation")
     }
 

@@ -1,7 +1,8 @@
 //! Keeps the undelivered messages that another data directory of this member may have confirmed as saved.
 //!
-//! They must not be signed again, and after a roster change they get no echo. An honest commit vote still makes every
-//! member deliver them, so the next update must descend from them.
+//! After a roster change they get no echo. An honest commit vote still makes every member deliver them, so the next update
+//! must descend from them. If they stay undelivered, it descends from copies. The holder of a stolen key may have signed
+//! them, so only the same key signs those copies, and they count as supplied by a peer.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,10 +17,14 @@ impl Publisher {
         self.quorum_missing_at = now;
     }
 
-    /// Returns the last pending message that has an honest commit vote and can get no copy. Revocations can leave it with
-    /// too few ready votes, so it is given up if a quorum delivers no own message for [`HOLDER_TIMEOUT`].
+    /// Returns whether a quorum has delivered no own message for [`HOLDER_TIMEOUT`]. Revocations can leave a committed
+    /// message with too few ready votes.
+    fn is_commit_overdue(&self, context: &Context<'_>) -> bool {
+        context.now.monotonic >= self.advanced_at.max(self.quorum_missing_at).max(context.degraded_at) + HOLDER_TIMEOUT
+    }
+
+    /// Returns the last pending message that has an honest commit vote, and is outdated or from no client.
     fn find_committed_tip(&self, context: &Context<'_>) -> Option<&Pending> {
-        let waiting_since = self.advanced_at.max(self.quorum_missing_at).max(context.degraded_at);
         let is_committed = |pending: &&Pending| {
             let slot = pending.header.slot();
             (!pending.is_from_client || self.is_outdated(pending))
@@ -27,12 +32,27 @@ impl Publisher {
                 && slot.index() < context.broadcast.get_ends(slot).committed
                 && !context.broadcast.is_superseded(slot)
         };
-        self.outbox.range(..).rfind(is_committed).filter(|_| context.now.monotonic < waiting_since + HOLDER_TIMEOUT)
+        self.outbox.range(..).rfind(is_committed)
     }
 
-    /// Lists [`Self::find_committed_tip`] and its pending ancestors.
+    /// Iterates over [`Self::find_committed_tip`] and its pending ancestors.
+    fn iter_committed_chain(&self, context: &Context<'_>) -> impl Iterator<Item = &Pending> {
+        self.outbox.iter_chain(self.find_committed_tip(context)).take_while(|pending| !pending.is_displaced)
+    }
+
+    /// Lists the committed chain, unless it is overdue.
     pub(super) fn list_committed_messages(&self, context: &Context<'_>) -> BTreeSet<Seq> {
-        let chain = self.outbox.iter_chain(self.find_committed_tip(context));
-        chain.take_while(|pending| !pending.is_displaced).map(|pending| pending.header.slot().seq).collect()
+        let chain = self.iter_committed_chain(context).take_while(|_| !self.is_commit_overdue(context));
+        chain.map(|pending| pending.header.slot().seq).collect()
+    }
+
+    /// Lists the messages of an overdue committed chain that have the present signing key.
+    pub(super) fn list_overdue_messages(&self, context: &Context<'_>) -> BTreeSet<Seq> {
+        let chain = self.iter_committed_chain(context).take_while(|_| self.is_commit_overdue(context));
+        let slots = chain.map(|pending| pending.header.slot());
+        slots
+            .filter(|&slot| context.rosters.get_signing_key(slot) == Some(self.public_keys.signing))
+            .map(|slot| slot.seq)
+            .collect()
     }
 }

@@ -331,7 +331,7 @@ impl Publisher {
         if message_count == 0 {
             self.advanced_at = context.now.monotonic;
         }
-        let published = self.sign_message(context, content.clone(), timestamp_micros)?;
+        let published = self.sign_message(context, content.clone(), timestamp_micros, true)?;
         self.save_request(context.log, &content, published.reference);
         self.discard_failed(context.log, content.key_hash);
         Ok(published)
@@ -368,6 +368,7 @@ impl Publisher {
         context: &mut Context<'_>,
         content: Content,
         timestamp_micros: u64,
+        is_from_client: bool,
     ) -> Result<Published, PublishError> {
         let roster = context.rosters.current().roster();
         // A slot above this process's last message is signed only if the key is stolen.
@@ -383,13 +384,18 @@ impl Publisher {
         };
         let timestamp_micros = (context.adjust_timestamp)(timestamp_micros, context.rng);
         let message = Draft { federation: roster.federation, slot, prev, timestamp_micros, content }.sign(&self.key)?;
+        if !is_from_client {
+            context.log.append(Record::Origin(message.header().reference(), Origin::Peer));
+        }
         context.log.append(Record::Message(&message));
-        record_unsaved(context.log, message.header());
+        if is_from_client {
+            record_unsaved(context.log, message.header());
+        }
         let pending = Pending::new(
             context.now.monotonic,
             context.log.storage.detach_header(&message),
             context.log.request_sync(),
-            true,
+            is_from_client,
         );
         let published = pending.to_published();
         self.outbox.insert(pending);

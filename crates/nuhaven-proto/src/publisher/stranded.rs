@@ -14,7 +14,7 @@ use crate::flow::Timer;
 use crate::message::Message;
 use crate::params::Thresholds;
 use crate::storage::derive_alias_key;
-use crate::types::{MemberId, MessageId, MessageRef, Slot, Votes};
+use crate::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use crate::wire::Answer;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
@@ -59,6 +59,8 @@ pub struct StrandedSlots {
     is_overdue: bool,
     /// Whether an earlier check has found `first_slots`. Their holders may have returned, so no update fails for them.
     pub is_cached: bool,
+    /// The committed messages that stay undelivered. Each gets a copy, even if a peer has supplied it.
+    pub overdue_messages: BTreeSet<Seq>,
     /// The stranded messages to sign again. A second read of one could fail.
     pub messages: BTreeMap<MessageId, Message>,
 }
