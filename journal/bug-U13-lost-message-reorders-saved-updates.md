@@ -16,6 +16,17 @@ Continuing from a saved tip after every restart was built. It passes the open te
 continued from the higher chain then forks below those saved updates. Choosing by timestamps was only reasoned: outside a short race, a lost message has the higher incarnation and gets echoes only after the clock has stepped back.
 "Closed" is also marked `late` at a node that delivers the lost message first.
 
+**Why one `prev` cannot fix it.** Let the network have delivered two tips of a sender, a lower L and a higher H, of which neither descends from the other. After a second disk loss, the sender knows only these messages.
+
+| History | The next update must follow |
+|---|---|
+| H was lost with the first disk, and L was saved afterwards | L |
+| L was lost with the first disk, and H was saved afterwards | H |
+
+A clock step allows the same `seq` values and timestamps in both. The members' delivery orders can be equal too, since the sender alone may have delivered the saved one before the lost one spread.
+Any rule therefore fails in one of them, and the second is the ordinary one. After a mere restart the log shows that it saved L, but it equals a restored backup, and another data directory can have saved H since.
+That happens if it has continued from a lost message, as in the test above, or did not get L, as in [U5](bug-U5-recovering-node-guesses.md). A fix needs a second predecessor in the signed header, which every node and every verifying client would have to learn.
+
 **Tests.** `lost_message_with_a_higher_incarnation_does_not_separate_saved_updates`, `lost_message_does_not_separate_saved_updates_across_a_restart`, and
 `known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separates_saved_updates` for the open part.
 

@@ -9,7 +9,7 @@ A returning node delivered that one first, and marked the saved ones `late`.
 and a message that a peer supplied gets no copy. Its ready votes still delivered it later.
 
 **Fix.** `publisher/committed.rs` keeps a message that has an honest commit vote and can get no copy, with its ancestors. The next update follows it.
-Revocations can leave such a message with too few ready votes, so it is given up after 10 minutes in which a quorum votes and no own message is delivered.
+Revocations can leave such a message with too few ready votes, so the wait ends after 10 minutes in which a quorum votes and no own message is delivered.
 
 **Rejected.** A longer recovery misses a roster change that comes after it. Copies would let a new key sign what a stolen one has signed ([R5](bug-R5-new-key-signs-forged-message.md)).
 
@@ -17,4 +17,23 @@ Revocations can leave such a message with too few ready votes, so it is given up
 All four cases failed without the fix. The tester's script showed the bug with release 0.4.0, and not in two runs with the fix.
 
 **Cost.** If the members that were ready for such a message are revoked, its sender's updates wait for 10 minutes. No format changes.
-The saved update is still `late` if for that long a quorum answers the sender while its members cannot reach each other; `known_issue_u30_next_update_bypasses_a_saved_one_that_a_quorum_leaves_undecided` shows it. Without the timeout, liars could block the sender for good.
+
+## After the timeout
+
+**Symptom.** If for 10 minutes a quorum answered the sender while its members could not reach each other, the sender dropped the message, and the saved update arrived `late`. Without the timeout, liars could block the sender for good.
+
+**Fix.** The sender now signs a copy in its place, and the pending updates follow that copy. R5 forbids only a copy by another key. So the copy needs the key of the original, and has `Origin::Peer`, which keeps a later key from signing it again.
+A thief gains nothing: it holds that key, and the original has an honest commit vote.
+
+**Tests.** `next_update_follows_a_saved_one_that_a_quorum_leaves_undecided` was the known issue's test. It now accepts a copy as the `prev`, since the original of an older roster version may never be delivered, and also checks the `late` mark and a restart.
+`new_key_does_not_sign_the_copy_of_an_undecided_update` guards R5.
+
+**Open.** The saved update can still be `late` in three cases:
+
+| Case | Why |
+|---|---|
+| The sender's key has been rotated | The sender cannot tell its lost update from a thief's, so no copy is safe |
+| The roster changes again before the copy has an honest commit vote | The copy is dropped like any message from a peer. Treating it as a client's was tried, and fails the guard of R5. `known_issue_u30_second_roster_change_drops_the_copy_of_an_undecided_update` shows it |
+| A restored backup holds the update as pending | It fails with `outcome_unknown`, as before |
+
+**Cost.** One alias for each such update. No format changes.

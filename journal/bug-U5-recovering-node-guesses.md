@@ -40,7 +40,22 @@ or has advanced by less than that step, which is 68 minutes. The chance is then 
 |---|---|
 | Derive the step from the clock | A host that boots with the same time would collide far more often. |
 | A larger step | The refusal of forks and the 32 bits of an incarnation depend on it. |
-| A quorum stores each incarnation before its first message is sent | It would fix it, and a cut-off node could still sign. It needs a signed reservation in a new wire version and in every peer's log, and was not built. |
+| A quorum stores each incarnation before its first message is sent | Built and not kept; see below. |
+
+**Attempt: reserve each incarnation.** A probe carried the sender's last incarnation with a MAC under its own key, and each peer kept the highest in memory and returned it in its replies.
+The sender sent a message only once a quorum had returned that incarnation, and a recovery opened one above every valid reservation. To force collisions, the random step was 1 in this experiment.
+Only one witness got the lost message, and the sender restarted with an empty disk at 22 clock readings:
+
+| Simulation of 10 members | Runs with equivocation evidence |
+|---|---|
+| Reservations ignored | 3 |
+| With reservations | 0 |
+| With reservations, and the other eight members restart meanwhile | 3 |
+
+So every peer would have to sync each reservation before it replies, which needs a new log format besides the new wire version. That part was not built.
+The gate also failed 3 of 196 regression tests. In two, an update was undelivered when the test expected it, and in one, two updates got aliases. They were not traced.
+Each first publish after a start or a roster change would wait for a round trip and a quorum's syncs.
+That risk to every federation outweighed a rare collision, which costs a key rotation and loses no saved update.
 
 **Cost.** After every restart, `/v1/messages/{id}` gives 503 instead of 202 until the recovery ends. After a disk loss, the recovery lasts until the committed own messages have arrived.
 With a bare quorum online, a claimed commit vote whose message nobody serves prolongs the recovery until another member answers, or for 10 minutes.
