@@ -200,6 +200,7 @@ fn new_key_does_not_sign_the_copy_of_an_undecided_update() {
     let (run, _) = run_with_undecided_update(2000, HOLDER_TIMEOUT_MS + 30_000, true, |run| {
         run.simulation.apply_action(&Action::RotateKey { node: SENDER });
         run.simulation.apply_action(&Action::SpreadRoster);
+        run.run_for(3 * TOTALITY_MS);
     });
     let version = run.simulation.roster().roster().version;
     let with_new_key = run.iter_deliveries(0).filter(|delivery| delivery.header.slot().seq.roster_version() == version);
