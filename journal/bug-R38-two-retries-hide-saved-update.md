@@ -39,6 +39,6 @@ The log then cannot exclude an ordinary roster change. Setting the mark was trie
 
 **Tests.** `lost_update_is_late_after_a_saved_one_between_retries`, `next_update_follows_a_pruned_one_between_retries` and `lost_updates_are_late_after_a_saved_one_among_many_retries` fail without the scan.
 `originals_are_delivered_unmarked_after_a_roster_change_with_many_copies` and `lost_updates_are_delivered_unmarked_after_many_retries` have 1,000 copies and slow reads. With the first attempt, both deliver nothing.
-They pass without the kept progress, because the parallel scan of 1,000 slots ends before its results expire. The tester's case was not repeated on real processes.
+Without the kept progress, both tests with many retries stall. That needs reads of 15 ms: with 5 ms, the parallel scan ended before its results expired. The tester's case was not repeated on real processes.
 
 **Cost.** Two more header lookups for each pair of chains. After retries, up to three lookups for each slot of the newer chain, which delay only the lost chain and its dependents. No format changes.

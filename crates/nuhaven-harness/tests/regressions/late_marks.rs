@@ -10,8 +10,8 @@ use crate::update_ancestry::{SENDER, change_roster, sign_numbered_chain};
 
 /// The only node that delivers the newer chain before the end of the lower one.
 const OBSERVER: usize = 9;
-/// Detects a stall. With slow file reads, thousands of deliveries take most of a minute.
-const DELIVERY_TIMEOUT_MS: u64 = 180_000;
+/// Detects a stall. With slow file reads, thousands of deliveries take minutes.
+const DELIVERY_TIMEOUT_MS: u64 = 600_000;
 const MAX_AGE_MS: u64 = 60_000;
 /// The timestamps of the newer chain. Those of the lower one are 0.
 const COPY_TIMESTAMP_MS: u64 = 0;
@@ -90,7 +90,7 @@ impl Fork {
 /// Each lookup of [`OBSERVER`] reads a file, so a scan of the newer chain outlasts the expiry of its results.
 fn deliver_second_half(received_count: usize, newer_keys: &[u32], newer_ms: u64) -> Vec<bool> {
     let mut script = Script::new(10);
-    (script.options.segment_size, script.options.read_micros) = (Some(65_536), 5000);
+    (script.options.segment_size, script.options.read_micros) = (Some(16_384), 15_000);
     let mut fork = Fork::start_run(&script, 2000, received_count, newer_keys, newer_ms);
     fork.receive_until(1000);
     wait_for_delivery(&mut fork.run, OBSERVER, &fork.lower_chain[999]);
