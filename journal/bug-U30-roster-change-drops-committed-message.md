@@ -27,6 +27,7 @@ A thief gains nothing: it holds that key, and the original has an honest commit 
 
 **Tests.** `next_update_follows_a_saved_one_that_a_quorum_leaves_undecided` was the known issue's test. It now accepts a copy as the `prev`, since the original of an older roster version may never be delivered, and also checks the `late` mark and a restart.
 `new_key_does_not_sign_the_copy_of_an_undecided_update` guards R5.
+On ten real processes, with an update that had commit votes but was not yet saved, release 0.5.0 signed the next update again without a `prev`. With the fix it followed the copy (one run each).
 
 **Open.** The saved update can still be `late` in three cases:
 
