@@ -162,6 +162,6 @@ An earlier version of this table took the feature `fork` for a roster fork. It i
 | 1509897 | A delivery is 0.20 s late | [M58](bug-M58-stale-frame-request-timeout.md) |
 | 1504634 | 0.39 s late | [M59](bug-M59-recovery-repeats-confirmation.md) |
 | 1505135 | 0.06 s late | [M60](bug-M60-checker-ignores-return-of-holder.md), a fault of the checker |
-| 1500286, 1507090 | 1.35 s late at 94 nodes, and a delivery of 19 s at 110 | M61: one chain per round uses up the limit on queried voters |
+| 1500286, 1507090 | 1.35 s late at 94 nodes, and a delivery of 19 s at 110 | [M61](bug-M61-one-chain-per-query-round.md) |
 
-Four `known_issue_*` tests named these seeds, so any change of timing could end their failure. Each cause now has a scripted test instead.
+Four `known_issue_*` tests named these seeds, so any change of timing could end their failure. Each traced cause now has a scripted test instead.

@@ -19,6 +19,6 @@ has stored that message and its links. A liar gains nothing, since it could repo
 do not show that the message can spread: its feedback threshold may be higher, and its payload or links may have left with revoked members. Counting them could block the sender for good.
 
 **Tests.** `reply_waits_for_members_that_are_ready_for_its_link_and_lack_a_quorum` and `known_issue_r39_roster_change_during_a_partition_fails_a_reply`.
-On real processes the reply failed in both runs with 0.5.0 that met the precondition, and in none of three with the fix.
+On real processes the reply failed in both runs with 0.5.0 that met the precondition, and in none of three with the fix. With only this fix applied to 309a6a6, the schedule has no violation.
 
 **Cost.** None measured. The sender's later updates wait for the end of the partition, which they needed anyway.

@@ -62,6 +62,14 @@ fn random_schedules_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "takes about 20 minutes of CPU time in a release build"]
+#[should_panic(expected = "known issue M61")]
+fn known_issue_m61_withheld_backlogs_exceed_the_totality_limit() {
+    let max_totality_ms = Schedule::from_seed(1_507_090).run().unwrap().max_totality_ms;
+    assert!(max_totality_ms <= 5000.0, "known issue M61: max_totality_ms is {max_totality_ms}");
+}
+
+#[test]
 fn latency_includes_site_delays_and_fsync_time() {
     let measure_p50 = |network: &str, fsync_ms| {
         let options = Options { fsync_ms, ..Options::default() };

@@ -87,6 +87,8 @@ pub struct Queries {
     expected_counts: MemberTable<usize>,
     bucket: Bucket,
     voter_buckets: [Bucket; 2],
+    /// The last round in which the limit on voters has admitted a chain with an honest commit.
+    admitted_round_at: Option<Duration>,
     /// The history that has arrived since the last [`Self::plan_confirmations`] that asked.
     unconfirmed_bytes: usize,
     confirmation_due_at: Duration,
@@ -134,8 +136,14 @@ impl Queries {
         }
         let voter_bucket = &mut self.voter_buckets[usize::from(is_committed)];
         let per_second = MAX_QUERY_RATE.min(limits.uplink_rate / UPLINK_BYTES_PER_QUERY);
-        if !self.bucket.try_take(now, Rate::new(per_second, per_second / 2.0), 0.0)
-            || !voter_bucket.try_take(now, VOTER_RATES[usize::from(is_committed)], 0.0)
+        let has_voter_room = voter_bucket.try_take(now, VOTER_RATES[usize::from(is_committed)], 0.0);
+        if has_voter_room && is_committed {
+            self.admitted_round_at = Some(now);
+        }
+        // The voters' tips are beyond what this node may pull, so no frame binds their votes. One chain can use up the limit
+        // on voters, and such chains then share its packets instead of waiting for a round each.
+        let shares_round = is_pull_optional && self.admitted_round_at == Some(now);
+        if !self.bucket.try_take(now, Rate::new(per_second, per_second / 2.0), 0.0) || !(has_voter_room || shares_round)
         {
             chain_queries.sample_due_at = chain_queries
                 .sample_due_at
@@ -382,6 +390,34 @@ mod tests {
             }
             assert_eq!(!queries.take_requests().is_empty(), is_query_expected, "committed {committed}");
         }
+    }
+
+    /// Returns how many of 20 committed chains each round queries, in a sample above the burst of voters.
+    fn count_queried_chains(voted: u32) -> Vec<usize> {
+        let (mut node, mut queries, limits) = (TestNode::new(1000), Queries::default(), create_limits(1000));
+        for head in (1..=20).map(|sender| create_slot(sender, 1, 0)) {
+            node.store_headers(&create_chain(head, None, 1, 0));
+            node.broadcast.raise_ends(head, Ends { voted, committed: 1, delivered: 0 });
+        }
+        node.apply_rules();
+        let rounds = (0..10).map(|round| {
+            for stall in node.broadcast.list_stalls(Duration::ZERO) {
+                let create_claim = |voter| Claim { voter, ends: [voted; 4], ..Claim::default() };
+                let claims = &mut Vec::from_iter(node.list_voters().into_iter().map(create_claim));
+                let input = QueryInput { stall, claims, has_dropped_claims: false, is_fetching: false };
+                queries.plan_queries(Duration::from_secs(round), &limits, node.broadcast.samples(), input);
+            }
+            queries.take_requests().iter().map(|(_, slots)| slots.len()).max().unwrap_or(0)
+        });
+        rounds.collect()
+    }
+
+    #[test]
+    fn chains_with_unbound_backlogs_share_a_round_of_queries() {
+        let [without_backlog, with_backlog] = [1, 800].map(count_queried_chains);
+        assert!(without_backlog.contains(&0), "precondition: the limit on voters refuses a round");
+        assert_eq!(without_backlog.iter().max(), Some(&1));
+        assert_eq!(with_backlog, Vec::from_iter(without_backlog.iter().map(|chain_count| 20 * chain_count)));
     }
 
     fn is_unconfirmed_after_answers(floor: Option<Floor>) -> bool {
