@@ -48,10 +48,57 @@ impl Outbox {
             self.handle.set_queue_read_error(
                 read_error.map(|problem| format!("queued and new updates wait for a failed read: {}", problem.detail)),
             );
+            self.remove_saved_updates(poll_index).await;
             // After an error, a later poll checks the update again.
             let _ = self.remove_obsolete_update(poll_index).await;
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Removes the waiting updates that repeat a saved one, whose key could expire before the engine may sign.
+    /// `poll_index` selects up to [`MAX_UPDATES_PER_JOB`] updates in round-robin order.
+    async fn remove_saved_updates(self: &Arc<Self>, poll_index: u64) {
+        let mut updates = self.queue.list_updates();
+        updates.retain(|update| update.is_waiting());
+        let mut chunks = updates.chunks(MAX_UPDATES_PER_JOB);
+        let index = poll_index.checked_rem(chunks.len() as u64).unwrap_or(0);
+        for update in chunks.nth(index as usize).unwrap_or_default() {
+            // After an error, a later poll checks the update again.
+            let _ = self.remove_saved_update(update.clone()).await;
+        }
+    }
+
+    /// A conflict does not fail `update`, because a recovery may still fetch a later use of its key.
+    async fn remove_saved_update(self: &Arc<Self>, update: Arc<QueuedUpdate>) -> ApiResult<()> {
+        check_storage(&self.handle)?;
+        let is_saved = |published: &Published| published.state == PublishState::Saved;
+        let mut key_hashes = update.metadata.bare_key_hash.into_iter().chain([update.key_hash]);
+        let timestamp_micros = update.metadata.timestamp_micros;
+        let has_key = read_engine(&self.handle, move |engine| {
+            key_hashes.any(|key_hash| engine.find_published_at(key_hash, timestamp_micros).is_some())
+        });
+        if !has_key.await? {
+            return Ok(());
+        }
+        let Some(Ok(payload)) = self.read_payload_for_client(update.clone()).await else { return Ok(()) };
+        let mut content = self.resolve_delivered_links(update.to_content(payload)).await?;
+        let (outbox, queued) = (self.clone(), update.clone());
+        let search = read_engine(&self.handle, move |engine| {
+            outbox.find_signed_copy(engine, &queued, &mut content).map(|copy| (copy, content.key_hash))
+        });
+        let (copy, key_hash) = search.await??;
+        let Some(saved) = copy?.filter(is_saved) else { return Ok(()) };
+        wait_until_durable(&self.handle, saved.batch).await?;
+        let remove_file = move |outbox: &Self| {
+            if !outbox.queue.is_current(&update) {
+                return Ok(());
+            }
+            // A message with the bare key hash has another outbox id.
+            let pair = (key_hash != update.key_hash).then_some((update.outbox_id, saved.reference.id));
+            outbox.replacements.add_pairs(Vec::from_iter(pair))?;
+            outbox.queue.remove_updates(&[update])
+        };
+        self.change_queue(async move |outbox| outbox.change_files(remove_file).await).await
     }
 
     /// Removes a failed update that was published again, if a disconnection or a crash has left its file.

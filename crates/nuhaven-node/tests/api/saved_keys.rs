@@ -203,6 +203,36 @@ fn known_issue_u47_queued_retry_fails_after_a_restart_in_a_recovery_that_exceeds
     assert_eq!(queue_retry_during_long_recovery(true), (vec![], 1), "known issue U47");
 }
 
+/// The recovery waits for the only member with an intact copy of another sender's message.
+#[test]
+fn queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key() {
+    let (mut network, content, _) = create_network_with_content();
+    network.nodes[0].config.retention.max_age_hours = 5.0 / 3600.0;
+    network.nodes[0].start();
+    for text in ["before", "closed", "after"] {
+        create_request(&network.nodes[0], text, "").expect_status(202);
+    }
+    let original = Incarnation::new(&network, 0, 1).with_present_time().sign_content(content);
+    let other = Incarnation::new(&network, 3, 1).sign_text(&format!("{:60000}", "damaged payload"));
+    for node in &network.nodes[1..] {
+        write_deliveries(node, &[&original, &other].map(create_plain));
+    }
+    for node in &mut network.nodes[1..3] {
+        crate::history::damage_bytes(node, b"damaged payload");
+        node.start();
+    }
+    let (node, original_id) = (&network.nodes[0], get_id(&original));
+    node.wait_for_delivery(&original_id);
+    // The response for a pruned message is 503 during a recovery.
+    node.wait_for_status(&format!("/v1/messages/{original_id}"), 503);
+    network.start_stopped_nodes();
+    network.nodes[3].wait_for_delivery(&network.nodes[0].publish("last"));
+    assert_eq!(crate::outbox::list_receipts(&network.nodes[0]), []);
+    let texts = crate::outbox_states::read_messages(network.nodes[3].get("/v1/deliveries"));
+    let texts = Vec::from_iter(texts.iter().map(|text| text.trim_end()));
+    assert_eq!(texts, ["closed", "damaged payload", "before", "after", "last"]);
+}
+
 /// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.
 fn assert_restore_revives_no_key(is_stopped: bool) {
     const MAX_AGE: Duration = Duration::from_secs(20);
