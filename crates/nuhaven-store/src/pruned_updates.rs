@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::{HashSet, HashSetExt};
 use nuhaven_proto::MAX_OUTBOX_MESSAGES;
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::message::{Header, compute_fallback_digest};
+use nuhaven_proto::message::{Header, UpdateDigest, compute_fallback_digest};
 use nuhaven_proto::storage::derive_content_key;
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
 use serde::{Deserialize, Serialize};
@@ -198,22 +198,20 @@ impl PrunedUpdates {
     }
 
     /// Returns the changes that leave only the first copies in `selected`, once `entries` are pruned.
+    /// `scanned` has the digests and timestamps of the headers that need no read.
     pub fn compute_changes(
         shared: &Shared,
         entries: &[StoredEntry],
         selected: &HashSet<Slot>,
+        scanned: &BTreeMap<Slot, (UpdateDigest, u64)>,
         max_age_micros: u64,
     ) -> Result<PrunedUpdateChanges, StoreError> {
         let state = shared.state.read();
         let removed = state.log.pruned_updates.updates.keys().filter(|slot| !selected.contains(slot));
         let mut changes: PrunedUpdateChanges = removed.map(|&slot| (slot, None)).collect();
         drop(state);
-        let is_added = |delivery: &&StoredDelivery| {
-            delivery.notes.duplicate_of.is_none() && selected.contains(&delivery.reference.slot)
-        };
-        let added = entries.iter().filter_map(StoredEntry::as_delivery).filter(is_added);
-        let requests = Vec::from_iter(added.clone().map(|delivery| (delivery.reference, delivery.location)));
-        let mut unread = BTreeMap::from_iter(added.map(|delivery| (delivery.reference.slot, delivery)));
+        let added = entries.iter().filter_map(StoredEntry::as_delivery).filter(|delivery| is_added(delivery, selected));
+        let (mut requests, mut unread) = (Vec::new(), BTreeMap::new());
         let mut add_update = |delivery: &StoredDelivery, digest, timestamp_micros: u64| {
             let update = PrunedUpdate {
                 id: delivery.reference.id,
@@ -223,9 +221,16 @@ impl PrunedUpdates {
             };
             changes.push((delivery.reference.slot, Some(update)));
         };
+        for delivery in added {
+            if let Some(&(digest, timestamp_micros)) = scanned.get(&delivery.reference.slot) {
+                add_update(delivery, digest, timestamp_micros);
+            } else {
+                requests.push((delivery.reference, delivery.location));
+                unread.insert(delivery.reference.slot, delivery);
+            }
+        }
         for header in shared.load_headers(&requests)? {
-            let link_ids = header.links().map(|link| Ok(shared.find_duplicate_of(link)?.unwrap_or(link.id)));
-            let digest = header.compute_update_digest(link_ids.collect::<Result<Vec<_>, StoreError>>()?);
+            let digest = compute_update_digest(shared, &header)?;
             if let Some(delivery) = unread.remove(&header.slot()) {
                 add_update(delivery, digest, header.timestamp_micros());
             }
@@ -240,6 +245,17 @@ impl PrunedUpdates {
         }
         Ok(changes)
     }
+}
+
+/// Returns whether pruning adds an entry for `delivery`, given the result of [`select_remembered_slots`].
+pub fn is_added(delivery: &StoredDelivery, selected: &HashSet<Slot>) -> bool {
+    delivery.notes.duplicate_of.is_none() && selected.contains(&delivery.reference.slot)
+}
+
+/// Resolves the links of `header` that cite an alias.
+pub fn compute_update_digest(shared: &Shared, header: &Header) -> Result<UpdateDigest, StoreError> {
+    let link_ids = header.links().map(|link| Ok(shared.find_duplicate_of(link)?.unwrap_or(link.id)));
+    Ok(header.compute_update_digest(link_ids.collect::<Result<Vec<_>, StoreError>>()?))
 }
 
 /// Selects the deliveries to remember, among the remembered ones and `entries`. It includes aliases, because the two

@@ -22,7 +22,7 @@ use crate::{FileId, FileProgress, FileSystem, StoreError};
 
 const MAX_OPEN_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(96).unwrap();
 /// Copying this many unused bytes costs about as much as another system call.
-const MAX_READ_GAP: u64 = 4096;
+pub(crate) const MAX_READ_GAP: u64 = 4096;
 
 /// A locked directory. The lock ends when this value is dropped or the process exits.
 pub struct DiskFileSystem {

@@ -18,7 +18,7 @@ const MERGE_STEP_ITEM_COUNT: u64 = 128 * 1024;
 /// A step for this many new entries keeps up with three items per entry that are each merged six times.
 const ENTRIES_PER_MERGE_STEP: u64 = MERGE_STEP_ITEM_COUNT / 18;
 /// Each entry may take one read, for which the next sync waits.
-const POSTINGS_STEP_ENTRY_COUNT: u64 = 28;
+pub(super) const POSTINGS_STEP_ENTRY_COUNT: u64 = 28;
 
 impl Flusher {
     pub(super) fn write_table(

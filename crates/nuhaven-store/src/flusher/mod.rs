@@ -4,6 +4,7 @@ mod append;
 mod clock;
 mod indexing;
 mod key_files;
+mod pruning_scan;
 mod relocation;
 mod retention;
 mod scrub;
@@ -34,6 +35,7 @@ enum Step {
     IndexRebuild(FileId),
     PostingsBuild,
     KeyMerge,
+    PruningScan,
     Pruning,
     Repair(MessageRef),
     MetadataRepair(FileId, u64),
@@ -64,6 +66,7 @@ pub struct Flusher {
     clock: clock::Clock,
     snapshot_writer: Option<segments::SnapshotWriter>,
     postings_build: Option<(Segment, Postings)>,
+    pruning_scan: pruning_scan::PruningScan,
     relocation: Option<relocation::Relocation>,
     /// The pruned files before this log offset were found to be worth keeping, or unreadable.
     min_deletion_offset: u64,
@@ -103,6 +106,7 @@ impl Flusher {
             clock: clock::Clock { written_micros, advanced_at: None },
             snapshot_writer: None,
             postings_build: None,
+            pruning_scan: pruning_scan::PruningScan::default(),
             relocation: None,
             min_deletion_offset: 0,
             last_retry: Duration::ZERO,
@@ -138,7 +142,10 @@ impl Flusher {
         let shared = self.shared.clone();
         let is_working = shared.failure.get().is_none();
         let has_batch = |last_batch| is_working && last_batch > shared.durable_batch.load(Ordering::Relaxed);
-        let has_steps = self.snapshot_writer.is_some() || self.postings_build.is_some() || self.relocation.is_some();
+        let has_steps = self.snapshot_writer.is_some()
+            || self.postings_build.is_some()
+            || self.relocation.is_some()
+            || self.has_pruning_scan_step();
         let mut queue = shared.queue.lock();
         if !(is_working && has_steps) {
             shared.queue_changed.wait_while_for(
@@ -200,6 +207,9 @@ impl Flusher {
             flusher.advance_snapshot()?;
             flusher.try_run_step(Step::PostingsBuild, Self::advance_postings_build)?;
             flusher.try_run_step(Step::KeyMerge, Self::maintain_key_files)?;
+            if flusher.has_pruning_scan_step() {
+                flusher.advance_pruning_scan()?;
+            }
             if flusher.relocation.is_some() {
                 flusher.delete_pruned_files()?;
             }
@@ -223,6 +233,10 @@ impl Flusher {
             flusher.update_key_limits();
             flusher.enforce_max_age()?;
             flusher.enforce_max_bytes(0, retention::MIN_RELOCATION_BUDGET)?;
+            // Pruning by size cannot wait for the scan, so that starts early.
+            if flusher.is_over_limit(flusher.config.segment_size) {
+                flusher.advance_pruning_scan()?;
+            }
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);
             if std::mem::replace(&mut flusher.maintained_batch, durable_batch) == durable_batch {
                 flusher.confirm_last_block()?;

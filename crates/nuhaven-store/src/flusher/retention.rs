@@ -6,14 +6,16 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use nuhaven_proto::message::{Header, UpdateDigest};
+use foldhash::HashSet;
+use nuhaven_proto::message::UpdateDigest;
 use nuhaven_proto::types::{MemberId, Slot};
 
+use super::pruning_scan::{PruningScan, compute_tip_digest, is_last_delivery};
 use super::relocation::{MAX_COPY_RATIO, Progress};
 use super::{Flusher, Step, append::RECORD_SIZE};
 use crate::index::{INDEX_BYTES_PER_ENTRY, page::PAGE_SIZE};
 use crate::key_file::KeyFile;
-use crate::pruned_updates::{MAX_ENCODED_ENTRY_SIZE, PrunedUpdates, select_remembered_slots};
+use crate::pruned_updates::{MAX_ENCODED_ENTRY_SIZE, PrunedUpdateChanges, PrunedUpdates, select_remembered_slots};
 use crate::record::{LogRecord, PermanentRecord, StoredEntry, to_mirror_reference};
 use crate::state::{Floors, Segment, State};
 use crate::writer::Operation;
@@ -101,7 +103,7 @@ impl Flusher {
             let start_bytes = self.shared.state.read().get_disk_bytes();
             // The next checkpoint stores this change. A crash before it only restores the forgotten updates.
             let selected = select_remembered_slots(&self.shared.state.read(), &[], self.config.max_bytes);
-            let changes = PrunedUpdates::compute_changes(&self.shared, &[], &selected, self.get_max_age_micros())?;
+            let changes = self.compute_update_changes(&[], &selected)?;
             self.shared.state.write().log.pruned_updates.apply_changes(changes);
             self.shared.file_system.remove_file(FileId::Reserve)?;
             self.shared.file_system.sync_directory()?;
@@ -223,6 +225,9 @@ impl Flusher {
         let expired_count = known_ages.take_while(|(_, age)| *age > max_age).last().map_or(0, |(count, _)| count);
         drop(state);
         for _ in 0..expired_count {
+            if !self.advance_pruning_scan()? {
+                break;
+            }
             self.try_prune_entries("max_age_hours")?;
         }
         self.delete_pruned_files()
@@ -257,7 +262,7 @@ impl Flusher {
         size.min(self.config.max_bytes / RESERVE_DIVISOR)
     }
 
-    fn is_over_limit(&mut self, sync_size: u64) -> bool {
+    pub(super) fn is_over_limit(&mut self, sync_size: u64) -> bool {
         let state = self.shared.state.read();
         let open = state.log.open_versions.totals();
         let version_bytes = open.version_count * RECORD_SIZE;
@@ -295,15 +300,18 @@ impl Flusher {
     /// Returns the digest of each of `entries` that is its sender's last delivery and has a readable header.
     fn compute_tip_digests(&self, entries: &[StoredEntry]) -> Result<Vec<(MemberId, UpdateDigest)>, StoreError> {
         let state = self.shared.state.read();
-        let is_last =
-            |slot: Slot| state.log.frontier.get_chains(slot.sender).last().is_some_and(|chain| chain.last == slot);
-        let tips =
-            entries.iter().filter_map(StoredEntry::as_delivery).filter(|delivery| is_last(delivery.reference.slot));
-        let requests: Vec<_> = tips.map(|delivery| (delivery.reference, delivery.location)).collect();
+        let (mut digests, mut requests) = (Vec::new(), Vec::new());
+        let deliveries = entries.iter().filter_map(StoredEntry::as_delivery);
+        for delivery in deliveries.filter(|delivery| is_last_delivery(&state, delivery.reference.slot)) {
+            match self.pruning_scan.tip_digests.get(&delivery.reference.slot) {
+                Some(&digest) => digests.push((delivery.reference.slot.sender, digest)),
+                None => requests.push((delivery.reference, delivery.location)),
+            }
+        }
         drop(state);
-        let compute_digest =
-            |header: &Header| (header.slot().sender, header.compute_tip_digest(header.id(), header.timestamp_micros()));
-        Ok(self.shared.load_headers(&requests)?.iter().map(compute_digest).collect())
+        let headers = self.shared.load_headers(&requests)?;
+        digests.extend(headers.iter().map(|header| (header.slot().sender, compute_tip_digest(header))));
+        Ok(digests)
     }
 
     /// Returns the records that keep what identifies the copies of `entries`, which are those of `segment`.
@@ -321,8 +329,17 @@ impl Flusher {
         }
         let copies = (copies != state.log.updates.pruned_copies).then_some(LogRecord::PrunedCopies(copies));
         drop(state);
-        let changes = PrunedUpdates::compute_changes(&self.shared, entries, &selected, self.get_max_age_micros())?;
+        let changes = self.compute_update_changes(entries, &selected)?;
         Ok(copies.into_iter().chain((!changes.is_empty()).then_some(LogRecord::PrunedUpdates(changes))).collect())
+    }
+
+    fn compute_update_changes(
+        &self,
+        entries: &[StoredEntry],
+        selected: &HashSet<Slot>,
+    ) -> Result<PrunedUpdateChanges, StoreError> {
+        let scanned = &self.pruning_scan.updates;
+        PrunedUpdates::compute_changes(&self.shared, entries, selected, scanned, self.get_max_age_micros())
     }
 
     /// Returns false if a read error postpones it.
@@ -343,7 +360,7 @@ impl Flusher {
         let records = tips.into_iter().chain(copies).chain([LogRecord::Prune(floors.last_slots().collect())]);
         self.sync_operations(Vec::from_iter(records.map(Operation::Record)))?;
         tracing::info!(file = %segment.file(), entry_count = segment.entry_count, limit = limit_name, "pruned a segment");
-        self.min_deletion_offset = 0;
+        (self.min_deletion_offset, self.pruning_scan) = (0, PruningScan::default());
         let mut damage = self.shared.damage.lock();
         let pruned = Vec::from_iter(damage.messages.extract_if(.., |_, position| *position < segment.positions().end));
         pruned.into_iter().for_each(|(reference, _)| damage.remove_message(reference));

@@ -109,7 +109,8 @@ fn lowered_limit_prunes_no_delivery_for_the_updates_that_it_forgets() {
     let disk = MemoryFileSystem::default();
     let mut store = TestStore::try_open(disk.clone(), config).unwrap();
     (0..12).for_each(|sender| store.deliver_messages(&create_chain(sender, 0..1000, 10)));
-    (0..8).for_each(|_| store.advance_minutes(1).unwrap());
+    // Each minute is one step of the reads that precede the pruning.
+    store.advance_minutes(60).unwrap();
     store.deliver_messages(&create_chain(12, 0..20, 16_000));
     assert_eq!(store.reader.get_oldest_cursor().position(), 12_000, "precondition: the small updates are pruned");
     drop(store);
@@ -120,4 +121,52 @@ fn lowered_limit_prunes_no_delivery_for_the_updates_that_it_forgets() {
         assert_eq!(store.reader.get_oldest_cursor().position(), 12_000, "{:?}", disk.list_files());
         assert!(disk.get_used_bytes() <= MAX_BYTES, "{:?}", disk.list_files());
     }
+}
+
+const SCAN_MESSAGE_COUNT: usize = 600;
+
+/// Returns a restarted store with `chain` in its first segment. Each read advances the clock of the disk by 1 µs.
+fn open_store_with_chain(chain: &[Message], config: Config) -> (MemoryFileSystem, TestStore) {
+    let disk = MemoryFileSystem::default().with_read_time(std::time::Duration::from_micros(1));
+    let config = Config { scrub_bytes_per_second: 1, ..config };
+    TestStore::try_open(disk.clone(), config.clone()).unwrap().deliver_messages(chain);
+    (disk.clone(), TestStore::try_open(disk, Config { nonce: 2, ..config }).unwrap())
+}
+
+/// Runs `step` until the first segment is pruned, and returns the most reads of one step.
+fn count_max_step_reads(disk: &MemoryFileSystem, store: &mut TestStore, mut step: impl FnMut(&mut TestStore)) -> usize {
+    let mut max_read_count = 0;
+    for _ in 0..10_000 {
+        let start_time = disk.read_clock();
+        step(store);
+        max_read_count = max_read_count.max((disk.read_clock() - start_time).as_micros() as usize);
+        if store.reader.get_oldest_cursor().position() > 0 {
+            return max_read_count;
+        }
+    }
+    panic!("the first segment is not pruned");
+}
+
+#[test]
+fn pruning_by_age_reads_the_headers_in_bounded_steps() {
+    let chain = create_chain(0, 0..SCAN_MESSAGE_COUNT as u32, 5000);
+    let config = Config { max_age: std::time::Duration::from_mins(8), ..Config::new(1) };
+    let (disk, mut store) = open_store_with_chain(&chain, config);
+    let read_count = count_max_step_reads(&disk, &mut store, |store| store.advance_minutes(1).unwrap());
+    assert!(read_count < SCAN_MESSAGE_COUNT / 2, "one step has {read_count} reads");
+    assert_eq!(count_remembered(&mut store, &chain), chain.len());
+}
+
+#[test]
+fn pruning_by_size_reads_the_headers_in_bounded_steps() {
+    let chain = create_chain(0, 0..SCAN_MESSAGE_COUNT as u32, 5000);
+    let (disk, mut store) = open_store_with_chain(&chain, Config { max_bytes: 64 << 20, ..Config::new(1) });
+    let mut indexes = 0..;
+    let read_count = count_max_step_reads(&disk, &mut store, |store| {
+        let index = indexes.next().unwrap();
+        store.deliver_messages(&create_chain(1, index..index + 1, 60_000));
+        store.advance_minutes(1).unwrap();
+    });
+    assert!(read_count < SCAN_MESSAGE_COUNT / 2, "one step has {read_count} reads");
+    assert_eq!(count_remembered(&mut store, &chain), chain.len());
 }
