@@ -126,7 +126,9 @@ pub async fn find_message(api: &Api, id: MessageId, with_payload: bool) -> ApiRe
         if let Some(update) = outbox.find_queued(id).filter(|update| !outbox.is_published_again(engine, update)) {
             return Ok((id, Ok(Some((Found::Queued(update, SenderStatus::new(engine)), 0)))));
         }
-        outbox.get_current_id(engine, id).map(|id| (id, find_undelivered(engine, id)))
+        let id = outbox.get_current_id(engine, id)?;
+        let id = engine.find_saved_original(id).map_or(id, |original| original.reference.id);
+        Ok::<_, ReadError>((id, find_undelivered(engine, id)))
     });
     let (id, undelivered) = lookup.await??;
     if !matches!(undelivered, Ok(Some((Found::Queued(..), _))))

@@ -14,7 +14,7 @@ use super::messages::{Found, find_message};
 use super::request::{NoQuery, PathId, Query};
 use super::{Api, ApiError, ApiResult, Caller, read_engine, wait_until_durable};
 use crate::driver::SenderStatus;
-use crate::outbox::{Accepted, Metadata, QueuedUpdate, get_failed_outbox_id, get_outbox_id};
+use crate::outbox::{Accepted, MAX_UPDATES_PER_JOB, Metadata, QueuedUpdate, get_failed_outbox_id, get_outbox_id};
 use crate::stream::encode::get_member_name;
 
 /// List this node's pending, queued and failed updates
@@ -27,6 +27,7 @@ pub async fn list_outbox(State(api): State<Arc<Api>>, mut query: Query) -> ApiRe
     query.reject_unknown()?;
     // If the recovery has ended, this compares the queue with its result. An error leaves the updates queued.
     let _ = api.outbox.sign_queue().await;
+    while !api.handle.call(|event_loop| event_loop.engine().check_pending_messages(MAX_UPDATES_PER_JOB)).await?? {}
     let outbox = api.outbox.clone();
     let listing = read_engine(&api.handle, move |engine| {
         let mut queued = outbox.list_queued();

@@ -251,6 +251,15 @@ impl EventLoop {
         for event in self.output.events.drain(..) {
             match event {
                 Event::Delivered(header) if header.slot().sender == member_id => {
+                    // A waiter follows the latest copy of its update, and an earlier one can be delivered first.
+                    let engine = self.protocol.engine();
+                    for id in engine.list_pending_ids(header.key_hash()) {
+                        if let Ok(Some(original)) = engine.try_read(|engine| engine.find_saved_original(id))
+                            && original.reference == header.reference()
+                        {
+                            self.waiters.handle_replacement(id, original);
+                        }
+                    }
                     self.waiters.handle_delivery(header.reference());
                 }
                 Event::Replaced { old, new } => self.waiters.handle_replacement(old, new),

@@ -31,6 +31,7 @@ use nuhaven_store::{ReadError, Reader};
 pub use queue::{Metadata, QueuedUpdate, Source};
 use queue::{Queue, create_damage_error};
 use replacements::Replacements;
+pub use signer::MAX_UPDATES_PER_JOB;
 use tokio::sync::Mutex;
 pub use verify::verify_outbox;
 

@@ -14,7 +14,7 @@ use crate::driver::EventLoop;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the time of one job on the engine thread.
-const MAX_UPDATES_PER_JOB: usize = 64;
+pub const MAX_UPDATES_PER_JOB: usize = 64;
 
 /// Until the recovery ends, the engine may not know that a queued update is outdated.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -203,7 +203,19 @@ fn known_issue_u47_queued_retry_fails_after_a_restart_in_a_recovery_that_exceeds
     assert_eq!(queue_retry_during_long_recovery(true), (vec![], 1), "known issue U47");
 }
 
-/// The recovery waits for the only member with an intact copy of another sender's message.
+/// Starts nodes 1 and 2, which have delivered `original`. The recovery of node 0 then waits for node 3, which has the only
+/// intact copy of another message.
+fn start_incomplete_peers(network: &mut Network, original: &Message) {
+    let other = Incarnation::new(network, 3, 1).sign_text(&format!("{:60000}", "damaged payload"));
+    for node in &network.nodes[1..] {
+        write_deliveries(node, &[original, &other].map(create_plain));
+    }
+    for node in &mut network.nodes[1..3] {
+        crate::history::damage_bytes(node, b"damaged payload");
+        node.start();
+    }
+}
+
 #[test]
 fn queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key() {
     let (mut network, content, _) = create_network_with_content();
@@ -213,14 +225,7 @@ fn queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key() {
         create_request(&network.nodes[0], text, "").expect_status(202);
     }
     let original = Incarnation::new(&network, 0, 1).with_present_time().sign_content(content);
-    let other = Incarnation::new(&network, 3, 1).sign_text(&format!("{:60000}", "damaged payload"));
-    for node in &network.nodes[1..] {
-        write_deliveries(node, &[&original, &other].map(create_plain));
-    }
-    for node in &mut network.nodes[1..3] {
-        crate::history::damage_bytes(node, b"damaged payload");
-        node.start();
-    }
+    start_incomplete_peers(&mut network, &original);
     let (node, original_id) = (&network.nodes[0], get_id(&original));
     node.wait_for_delivery(&original_id);
     // The response for a pruned message is 503 during a recovery.
@@ -231,6 +236,34 @@ fn queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key() {
     let texts = crate::outbox_states::read_messages(network.nodes[3].get("/v1/deliveries"));
     let texts = Vec::from_iter(texts.iter().map(|text| text.trim_end()));
     assert_eq!(texts, ["closed", "damaged payload", "before", "after", "last"]);
+}
+
+#[test]
+fn update_is_saved_once_its_original_is_delivered_although_its_copy_is_pending() {
+    let (mut network, content, _) = create_network_with_content();
+    let mut original_sender = Incarnation::new(&network, 0, 1).with_present_time();
+    let mut copy_sender = Incarnation::new(&network, 0, 2);
+    copy_sender.draft.timestamp_micros = original_sender.draft.timestamp_micros;
+    let (original, copy) = (original_sender.sign_content(content.clone()), copy_sender.sign_content(content));
+    append_records(&network.nodes[0], [Record::Incarnation(copy.header().slot().seq), Record::Message(&copy)]);
+    network.nodes[0].start();
+    assert_eq!(crate::outbox::list_receipts(&network.nodes[0])[0].id, get_id(&copy), "precondition: it is pending");
+    let request = create_request(&network.nodes[0], "closed", "timeout_ms=20000");
+    let waiting_publish = std::thread::spawn(move || request.expect_json::<Receipt>(201));
+    // No route shows that the request is waiting. A late one only checks less.
+    std::thread::sleep(Duration::from_millis(500));
+    start_incomplete_peers(&mut network, &original);
+    assert_eq!(waiting_publish.join().unwrap().id, get_id(&original));
+    let assert_saved = |node: &Node| {
+        assert_eq!(crate::outbox::list_receipts(node), []);
+        let receipt = get_entry(node, &get_id(&copy)).receipt;
+        assert_eq!((receipt.id, receipt.state), (get_id(&original), MessageState::Saved));
+        node.get(&format!("/v1/messages/{}", get_id(&copy))).expect_status(200);
+    };
+    assert_saved(&network.nodes[0]);
+    network.nodes[0].stop();
+    network.nodes[0].start();
+    assert_saved(&network.nodes[0]);
 }
 
 /// Without `is_stopped`, the backup is a snapshot, and the later messages continue its incarnation.

@@ -154,7 +154,27 @@ impl Engine {
         self.publisher.is_queue_number_outdated(number)
     }
 
-    /// The undelivered messages of this node's clients, in order.
+    /// Returns the delivery that has saved the update of a client's pending message `id`.
+    pub fn find_saved_original(&mut self, id: MessageId) -> Option<Published> {
+        self.publisher.find_saved_original(self.durability.log(), id)
+    }
+
+    /// Returns the ids of this node's undelivered messages with the idempotency key.
+    pub fn list_pending_ids(&self, key_hash: KeyHash) -> Vec<MessageId> {
+        self.publisher.list_pending_ids(key_hash)
+    }
+
+    /// Searches the log for the updates of at most `max_count` pending messages. Returns whether none is unchecked.
+    pub fn check_pending_messages(&mut self, max_count: usize) -> Result<bool, PublishError> {
+        for MessageRef { slot, id } in Vec::from_iter(self.publisher.iter_unchecked_messages().take(max_count)) {
+            let original = self.try_read(|engine| engine.find_saved_original(id))?;
+            self.publisher.record_copy_check(slot.seq, original.is_some());
+        }
+        Ok(self.publisher.iter_unchecked_messages().next().is_none())
+    }
+
+    /// The undelivered messages of this node's clients, in order, except those whose update
+    /// [`Self::check_pending_messages`] has found to be saved.
     pub fn list_pending(&self) -> Vec<Header> {
         self.publisher.list_pending()
     }

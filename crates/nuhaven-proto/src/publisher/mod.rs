@@ -9,6 +9,7 @@
 //! | `committed` | Keeps those that may have been saved before a disk loss |
 //! | `updates` | Finds the message that carries an update |
 //! | `requests` | Recognizes a retry whose links no longer resolve |
+//! | `saved_copies` | Finds the pending messages whose update is saved already |
 //! | `saved_tip` | Finds the `prev` that keeps the order of updates that were signed several times |
 //! | `failures` | The updates that it has stopped sending |
 //! | `outdated` | Detects the updates of a restored data directory that newer ones may have overtaken |
@@ -20,6 +21,7 @@ mod failures;
 mod outbox;
 mod outdated;
 mod requests;
+mod saved_copies;
 mod saved_tip;
 mod send_window;
 mod signer;
@@ -248,7 +250,7 @@ impl Publisher {
         };
         self.outbox
             .range(..)
-            .filter(|pending| pending.is_from_client)
+            .filter(|pending| pending.is_from_client && pending.has_saved_copy != Some(true))
             .filter(is_first_copy)
             .map(|pending| pending.header.clone())
             .collect()
@@ -332,6 +334,7 @@ impl Publisher {
             self.advanced_at = context.now.monotonic;
         }
         let published = self.sign_message(context, content.clone(), timestamp_micros, true)?;
+        self.outbox.set_has_saved_copy(published.reference.slot.seq, Some(false));
         self.save_request(context.log, &content, published.reference);
         self.discard_failed(context.log, content.key_hash);
         Ok(published)
@@ -496,6 +499,7 @@ impl Publisher {
         self.close_slot(now, limits, log, slot.seq, id);
         self.record_update_order(log, header.reference(), notes);
         log.append(Record::Delivery(header, notes));
+        self.reset_copy_checks(header.key_hash());
         let update = (original.unwrap_or(header.reference()), digest);
         self.save_key(log, notes.delivered_at_micros, header, update, is_from_client);
         let new =
@@ -533,6 +537,7 @@ impl Publisher {
             let seq = header.slot().seq;
             if is_saved {
                 self.close_slot(now, limits, log, seq, header.id());
+                self.reset_copy_checks(header.key_hash());
                 let digest = self.compute_digest(log, &header);
                 self.save_key(log, header.timestamp_micros(), &header, (header.reference(), digest), is_from_client);
                 log.append(Record::Unsaved(header.reference(), None));

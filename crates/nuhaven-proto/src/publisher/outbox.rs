@@ -28,12 +28,23 @@ pub struct Pending {
     /// Its slot is delivered with another version, or the broadcast has discarded it. It can never be echoed.
     pub is_displaced: bool,
     pub is_damaged: bool,
+    /// Whether another message has delivered its update. `None` until a lookup, and after a delivery with its key.
+    pub has_saved_copy: Option<bool>,
     sending: Option<Sending>,
 }
 
 impl Pending {
     pub fn new(now: Duration, header: Header, batch: u64, is_from_client: bool) -> Self {
-        Self { header, batch, created_at: now, is_from_client, is_displaced: false, is_damaged: false, sending: None }
+        Self {
+            header,
+            batch,
+            created_at: now,
+            is_from_client,
+            is_displaced: false,
+            is_damaged: false,
+            has_saved_copy: None,
+            sending: None,
+        }
     }
 
     pub fn sending(&self) -> Option<Sending> {
@@ -122,10 +133,17 @@ impl Outbox {
         self.messages.get_mut(&seq)
     }
 
+    pub fn iter_by_key(&self, key_hash: KeyHash) -> impl DoubleEndedIterator<Item = &Pending> + Clone {
+        self.by_key.range((key_hash, Seq(0))..=(key_hash, Seq(u64::MAX))).map(|(_, seq)| &self.messages[seq])
+    }
+
+    pub fn set_has_saved_copy(&mut self, seq: Seq, has_saved_copy: Option<bool>) {
+        self.get_mut(seq).into_iter().for_each(|pending| pending.has_saved_copy = has_saved_copy);
+    }
+
     /// Returns the first message of a client with the key, or else the last restored one.
     pub fn find_by_key(&self, key_hash: KeyHash) -> Option<&Pending> {
-        let copies =
-            self.by_key.range((key_hash, Seq(0))..=(key_hash, Seq(u64::MAX))).map(|(_, seq)| &self.messages[seq]);
+        let copies = self.iter_by_key(key_hash);
         copies.clone().find(|pending| pending.is_from_client).or_else(|| copies.clone().next_back())
     }
 
