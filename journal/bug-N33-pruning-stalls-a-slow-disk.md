@@ -1,4 +1,4 @@
-# N33: pruning one segment stopped all deliveries on a slow disk
+# N33 (partly fixed): pruning one segment stopped all deliveries on a slow disk
 
 **Found by** a tester of the operator's tools (model-labelled), on real processes. The fix of [U7](bug-U7-update-identity.md) caused it, so release 0.5.0 has it.
 
@@ -12,7 +12,10 @@ The scan is a cache in memory: pruning reads what it lacks, and writes the same 
 **Rejected, on paper.** Reading the segment in large ranges: 128 MiB stall a disk with little bandwidth instead. Storing the digests in the table: a format change.
 
 **Tests.** `pruning_by_age_reads_the_headers_in_bounded_steps` and `pruning_by_size_reads_the_headers_in_bounded_steps`.
-`lowered_limit_prunes_no_delivery_for_the_updates_that_it_forgets` now runs 60 maintenance steps instead of 8 to reach its precondition. Its assertions are unchanged.
+The simulator and the store's tests run maintenance at intervals, so they now finish the scan after each pass, as the disk thread does.
 
 **Cost.** Pruning by age is later by the time of the scan. The digests of one segment stay in memory until it is pruned, and the selection is computed twice.
-If a node reaches its size limit before the scan ends, because it starts at that limit or writes two segments in that time, the syncs wait for the remaining reads.
+
+**Still open.** If a node reaches its size limit before the scan ends, because it starts at that limit or writes two segments in that time, the syncs wait for the remaining reads.
+With 5 ms per read, a limit of 64 MiB and a burst of 6,000 messages, the lag was still 10.4 s. That disk reads fewer headers per second than arrive, so only a table with the digests would avoid it.
+`known_issue_n33_writes_that_overtake_the_scan_wait_for_its_remaining_reads` shows it.

@@ -130,7 +130,10 @@ impl Disk {
             return Ok(());
         }
         self.maintenance_at = time + MAINTENANCE_INTERVAL;
-        self.flusher.run_maintenance(now).inspect_err(|_| self.has_failed = true)
+        self.flusher.run_maintenance(now).inspect_err(|_| self.has_failed = true)?;
+        // The disk thread does not wait between these steps.
+        while self.flusher.run_pruning_step().inspect_err(|_| self.has_failed = true)? {}
+        Ok(())
     }
 }
 

@@ -207,9 +207,7 @@ impl Flusher {
             flusher.advance_snapshot()?;
             flusher.try_run_step(Step::PostingsBuild, Self::advance_postings_build)?;
             flusher.try_run_step(Step::KeyMerge, Self::maintain_key_files)?;
-            if flusher.has_pruning_scan_step() {
-                flusher.advance_pruning_scan()?;
-            }
+            flusher.run_pruning_step()?;
             if flusher.relocation.is_some() {
                 flusher.delete_pruned_files()?;
             }

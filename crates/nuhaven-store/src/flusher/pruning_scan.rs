@@ -64,6 +64,18 @@ impl PruningScan {
 }
 
 impl Flusher {
+    /// Advances a started scan, and prunes its segment if that has expired. Returns false if there is no such step.
+    /// [`Self::run_maintenance`] includes it, and [`Self::wait_for_batch`] does not block while there is one.
+    pub fn run_pruning_step(&mut self) -> Result<bool, StoreError> {
+        self.run_unless_failed(|flusher| {
+            let has_step = flusher.has_pruning_scan_step();
+            if has_step && flusher.advance_pruning_scan()? {
+                flusher.enforce_max_age()?;
+            }
+            Ok(has_step)
+        })
+    }
+
     /// Runs one step for the oldest retained segment. Returns whether the scan of that segment is complete.
     pub(super) fn advance_pruning_scan(&mut self) -> Result<bool, StoreError> {
         let [segment, _, ..] = *self.shared.state.read().retained_segments() else { return Ok(false) };

@@ -109,8 +109,7 @@ fn lowered_limit_prunes_no_delivery_for_the_updates_that_it_forgets() {
     let disk = MemoryFileSystem::default();
     let mut store = TestStore::try_open(disk.clone(), config).unwrap();
     (0..12).for_each(|sender| store.deliver_messages(&create_chain(sender, 0..1000, 10)));
-    // Each minute is one step of the reads that precede the pruning.
-    store.advance_minutes(60).unwrap();
+    (0..8).for_each(|_| store.advance_minutes(1).unwrap());
     store.deliver_messages(&create_chain(12, 0..20, 16_000));
     assert_eq!(store.reader.get_oldest_cursor().position(), 12_000, "precondition: the small updates are pruned");
     drop(store);
@@ -152,21 +151,34 @@ fn pruning_by_age_reads_the_headers_in_bounded_steps() {
     let chain = create_chain(0, 0..SCAN_MESSAGE_COUNT as u32, 5000);
     let config = Config { max_age: std::time::Duration::from_mins(8), ..Config::new(1) };
     let (disk, mut store) = open_store_with_chain(&chain, config);
-    let read_count = count_max_step_reads(&disk, &mut store, |store| store.advance_minutes(1).unwrap());
+    let read_count = count_max_step_reads(&disk, &mut store, |store| store.run_maintenance_pass().unwrap());
     assert!(read_count < SCAN_MESSAGE_COUNT / 2, "one step has {read_count} reads");
     assert_eq!(count_remembered(&mut store, &chain), chain.len());
 }
 
-#[test]
-fn pruning_by_size_reads_the_headers_in_bounded_steps() {
+/// Returns the most reads of one step, in which `sync_count` syncs precede a maintenance pass.
+fn count_reads_of_pruning_by_size(sync_count: u32) -> usize {
     let chain = create_chain(0, 0..SCAN_MESSAGE_COUNT as u32, 5000);
     let (disk, mut store) = open_store_with_chain(&chain, Config { max_bytes: 64 << 20, ..Config::new(1) });
-    let mut indexes = 0..;
+    let mut indexes = (0..).step_by(sync_count as usize);
     let read_count = count_max_step_reads(&disk, &mut store, |store| {
         let index = indexes.next().unwrap();
-        store.deliver_messages(&create_chain(1, index..index + 1, 60_000));
-        store.advance_minutes(1).unwrap();
+        store.deliver_messages(&create_chain(1, index..index + sync_count, 60_000));
+        store.run_maintenance_pass().unwrap();
     });
-    assert!(read_count < SCAN_MESSAGE_COUNT / 2, "one step has {read_count} reads");
     assert_eq!(count_remembered(&mut store, &chain), chain.len());
+    read_count
+}
+
+#[test]
+fn pruning_by_size_reads_the_headers_in_bounded_steps() {
+    let read_count = count_reads_of_pruning_by_size(1);
+    assert!(read_count < SCAN_MESSAGE_COUNT / 2, "one step has {read_count} reads");
+}
+
+#[test]
+#[should_panic(expected = "known issue N33")]
+fn known_issue_n33_writes_that_overtake_the_scan_wait_for_its_remaining_reads() {
+    let read_count = count_reads_of_pruning_by_size(40);
+    assert!(read_count < SCAN_MESSAGE_COUNT / 2, "known issue N33: one step has {read_count} reads");
 }
