@@ -1,4 +1,4 @@
-# U47 (partly fixed): an idempotency key expired before the age limit
+# U47: an idempotency key expired before the age limit
 
 **Found by** a tester (model-labelled), as an unexplained 422 under an age limit of 6 s. A developer (model-labelled) reproduced it on real processes of release 0.5.0.
 
@@ -27,4 +27,4 @@
 **Fix.** The publisher keeps the saved key of each queued update in memory, and uses it only for that update's timestamp. The retry leaves the outbox, and its id then reads 404 like that of any pruned update.
 `queued_retry_finds_its_key_after_a_recovery_that_exceeds_the_age_limit` fails without it. It costs one key lookup for each queued update, and an entry until the process ends.
 
-**Still open.** The fix fails if the node also restarts after that key has expired: `known_issue_u47_*`. Keeping the key on disk would need an exception in the expiry and the merges of key files, and was not built.
+That fix fails if the node also restarts after the key has expired. The fix of [U57](bug-U57-queued-retry-outlasts-its-key.md) covers that case.

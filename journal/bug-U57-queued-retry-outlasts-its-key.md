@@ -8,9 +8,11 @@
 
 **Fix.** Each poll of the signer compares up to 64 waiting updates with the saved ones, whatever they wait for, and removes those that repeat one. A conflict fails nothing at that point, because the recovery may still fetch a later use of the key.
 
-**Rejected, on paper.** Keeping a key while a queued update has it: the store expires whole key files, and starts before the queue is read.
+The fix of [U47](bug-U47-restarts-expire-keys-early.md), which was built at the same time, keeps the key in memory. This one also holds if the node restarts after the key has expired.
 
-**Test.** `queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key` read `key_reused` before the fix.
+**Rejected, on paper.** Keeping the key on disk while a queued update has it: the store expires whole key files, and starts before the queue is read.
 
-**Cost.** Up to 640 key lookups per second while updates wait. A full queue of 4,096 takes at least 6.4 s per round, so an age limit of a few seconds can still pass first, as can one during which the retry's file is unreadable.
+**Test.** `queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key` read `key_reused` before both fixes. `queued_retry_does_not_fail_after_a_restart_in_a_recovery_that_exceeds_the_age_limit` was the expected failure of U47.
+
+**Cost.** Up to 640 key lookups per second while updates wait. A full queue of 4,096 takes at least 6.4 s per round, and the key in memory covers an age limit that passes first.
 The `outbox_id` of a removed retry gets 404 once the original is pruned, like that of any saved update.

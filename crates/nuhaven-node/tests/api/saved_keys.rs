@@ -198,9 +198,8 @@ fn queued_retry_finds_its_key_after_a_recovery_that_exceeds_the_age_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U47")]
-fn known_issue_u47_queued_retry_fails_after_a_restart_in_a_recovery_that_exceeds_the_age_limit() {
-    assert_eq!(queue_retry_during_long_recovery(true), (vec![], 1), "known issue U47");
+fn queued_retry_does_not_fail_after_a_restart_in_a_recovery_that_exceeds_the_age_limit() {
+    assert_eq!(queue_retry_during_long_recovery(true), (vec![], 1));
 }
 
 /// Starts nodes 1 and 2, which have delivered `original`. The recovery of node 0 then waits for node 3, which has the only
