@@ -27,6 +27,31 @@ fn connected_client_reads_every_delivery_of_a_backlog_as_large_as_the_log() {
 }
 
 #[test]
+fn catch_up_of_one_sender_stays_within_the_size_limit() {
+    const MAX_BYTES: u64 = 16 << 20;
+    let mut arguments = parse_scenario("--nodes 5 --rate 200 --payload-size 20000 --duration 25").arguments;
+    arguments.network = Network::Lan;
+    let mut scenario = Scenario::new(&arguments).unwrap();
+    let count_publications = |node| scenario.publications.iter().filter(|item| item.node == node).count();
+    let sender = (0..5).max_by_key(|&node| count_publications(node)).unwrap();
+    let node = (sender + 1) % 5;
+    scenario.publications.retain(|item| item.node == sender);
+    let options = Options { retention_bytes_by_node: [(node, MAX_BYTES)].into(), ..Options::default() };
+    let mut simulation = Simulation::new(scenario, options).unwrap();
+    simulation.apply_operation_at(1000, Kill, [node]);
+    simulation.apply_operation_at(30_000, Restart, [node]);
+    let measure_usage = |at_ms| {
+        simulation.run_until_ms(at_ms);
+        simulation.get_file_system(node).get_used_bytes()
+    };
+    let peak_bytes = (30_000..35_000).map(measure_usage).max().unwrap();
+    let [expected_count, actual_count] = [sender, node].map(|node| simulation.list_deliveries(node).len() as u64);
+    assert!(expected_count * 20_000 > MAX_BYTES, "precondition: expected_count {expected_count}");
+    assert_eq!(actual_count, expected_count);
+    assert!(peak_bytes <= MAX_BYTES, "peak_bytes {peak_bytes}");
+}
+
+#[test]
 fn backlog_is_fetched_under_load_with_a_small_log() {
     for workload in [
         "--nodes 64 --retention-bytes 64000000",

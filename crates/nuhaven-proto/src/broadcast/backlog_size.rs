@@ -33,13 +33,10 @@ impl BacklogSize {
         self.retention_bytes / RESERVE_DIVISOR
     }
 
-    /// Pulls in flight may also take the room that fetched messages leave unused.
+    /// Pulls in flight may also take the room that fetched messages leave unused. The reserve counts only once, since the log
+    /// may grow to twice its undelivered messages and two segments, which must fit its byte limit.
     pub fn get_max_pulled_bytes(&self) -> u64 {
-        self.get_reserve_bytes() + self.get_max_stored_bytes().saturating_sub(self.fetched_bytes)
-    }
-
-    fn get_max_stored_bytes(&self) -> u64 {
-        self.retention_bytes / FETCHED_DIVISOR + self.get_reserve_bytes()
+        self.get_reserve_bytes() + (self.retention_bytes / FETCHED_DIVISOR).saturating_sub(self.fetched_bytes)
     }
 
     pub(super) fn is_full(&self) -> bool {
