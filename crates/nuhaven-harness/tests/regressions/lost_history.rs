@@ -218,6 +218,118 @@ fn known_issue_u30_second_roster_change_drops_the_copy_of_an_undecided_update() 
     assert!(is_ordered, "known issue U30");
 }
 
+/// Nodes 0 to 4 of 7 deliver the first `saved_count` updates, between which [`SENDER`] restarts. Then it loses its disk, and
+/// `change_roster` runs. Of the other holders, node 0 keeps running, `offline_nodes` stop, and the rest lose their
+/// disks. Returns the run at 30 s, after the next update is published.
+fn recover_with_one_report(saved_count: u64, offline_nodes: &[usize], change_roster: fn(&mut Run)) -> Run {
+    let mut script = Script::new(7);
+    for at_ms in (0..saved_count).map(|index| 1000 + 2000 * index).chain([20_000]) {
+        script.add_publication(at_ms, SENDER, &[]);
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[5, 6]);
+    for restart_ms in [4500, 6500] {
+        run.run_until(restart_ms);
+        run.apply_operations(&[Kill, Restart], &[SENDER]);
+    }
+    run.run_until(10_000);
+    assert_eq!(run.list_publications(4).len() as u64, saved_count, "precondition: the updates are delivered");
+    run.apply_operations(&[Kill], offline_nodes);
+    let wiped_nodes = Vec::from_iter((1..5).filter(|node| !offline_nodes.contains(node)));
+    run.apply_operations(&[Wipe, Restart], &wiped_nodes);
+    run.apply_operations(&[Restart], &[5, 6]);
+    change_roster(&mut run);
+    run.run_until(30_000);
+    assert!(run.list_publications(5).iter().all(|&index| u64::from(index) == saved_count), "precondition: one report");
+    run
+}
+
+fn raise_roster_version(run: &mut Run) {
+    run.add_members(0);
+    run.simulation.apply_action(&Action::SpreadRoster);
+}
+
+fn rotate_sender_key(run: &mut Run) {
+    run.simulation.apply_action(&Action::RotateKey { node: SENDER });
+    run.simulation.apply_action(&Action::SpreadRoster);
+}
+
+/// Restarts `offline_nodes`, and returns whether every node delivers `update_count` updates in order.
+fn is_ordered_after_restart(run: &mut Run, offline_nodes: &[usize], update_count: u32) -> bool {
+    run.apply_operations(&[Restart], offline_nodes);
+    run.run_for(2 * TOTALITY_MS);
+    (0..7).all(|node| run.list_publications(node) == Vec::from_iter(0..update_count))
+}
+
+#[test]
+fn next_update_follows_saved_ones_that_one_member_reports_after_a_disk_loss_and_a_roster_change() {
+    for (saved_count, offline_nodes) in [(1, &[4][..]), (4, &[4]), (1, &[3, 4]), (4, &[3, 4])] {
+        for disturbance in ["none", "restart", "disk loss", "roster change"] {
+            let case = format!("saved_count {saved_count}, offline_nodes {offline_nodes:?}, disturbance {disturbance}");
+            let mut run = recover_with_one_report(saved_count, offline_nodes, raise_roster_version);
+            match disturbance {
+                "restart" => run.apply_operations(&[Kill, Restart], &[SENDER]),
+                "disk loss" => run.apply_operations(&[Wipe, Restart], &[SENDER]),
+                "roster change" => raise_roster_version(&mut run),
+                _ => {}
+            }
+            run.run_for(6 * TOTALITY_MS);
+            let saved_id = run.get_publication(0, 0).header.id();
+            assert!(run.is_ready(SENDER), "{case}");
+            assert!(run.simulation.get_engine(SENDER).find_pending(saved_id).is_some(), "{case}");
+            assert!(is_ordered_after_restart(&mut run, offline_nodes, saved_count as u32 + 1), "{case}");
+        }
+    }
+}
+
+/// The sender cannot tell the only remaining holder from a liar that reports an abandoned or forged message.
+#[test]
+fn unconfirmed_report_delays_the_next_update_once_and_gets_no_copy() {
+    let mut run = recover_with_one_report(1, &[4], raise_roster_version);
+    assert!(run.is_ready(SENDER));
+    run.run_for(HOLDER_TIMEOUT_MS + TOTALITY_MS);
+    assert_eq!(run.list_publications(5), [1]);
+    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.run_for(TOTALITY_MS);
+    let next = publish_text(&mut run, "next");
+    run.run_for(TOTALITY_MS);
+    assert!(run.find_delivery(5, next.id).is_some(), "the sender waits again");
+    assert_eq!(run.iter_deliveries(5).count(), 2);
+}
+
+#[test]
+fn report_of_a_message_with_a_replaced_key_does_not_delay_the_next_update() {
+    let run = recover_with_one_report(1, &[4], rotate_sender_key);
+    assert_eq!(run.list_publications(5), [1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue U59")]
+fn known_issue_u59_late_after_a_key_rotation_if_one_member_reports_the_saved_update() {
+    let mut run = recover_with_one_report(1, &[4], rotate_sender_key);
+    assert!(is_ordered_after_restart(&mut run, &[4], 2), "known issue U59");
+}
+
+#[test]
+#[should_panic(expected = "known issue U59")]
+fn known_issue_u59_late_if_the_second_holder_returns_after_the_timeout() {
+    let mut run = recover_with_one_report(1, &[4], raise_roster_version);
+    run.run_for(HOLDER_TIMEOUT_MS + TOTALITY_MS);
+    assert!(is_ordered_after_restart(&mut run, &[4], 2), "known issue U59");
+}
+
+#[test]
+#[should_panic(expected = "known issue U59")]
+fn known_issue_u59_late_if_the_only_reachable_holder_serves_the_saved_update_after_the_recovery() {
+    let mut run = recover_with_one_report(1, &[4], |run| {
+        raise_roster_version(run);
+        run.simulation.set_packet_filter(Some(Box::new(|packet| packet.class != Class::Pull)));
+        run.run_for(TOTALITY_MS);
+        run.simulation.set_packet_filter(None);
+    });
+    assert!(is_ordered_after_restart(&mut run, &[4], 2), "known issue U59");
+}
+
 /// Nodes 2 to 4 vote for an update without its payload. Then [`SENDER`] loses its disk, and all holders are revoked.
 #[test]
 fn recovery_ends_if_no_member_holds_a_committed_own_message() {

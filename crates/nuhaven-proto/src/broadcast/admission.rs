@@ -65,7 +65,7 @@ impl Broadcast {
         let is_needed = version.is_some() || chain.is_some_and(|chain| slot.index() < chain.ends.voted);
         let is_backlog_full = chain.is_some_and(|chain| slot.index() < chain.floor && self.backlog_size.is_full());
         if !is_backlog_full
-            && (is_needed || self.is_echo_possible(slot, signing_key))
+            && (is_needed || self.is_echo_possible(slot, signing_key) || self.is_reported_old_slot(slot, signing_key))
             && self.has_window_room(slot, signing_key)
         {
             Admission::Store

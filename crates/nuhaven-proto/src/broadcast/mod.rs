@@ -13,6 +13,7 @@
 //! | `progress` | What is missing or stalled |
 //! | `backlog_size` | The bytes that a catch-up may store |
 //! | `pruned` | The history that most members have pruned |
+//! | `reported` | The own messages that single members report as delivered |
 //! | `gap_order` | Which chain of a sender is delivered first after a gap |
 
 mod admission;
@@ -26,13 +27,14 @@ mod holes;
 mod links;
 mod progress;
 mod pruned;
+mod reported;
 mod rules;
 mod tally;
 #[cfg(test)]
 mod tests;
 mod voter_ends;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,6 +99,8 @@ pub struct Broadcast {
     unrecovered_senders: BTreeSet<MemberId>,
     /// The senders that may have a chain in [`gap_order::GapWait::Waiting`].
     gap_wait_senders: BTreeSet<MemberId>,
+    /// The end of the reported slots in each own chain. See [`Self::set_reported_slots`].
+    reported_ends: BTreeMap<Slot, u32>,
     must_restart_stream: bool,
     backlog: Backlog,
     backlog_size: BacklogSize,
@@ -124,6 +128,7 @@ impl Broadcast {
             chains_with_holes: BTreeSet::new(),
             unrecovered_senders: BTreeSet::new(),
             gap_wait_senders: BTreeSet::new(),
+            reported_ends: BTreeMap::new(),
             must_restart_stream: false,
             backlog: Backlog::default(),
             backlog_size: BacklogSize::default(),

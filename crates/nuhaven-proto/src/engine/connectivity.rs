@@ -224,6 +224,7 @@ impl Engine {
             return self.broadcast.set_unrecovered_senders(senders);
         }
         self.load_voted_own_messages();
+        self.update_reported_slots();
         let (now, (_, answer_count, has_stragglers)) = (self.now.monotonic, self.count_answers());
         let (Some(mut recovery), broadcast) = (self.recovery.take(), &self.broadcast) else { return };
         let is_pending = |target| is_delivery_awaited(broadcast, &self.queries, self.member_id, target);
@@ -270,6 +271,14 @@ impl Engine {
         self.broadcast.mark_all_changed();
         // A first publish then needs no handshake.
         self.liveness.request_probes(self.relay.list_usual_roots());
+    }
+
+    fn update_reported_slots(&mut self) {
+        let own_claims = self.binder.list_claims().filter(|(_, chain, _)| chain.sender == self.member_id);
+        let reports = own_claims.filter_map(|(_, chain, ends)| Some(chain.with_index(ends.delivered.checked_sub(1)?)));
+        let first_pending =
+            self.publisher.iter_sendable_headers().find(|header| self.publisher.is_from_client(header.id()));
+        self.broadcast.set_reported_slots(reports, first_pending);
     }
 
     /// Returns whether an own message with an honest commit vote is missing from the outbox, and may still be delivered
@@ -407,6 +416,11 @@ impl Engine {
             .flat_map(|tips| tips.iter().take(OWN_CHAIN_SOURCE_COUNT))
         {
             add_hints(member, broadcast.frontier().get_next_index(tip), tip, MAX_PULL_TARGETS);
+        }
+        for (prev, members) in broadcast.list_reported_prevs(OWN_CHAIN_SOURCE_COUNT) {
+            for member in members.into_iter().filter(|_| only_member.is_none()) {
+                add_hints(member, broadcast.frontier().get_next_index(prev), prev, MAX_PULL_TARGETS);
+            }
         }
         hints.remove(&self.member_id);
         hints

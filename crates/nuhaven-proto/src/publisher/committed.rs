@@ -3,6 +3,8 @@
 //! After a roster change they get no echo. An honest commit vote still makes every member deliver them, so the next update
 //! must descend from them. If they stay undelivered, it descends from copies. The holder of a stolen key may have signed
 //! them, so only the same key signs those copies, and they count as supplied by a peer.
+//!
+//! A message that single members report as delivered is kept too, because offline holders may return. It gets no copy.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,13 +25,17 @@ impl Publisher {
         context.now.monotonic >= self.advanced_at.max(self.quorum_missing_at).max(context.degraded_at) + HOLDER_TIMEOUT
     }
 
-    /// Returns the last pending message that has an honest commit vote, and is outdated or from no client.
+    /// Returns the last pending message that has an honest commit vote, and is outdated or from no client. A delivery
+    /// report, which may be false, replaces that vote until the message is overdue.
     fn find_committed_tip(&self, context: &Context<'_>) -> Option<&Pending> {
         let is_committed = |pending: &&Pending| {
             let slot = pending.header.slot();
+            let is_reported =
+                |key| !self.is_commit_overdue(context) && context.broadcast.is_reported_old_slot(slot, key);
             (!pending.is_from_client || self.is_outdated(pending))
                 && !pending.is_displaced
-                && slot.index() < context.broadcast.get_ends(slot).committed
+                && (slot.index() < context.broadcast.get_ends(slot).committed
+                    || context.rosters.get_signing_key(slot).is_some_and(is_reported))
                 && !context.broadcast.is_superseded(slot)
         };
         self.outbox.range(..).rfind(is_committed)

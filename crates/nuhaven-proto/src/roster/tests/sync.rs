@@ -94,6 +94,15 @@ fn fetches_newer_and_older_versions_in_two_round_trips_each() {
 }
 
 #[test]
+#[should_panic(expected = "known issue M65")]
+fn known_issue_m65_catch_up_of_sixty_versions_exceeds_five_seconds() {
+    let chain = create_chain(4, 61);
+    let durations = [0, 60]
+        .map(|start| create_honest_network(&chain).synchronize_node(create_history(&chain[start..=start]), 0).elapsed);
+    assert!(durations.iter().all(|&duration| duration <= Duration::from_secs(5)), "known issue M65: {durations:?}");
+}
+
+#[test]
 fn transfers_only_changed_chunks() {
     let chain = create_chain(1_000, 2);
     let outcome = create_honest_network(&chain).synchronize_node(create_history(&chain[..1]), 0);
