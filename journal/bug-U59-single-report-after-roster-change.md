@@ -17,13 +17,13 @@ A report causes no vote and no signature. It has no effect without a message tha
 
 | Option | Why not |
 |---|---|
-| Sign a copy | It needs no wait, but one liar could make the node sign a thief's message ([R5](bug-R5-new-key-signs-forged-message.md)). |
+| Sign a copy, as for a committed message | It needs no wait, but one liar could make the node sign a thief's message ([R5](bug-R5-new-key-signs-forged-message.md)). |
 | Wait for a replaced key's message too | A thief with one hostile member could delay the first update after each rotation by 10 minutes. |
 | Store the message without keeping it in the outbox | It would end the wait in `recovering`, which had preserved the order. |
 
 **Tests.** `next_update_follows_saved_ones_that_one_member_reports_after_a_disk_loss_and_a_roster_change` failed without the fix. It has one or three incarnations, a quorum with or without the holder,
 and then a restart, a second disk loss or a second roster change. `unconfirmed_report_delays_the_next_update_once_and_gets_no_copy` and `report_of_a_message_with_a_replaced_key_does_not_delay_the_next_update`
-bound the effect of a report, and pass without the fix too.
+bound the effect of a report, and pass without the fix too. The tester's script showed the bug without the fix, and in none of its three variants with it.
 
 **Cost.** If the reported message can never be delivered, the `ready` sender's updates stay `pending` for 10 minutes, once. That happens if too few holders remain.
 One hostile member can cause it too, if it holds a message that was lost with the sender's disk before a roster change, or has the sender's current key. No format changes.
