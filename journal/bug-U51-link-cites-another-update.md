@@ -13,4 +13,7 @@
 **Tests.** `outbox_id_of_a_deleted_update_does_not_cite_a_pruned_one_with_its_key` fails without the fix. `retry_and_reply_find_the_last_fetched_use_of_a_key_after_it_is_pruned` relied on the old answer.
 It now sends its reply before the pruning, and retries it afterwards.
 
-**Cost.** A new reply cannot cite a pruned update by its outbox id. While the cited header is damaged, it gets 503, or waits if it is queued. Each such link reads one more header.
+**A regression.** A tester of this fix (model-labelled) queued an update, 30 MB of others and a reply. The first was pruned before the reply was signed, which failed the reply.
+The node now remembers the outbox ids that leave the queue while other updates wait (`queued_reply_cites_a_queued_update_that_is_pruned_before_the_reply_is_signed`).
+
+**Cost.** A new reply cannot cite a pruned update by its outbox id. A queued reply fails with `unknown_link` if the cited update is pruned first, unless this process has taken that from the queue. While the cited header is damaged, it gets 503, or waits if it is queued. Each such link reads one more header.

@@ -38,15 +38,12 @@ impl Outbox {
             return None;
         }
         let published = engine.find_published_at(update.key_hash, update.metadata.timestamp_micros)?;
-        let is_later = |timestamp_micros| timestamp_micros > update.metadata.timestamp_micros;
-        let is_retry = match self.read_header(engine, published.reference.id).ok()? {
-            Some(header) if get_outbox_id(&header) == update.outbox_id && !update.has_key_conflict() => true,
-            // The message that caused a conflict is earlier than `update`, even if it has the same outbox id.
-            Some(header) => {
-                is_matching_id(get_outbox_id(&header), update.outbox_id) && is_later(header.timestamp_micros())
-            }
-            None => !update.has_key_conflict() && engine.find_key_timestamp(update.key_hash).is_some_and(is_later),
-        };
+        let (id, has_conflict) = (published.reference.id, update.has_key_conflict());
+        let outbox_id = self.read_header(engine, id).ok()?.as_ref().map(get_outbox_id);
+        // The message that caused a conflict is earlier than `update`, even if it has the same outbox id.
+        let is_retry = outbox_id == Some(update.outbox_id) && !has_conflict
+            || outbox_id.map_or(!has_conflict, |outbox_id| is_matching_id(outbox_id, update.outbox_id))
+                && self.is_later_use(engine, update, id).ok()?;
         (is_retry && published.state != PublishState::Restored).then_some(published)
     }
 
@@ -67,7 +64,7 @@ impl Outbox {
             let Some(reference) = self.resolve_link(engine, link.id)? else { continue };
             // A pruned message matches by its key alone, and the outbox id may be that of an earlier update with the
             // key. That suffices to recognize a retry, but not to sign a link.
-            if parse_outbox_id(link.id).is_none()
+            if parse_outbox_id(link.id).is_none_or(|link_key| self.is_dequeued(link_key, link.id))
                 || engine.find_published_at(key_hash, timestamp_micros).is_some()
                 || self.read_header(engine, reference.id)?.is_some()
             {
@@ -75,6 +72,24 @@ impl Outbox {
             }
         }
         Ok(())
+    }
+
+    /// No new update overtakes a waiting one, so until then `key_hash` still belongs to the dequeued update.
+    fn is_dequeued(&self, key_hash: KeyHash, outbox_id: MessageId) -> bool {
+        self.queue.has_waiting_update() && self.dequeued_ids.lock().get(&key_hash) == Some(&outbox_id)
+    }
+
+    /// Returns whether the message `id`, which has the key of `update`, was accepted after it.
+    pub(super) fn is_later_use(
+        &self,
+        engine: &mut Engine,
+        update: &QueuedUpdate,
+        id: MessageId,
+    ) -> Result<bool, ReadError> {
+        let header = self.read_header(engine, id)?;
+        let timestamp_micros =
+            header.map(|header| header.timestamp_micros()).or_else(|| engine.find_key_timestamp(update.key_hash));
+        Ok(timestamp_micros > Some(update.metadata.timestamp_micros))
     }
 
     /// Returns the message that has the key and the content of `update`.

@@ -13,7 +13,7 @@ mod replacements;
 mod signer;
 mod verify;
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, path::Path, sync::Arc, time::Duration};
 
 use baseline::Baseline;
 use bytes::Bytes;
@@ -50,6 +50,8 @@ pub struct Outbox {
     horizon: Horizon,
     /// Held by the task that changes the queue or its directory.
     queue_lock: Mutex<()>,
+    /// The outbox ids of the updates that have left the queue with a message while others wait, which may cite them.
+    dequeued_ids: parking_lot::Mutex<HashMap<KeyHash, MessageId>>,
 }
 
 pub struct PublishRequest {
@@ -107,7 +109,16 @@ impl StoredOutbox {
 impl Outbox {
     pub fn new(stored: StoredOutbox, handle: Handle, reader: Reader) -> Arc<Self> {
         let StoredOutbox { queue, replacements, baseline, horizon, write_error } = stored;
-        let outbox = Self { handle, reader, queue, replacements, baseline, horizon, queue_lock: Mutex::new(()) };
+        let outbox = Self {
+            handle,
+            reader,
+            queue,
+            replacements,
+            baseline,
+            horizon,
+            queue_lock: Mutex::new(()),
+            dequeued_ids: Default::default(),
+        };
         write_error.iter().for_each(|error| outbox.report_write_error(error));
         let outbox = Arc::new(outbox);
         let weak_outbox = Arc::downgrade(&outbox);
@@ -326,6 +337,9 @@ impl Outbox {
             return if is_same { Ok(accepted) } else { Err(PublishError::KeyReused(update.outbox_id).into()) };
         }
         check_storage(&self.handle)?;
+        if !self.queue.has_waiting_update() {
+            *self.dequeued_ids.lock() = HashMap::new();
+        }
         let (number, payload_size) = (self.queue.get_next_number(key_hash, payload.len())?, payload.len());
         let registration = self.handle.call(move |event_loop| {
             let unix_micros = event_loop.now().unix_micros;

@@ -96,6 +96,7 @@ impl Outbox {
             // A message with the bare key hash has another outbox id.
             let pair = (key_hash != update.key_hash).then_some((update.outbox_id, saved.reference.id));
             outbox.replacements.add_pairs(Vec::from_iter(pair))?;
+            outbox.dequeued_ids.lock().insert(update.key_hash, update.outbox_id);
             outbox.queue.remove_updates(&[update])
         };
         self.change_queue(async move |outbox| outbox.change_files(remove_file).await).await
@@ -214,6 +215,7 @@ impl Outbox {
                         submission.bare_key_ids.push((update.outbox_id, reference.id));
                     }
                     submission.last_batch = submission.last_batch.max(batch);
+                    self.dequeued_ids.lock().insert(update.key_hash, update.outbox_id);
                     submission.signed.push(update);
                 }
                 Err(error) => return Submission { refusal: Some((update, error)), ..submission },
@@ -242,7 +244,7 @@ impl Outbox {
         };
         let copy = match engine.try_read(|engine| self.find_signed_copy(engine, update, content))?? {
             // Another directory may have sent the update before its key expired and was used again.
-            Err(PublishError::KeyReused(_)) if is_outcome_unknown => None,
+            Err(PublishError::KeyReused(id)) if is_outcome_unknown && self.is_later_use(engine, update, id)? => None,
             copy => copy?,
         };
         let result = match copy {

@@ -8,7 +8,7 @@ use nuhaven_proto::message::Content;
 use crate::history::Incarnation;
 use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts, start_recovering_node};
-use crate::outbox_states::{Backup, create_delete_request, queue_update, wait_for_outcome};
+use crate::outbox_states::{Backup, create_delete_request, fail_file_reads, queue_update, wait_for_outcome};
 use crate::retries::prune_message;
 use crate::saved_keys::{compute_timestamp_micros, create_network_with_content, recover_messages};
 
@@ -99,6 +99,41 @@ fn restored_update_whose_key_was_used_again_is_not_reported_as_never_sent() {
     recover_messages(&mut network, &[later]);
     assert_eq!(wait_for_outcome(&network.nodes[0], &outbox_id).as_deref(), Some("outcome_unknown"));
     create_delete_request(&network.nodes[0], &outbox_id).expect_status(202);
+}
+
+#[test]
+fn restored_update_stays_failed_if_an_earlier_update_has_its_key() {
+    let (mut network, content, outbox_id) = create_network_with_content();
+    let earlier = Incarnation::new(&network, 0, 1).with_present_time().sign_content(content);
+    let node = &mut network.nodes[0];
+    node.start();
+    create_request(node, "closed", &format!("link={}", crate::network::UNKNOWN_ID)).expect_status(202);
+    node.stop();
+    Backup::new(&node.file_system, &node.config.data_directory).restore_files(node);
+    recover_messages(&mut network, &[earlier]);
+    assert_eq!(wait_for_outcome(&network.nodes[0], &outbox_id).as_deref(), Some("key_reused"));
+    create_request(&network.nodes[0], "closed", "").expect_status(201);
+    assert_eq!(list_receipts(&network.nodes[0]).len(), 1);
+}
+
+/// The read error holds the reply back until the update that it cites is pruned.
+#[test]
+fn queued_reply_cites_a_queued_update_that_is_pruned_before_the_reply_is_signed() {
+    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 1);
+    network.nodes[0].start();
+    let node = &network.nodes[0];
+    let cited_id = queue_update(node, "closed");
+    let reply: Receipt = create_request(node, "detour", &format!("link={cited_id}")).expect_json(202);
+    let restore_file = fail_file_reads(node, list_queue_files(node).remove(1));
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    assert_eq!(wait_for_outcome(node, &cited_id), None);
+    let path = format!("/v1/messages/{}", get_entry(node, &cited_id).receipt.id);
+    while node.get(&path).send().unwrap().status() == 200 {
+        network.nodes[1].publish([1; 65_536]);
+    }
+    restore_file();
+    assert_eq!(wait_for_outcome(node, &reply.outbox_id), None);
 }
 
 #[test]

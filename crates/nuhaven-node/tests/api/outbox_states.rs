@@ -1,7 +1,8 @@
 //! The state of an update after a reused key, a storage failure, a disk loss or a restore.
 
 use std::os::unix::fs::PermissionsExt;
-use std::{ffi::OsString, fs, path::Path};
+use std::path::{Path, PathBuf};
+use std::{ffi::OsString, fs};
 
 use nuhaven_client::types::{MessageState, Receipt};
 use nuhaven_node::files::read_roster;
@@ -131,7 +132,10 @@ fn queued_update_that_was_once_unreadable_stays_failed_and_keeps_its_payload() {
 
 /// Makes every read of the first queued file of `node` fail with `ELOOP`. The result restores the file.
 pub fn fail_queue_reads(node: &Node) -> impl FnOnce() + use<> {
-    let path = list_queue_files(node).remove(0);
+    fail_file_reads(node, list_queue_files(node).remove(0))
+}
+
+pub fn fail_file_reads(node: &Node, path: PathBuf) -> impl FnOnce() + use<> {
     let [original, symlink] = ["original", "symlink"].map(|name| node.config.data_directory.with_file_name(name));
     fs::hard_link(&path, &original).unwrap();
     std::os::unix::fs::symlink(&path, &symlink).unwrap();
