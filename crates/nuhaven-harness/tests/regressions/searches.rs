@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use nuhaven_harness::checker::Promise;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::{Action, DiskSpeed, Throttle};
 use nuhaven_proto::message::{Content, Draft, Header};
@@ -61,6 +62,7 @@ fn known_issue_m60_checker_allows_no_time_after_the_return_of_the_only_holder() 
     run.run_for(TOTALITY_MS);
     assert_eq!(run.list_publications(RETURNING).len(), 100, "precondition: the history arrives in time");
     let violations = run.simulation.finish().violations;
+    assert!(violations.counts.keys().all(|&promise| promise == Promise::Totality), "precondition: {violations:#?}");
     assert!(violations.is_empty(), "known issue M60: {violations:#?}");
 }
 

@@ -38,6 +38,11 @@ struct Thread {
 impl Thread {
     /// An update with each of `earlier_texts` has had the key of the reply, and has cited another sender.
     fn start_run(earlier_texts: &[&'static str]) -> Self {
+        Self::start_run_with_links(earlier_texts, 1)
+    }
+
+    /// Like [`Self::start_run`], with `link_count` links, 0 or 1, in each earlier update.
+    fn start_run_with_links(earlier_texts: &[&'static str], link_count: usize) -> Self {
         let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
         run.apply_operations(&[Kill], &[RETURNING]);
         let cited = run.inject_message(SENDER, 1, create_update("closed", &[]));
@@ -45,7 +50,8 @@ impl Thread {
         let other_sender_update = run.inject_message(SENDER - 1, 1, create_update("flooded", &[]));
         let extend_chain = |run: &mut Run, prev| {
             earlier_texts.iter().fold(prev, |prev, &text| {
-                let content = Content { payload: text.into(), ..create_update("detour", &[other_sender_update]) };
+                let links = &[other_sender_update][..link_count];
+                let content = Content { payload: text.into(), ..create_update("detour", links) };
                 deliver_successor(run, prev, 0, content)
             })
         };
@@ -119,10 +125,11 @@ fn reply_that_cannot_be_a_copy_is_a_record_despite_an_equal_timestamp() {
 
 #[test]
 fn copy_of_a_reply_with_a_reused_key_is_an_alias_after_a_gap() {
-    for earlier_texts in [&["earlier"][..], &["detour"], &["earlier", "later"]] {
-        let thread = Thread::start_run(earlier_texts);
+    let cases = [(&["earlier"][..], 0), (&["earlier"], 1), (&["detour"], 1), (&["earlier", "later"], 1)];
+    for (earlier_texts, link_count) in cases {
+        let thread = Thread::start_run_with_links(earlier_texts, link_count);
         let content = create_update("detour", &[thread.cited_copy]);
-        assert_eq!(thread.find_aliases(0, content), [true, true], "earlier_texts {earlier_texts:?}");
+        assert_eq!(thread.find_aliases(0, content), [true, true], "{earlier_texts:?}, link_count {link_count}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! Determinism, the models of CPU, network and disk, and the quick set of random schedules.
 
 use clap::Parser;
+use nuhaven_harness::checker::Promise;
 use nuhaven_harness::report::Report;
 use nuhaven_harness::scenario::{Scenario, ScenarioArguments};
 use nuhaven_harness::simulator::{Action, Options, Packet, Schedule, Throttle, simulate_scenario};
@@ -59,6 +60,13 @@ fn random_schedules_keep_every_promise() {
         let report = Schedule::from_seed(seed).run().unwrap();
         assert!(report.violations.is_empty(), "simulate --schedules 1 --seed {seed}: {:#?}", report.violations);
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue U26")]
+fn known_issue_u26_schedule_fails_pending_updates() {
+    let violations = Schedule::from_seed(1_502_236).run().unwrap().violations;
+    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue U26: {violations:#?}");
 }
 
 #[test]

@@ -106,6 +106,7 @@ fn retry_and_reply_find_the_last_fetched_use_of_a_key_after_it_is_pruned() {
     assert_eq!(publish_text(node, "closed"), last_id);
     create_request(node, "closed", "").body("open").expect_problem(422, "key_reused");
     assert_eq!(create_request(node, "detour", &query).expect_json::<Receipt>(201), reply);
+    create_request(node, "second detour", &query).expect_problem(422, "unknown_link");
 }
 
 /// The first key is fetched shortly before its expiry, and the second long after it.

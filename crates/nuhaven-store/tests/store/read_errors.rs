@@ -97,6 +97,18 @@ fn reads_of_the_engine_wait_for_the_end_of_an_outage_or_a_shutdown() {
     assert!(found.is_none() && flusher.flush_batches().is_err(), "no record may follow from the missing key");
 }
 
+/// A client's key of log format 3 or 4 gets `timestamp_micros` from the header of its message.
+#[test]
+fn lookup_of_a_key_without_a_timestamp_waits_for_the_end_of_an_outage() {
+    let disk = MemoryFileSystem::default().with_read_time(Duration::from_secs(1));
+    let (mut store, messages) = create_store(&disk);
+    let key = SavedKey { content_key: create_key_hash(1), ..create_key(&messages[0]) };
+    store.commit_records(&[Record::SavedKey(SavedKey { timestamp_micros: None, ..key })]);
+    let writer = &mut store.writer;
+    let found = read_during_outage(&disk, || writer.find_saved_key(key.key_hash, true), || disk.fail_reads(None));
+    assert_eq!(found, Some(key));
+}
+
 #[test]
 fn key_merge_is_repeated_after_read_errors() {
     let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..8, 5000));
