@@ -162,3 +162,29 @@ ordinary tests with the same or stricter assertions. `request_without_a_cursor_i
 Every row of the README has a test, and every such test has a row. The new ones fail at their own assertion, after their preconditions, and a fix would remove the panic that they expect.
 Two new limits in `docs/promises.md` were weaker than the promises and had neither. They are now U23 (retry) and U30.
 These statements have **no test**: the unreadable whole segment of M35, the backup of release 0.4.0 in U31, the clock step of U23, two of the three triggers of U40, and the second disk loss of U13.
+
+## Changes after release 0.5.0
+
+An independent checker (model-labelled), which wrote none of the changes, read those from 5fae9c4 to 72ff589. It ran the four removed seeds, the two scripts of R7 and the tests that it corrected.
+It did not undo a fix to see a test fail. No released fixture changed, and release 0.5.0 has upgrade tests.
+
+| Change | Verdict |
+|---|---|
+| The test of seed 1502236 (U26) was removed | **Weaker**: the seed still violates liveness at b441e3b. **Restored.** |
+| Those of seeds 1506122 (R39) and 1507010 (U26) were removed | Justified: both fail at 5fae9c4 and pass at b441e3b, and their causes have scripted tests. U26 is open, so the second passes by its timing. |
+| That of seed 1504634 became the test of M59 | **Weaker.** The seed passes at b441e3b without a fix. The replacement calls `poll_targets` with a mock predicate and measures no delay, so a fix in the engine would not end its failure. |
+| The reused-key case of U40 became an ordinary test | **Weaker**: its earlier update had gained a link, so the original case no longer ran. **Restored**, and it passes. |
+| The keys in `read_errors.rs` have timestamps | Justified, since a lookup now adds the timestamp. But no test read a key without one during read errors. **Corrected** with a new test. |
+| `retry_and_reply_find_the_last_fetched_use_…` sends its reply before the pruning | Justified: the promises of 0.5.0 already refuse a new link to a pruned update. It now also asserts that refusal. |
+| U30 became an ordinary test | It accepts a copy of the saved update after the timeout, which is the fix. It also rejects a `late` mark, and adds a restart. |
+| M35, N29, N30, R29, R37, R38 and U47 became ordinary tests; U23 has a shared function; U31 has more tests | Same inputs, with the same or stricter assertions. |
+| `format_version_5_matches_its_fixture` advances the clock by 500 ms | Set-up only: a start used to add them. It still compares every byte. |
+| `sign_chain` derives other key hashes; `script.rs` does not count joining nodes as running | Set-up only. No test relates those hashes to others. |
+| `Disk::run_maintenance` and `advance_minutes` finish the pruning scan | As strict: pruning still completes in one pass. So **no fault schedule** has a write or a crash between two steps of the scan. |
+| The scripts of R7 for a shrink and a single survivor | **Weaker by design**, as before: they no longer require the original message at every member, which `docs/promises.md` excludes. Both show their bug at c2e6028 and pass at b441e3b. Their earlier text was not kept, so they were compared with the finders' reports. |
+
+### Tests of known issues
+
+Every row of the README has a test, and every such test has a row. A fix would make each fail in CI, except that of M59, and that of M61, which is ignored and so **never runs in CI**.
+The test of M60 accepted any kind of violation, which is **corrected**. These statements have **no expected-failure test**: the promise check in M19, the new key and the backup in U30,
+the sender's own order in R38, the offline sender in R19, and the second disk loss of U13.
