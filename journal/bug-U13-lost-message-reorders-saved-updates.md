@@ -13,8 +13,9 @@ found the other chain, so it can tell the two apart.
 **Open.** The order is still lost if the lost message first reaches the node after a restart, or if the node loses its disk again before its next update.
 Only a message with two predecessors would be right in every case. A link would change the client's update, and copies of the lower chain would repeat updates at nodes that have pruned them.
 Continuing from a saved tip after every restart was built. It passes the open test, and fails `restored_backup_does_not_fork_below_the_successors_of_a_lost_message`: a backup whose member has since
-continued from the higher chain then forks below those saved updates. Choosing by timestamps was only reasoned: outside a short race, a lost message has the higher incarnation and gets echoes only after the clock has stepped back.
-"Closed" is also marked `late` at a node that delivers the lost message first.
+continued from the higher chain then forks below those saved updates. Choosing by timestamps was only reasoned.
+A lost message with the higher incarnation gets echoes until the new incarnation has a delivery. This entry first called that a short race, but it lasts as long as the first new update is pending, and needs no clock step.
+"Closed" is then marked `late` at a node that delivers the lost message first, and the lost message has no mark at the others: [U60](bug-U60-late-mark-is-inverted.md).
 
 **Why one `prev` cannot fix it.** Let the network have delivered two tips of a sender, a lower L and a higher H, of which neither descends from the other. After a second disk loss, the sender knows only these messages.
 

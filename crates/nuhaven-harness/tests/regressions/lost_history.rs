@@ -531,3 +531,100 @@ fn known_issue_u26_older_lost_message_fails_a_pending_update_after_a_restart() {
     assert_eq!(run.iter_deliveries(0).count(), 2, "precondition: a retry is delivered once");
     assert_eq!(failures, [], "known issue U26");
 }
+
+/// With [`SENDER`], the members of [`run_until_update_is_pending`]. Three of the four are a quorum.
+const HOLDER: usize = 0;
+const VOTERS: [usize; 2] = [2, 3];
+
+/// [`SENDER`] loses its disk with a pending message that only [`HOLDER`] has stored, and publishes "closed" without a
+/// quorum. With `is_retried`, it saves a retry of the lost update first. [`HOLDER`] and the first of [`VOTERS`] stay
+/// stopped. The `seed` decides which incarnation has the higher number.
+fn run_until_update_is_pending(seed: u64, is_retried: bool) -> Run {
+    let mut script = Script::new(4);
+    script.arguments.seed = seed;
+    let mut run = script.start_run();
+    run.run_until(1000);
+    run.apply_operations(&[Kill], &VOTERS);
+    publish_text(&mut run, "lost");
+    run.run_for(1000);
+    run.apply_operations(&[Kill], &[HOLDER]);
+    run.apply_operations(&[Wipe, Restart], &[SENDER]);
+    run.apply_operations(&[Restart], &VOTERS);
+    run.run_for(TOTALITY_MS);
+    assert!(run.is_ready(SENDER), "precondition: the sender recovers without the holder, seed {seed}");
+    if is_retried {
+        publish_text(&mut run, "lost");
+        run.run_for(TOTALITY_MS);
+    }
+    run.apply_operations(&[Kill], &VOTERS[..1]);
+    let closed = publish_text(&mut run, "closed");
+    run.run_for(500);
+    assert!(run.find_delivery(SENDER, closed.id).is_none(), "precondition: the update is pending, seed {seed}");
+    run
+}
+
+/// Runs for `duration_ms`, and drops every packet that contains "closed" meanwhile.
+fn delay_pending_update(run: &mut Run, duration_ms: u64) {
+    run.simulation.set_packet_filter(Some(Box::new(|packet| memchr::memmem::find(&packet.bytes, b"closed").is_none())));
+    run.run_for(duration_ms);
+    run.simulation.set_packet_filter(None);
+}
+
+/// Returns the index among the deliveries of `node`, and the `late` mark, of the first copy of the update with `text`.
+fn find_text(run: &Run, node: usize, text: &str) -> Option<(usize, bool)> {
+    let key_hash = KeyHash::from_key(text.as_bytes());
+    let (index, delivery) =
+        run.iter_deliveries(node).enumerate().find(|(_, delivery)| delivery.header.key_hash() == key_hash)?;
+    Some((index, delivery.notes.is_late))
+}
+
+/// Returns the seeds for which `is_wrong(lost, closed)` holds at a node that delivers both updates of
+/// [`run_until_update_is_pending`], if "closed" is delayed by `delay_ms`. Both arguments are results of [`find_text`].
+fn list_seeds_with_wrong_mark(delay_ms: u64, is_wrong: impl Fn((usize, bool), (usize, bool)) -> bool) -> Vec<u64> {
+    let has_wrong_mark = |&seed: &u64| {
+        let mut run = run_until_update_is_pending(seed, false);
+        run.apply_operations(&[Restart], &[HOLDER, VOTERS[0]]);
+        delay_pending_update(&mut run, delay_ms);
+        run.run_for(2 * TOTALITY_MS);
+        (0..4).any(|node| {
+            let closed = find_text(&run, node, "closed").expect("precondition: the new update is delivered");
+            find_text(&run, node, "lost").is_some_and(|lost| is_wrong(lost, closed))
+        })
+    };
+    (1..=32).filter(has_wrong_mark).collect()
+}
+
+#[test]
+#[should_panic(expected = "known issue U60")]
+fn known_issue_u60_lost_update_follows_a_saved_one_without_a_late_mark() {
+    let seeds = list_seeds_with_wrong_mark(0, |(lost_index, is_late), (index, _)| lost_index > index && !is_late);
+    assert!(seeds.is_empty(), "known issue U60: seeds {seeds:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue U60")]
+fn known_issue_u60_saved_update_is_marked_late_after_a_lost_one() {
+    let seeds = list_seeds_with_wrong_mark(2000, |_, (_, is_late)| is_late);
+    assert!(seeds.is_empty(), "known issue U60: seeds {seeds:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue U61")]
+fn known_issue_u61_update_that_a_lost_message_fails_is_delivered_after_a_later_one() {
+    let is_reordered = |&seed: &u64| {
+        let mut run = run_until_update_is_pending(seed, true);
+        run.apply_operations(&[Kill, Restart], &[SENDER]);
+        run.apply_operations(&[Restart], &[HOLDER]);
+        delay_pending_update(&mut run, TOTALITY_MS);
+        assert!(run.is_ready(SENDER), "precondition: the sender has recovered, seed {seed}");
+        publish_text(&mut run, "open");
+        run.apply_operations(&[Restart], &VOTERS[..1]);
+        run.run_for(2 * TOTALITY_MS);
+        (0..4).any(|node| {
+            let (open_index, _) = find_text(&run, node, "open").expect("precondition: the last update is delivered");
+            find_text(&run, node, "closed").is_some_and(|(closed_index, _)| closed_index > open_index)
+        })
+    };
+    let seeds = Vec::from_iter((1..=32).filter(is_reordered));
+    assert!(seeds.is_empty(), "known issue U61: seeds {seeds:?}");
+}
