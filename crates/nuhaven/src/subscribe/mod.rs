@@ -83,7 +83,11 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         }
         (None, None) => Checkpoint::default(),
     };
-    let (end_state, end_checkpoint) = if no_follow { Some(get_end_checkpoint(&clients).await?) } else { None }.unzip();
+    let (end_state, mut end_checkpoint) =
+        if no_follow { Some(get_end_checkpoint(&clients).await?) } else { None }.unzip();
+    if let (Some(log), Some(end)) = (&counted_log, &mut end_checkpoint) {
+        log.extend_end(end);
+    }
     if let Some(end) = end_checkpoint.as_ref().filter(|end| end.entries().next().is_none()) {
         // No stream is opened for an empty log, but the next run must continue from here.
         checkpoint.federation = checkpoint.federation.take().or_else(|| end.federation.clone());

@@ -16,9 +16,16 @@ const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct CountedLog {
     client: Client,
     end: Checkpoint,
+    /// Covers the counted records, which may have been delivered after `end` was read.
+    records: Checkpoint,
 }
 
 impl CountedLog {
+    /// Adds the counted records to `end`, which may be from a node that has yet to deliver them.
+    pub fn extend_end(&self, end: &mut Checkpoint) {
+        self.records.entries().for_each(|LastSeen { sender_id, seq }| end.advance(sender_id, seq));
+    }
+
     /// Returns `checkpoint` with the records before `end` that the node has pruned since, or `None` if it lacks none.
     /// They no longer count among the last ones, unless the subscriber has returned an earlier record.
     pub async fn skip_pruned_records(&self, checkpoint: &Checkpoint) -> Option<Checkpoint> {
@@ -52,8 +59,9 @@ pub async fn get_start_checkpoint(
             return Ok((status, None));
         }
         loop {
-            let log = CountedLog { client: client.clone(), end: client.get_checkpoint(0).await?.checkpoint };
-            match read_checkpoint(&log, record_count, filter, with_aliases).await {
+            let end = client.get_checkpoint(0).await?.checkpoint;
+            let mut log = CountedLog { client: client.clone(), end, records: Checkpoint::default() };
+            match read_checkpoint(&mut log, record_count, filter, with_aliases).await {
                 Err(error) if is_pruned(&error) => {}
                 result => return Ok((status, Some((result?, log)))),
             }
@@ -120,7 +128,7 @@ fn print_incomplete_warning(state: NodeState) {
 }
 
 async fn read_checkpoint(
-    CountedLog { client, end }: &CountedLog,
+    CountedLog { client, end, records }: &mut CountedLog,
     record_count: u64,
     filter: &Filter,
     with_aliases: bool,
@@ -140,6 +148,7 @@ async fn read_checkpoint(
         next_line = stream.next_event().await?;
         if let Some((sender_id, seqs)) = get_seq_range(&line) {
             first_seqs.entry((sender_id, seqs.start() >> SEQ_INDEX_BITS)).or_insert(*seqs.start());
+            records.advance(sender_id, *seqs.end());
         }
     }
     let mut checkpoint = Checkpoint::default();

@@ -88,31 +88,41 @@ fn starting_point_does_not_wait_for_a_node_that_hangs() {
     assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
 }
 
-/// Returns the URL of a proxy for `node_url`. The first request that contains `pattern` sends a channel to the
-/// returned receiver, and is forwarded when that channel is dropped.
-fn start_blocking_proxy(node_url: &str, pattern: &'static str) -> (String, mpsc::Receiver<mpsc::Sender<()>>) {
+/// Returns the URL of a proxy for `node_url`. It forwards the requests for which `get_response` returns `None`.
+fn start_proxy(node_url: &str, get_response: impl Fn(&str) -> Option<String> + Clone + Send + 'static) -> String {
     let (listener, node_address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node_url.replace("http://", ""));
-    let (url, (sender, receiver)) = (format!("http://{}", listener.local_addr().unwrap()), mpsc::channel());
-    let sender = Arc::new(Mutex::new(Some(sender)));
+    let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for mut client in listener.incoming().map(Result::unwrap) {
-            let (mut server, sender) = (TcpStream::connect(&node_address).unwrap(), sender.clone());
+            let (mut server, get_response) = (TcpStream::connect(&node_address).unwrap(), get_response.clone());
             let (mut source, mut destination) = (server.try_clone().unwrap(), client.try_clone().unwrap());
             thread::spawn(move || io::copy(&mut source, &mut destination));
             thread::spawn(move || {
                 let mut buffer = [0; 4096];
                 while let Ok(size @ 1..) = client.read(&mut buffer) {
-                    let request = String::from_utf8_lossy(&buffer[..size]);
-                    let is_match = request.contains(pattern);
-                    if let Some(sender) = sender.lock().unwrap().take_if(|_| is_match) {
-                        let (guard, release) = mpsc::channel();
-                        sender.send(guard).unwrap();
-                        release.recv().unwrap_err();
+                    match get_response(&String::from_utf8_lossy(&buffer[..size])) {
+                        Some(response) => client.write_all(response.as_bytes()).unwrap(),
+                        None => server.write_all(&buffer[..size]).unwrap(),
                     }
-                    server.write_all(&buffer[..size]).unwrap();
                 }
             });
         }
+    });
+    url
+}
+
+/// Returns the URL of a proxy for `node_url`. The first request that contains `pattern` sends a channel to the
+/// returned receiver, and is forwarded when that channel is dropped.
+fn start_blocking_proxy(node_url: &str, pattern: &'static str) -> (String, mpsc::Receiver<mpsc::Sender<()>>) {
+    let (sender, receiver) = mpsc::channel();
+    let sender = Arc::new(Mutex::new(Some(sender)));
+    let url = start_proxy(node_url, move |request| {
+        if let Some(sender) = sender.lock().unwrap().take_if(|_| request.contains(pattern)) {
+            let (guard, release) = mpsc::channel();
+            sender.send(guard).unwrap();
+            release.recv().unwrap_err();
+        }
+        None
     });
     (url, receiver)
 }
@@ -142,4 +152,27 @@ fn last_starts_at_a_retained_record_if_pruning_overtakes_its_search() {
         let ids = subscriber.expect_success().read_fields("id");
         assert!(ids.contains(&newest_id), "{pattern}: {ids:?}");
     }
+}
+
+#[test]
+fn last_without_follow_prints_the_counted_records() {
+    let testnet = Testnet::start(4);
+    testnet.publish_message(0, b"old order");
+    testnet.wait_for_deliveries(1, 1);
+    testnet.spawn_client(0, "subscribe --no-follow --checkpoint old").expect_success();
+    let end = format!(r#"{{"cursor":"","checkpoint":{}}}"#, fs::read_to_string(testnet.resolve_path("old")).unwrap());
+    let response = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{end}", end.len());
+    let expected_id = testnet.publish_message(1, b"new order");
+    testnet.wait_for_deliveries(1, 2);
+    // Both nodes report the end that they had before the update, and only the second one counts records.
+    let selection = [0, 1].map(|index| {
+        let (node, response) = (&testnet.nodes[index], response.clone());
+        let url = start_proxy(&node.api, move |request| match request {
+            _ if request.starts_with("GET /v1/checkpoint") => Some(response.clone()),
+            _ => (index == 0 && request.starts_with("GET /v1/deliveries")).then(String::new),
+        });
+        format!("--api {url} --token {}", node.token)
+    });
+    let subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow --last 1 {}", selection.join(" ")));
+    assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
 }
