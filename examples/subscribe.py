@@ -34,11 +34,14 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
     federation: str | None = None
     max_lag_ms = MAX_LAG_MS
     pruned_urls: set[str] = set()  # A gap is accepted only after every other node has been tried without progress.
-    gap_urls: set[str] = set()  # The nodes that have refused the checkpoint, or were left at a gap, since it advanced.
+    gap_urls: set[str] = set()  # Left at a gap since the checkpoint advanced, or refusing it after that.
+    source_urls: set[str] = set()  # The nodes that serve a part of the last gap.
     retry_times: dict[str, float] = {}
     for api_url, token in itertools.cycle(nodes):
         url = f"{api_url}/v1/deliveries?follow=true&aliases=true"
-        if api_url in pruned_urls:
+        is_gap_source = api_url in source_urls
+        source_urls.discard(api_url)
+        if api_url in pruned_urls or is_gap_source:
             url += "&accept_gap=true"
         headers = {"Authorization": f"Bearer {token}"}
         try:
@@ -66,13 +69,24 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                         continue
                     record = line.get("gap") or line.get("alias") or line
                     served_seq = None
+                    if "gap" in line:
+                        checkpoint["last_seen"] = list(last_seen.values())
+                        others = [node for node in nodes if node[0] != api_url]
+                        end_seq = int(record["last_seq"]) + 1
                     # Only the gaps of pruned records have the stream's start cursor.
                     if "gap" in line and record["cursor"] != response.headers["Nuhaven-Cursor"]:
-                        checkpoint["last_seen"] = list(last_seen.values())
-                        others = [node for node in nodes if node[0] != api_url and node[0] not in gap_urls]
-                        seqs = [find_first_served_seq(node, checkpoint, record, retry_times) for node in others]
-                        if served_seq := min(filter(None, seqs), default=None):
+                        others = [node for node in others if node[0] not in gap_urls]
+                        seqs = search_gap(others, checkpoint, record, retry_times)
+                        source_urls = {url for url, seq in seqs.items() if seq < end_seq}
+                        if source_urls:
+                            served_seq = min(seqs.values())
                             record["last_seq"] = str(served_seq - 1)
+                    elif "gap" in line and is_gap_source:
+                        # A pruned range is accepted only if another node has recorded it as a gap, and none serves it.
+                        seqs = search_gap(others, checkpoint, record, retry_times)
+                        if set(seqs.values()) != {end_seq}:
+                            gap_urls.add(api_url)
+                            raise ConnectionError(f"the node has pruned seq {record['first_seq']}")
                     if not served_seq or served_seq > int(record["first_seq"]):
                         sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
                         last_seen[sender_id, int(seq) >> SEQ_INDEX_BITS] = {"sender_id": sender_id, "seq": seq}
@@ -85,7 +99,7 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                         raise ConnectionError(f"the node has a gap at seq {served_seq}, which another node may serve")
         except (OSError, HTTPException, ValueError) as error:
             print(f"{api_url}: {error!r}", file=sys.stderr)
-            if is_refusal(error):
+            if gap_urls and is_refusal(error):  # An earlier 410 may concern only the start of a gap.
                 gap_urls.add(api_url)
             if isinstance(error, HTTPError) and error.code == 410:
                 pruned_urls.add(api_url)
@@ -94,10 +108,20 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
         time.sleep(0.5)
 
 
+def search_gap(
+    nodes: list[tuple[str, str]], checkpoint: dict[str, Any], gap: dict[str, Any], retry_times: dict[str, float]
+) -> dict[str, int]:
+    """Return the results of `find_first_served_seq` that are not None, by API URL."""
+    return {node[0]: seq for node in nodes if (seq := find_first_served_seq(node, checkpoint, gap, retry_times))}
+
+
 def find_first_served_seq(
     node: tuple[str, str], checkpoint: dict[str, Any], gap: dict[str, Any], retry_times: dict[str, float]
 ) -> int | None:
-    """Return the lowest seq in `gap` that `node` may serve, or None if there is none or the node is not healthy."""
+    """Return the lowest seq in `gap` that `node` may serve, or the seq after `gap` if it has recorded that gap too.
+
+    Return None in any other case, or if the node is not healthy.
+    """
     api_url, token = node
     headers = {"Authorization": f"Bearer {token}"}
     first_seq, last_seq, start = int(gap["first_seq"]), int(gap["last_seq"]), time.monotonic()
@@ -112,12 +136,22 @@ def find_first_served_seq(
         return None
     if status["state"] != "ready" or status["lag_ms"] > MAX_LAG_MS:
         return None
-    url = f"{api_url}/v1/deliveries?payload=false&accept_gap=true&sender={quote(gap['sender'])}"
+    url = f"{api_url}/v1/deliveries?payload=false&aliases=true&accept_gap=true&sender={quote(gap['sender'])}"
     try:
         request = Request(url, json.dumps(checkpoint).encode(), headers)
         with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS + BLOCKED_TIMEOUT_SECONDS) as response:
-            seqs = (int(line["seq"]) for line in map(json.loads, response) if "seq" in line)
-            return next((seq for seq in seqs if first_seq <= seq <= last_seq), None)
+            for line in map(json.loads, response):
+                code = line.get("error", {}).get("code")
+                if code == "recovering":
+                    return first_seq
+                if code == "pruned":
+                    return find_first_served_seq(node, checkpoint, gap, retry_times)
+                record = line.get("alias", line)
+                if "seq" in record and first_seq <= int(record["seq"]) <= last_seq:
+                    return int(record["seq"])
+                if (other := line.get("gap")) and int(other["first_seq"]) <= last_seq <= int(other["last_seq"]):
+                    return None if other["cursor"] == response.headers["Nuhaven-Cursor"] else last_seq + 1
+            return None
     except (OSError, HTTPException, ValueError) as error:
         return None if is_refusal(error) else first_seq
 

@@ -85,9 +85,13 @@ pub struct Subscription {
     /// The clients that have answered 410 since the last sign that a node can serve the checkpoint. A gap is accepted
     /// only when one of them is selected again, because another node may retain the messages.
     pruned_indexes: BTreeSet<usize>,
-    /// The search for the messages of the last gap line. The stream is not read while it runs.
-    gap_search: Option<BoxFuture<'static, GapSearchResult>>,
-    /// The clients that have refused the checkpoint, or were left at a gap, since it last advanced. A search skips them.
+    /// The search for the messages of the last gap line, and whether that line is a pruned range. The stream is not
+    /// read while it runs.
+    gap_search: Option<(BoxFuture<'static, GapSearchResult>, bool)>,
+    /// Whether a search has selected the current node. Its stream then lists the unseen ranges that it has pruned,
+    /// because the node that was left may have recorded them as further gaps.
+    is_gap_source: bool,
+    /// The clients that were left at a gap since the checkpoint advanced, or have refused it after that. A search skips them.
     gap_indexes: BTreeSet<usize>,
     /// See [`GapSearchResult::retry_times`].
     gap_retry_times: HashMap<usize, Instant>,
@@ -114,7 +118,8 @@ impl Subscription {
     ///
     /// If `clients` is empty.
     pub fn new(clients: Vec<Client>, checkpoint: Checkpoint, options: SubscriptionOptions) -> Self {
-        let connection = Connection::new(0, clients[0].clone(), checkpoint.clone(), options.clone(), Duration::ZERO);
+        let client = clients[0].clone();
+        let connection = Connection::new(0, client, checkpoint.clone(), options.clone(), Duration::ZERO, false);
         Self {
             clients,
             checkpoint,
@@ -126,6 +131,7 @@ impl Subscription {
             tried_indexes: BTreeSet::new(),
             pruned_indexes: BTreeSet::new(),
             gap_search: None,
+            is_gap_source: false,
             gap_indexes: BTreeSet::new(),
             gap_retry_times: HashMap::new(),
             connected_indexes: BTreeSet::new(),
@@ -161,7 +167,10 @@ impl Subscription {
         let is_transient = error.is_transient()
             || error.is_missing_proxy_route() && self.connected_indexes.contains(&self.client_index);
         self.pruned_indexes.extend(is_acceptable_gap.then_some(self.client_index));
-        self.gap_indexes.extend((!is_transient && !is_error_line).then_some(self.client_index));
+        // Before a node is left at a gap, a 410 is not final: the search may accept the pruned part of that gap.
+        if !is_transient && !is_error_line && !self.gap_indexes.is_empty() {
+            self.gap_indexes.insert(self.client_index);
+        }
         self.refusal_count =
             if is_transient || is_error_line || is_acceptable_gap { 0 } else { self.refusal_count + 1 };
         let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
@@ -172,9 +181,9 @@ impl Subscription {
 
     async fn read_event(&mut self) -> Result<Event> {
         loop {
-            if let Some(search) = &mut self.gap_search {
-                let result = search.await;
-                if let Some(event) = self.finish_gap_search(result) {
+            if let Some((search, is_pruned)) = &mut self.gap_search {
+                let (result, is_pruned) = (search.await, *is_pruned);
+                if let Some(event) = self.finish_gap_search(result, is_pruned) {
                     return Ok(event);
                 }
             }
@@ -197,7 +206,8 @@ impl Subscription {
                     None => (self.probe, self.tried_indexes) = (None, BTreeSet::new()),
                 },
                 line = stream.next_event() => match line?.ok_or(Error::StreamClosed)? {
-                    StreamLine::Gap(gap) if !stream.is_start_cursor(&gap.cursor) => self.start_gap_search(gap),
+                    StreamLine::Gap(gap) if !stream.is_start_cursor(&gap.cursor) => self.start_gap_search(gap, false),
+                    StreamLine::Gap(gap) if self.is_gap_source => self.start_gap_search(gap, true),
                     line => {
                         if let Some(event) = self.handle_line(line) {
                             return Ok(event);
@@ -208,21 +218,28 @@ impl Subscription {
         }
     }
 
-    fn start_gap_search(&mut self, gap: Gap) {
+    fn start_gap_search(&mut self, gap: Gap, is_pruned: bool) {
         self.gap_retry_times.retain(|_, retry_time| *retry_time > Instant::now());
         let mut clients: Vec<_> = self.clients.iter().cloned().enumerate().collect();
         clients.retain(|(index, _)| {
             *index != self.client_index
-                && !self.gap_indexes.contains(index)
+                && (is_pruned || !self.gap_indexes.contains(index))
                 && !self.gap_retry_times.contains_key(index)
         });
-        self.gap_search = Some(search_gap(clients, gap, self.checkpoint.clone(), self.options.clone()).boxed());
+        let search = search_gap(clients, gap, self.checkpoint.clone(), self.options.clone());
+        self.gap_search = Some((search.boxed(), is_pruned));
     }
 
     /// Accepts the part of the gap before the first message that another node serves, and continues at that node.
-    fn finish_gap_search(&mut self, GapSearchResult { gap, source, retry_times }: GapSearchResult) -> Option<Event> {
+    fn finish_gap_search(&mut self, result: GapSearchResult, is_pruned: bool) -> Option<Event> {
+        let GapSearchResult { gap, source, is_recorded, retry_times } = result;
         self.gap_search = None;
         self.gap_retry_times.extend(retry_times);
+        if is_pruned && (!is_recorded || source.is_some_and(|(_, index)| self.gap_indexes.contains(&index))) {
+            // The node answers this request with 410, which `next_event` handles.
+            self.select_client(self.client_index, Duration::ZERO);
+            return None;
+        }
         let Some((seq, index)) = source else { return self.handle_line(StreamLine::Gap(gap)) };
         let prefix = (seq > gap.first_seq).then(|| Gap { last_seq: seq - 1, ..gap });
         let event = prefix.and_then(|prefix| self.handle_line(StreamLine::Gap(prefix)));
@@ -230,7 +247,7 @@ impl Subscription {
         self.gap_indexes.insert(self.client_index);
         // This node has accepted the checkpoint, so no pruned range may be accepted in its place.
         self.pruned_indexes.clear();
-        self.select_client(index, Duration::ZERO);
+        self.open_connection(index, Duration::ZERO, true);
         event
     }
 
@@ -285,6 +302,11 @@ impl Subscription {
     }
 
     fn select_client(&mut self, index: usize, delay: Duration) {
+        self.open_connection(index, delay, false);
+    }
+
+    fn open_connection(&mut self, index: usize, delay: Duration, is_gap_source: bool) {
+        self.is_gap_source = is_gap_source;
         self.tried_indexes.insert(std::mem::replace(&mut self.client_index, index));
         self.probe = None;
         let (checkpoint, options) = (self.checkpoint.clone(), self.options.clone());
@@ -292,7 +314,7 @@ impl Subscription {
             let clients = self.pruned_indexes.iter().map(|&index| (index, self.clients[index].clone())).collect();
             Connection::Opening(sleep(delay).then(|()| open_with_smallest_gap(clients, checkpoint, options)).boxed())
         } else {
-            Connection::new(index, self.clients[index].clone(), checkpoint, options, delay)
+            Connection::new(index, self.clients[index].clone(), checkpoint, options, delay, is_gap_source)
         };
     }
 
@@ -308,6 +330,7 @@ impl Connection {
         mut checkpoint: Checkpoint,
         options: SubscriptionOptions,
         delay: Duration,
+        accept_gap: bool,
     ) -> Self {
         Self::Opening(Box::pin(async move {
             sleep(delay).await;
@@ -316,7 +339,7 @@ impl Connection {
                 checkpoint = client.download_checkpoint(("last", u64::MAX), options.silence_timeout).await?.checkpoint;
             }
             // The node may prune its oldest segment between the two requests.
-            let stream = resume_stream(&client, &checkpoint, &options, is_first_stream).await?;
+            let stream = resume_stream(&client, &checkpoint, &options, accept_gap || is_first_stream).await?;
             Ok((index, checkpoint, stream))
         }))
     }

@@ -48,7 +48,8 @@ impl MockNode {
                     Reply::Stall(body) => (200, body),
                     Reply::Disconnect => continue,
                 };
-                let response = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
+                let response =
+                    format!("HTTP/1.1 {status} \r\nconnection: close\r\nnuhaven-cursor: start\r\n\r\n{body}");
                 socket.write_all(response.as_bytes()).await.unwrap();
                 open_sockets.extend(matches!(reply, Reply::Stall(_)).then_some(socket));
             }
@@ -394,4 +395,75 @@ async fn known_issue_q38_each_node_has_a_gap_before_the_messages_of_the_other_ga
         MockNode::start(vec![create_healthy_status(), Reply::Close(200, format_deliveries(&[1])), stream]).await;
     let seqs = collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 2).await.unwrap();
     assert!(!seqs.contains(&2), "known issue Q38: the subscription returned {seqs:?}");
+}
+
+#[tokio::test]
+async fn node_that_has_pruned_the_start_of_a_recorded_gap_serves_its_remainder() {
+    let stream = Reply::Stall(format_deliveries(&[2, 3]));
+    let search = Reply::Close(200, format_pruned_range(1, 1) + &format_deliveries(&[2, 3]));
+    let pruned = MockNode::start(vec![create_refusal(410), create_healthy_status(), search, stream]).await;
+    let second = MockNode::start(vec![Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]))]).await;
+    assert_eq!(collect_seqs(&mut create_subscription(&[&pruned, &second], TEST_TIMEOUT), 1).await.unwrap(), [2]);
+}
+
+/// Returns the first `seq` of a subscription whose first node has a gap for `seq` 1 and 2, and whose second node is
+/// healthy, answers the search with `search_bodies`, and then streams `stream_body`.
+async fn get_first_seq_after_search(search_bodies: &[String], stream_body: String) -> u64 {
+    let first = MockNode::start(vec![Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]))]).await;
+    let mut replies = vec![create_healthy_status()];
+    replies.extend(search_bodies.iter().map(|body| Reply::Close(200, body.clone())));
+    replies.push(Reply::Stall(stream_body));
+    let second = MockNode::start(replies).await;
+    collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 1).await.unwrap()[0]
+}
+
+#[tokio::test]
+async fn recorded_gap_is_not_accepted_if_another_node_has_an_alias_in_it() {
+    let record_seq = 1 << 18;
+    let alias = json!({"alias": {
+        "cursor": "", "id": "", "sender": "sender", "sender_id": 0, "seq": "1", "prev": null, "duplicate_of": "",
+    }});
+    let body = format!("{}{alias}\n", format_deliveries(&[record_seq]));
+    assert_eq!(get_first_seq_after_search(std::slice::from_ref(&body), body.clone()).await, record_seq);
+}
+
+#[tokio::test]
+async fn only_a_permanent_error_line_ends_the_search_for_a_gap() {
+    let format_error = |status, code: &str| {
+        json!({"error": Problem { status, code: code.into(), ..Problem::default() }}).to_string() + "\n"
+    };
+    for (search_bodies, expected_seq) in [
+        (vec![format_error(503, "recovering")], 1),
+        (vec![format_error(410, "pruned"), format_deliveries(&[2])], 2),
+        (vec![format_error(503, "damaged")], 3),
+    ] {
+        assert_eq!(get_first_seq_after_search(&search_bodies, format_deliveries(&[expected_seq])).await, expected_seq);
+    }
+}
+
+fn format_pruned_range(first_seq: u64, last_seq: u64) -> String {
+    format_gap(first_seq, last_seq).replace(r#":"cursor""#, r#":"start""#)
+}
+
+/// The second node serves the first node's gap, and has pruned a message of another incarnation.
+#[tokio::test]
+async fn pruned_range_of_a_gap_source_is_accepted_only_if_another_node_has_recorded_it() {
+    let seq = 1 << 18;
+    for (search_body, expected_seq) in [
+        (format_gap(seq, seq + 1), 1),
+        (format_deliveries(&[seq]), 3),
+        (format_pruned_range(seq, seq), 3),
+        (String::new(), 3),
+    ] {
+        let create_stream = || Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]));
+        let replies = vec![create_stream(), create_healthy_status(), Reply::Close(200, search_body), create_stream()];
+        let first = MockNode::start(replies).await;
+        let stream = Reply::Stall(format_pruned_range(seq, seq) + &format_deliveries(&[1]));
+        let search = Reply::Close(200, format_deliveries(&[1]));
+        let second = MockNode::start(vec![create_healthy_status(), search, stream, create_refusal(410)]).await;
+        let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
+        assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [expected_seq]);
+        assert_eq!(subscription.checkpoint().contains(0, seq), expected_seq == 1);
+        assert!(second.get_requests()[2].contains("accept_gap=true"));
+    }
 }

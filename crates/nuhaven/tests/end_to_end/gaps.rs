@@ -108,3 +108,14 @@ fn subscribers_skip_only_the_messages_that_no_listed_node_serves() {
     nodes[0].wait_for_exit();
     assert_subscribers_get_gap(&testnet, &[1, 0], 1..6);
 }
+
+#[test]
+#[should_panic(expected = "known issue Q43")]
+fn known_issue_q43_filtered_subscriber_gets_a_gap_that_another_node_serves() {
+    let (testnet, _nodes) = start_nodes_with_gaps([0..0, 1..6, 0..0]);
+    let selection = [1, 0].map(select_node).join(" ");
+    let arguments = format!("subscribe --json --no-follow --content-type image/png {selection}");
+    let lines = testnet.spawn_command(&arguments).expect_success().read_json_lines();
+    assert!(lines.iter().all(|line| line.get("gap").is_some()), "precondition: no record matches");
+    assert!(lines.is_empty(), "known issue Q43: {lines:?}");
+}
