@@ -1,4 +1,4 @@
-# Q37: a time filter omitted an update that was retried after its sender's disk loss
+# Q37 (partly open): a time filter omitted an update that was retried after its sender's disk loss
 
 **Found by** a tester of the clients (model-labelled), on real processes.
 
@@ -14,4 +14,14 @@ answer before it knows of the other copy.
 
 **Test.** `time_filter_selects_the_same_copy_in_either_order`. The finder's script passes.
 
-**Cost.** A client that reads `until=T` and then `since=T` gets both copies, even at one node, where the later one in the log has `duplicate_of`. Streams with a time range no longer share their reads at the end of the log (not measured).
+**Cost.** A client that reads `until=T` and then `since=T` gets both copies, even at one node, where the later one in the log has `duplicate_of` ([Q42](bug-Q42-adjacent-time-ranges-repeat-update.md)). Streams with a time range no longer share their reads at the end of the log (not measured).
+
+## After pruning
+
+**Found by** a later tester of the clients (model-labelled), on real processes. Release 0.5.0 has both cases too.
+
+**Both copies pruned (fixed).** A resume skipped a pruned alias without 410, although in a time range it may be the only record. With a time range, it now counts like any other pruned message,
+so the client fails over. Test: `pruned_alias_that_a_time_range_may_select_is_not_skipped`. Cost: a client that has the first copy also gets that 410, or a gap.
+
+**Only the first copy pruned (open).** The node no longer has that copy's timestamp, takes it as matching, and omits the second copy as an alias. The opposite assumption would repeat the update
+for every client whose range holds both, so it was not built. A fix must store the timestamp of each pruned copy, which changes the log format: `known_issue_q37`.

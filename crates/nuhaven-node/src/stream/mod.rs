@@ -189,9 +189,11 @@ impl DeliveryStream {
         let (oldest_cursor, mut pruned_frontier) = reader.get_pruned_frontier();
         pruned_frontier.sort_unstable();
         let senders = options.filter.as_ref().map_or(&[][..], |filter| &filter.senders);
+        // A pruned alias may have been the only copy of its update in the time range.
+        let has_time_range = options.filter.as_deref().is_some_and(Filter::has_time_range);
         let gaps: VecDeque<_> = (pruned_frontier.iter())
             .filter(|last| senders.is_empty() || senders.contains(&last.sender))
-            .filter_map(|&last| reader.skip_trailing_aliases(last))
+            .filter_map(|&last| if has_time_range { Some(last) } else { reader.skip_trailing_aliases(last) })
             .filter_map(|last| seen.find_unseen(SlotRange { first_index: 0, last }))
             .collect();
         let start = match resume_cursor {

@@ -7,6 +7,7 @@ use reqwest::blocking::RequestBuilder;
 
 use crate::history::{Incarnation, damage_bytes, get_id, write_deliveries};
 use crate::network::{Network, RequestExt};
+use crate::retries::prune_message;
 
 pub fn create_plain(message: &Message) -> (&Message, DeliveryNotes) {
     (message, DeliveryNotes::default())
@@ -209,16 +210,23 @@ fn unrepairable_copy_is_one_gap_and_blocks_no_read() {
     }
 }
 
+/// These ranges separate the first two results of [`sign_timed_copy`].
+const UNTIL_FILTER: &str = "until=1970-01-01T00:00:15Z";
+const SINCE_FILTER: &str = "since=1970-01-01T00:00:15Z";
+
+/// Signs the same update in incarnation `number`, with a timestamp of 10 s times `number`.
+fn sign_timed_copy(network: &Network, sender: u16, number: u32) -> Message {
+    let mut sender = Incarnation::new(network, sender, number);
+    sender.draft.timestamp_micros = u64::from(number) * 10_000_000;
+    sender.sign_text("closed")
+}
+
 #[test]
 fn time_filter_selects_the_same_copy_in_either_order() {
     let mut network = Network::create(4, |_| {});
-    let copies = [1, 2, 3].map(|number| {
-        let mut sender = Incarnation::new(&network, 2, number);
-        sender.draft.timestamp_micros = u64::from(number) * 10_000_000;
-        sender.sign_text("closed")
-    });
+    let copies = [1, 2, 3].map(|number| sign_timed_copy(&network, 2, number));
     let [original, retry, last_retry] = &copies;
-    let (until, since) = ("until=1970-01-01T00:00:15Z", "since=1970-01-01T00:00:15Z");
+    let (until, since) = (UNTIL_FILTER, SINCE_FILTER);
     for (node, [first, second]) in network.nodes.iter_mut().zip([[original, retry], [retry, original]]) {
         write_deliveries(node, &[create_plain(first), create_copy(second, first), create_copy(last_retry, first)]);
         node.start();
@@ -234,4 +242,69 @@ fn time_filter_selects_the_same_copy_in_either_order() {
         let expected = [(get_id(retry), None), (get_id(last_retry), Some(get_id(retry)))];
         assert_eq!(read_id_pairs(node.get(&format!("/v1/deliveries?{since}&aliases=true"))), expected);
     }
+}
+
+/// Node 0 is running, and has an original, a retry in a later segment, and a reply to the retry.
+fn start_node_with_timed_copies() -> (Network, [Message; 3]) {
+    let mut network = Network::create(2, |node| node.config.retention.max_size_mib = 8);
+    let [original, retry] = [1, 2].map(|number| sign_timed_copy(&network, 1, number));
+    let mut sender = Incarnation::new(&network, 1, 3);
+    sender.draft.timestamp_micros = 30_000_000;
+    let reply = sender.sign_reply("confirmed", &[&retry]);
+    network.nodes.iter().for_each(|node| write_deliveries(node, &[create_plain(&original)]));
+    network.start_stopped_nodes();
+    (0..48).for_each(|_| drop(network.nodes[0].publish([0; 65_536])));
+    for node in &mut network.nodes {
+        node.stop();
+        write_deliveries(node, &[create_copy(&retry, &original), create_plain(&reply)]);
+    }
+    network.start_stopped_nodes();
+    (network, [original, retry, reply])
+}
+
+#[test]
+fn pruned_alias_that_a_time_range_may_select_is_not_skipped() {
+    let (network, [original, retry, reply]) = start_node_with_timed_copies();
+    let (node, mut checkpoint) = (&network.nodes[0], create_checkpoint(&original));
+    checkpoint.advance(1, reply.header().slot().seq.0);
+    prune_message(node, &get_id(&retry));
+    assert!(node.resume(&checkpoint, "sender=node-0001").read_ids().is_empty());
+    let query = format!("sender=node-0001&{SINCE_FILTER}");
+    node.resume(&checkpoint, &query).expect_problem(410, "pruned");
+    checkpoint.advance(1, retry.header().slot().seq.0);
+    assert!(node.resume(&checkpoint, &query).read_ids().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "known issue Q37")]
+fn known_issue_q37_time_range_omits_a_retry_whose_original_is_pruned() {
+    let (network, [original, retry, _]) = start_node_with_timed_copies();
+    let node = &network.nodes[0];
+    let has_retry =
+        || node.get(&format!("/v1/deliveries?sender=node-0001&{SINCE_FILTER}")).read_ids().contains(&get_id(&retry));
+    assert!(has_retry(), "precondition: the retry is the record");
+    prune_message(node, &get_id(&original));
+    node.get(&format!("/v1/messages/{}", get_id(&retry))).expect_status(200);
+    assert!(has_retry(), "known issue Q37");
+}
+
+#[test]
+#[should_panic(expected = "known issue Q41")]
+fn known_issue_q41_reply_cites_the_copy_outside_the_time_range() {
+    let (network, [_, retry, reply]) = start_node_with_timed_copies();
+    let request = network.nodes[0].get(&format!("/v1/deliveries?sender=node-0001&{SINCE_FILTER}"));
+    let records = Vec::from_iter(request.read_deliveries());
+    assert_eq!([&records[0].id, &records[1].id], [&get_id(&retry), &get_id(&reply)], "precondition: the records");
+    assert_eq!(records[1].links, [get_id(&retry)], "known issue Q41");
+}
+
+#[test]
+#[should_panic(expected = "known issue Q42")]
+fn known_issue_q42_adjacent_time_ranges_return_an_update_twice() {
+    let (network, [original, retry, _]) = start_node_with_timed_copies();
+    let read_ids = |filter| network.nodes[0].get(&format!("/v1/deliveries?sender=node-0001&{filter}")).read_ids();
+    let mut ids = [UNTIL_FILTER, SINCE_FILTER].map(read_ids).concat();
+    ids.retain(|id| [get_id(&original), get_id(&retry)].contains(id));
+    assert!(!ids.is_empty(), "precondition: a range returns the update");
+    assert_eq!(ids.len(), 1, "known issue Q42");
 }
