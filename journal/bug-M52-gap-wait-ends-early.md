@@ -20,7 +20,7 @@ with unequal retention were in order; three more runs failed their set-up on a l
 
 **Cost.** The first message after a gap can wait for more searches, each of up to 60 s if a member is silent. No format changes.
 
-**Limits.** From reading, without a test: two heads whose timestamps differ by less than the offset that selects a route, or between which the sender's clock went back, can be ordered wrongly.
+**Limits.** Two heads of one burst are [M66](bug-M66-gap-reorders-burst.md). From reading, without a test: two heads between which the sender's clock went back can be ordered wrongly.
 After such a clock step and a disk loss, a lost message that follows a gap can lack its `late` mark.
 
 The id M54 was given to a tester's case of this bug on real processes.

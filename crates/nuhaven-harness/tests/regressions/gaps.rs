@@ -333,6 +333,16 @@ fn copy_of_a_skipped_update_precedes_a_later_chain_that_continues_its_original()
 
 #[test]
 fn older_of_two_updates_that_follow_a_gap_is_delivered_first() {
+    assert_first_copy_precedes_second_original(1_000_000);
+}
+
+#[test]
+fn copy_precedes_a_later_update_of_its_burst_after_a_gap() {
+    assert_first_copy_precedes_second_original(0);
+}
+
+/// The first update has the timestamp 0, and the second has `timestamp_micros`.
+fn assert_first_copy_precedes_second_original(timestamp_micros: u64) {
     let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
     run.apply_operations(&[Kill], &[RETURNING]);
     run.set_reachability(|_, receiver| receiver != RETURNING);
@@ -340,9 +350,9 @@ fn older_of_two_updates_that_follow_a_gap_is_delivered_first() {
     run.run_for(500);
     let first = run.inject_successor(saved, create_update("first"));
     run.run_until(8000);
-    // The copy has an earlier timestamp than this update, and a higher `seq`.
+    // The copy has a higher `seq` than this update.
     let (slot, content) = (first.slot.with_index(2), create_update("second"));
-    run.inject_draft(Draft { slot, prev: Some(first), content, timestamp_micros: 1_000_000, ..Draft::default() });
+    run.inject_draft(Draft { slot, prev: Some(first), content, timestamp_micros, ..Draft::default() });
     run.run_for(1000);
     let copy = open_chain_in_new_roster(&mut run, Some(saved), "first");
     run.inject_successor(copy, create_update("second"));
@@ -391,7 +401,8 @@ fn copy_precedes_the_successor_of_its_original_while_its_link_waits_for_an_earli
 
 /// The originals are "first", "second" and "third". Node 1 delivers "third" late, so it is the only one that is retained
 /// when [`RETURNING`] restarts. The copy of "first" is pruned. With `has_second_copy`, that of "second" is retained.
-fn list_records_after_two_gaps(has_second_copy: bool) -> Vec<(KeyHash, bool)> {
+/// "second" has the timestamp 1,000,000, and "third" has `third_micros`.
+fn list_records_after_two_gaps(has_second_copy: bool, third_micros: u64) -> Vec<(KeyHash, bool)> {
     let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
     run.apply_operations(&[Kill], &[RETURNING]);
     let inject_update = |run: &mut Run, prev: MessageRef, payload, timestamp_micros| {
@@ -404,7 +415,7 @@ fn list_records_after_two_gaps(has_second_copy: bool) -> Vec<(KeyHash, bool)> {
     run.simulation.set_packet_filter(Some(Box::new(|packet| {
         packet.receiver.index() != 1 || memchr::memmem::find(&packet.bytes, b"third").is_none()
     })));
-    inject_update(&mut run, second, "third", 2_000_000);
+    inject_update(&mut run, second, "third", third_micros);
     run.run_for(1000);
     let copy = run.inject_message(INJECTED_SENDER, 100_000, create_update("first"));
     run.run_until(9000);
@@ -422,12 +433,24 @@ fn list_records_after_two_gaps(has_second_copy: bool) -> Vec<(KeyHash, bool)> {
 
 #[test]
 fn copy_after_a_gap_precedes_a_newer_original_after_a_gap() {
-    assert_eq!(list_records_after_two_gaps(true), ["second", "third"].map(|key| (create_update(key).key_hash, false)));
+    assert_eq!(
+        list_records_after_two_gaps(true, 2_000_000),
+        ["second", "third"].map(|key| (create_update(key).key_hash, false))
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue M66")]
+fn known_issue_m66_burst_is_reordered_after_gaps_in_its_originals_and_its_copies() {
+    let [second, third] = ["second", "third"].map(|key| (create_update(key).key_hash, false));
+    let records = list_records_after_two_gaps(true, 1_000_000);
+    assert_ne!(records, [third, second], "known issue M66: the third update precedes the second");
+    assert_eq!(records, [second, third]);
 }
 
 #[test]
 fn original_is_not_late_after_a_gap_over_all_of_a_later_chain() {
-    assert_eq!(list_records_after_two_gaps(false), [(create_update("third").key_hash, false)]);
+    assert_eq!(list_records_after_two_gaps(false, 2_000_000), [(create_update("third").key_hash, false)]);
 }
 
 #[test]

@@ -7,8 +7,7 @@ use std::collections::BTreeSet;
 
 use super::Broadcast;
 use super::chain::Chain;
-use crate::history::History;
-use crate::message::Header;
+use crate::history::{History, is_same_request_time};
 use crate::types::Slot;
 
 /// The state of a deliverable head whose `prev` is inside a gap.
@@ -18,6 +17,7 @@ pub enum GapWait {
     None,
     Waiting {
         timestamp_micros: u64,
+        prev: Slot,
     },
     Finished,
 }
@@ -28,7 +28,7 @@ impl Chain {
     }
 
     fn get_wait_timestamp(&self) -> Option<u64> {
-        if let GapWait::Waiting { timestamp_micros } = self.gap_wait { Some(timestamp_micros) } else { None }
+        if let GapWait::Waiting { timestamp_micros, .. } = self.gap_wait { Some(timestamp_micros) } else { None }
     }
 }
 
@@ -44,9 +44,9 @@ impl Broadcast {
         let may_precede_copy =
             chain.gap_wait != GapWait::Finished && self.chains[sender].iter().any(Chain::has_backlog);
         let header = chain.versions[position].details.as_ref().map(|details| &details.header);
-        let mut follows_gap = |header: &&Header| header.prev().is_some_and(|prev| history.is_skipped(prev.slot));
-        let Some(header) = header.filter(|header| may_precede_copy && follows_gap(header)) else { return false };
-        chain.gap_wait = GapWait::Waiting { timestamp_micros: header.timestamp_micros() };
+        let Some(header) = header.filter(|_| may_precede_copy) else { return false };
+        let Some(prev) = header.prev().filter(|prev| history.is_skipped(prev.slot)) else { return false };
+        chain.gap_wait = GapWait::Waiting { timestamp_micros: header.timestamp_micros(), prev: prev.slot };
         self.gap_wait_senders.insert(sender);
         true
     }
@@ -106,7 +106,15 @@ impl Broadcast {
 }
 
 /// Returns the waiting chain whose head is the oldest update. A copy has the timestamp of its original, and no slot
-/// shows which of two gaps ends with the later update.
+/// shows which of two gaps ends with the later update. The timestamps of a burst differ only by their routes, so there
+/// the head with the lowest `prev` is the oldest: a chain of copies starts where its originals did.
 fn find_oldest_wait(chains: &[Chain]) -> Option<(u64, Slot)> {
-    chains.iter().filter_map(|chain| Some((chain.get_wait_timestamp()?, chain.first))).min()
+    let oldest_micros = chains.iter().filter_map(Chain::get_wait_timestamp).min()?;
+    let heads = chains.iter().filter_map(|chain| match chain.gap_wait {
+        GapWait::Waiting { timestamp_micros, prev } if is_same_request_time(timestamp_micros, oldest_micros) => {
+            Some((prev, chain.first))
+        }
+        _ => None,
+    });
+    heads.min().map(|(_, first)| (oldest_micros, first))
 }
