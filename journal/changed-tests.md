@@ -165,7 +165,7 @@ These statements have **no test**: the unreadable whole segment of M35, the back
 
 ## Changes after release 0.5.0
 
-An independent checker (model-labelled), which wrote none of the changes, read those from 5fae9c4 to 72ff589. It ran the four removed seeds, the two scripts of R7 and the tests that it corrected.
+An independent checker (model-labelled), which wrote none of the changes, read those from 5fae9c4 to 9a7436a. It ran the four removed seeds, that of M61, the two scripts of R7 and the tests that it corrected.
 It did not undo a fix to see a test fail. No released fixture changed, and release 0.5.0 has upgrade tests.
 
 | Change | Verdict |
@@ -186,5 +186,5 @@ It did not undo a fix to see a test fail. No released fixture changed, and relea
 ### Tests of known issues
 
 Every row of the README has a test, and every such test has a row. A fix would make each fail in CI, except that of M59, and that of M61, which is ignored and so **never runs in CI**.
-The test of M60 accepted any kind of violation, which is **corrected**. These statements have **no expected-failure test**: the promise check in M19, the new key and the backup in U30,
+The seed of M61 still fails at b441e3b, with 6.4 s. The test of M60 accepted any kind of violation, which is **corrected**. These statements have **no expected-failure test**: the promise check in M19, the new key and the backup in U30,
 the sender's own order in R38, the offline sender in R19, and the second disk loss of U13.
