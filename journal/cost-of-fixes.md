@@ -50,3 +50,15 @@ The same command and method. Every run delivered all 19,983 messages everywhere 
 The CPU cost is unchanged within these runs. The median p99 is 29% higher, but the ranges overlap, as they did in the other direction for 0.4.0. An earlier series of the same
 commits kept only the nodes' total CPU time: 99, 98 and 89 s against 97, 99 and 103 s. The other costs are wire version 5, log format 5, up to a fifth of a small size limit for remembered
 updates, and the waits that each bug's entry names.
+
+## A roster change in 0.5.0
+
+A tester of recorded histories (model-labelled) ran 20 processes of 5fae9c4 at 500 updates/s with replies, through 20 changes (add, revoke, replace, rotate, quota) with kills and partitions among them.
+In each of two runs of about 88,000 updates, nothing was lost, repeated, reordered or blocked. The host was loaded by other work, so the p99 values are noisy. They exclude nodes within 7 s of a fault or of joining.
+
+| Network | Aliases per change | p50 between and around changes, ms | p99 between and around changes, ms |
+|---|---|---|---|
+| Loopback | 29 to 57 | 164, 186 | 1,114, 567 |
+| 1 to 40 ms of delay | 30 to 95 | 264, 348 | 1,214, 1,349 |
+
+One rotation had a p99 of 2.2 s, and one new member needed 5.9 s for 53,000 messages.
