@@ -146,7 +146,8 @@ fn own_message_restored_from_peers_is_not_reported_as_pending() {
         let federation = read_roster(&node.config.roster_file).unwrap().roster().federation;
         let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
         let content = Content { key_hash: KeyHash::from_key(b"key"), ..Content::default() };
-        let message = Draft { federation, slot, content, ..Draft::default() }.sign(&key).unwrap();
+        let timestamp_micros = jiff::Timestamp::now().as_microsecond() as u64;
+        let message = Draft { federation, slot, timestamp_micros, content, ..Draft::default() }.sign(&key).unwrap();
         append_records(node, [Record::Origin(message.header().reference(), origin), Record::Message(&message)]);
         node.start();
         let path = format!("/v1/messages/{}", message.header().id());

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use nuhaven_client::types::{MessageState, Receipt, Status};
 use nuhaven_proto::message::{Content, Message};
-use nuhaven_proto::storage::{Record, SavedKey, Storage};
+use nuhaven_proto::storage::{Record, SavedKey, Storage, derive_content_key};
 use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
 use nuhaven_store::MemoryFileSystem;
 
@@ -299,6 +299,69 @@ fn restored_backup_revives_no_expired_key() {
 #[test]
 fn restored_snapshot_of_a_running_node_revives_no_expired_key() {
     assert_restore_revives_no_key(false);
+}
+
+/// Appends the records of an update that `node` has signed and delivered.
+fn append_saved_update(node: &Node, message: &Message) {
+    let header = message.header();
+    append_records(node, [Record::Incarnation(header.slot().chain().seq), Record::SavedKey(create_saved_key(message))]);
+    write_deliveries(node, &[create_plain(message)]);
+}
+
+fn create_saved_key(message: &Message) -> SavedKey {
+    let header = message.header();
+    SavedKey {
+        key_hash: header.key_hash(),
+        reference: header.reference(),
+        content_key: derive_content_key(header.compute_update_digest(Vec::new())),
+        is_from_client: true,
+        timestamp_micros: Some(header.timestamp_micros()),
+    }
+}
+
+/// Node 0 has saved "closed" `age` ago, or with `is_pending` only signed it, and gets that request again while it
+/// recovers. With `is_restored`, its peers have a later message. Returns the first state, and whether the update is new.
+fn repeat_key_during_recovery(age: Duration, is_pending: bool, is_restored: bool) -> (MessageState, bool) {
+    let (mut network, content, outbox_id) = create_network_with_content();
+    let mut sender = Incarnation::new(&network, 0, 1);
+    sender.draft.timestamp_micros = compute_timestamp_micros(age);
+    let first = sender.sign_content(content);
+    if is_pending {
+        append_records(&network.nodes[0], [Record::Incarnation(first.header().slot().seq), Record::Message(&first)]);
+    } else {
+        append_saved_update(&network.nodes[0], &first);
+    }
+    let messages = [first, sender.with_present_time().sign_text("open")];
+    network.nodes[0].start();
+    let receipt: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=0").send().unwrap().json().unwrap();
+    // The signer compares the queue with the saved updates every 100 ms. A late pass only checks less.
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.state, receipt.state);
+    recover_messages(&mut network, &messages[..=usize::from(is_restored)]);
+    wait_until("an empty outbox", || crate::outbox::list_receipts(&network.nodes[0]).is_empty());
+    let id = get_entry(&network.nodes[0], &outbox_id).receipt.id;
+    network.nodes[1].wait_for_delivery(&id);
+    (receipt.state, id != get_id(&messages[0]))
+}
+
+#[test]
+fn recovering_node_does_not_confirm_an_expired_key_of_its_backup() {
+    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE, false, true), (MessageState::Queued, true));
+}
+
+#[test]
+fn recovering_node_does_not_take_an_update_for_an_expired_pending_one_of_its_backup() {
+    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE, true, true), (MessageState::Queued, true));
+}
+
+#[test]
+fn recovering_node_confirms_a_retry_within_the_age_limit() {
+    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE / 4, false, true), (MessageState::Saved, false));
+}
+
+#[test]
+fn retry_after_an_outage_beyond_the_age_limit_is_the_same_update() {
+    assert!(!repeat_key_during_recovery(EXPIRED_AGE, false, false).1);
 }
 
 #[test]

@@ -70,11 +70,18 @@ impl Engine {
     }
 
     /// Returns this node's saved or pending copy of `content`, or `None` if its idempotency key is unused at `timestamp_micros`.
+    /// A recovering node may find a copy later, and signs nothing until then.
     pub fn find_same_update(
         &mut self,
         content: &Content,
         timestamp_micros: u64,
     ) -> Result<Option<Published>, PublishError> {
+        // Only the end of the recovery shows whether the log is a backup, whose keys expire by their timestamps.
+        if self.recovery.is_some()
+            && self.publisher.is_key_use_expired(self.durability.log(), content.key_hash, timestamp_micros)
+        {
+            return Ok(None);
+        }
         self.publisher.find_requested_update(
             self.durability.log(),
             self.broadcast.frontier(),

@@ -80,6 +80,14 @@ impl Publisher {
         result
     }
 
+    /// Returns whether the pending or else the saved use of `key_hash` precedes `timestamp_micros` by over the age limit.
+    pub fn is_key_use_expired(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> bool {
+        let pending = self.outbox.find_by_key(key_hash).filter(|pending| pending.is_from_client);
+        let use_micros = (pending.map(|pending| pending.header.timestamp_micros()))
+            .or_else(|| self.find_key(log, key_hash, true, timestamp_micros)?.timestamp_micros);
+        use_micros.is_some_and(|micros| timestamp_micros.saturating_sub(micros) > log.storage.get_max_age_micros())
+    }
+
     /// Returns the message with `key_hash` if peers have supplied it, so that the log has no record of its request.
     fn find_fetched(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> Option<Published> {
         let pending = self.outbox.find_by_key(key_hash).map(Pending::to_published);
@@ -160,10 +168,21 @@ impl Publisher {
         select_copy(content_key, [Some(saved), later_use])
     }
 
+    /// Returns the log's key, or else the one that is kept for the queued update with `timestamp_micros`.
+    fn find_key(
+        &self,
+        log: &mut Log,
+        key_hash: KeyHash,
+        may_be_retained: bool,
+        timestamp_micros: u64,
+    ) -> Option<SavedKey> {
+        let queued_key = || self.queued_keys.get(&key_hash).filter(|&&(micros, _)| micros == timestamp_micros)?.1;
+        log.storage.find_saved_key(key_hash, may_be_retained).or_else(queued_key)
+    }
+
     fn find_saved(&self, log: &mut Log, key_hash: KeyHash, timestamp_micros: u64) -> Option<Candidate> {
         let retained = log.storage.find_by_key(self.member_id, key_hash);
-        let queued_key = || self.queued_keys.get(&key_hash).filter(|&&(micros, _)| micros == timestamp_micros)?.1;
-        if let Some(key) = log.storage.find_saved_key(key_hash, retained.is_some()).or_else(queued_key) {
+        if let Some(key) = self.find_key(log, key_hash, retained.is_some(), timestamp_micros) {
             let is_expired = is_key_expired(log, &key, timestamp_micros);
             return (!is_expired).then(|| (create_saved(log, key.reference), Some(key.content_key)));
         }
