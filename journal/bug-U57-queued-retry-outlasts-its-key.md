@@ -9,6 +9,7 @@
 **Fix.** Each poll of the signer compares up to 64 waiting updates with the saved ones, whatever they wait for, and removes those that repeat one. A conflict fails nothing at that point, because the recovery may still fetch a later use of the key.
 
 The fix of [U47](bug-U47-restarts-expire-keys-early.md), which was built at the same time, keeps the key in memory. This one also holds if the node restarts after the key has expired.
+Another tester found that the queued retry of a reply which cites an `outbox_id` still failed after that fix alone. It does not with both, in two runs on real processes.
 
 **Rejected, on paper.** Keeping the key on disk while a queued update has it: the store expires whole key files, and starts before the queue is read.
 

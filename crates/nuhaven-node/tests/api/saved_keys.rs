@@ -364,6 +364,71 @@ fn retry_after_an_outage_beyond_the_age_limit_is_the_same_update() {
     assert!(!repeat_key_during_recovery(EXPIRED_AGE, false, false).1);
 }
 
+/// Node 0 has saved "closed" an hour ago. Under a lower age limit, it has then signed "open" and an equal "closed",
+/// which are pending in the incarnation with `incarnation_number`. Returns the three messages.
+fn create_pending_repetition(network: &Network, content: Content, incarnation_number: u32) -> [Message; 3] {
+    let mut sender = Incarnation::new(network, 0, 1);
+    sender.draft.timestamp_micros = compute_timestamp_micros(Duration::from_hours(1));
+    let first = sender.sign_content(content.clone());
+    append_saved_update(&network.nodes[0], &first);
+    network.nodes[1..].iter().for_each(|node| write_deliveries(node, &[create_plain(&first)]));
+    if incarnation_number > 1 {
+        sender.draft.slot = Incarnation::new(network, 0, incarnation_number).draft.slot;
+        append_records(&network.nodes[0], [Record::Incarnation(sender.draft.slot.seq)]);
+    }
+    let mut sender = sender.with_present_time();
+    let (opening, second) = (sender.sign_text("open"), sender.sign_content(content));
+    append_records(&network.nodes[0], [Record::Message(&opening), Record::Message(&second)]);
+    [first, opening, second]
+}
+
+#[test]
+fn pending_repetition_of_an_expired_key_is_sent_after_the_age_limit_is_raised() {
+    for incarnation_number in [1, 2] {
+        let (mut network, content, outbox_id) = create_network_with_content();
+        let [_, _, second] = create_pending_repetition(&network, content, incarnation_number);
+        let (path, seed) = (&network.nodes[0].config.roster_file, network.spec.derive_authority_seed());
+        let roster = nuhaven_node::files::read_roster(path).unwrap();
+        let roster = roster.create_successor(seed, |draft| draft.members[1].quota.messages_per_second -= 1).unwrap();
+        std::fs::write(path, roster.encode()).unwrap();
+        network.nodes[0].start();
+        assert_eq!(crate::outbox::list_receipts(&network.nodes[0]).len(), 2);
+        for id in [&get_id(&second), &outbox_id] {
+            assert_eq!(get_entry(&network.nodes[0], id).receipt.state, MessageState::Pending);
+        }
+        let retry: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=0").expect_json(202);
+        assert_eq!(retry.id, get_id(&second));
+        network.start_stopped_nodes();
+        let id = publish_text(&network.nodes[0], "closed");
+        assert_ne!(id, get_id(&second), "precondition: it is signed again");
+        network.nodes[1].wait_for_delivery(&id);
+        let texts = crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries"));
+        assert_eq!(texts, ["closed", "open", "closed"]);
+        assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.id, id);
+    }
+}
+
+/// The log has only the key of the first update, and lacks the first message of an incarnation between the two.
+#[test]
+#[should_panic(expected = "known issue U63")]
+fn known_issue_u63_pending_repetition_reads_saved_if_its_ancestors_are_pruned() {
+    let (mut network, content, outbox_id) = create_network_with_content();
+    let [mut first_sender, mut second_sender, mut third_sender] =
+        [1, 2, 3].map(|number| Incarnation::new(&network, 0, number).with_present_time());
+    first_sender.draft.timestamp_micros = compute_timestamp_micros(Duration::from_hours(1));
+    let first = first_sender.sign_content(content.clone());
+    second_sender.draft.prev = Some(first.header().reference());
+    third_sender.draft.prev = Some(second_sender.sign_text("open").header().reference());
+    let second = third_sender.sign_content(content);
+    append_records(&network.nodes[0], [Record::Incarnation(second.header().slot().seq), Record::Message(&second)]);
+    network.nodes[0].start();
+    assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.state, MessageState::Pending, "precondition");
+    network.nodes[0].stop();
+    append_records(&network.nodes[0], [Record::SavedKey(create_saved_key(&first))]);
+    network.nodes[0].start();
+    assert_eq!(crate::outbox::list_receipts(&network.nodes[0]).len(), 1, "known issue U63");
+}
+
 #[test]
 fn first_id_leads_to_an_update_that_was_signed_a_hundred_times() {
     let mut network = create_network();

@@ -149,10 +149,12 @@ impl Publisher {
         // The first delivery of each undelivered orphan that has one.
         let mut saved_references = BTreeMap::new();
         let mut next_ancestors = None;
+        let heads =
+            Vec::from_iter(orphans.iter().map(|orphan| &orphan.header).filter(|header| header.slot().index() == 0));
         for orphan in &orphans {
             let old = orphan.header.reference();
             let links = orphan.header.links().map(|link| saved_references.get(&link.id).copied().unwrap_or(link));
-            let saved_copy = self.find_saved_copy_with_links(context.log, &orphan.header, links);
+            let saved_copy = self.find_saved_copy_with_links(context.log, &orphan.header, links, &heads);
             if orphan.is_displaced || !context.broadcast.frontier().contains(old.slot) {
                 saved_references.extend(saved_copy.map(|saved| (old.id, saved.reference)));
             }

@@ -65,7 +65,7 @@ impl Publisher {
             let mut links = Vec::from_iter(header.links());
             self.update_links(context.log, frontier, &mut links);
             if links.iter().all(|link| frontier.contains(link.slot))
-                && let Some(saved) = self.find_saved_copy_with_links(context.log, &header, links.into_iter())
+                && let Some(saved) = self.find_saved_copy_with_links(context.log, &header, links.into_iter(), &[])
             {
                 self.record_replacement(context.log, &header, saved);
                 self.discard_failed(context.log, key_hash);

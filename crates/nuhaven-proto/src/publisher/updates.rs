@@ -11,9 +11,9 @@ use super::{Context, Publisher, requests};
 use crate::durability::Log;
 use crate::engine::{Event, PublishError, PublishState, Published};
 use crate::frontier::Frontier;
-use crate::history::is_same_request_time;
-use crate::message::{Content, Header, UpdateDigest};
-use crate::storage::{Record, SavedKey, derive_content_key, derive_replacement_key};
+use crate::history::{is_same_request_time, is_signed_again};
+use crate::message::{Content, Header, MAX_COPY_OFFSET_MICROS, UpdateDigest};
+use crate::storage::{Record, SavedKey, derive_alias_key, derive_content_key, derive_replacement_key};
 use crate::types::{KeyHash, MessageId, MessageRef, Slot};
 
 /// A message with an idempotency key, and its content key unless the message is unreadable.
@@ -40,14 +40,19 @@ impl Publisher {
         content: &Content,
         timestamp_micros: u64,
     ) -> Result<Option<Published>, PublishError> {
-        let saved = self.find_saved(log, content.key_hash, timestamp_micros);
-        let pending = (self.outbox.find_by_key(content.key_hash))
-            .map(|pending| (pending.to_published(), Some(self.compute_content_key(log, &pending.header))));
+        let pending = self.outbox.find_by_key(content.key_hash);
+        let client_header = pending.filter(|pending| pending.is_from_client).map(|pending| &pending.header);
+        let is_current = |log: &mut Log, (saved, _): &Candidate| {
+            client_header.is_none_or(|header| !self.is_earlier_update(log, saved.reference, header, &[]))
+        };
+        let saved = self.find_saved(log, content.key_hash, timestamp_micros).filter(|saved| is_current(log, saved));
+        let pending =
+            pending.map(|pending| (pending.to_published(), Some(self.compute_content_key(log, &pending.header))));
         let Some((first, first_content_key)) = saved.or(pending) else { return Ok(None) };
         let link_ids = self.resolve_links(log, content.links.iter().copied());
         let content_key = derive_content_key(content.compute_update_digest(link_ids));
         let later_use = self.find_later_use(log, content_key, content.compute_unlinked_digest(), timestamp_micros);
-        let candidates = [saved, later_use, pending];
+        let candidates = [saved, later_use.filter(|saved| is_current(log, saved)), pending];
         let copy = select_copy(content_key, candidates);
         copy.iter().for_each(|copy| self.save_request(log, content, copy.reference));
         match copy.or_else(|| select_requested_copy(log, content.request_digest?, candidates)) {
@@ -151,21 +156,57 @@ impl Publisher {
 
     /// Returns the first delivery of the update that the undelivered `header` carries.
     pub(super) fn find_saved_copy(&self, log: &mut Log, header: &Header) -> Option<Published> {
-        self.find_saved_copy_with_links(log, header, header.links())
+        self.find_saved_copy_with_links(log, header, header.links(), &[])
     }
 
     /// `links` has a copy of each link of `header`. A link that has left the outbox undelivered no longer resolves.
+    /// `removed_heads` has the undelivered first messages of the incarnations that have left the outbox.
     pub(super) fn find_saved_copy_with_links(
         &self,
         log: &mut Log,
         header: &Header,
         links: impl Iterator<Item = MessageRef>,
+        removed_heads: &[&Header],
     ) -> Option<Published> {
         let saved = self.find_saved(log, header.key_hash(), header.timestamp_micros())?;
         let content_key = derive_content_key(header.compute_update_digest(self.resolve_links(log, links)));
         let later_use =
             self.find_later_use(log, content_key, header.compute_unlinked_digest(), header.timestamp_micros());
-        select_copy(content_key, [Some(saved), later_use])
+        let mut copies = [Some(saved), later_use].into_iter().filter_map(|copy| select_copy(content_key, [copy]));
+        copies.find(|copy| !self.is_earlier_update(log, copy.reference, header, removed_heads))
+    }
+
+    /// Returns whether the undelivered `header` is a new update for the receivers of `saved`, which has its key: it has
+    /// another timestamp and descends from `saved`. The key had then expired, although a raised age limit revives it.
+    fn is_earlier_update(&self, log: &mut Log, saved: MessageRef, header: &Header, removed_heads: &[&Header]) -> bool {
+        let key = log.storage.find_saved_key(header.key_hash(), true).filter(|key| key.reference == saved);
+        let saved_micros = (key.and_then(|key| key.timestamp_micros))
+            .or_else(|| Some(log.storage.read_message(saved)?.header().timestamp_micros()));
+        if saved_micros.is_none_or(|micros| micros.abs_diff(header.timestamp_micros()) <= MAX_COPY_OFFSET_MICROS)
+            || header.slot() < saved.slot
+            || log.storage.get_delivered_id(header.slot()) == Some(header.id())
+        {
+            return false;
+        }
+        let (mut ancestor, mut prev) = (header.slot(), Some(header.slot()));
+        while let Some(slot) = prev.filter(|slot| slot.chain() > saved.slot.chain()) {
+            let pending = self.outbox.range(slot.chain().seq..).next().map(|pending| &pending.header);
+            let mut heads = [header].into_iter().chain(removed_heads.iter().copied()).chain(pending);
+            let head = heads.find(|head| head.slot() == slot.chain()).cloned().or_else(|| {
+                let id = log.storage.get_delivered_id(slot.chain())?;
+                Some(log.storage.read_message(MessageRef { slot: slot.chain(), id })?.header().clone())
+            });
+            (ancestor, prev) = (slot, head.and_then(|head| Some(head.prev()?.slot)));
+        }
+        if prev >= Some(saved.slot) {
+            return true;
+        }
+        // An incarnation that bypasses `saved` may have an alias of it.
+        let alias = log.storage.find_by_key(self.member_id, derive_alias_key(saved.id, ancestor.seq.roster_version()));
+        let alias = alias.filter(|alias| (ancestor.chain()..=ancestor).contains(&alias.slot));
+        alias
+            .and_then(|alias| log.storage.read_message(alias))
+            .is_some_and(|alias| !is_signed_again(header, alias.header()))
     }
 
     /// Returns the log's key, or else the one that is kept for the queued update with `timestamp_micros`.
@@ -289,6 +330,9 @@ impl Publisher {
         let Some(key) = key.filter(|key| !is_key_expired(log, key, header.timestamp_micros())) else { return Ok(None) };
         if key.timestamp_micros.is_some_and(|micros| is_same_request_time(micros, header.timestamp_micros())) {
             return Ok(Some(key.reference.id));
+        }
+        if self.is_earlier_update(log, key.reference, header, &[]) {
+            return Ok(None);
         }
         // Another request has saved the key. After a disk loss, it can have had other content.
         let unresolved = Vec::from_iter(header.links().filter(|link| !first_ids.contains_key(link)));
