@@ -223,11 +223,23 @@ fn earlier_id_does_not_expire_while_its_update_is_pending() {
     assert!(run.simulation.get_engine(0).find_replacement(first_id).is_some(), "first_id has expired");
 }
 
-/// The injected message stands for one that node 0 lost with its disk. Another pending update precedes the retry.
 #[test]
 fn retry_is_no_record_if_the_roster_changes_after_its_lost_original_is_delivered() {
+    check_retry_across_roster_change(false);
+}
+
+#[test]
+fn retry_is_no_record_if_the_roster_changes_after_its_lost_original_is_pruned() {
+    check_retry_across_roster_change(true);
+}
+
+/// The injected message stands for one that node 0 lost with its disk. Another pending update precedes the retry.
+fn check_retry_across_roster_change(is_original_pruned: bool) {
     let mut script = Script::new(10);
     let publication = script.add_publication(100, 0, &[]);
+    if is_original_pruned {
+        script.prune_with_traffic(2000, &[0]);
+    }
     let mut run = script.start_run();
     let payload = run.simulation.scenario().generate_payload(publication);
     drop_packets_with(&mut run, payload.into());
@@ -238,6 +250,8 @@ fn retry_is_no_record_if_the_roster_changes_after_its_lost_original_is_delivered
     let slot = Slot { sender: MemberId(0), seq: Seq::new(1, 1, 0) };
     let original = deliver_text(&mut run, slot, None, timestamp_micros - 10_000_000, "closed");
     assert!(run.find_delivery(0, original.id).is_some(), "precondition: the sender has delivered the original");
+    let is_retained = run.simulation.get_reader(0).find_by_id(original.id).unwrap().is_some();
+    assert_eq!(is_retained, !is_original_pruned, "precondition: the sender retains the original");
     assert_eq!(run.simulation.get_engine(0).list_pending().len(), 2, "precondition: the retry is pending");
     run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
     run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
@@ -247,6 +261,7 @@ fn retry_is_no_record_if_the_roster_changes_after_its_lost_original_is_delivered
     assert_eq!(run.simulation.get_engine(0).list_pending(), []);
     for node in 0..10 {
         let records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
+        let records = records.filter(|delivery| delivery.header.slot().sender == slot.sender);
         let is_update = Vec::from_iter(records.map(|delivery| delivery.header.key_hash() == content.key_hash));
         assert_eq!(is_update, [true, false], "node {node}");
     }

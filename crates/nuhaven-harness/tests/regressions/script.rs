@@ -55,6 +55,15 @@ impl Script {
         self.publications.len() as u32 - 1
     }
 
+    /// Limits `pruning_nodes` to 16 MiB, and makes nodes 2 to 9 publish about that much within 2.4 s from `at_ms`.
+    pub fn prune_with_traffic(&mut self, at_ms: u64, pruning_nodes: &[usize]) {
+        self.options.retention_bytes_by_node.extend(pruning_nodes.iter().map(|&node| (node, 16 << 20)));
+        for index in 0..240 {
+            let publication = self.add_publication(at_ms + 10 * index, 2 + index as usize % 8, &[]);
+            self.publications[publication as usize].size = 65_000;
+        }
+    }
+
     /// Applies to the publications that exist.
     pub fn set_payload_size(&mut self, size: u32) {
         self.publications.iter_mut().for_each(|publication| publication.size = size);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::Action;
+use nuhaven_proto::types::MessageId;
 
 use crate::script::{Run, Script, TOTALITY_MS};
 
@@ -77,12 +78,21 @@ fn strand_conversation(
     revoked_nodes: Range<usize>,
     later: &[(u64, usize, &[u32])],
 ) -> Run {
+    let mut script = create_conversation(count, has_links);
+    later.iter().for_each(|&(at_ms, node, links)| _ = script.add_publication(at_ms, node, links));
+    run_until_stranded(&script, count, revoked_nodes)
+}
+
+fn create_conversation(count: u32, has_links: bool) -> Script {
     let mut script = Script::new(30);
     for index in 0..count {
         let links = Vec::from_iter(index.checked_sub(1).filter(|_| has_links));
         script.add_publication(1000 * u64::from(index), [REPLYING, CITED][index as usize % 2], &links);
     }
-    later.iter().for_each(|&(at_ms, node, links)| _ = script.add_publication(at_ms, node, links));
+    script
+}
+
+fn run_until_stranded(script: &Script, count: u32, revoked_nodes: Range<usize>) -> Run {
     let mut run = script.start_run();
     run.apply_operations(&[Partition], &Vec::from_iter(2..10));
     run.run_until(1000 * u64::from(count + 2));
@@ -99,6 +109,11 @@ fn run_until_copies_spread(run: &mut Run) {
         assert!(run.get_time_ms() < 300_000, "precondition: the first copies spread");
         run.run_for(100);
     }
+}
+
+fn change_roster(run: &mut Run) {
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: LACKING });
 }
 
 /// Asserts that nodes 0 to 9 have publications 0 to `end - 1` in order, and none marked `late`.
@@ -145,10 +160,7 @@ fn stranded_conversation_keeps_its_order_across_a_fault_between_two_copies() {
         |run| run.apply_operations(&[Kill, Restart], &[REPLYING]),
         |run| run.apply_operations(&[Kill, Restart], &Vec::from_iter(0..10)),
         |run| run.apply_operations(&[Wipe, Restart], &[LACKING]),
-        |run| {
-            run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
-            run.simulation.apply_action(&Action::ApplyRoster { node: LACKING });
-        },
+        change_roster,
         |run| {
             run.apply_operations(&[Partition], &[CITED]);
             run.run_for(TOTALITY_MS);
@@ -173,4 +185,82 @@ fn stranded_conversation_keeps_its_order_if_its_holders_return_between_two_copie
     let original = run.get_publication(REPLYING, 29).header.id();
     assert!(run.find_delivery(LACKING, original).is_some(), "precondition: the originals spread");
     assert_conversation(&run, 30);
+}
+
+const PRUNED_REPLY_COUNT: u32 = 44;
+
+fn list_replies(run: &Run, node: usize) -> Vec<u32> {
+    run.list_publications(node).into_iter().filter(|&index| index < PRUNED_REPLY_COUNT).collect()
+}
+
+fn is_retained(run: &mut Run, node: usize, id: MessageId) -> bool {
+    run.simulation.get_reader(node).find_by_id(id).unwrap().is_some()
+}
+
+/// Returns when the other members' traffic has made both senders prune the originals of a stranded conversation.
+fn run_until_originals_are_pruned() -> Run {
+    let mut script = create_conversation(PRUNED_REPLY_COUNT, true);
+    script.prune_with_traffic(90_000, &[REPLYING, CITED]);
+    let mut run = run_until_stranded(&script, PRUNED_REPLY_COUNT, 10..30);
+    let last_id = run.get_publication(CITED, PRUNED_REPLY_COUNT - 1).header.id();
+    while is_retained(&mut run, REPLYING, last_id) || is_retained(&mut run, CITED, last_id) {
+        assert!(run.get_time_ms() < 300_000, "precondition: the senders prune the originals");
+        run.run_for(100);
+    }
+    run
+}
+
+/// `apply_fault` runs once the traffic has ended, while the last copies are pending.
+fn check_conversation_after_pruning(apply_fault: fn(&mut Run)) {
+    let mut run = run_until_originals_are_pruned();
+    run.run_for(TOTALITY_MS);
+    let spread_count = list_replies(&run, LACKING).len();
+    assert!((1..40).contains(&spread_count), "precondition: copies are pending, but spread_count is {spread_count}");
+    apply_fault(&mut run);
+    run.run_for(180_000);
+    for node in 0..10 {
+        assert_eq!(list_replies(&run, node), Vec::from_iter(0..PRUNED_REPLY_COUNT), "node {node}");
+    }
+}
+
+#[test]
+fn pending_copies_spread_after_their_originals_are_pruned() {
+    check_conversation_after_pruning(|_| {});
+}
+
+#[test]
+fn pending_copies_of_pruned_originals_survive_a_restart() {
+    check_conversation_after_pruning(|run| run.apply_operations(&[Kill, Restart], &[REPLYING, CITED]));
+}
+
+#[test]
+fn pending_copies_of_pruned_originals_survive_a_roster_change() {
+    check_conversation_after_pruning(change_roster);
+}
+
+#[test]
+#[should_panic(expected = "known issue R40")]
+fn known_issue_r40_stranded_reply_cannot_cite_a_pruned_copy() {
+    let mut run = run_until_originals_are_pruned();
+    run.apply_operations(&[Kill, Restart], &[REPLYING, CITED]);
+    run.run_for(180_000);
+    let replies = list_replies(&run, LACKING);
+    let last_index = *replies.last().expect("precondition: the first copies spread");
+    let copy_id = run.get_publication(LACKING, last_index).header.id();
+    let next_sender = [CITED, REPLYING][last_index as usize % 2];
+    let is_complete = replies.len() == PRUNED_REPLY_COUNT as usize;
+    assert!(is_complete || !is_retained(&mut run, next_sender, copy_id), "precondition: the cited copy is pruned");
+    assert!(is_complete, "known issue R40");
+}
+
+#[test]
+#[should_panic(expected = "known issue R41")]
+fn known_issue_r41_stranded_conversation_exhausts_the_echo_window() {
+    let mut run = strand_conversation(44, true, 10..30, &[(600_000, LACKING, &[]), (600_000, REPLYING, &[])]);
+    run.run_until(590_000);
+    assert_conversation(&run, 44);
+    run.apply_operations(&[Kill], &[7, 8, 9]);
+    run.run_until(660_000);
+    assert!(run.list_publications(LACKING).contains(&44), "precondition: another member's update is delivered");
+    assert!(run.list_publications(LACKING).contains(&45), "known issue R41");
 }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::durability::Log;
 use crate::engine::{PublishState, Published};
-use crate::history::is_signed_again;
+use crate::history::{is_same_request_time, is_signed_again};
 use crate::message::{Content, Header, Message};
 use crate::storage::{FailureCause, Origin, Record};
 use crate::types::{MessageId, MessageRef, Seq, Slot};
@@ -284,14 +284,10 @@ impl Publisher {
             if needs_copy && let Err(cause) = &content {
                 tracing::error!(id = %saved.reference.id, %cause, "cannot sign a saved update again; members may lack it");
             }
-            let content =
-                content.ok().filter(|_| needs_copy && slot.index() >= context.log.storage.get_retention_floor(slot));
+            let content = content.ok().filter(|_| needs_copy && can_copy_saved(context, header, saved.reference));
             return Ok(Some(content.map_or(saved, |content| self.sign_copy(context, content, orphan))));
         }
-        // After a restore, a later incarnation may have delivered a copy, followed by newer updates.
-        let mut later_chains =
-            broadcast.frontier().chains_of(self.member_id).filter(|chain| chain.last.chain() > header.slot());
-        if later_chains.any(|chain| context.log.storage.get_retention_floor(chain.last) > 0) {
+        if has_pruned_later_chain(context, header) {
             return Err(FailureCause::UnknownOutcome);
         }
         let restored = content
@@ -341,6 +337,28 @@ impl Publisher {
                 .prev()
                 .is_none_or(|prev| self.outbox.find_by_id(prev.id).is_some() || is_prev_usable(context, pending, prev))
     }
+}
+
+/// Returns whether the saved update in `header` may get another copy. If its first delivery `saved` is pruned, `header`
+/// may be the only message left with the update, and the saved key must show that it is no retry.
+fn can_copy_saved(context: &mut Context<'_>, header: &Header, saved: MessageRef) -> bool {
+    if saved.slot.index() >= context.log.storage.get_retention_floor(saved.slot) {
+        return true;
+    }
+    let is_same_request = context.log.storage.find_saved_key(header.key_hash(), true).is_some_and(|key| {
+        key.timestamp_micros.map_or(key.is_from_client && key.reference == saved, |micros| {
+            is_same_request_time(micros, header.timestamp_micros())
+        })
+    });
+    is_same_request && !has_pruned_later_chain(context, header)
+}
+
+/// Returns whether a delivered incarnation above `header` has pruned messages. After a restore, they may include a copy
+/// of `header`, followed by newer updates.
+fn has_pruned_later_chain(context: &mut Context<'_>, header: &Header) -> bool {
+    let chains = context.broadcast.frontier().chains_of(header.slot().sender);
+    let mut later_chains = chains.filter(|chain| chain.last.chain() > header.slot());
+    later_chains.any(|chain| context.log.storage.get_retention_floor(chain.last) > 0)
 }
 
 /// Returns whether `header` and the delivered `saved`, which carry one update, stem from different requests.
