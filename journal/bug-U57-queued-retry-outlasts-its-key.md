@@ -15,5 +15,8 @@ Another tester found that the queued retry of a reply which cites an `outbox_id`
 
 **Test.** `queued_retry_is_not_sent_after_a_recovery_that_outlasts_its_fetched_key` read `key_reused` before both fixes. `queued_retry_does_not_fail_after_a_restart_in_a_recovery_that_exceeds_the_age_limit` was the expected failure of U47.
 
+**A regression.** A tester of this fix (model-labelled) saw an idle log grow by 30 KiB/s: each comparison with a restored, undelivered message recorded the request again.
+That now happens once (`queued_retry_of_a_restored_reply_is_recorded_once`).
+
 **Cost.** Up to 640 key lookups per second while updates wait. A full queue of 4,096 takes at least 6.4 s per round, and the key in memory covers an age limit that passes first.
 The `outbox_id` of a removed retry gets 404 once the original is pruned, like that of any saved update.

@@ -2,11 +2,11 @@
 
 use nuhaven_client::types::{MessageState, Outbox, Receipt};
 use nuhaven_proto::message::Message;
-use nuhaven_proto::storage::Record;
+use nuhaven_proto::storage::{Origin, Record};
 use reqwest::Method;
 
 use crate::aliases::{create_copy, create_plain};
-use crate::history::{Incarnation, append_records, get_id, write_deliveries};
+use crate::history::{Incarnation, append_records, find_bytes, get_id, write_deliveries};
 use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_request, get_entry, read_texts};
 
@@ -178,4 +178,25 @@ fn retry_after_a_disk_loss_that_cites_a_pruned_alias_returns_its_update() {
     prune_message(node, &get_id(&alias));
     node.get(&format!("/v1/messages/{}", get_id(&reply))).expect_status(200);
     assert_eq!(publish_reply(node, &get_id(&alias)), get_id(&reply));
+}
+
+#[test]
+fn queued_retry_of_a_restored_reply_is_recorded_once() {
+    let mut network = create_network();
+    let mut incarnation = create_recent_incarnation(&network, 1);
+    let closed = incarnation.sign_text("closed");
+    let reply = incarnation.sign_reply("detour", &[&closed]);
+    let node = &mut network.nodes[0];
+    for message in [&closed, &reply] {
+        append_records(node, [Record::Origin(message.header().reference(), Origin::Peer), Record::Message(message)]);
+    }
+    node.start();
+    let queued: Receipt = create_request(node, "detour", &format!("link={}", get_id(&closed))).expect_json(202);
+    assert_eq!(queued.state, MessageState::Queued);
+    // The signer polls every 100 ms. A late poll only checks less.
+    let counts = [(); 2].map(|()| {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        find_bytes(node, &reply.header().id().0).len()
+    });
+    assert_eq!(counts[0], counts[1]);
 }

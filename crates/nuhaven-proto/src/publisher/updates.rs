@@ -54,7 +54,12 @@ impl Publisher {
         let later_use = self.find_later_use(log, content_key, content.compute_unlinked_digest(), timestamp_micros);
         let candidates = [saved, later_use.filter(|saved| is_current(log, saved)), pending];
         let copy = select_copy(content_key, candidates);
-        copy.iter().for_each(|copy| self.save_request(log, content, copy.reference));
+        if let Some((copy, request_digest)) = copy.zip(content.request_digest)
+            // A queued retry is compared at every poll until its restored message is delivered.
+            && (copy.state != PublishState::Restored || !requests::has_request(log, request_digest, copy.reference))
+        {
+            self.save_request(log, content, copy.reference);
+        }
         match copy.or_else(|| select_requested_copy(log, content.request_digest?, candidates)) {
             Some(copy) => Ok(Some(copy)),
             // A retry replaces a failed update, whoever else has used its key.
