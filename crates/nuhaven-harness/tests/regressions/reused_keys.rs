@@ -3,7 +3,7 @@
 use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::{PublishError, PublishState};
-use nuhaven_proto::message::{Content, Draft};
+use nuhaven_proto::message::{Content, Draft, Message};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot};
 
 use crate::script::{Run, Script, TOTALITY_MS};
@@ -89,6 +89,90 @@ fn retry_of_a_lost_use_is_an_alias_and_a_later_equal_update_is_a_record() {
     let copy = deliver_text(&mut run, create_slot(3, 0), Some(retry), retry_micros, "closed");
     deliver_text(&mut run, create_slot(3, 1), Some(copy), to_micros(4), "closed");
     assert_eq!(list_originals(&run), [None, None, Some(lost.id), Some(lost.id), None]);
+}
+
+/// Delivers "closed" in `slot` without `prev`. Node 0 delivers the messages `delayed` after it, and the others before it.
+fn deliver_before_delayed(run: &mut Run, delayed: &[Message], slot: Slot, timestamp_micros: u64) -> MessageRef {
+    let signatures = Vec::from_iter(delayed.iter().map(|message| message.header().signature()));
+    run.simulation.set_packet_filter(Some(Box::new(move |packet| {
+        packet.receiver != MemberId(0)
+            || signatures.iter().all(|signature| memchr::memmem::find(&packet.bytes, signature).is_none())
+    })));
+    for message in delayed {
+        run.send_message(message);
+        run.run_for(TOTALITY_MS);
+    }
+    let reference = deliver_text(run, slot, None, timestamp_micros, "closed");
+    run.simulation.set_packet_filter(None);
+    run.run_for(4 * TOTALITY_MS);
+    reference
+}
+
+/// Returns a run in which node 0 has delivered a copy in incarnation 3, and then its original in incarnation 1 and a
+/// successor in incarnation 2. Also returns those two.
+fn deliver_copy_before_original() -> (Run, [MessageRef; 2]) {
+    let mut run = start_run();
+    let (federation, key) = (run.simulation.roster().roster().federation, run.simulation.scenario().derive_key(SENDER));
+    let sign_text = |slot, prev, text: &'static str| {
+        let content = Content { key_hash: KeyHash::from_key(b"route-9"), payload: text.into(), ..Content::default() };
+        Draft { federation, slot, prev, content, ..Draft::default() }.sign(&key).unwrap()
+    };
+    let original = sign_text(create_slot(1, 0), None, "closed");
+    let successor = sign_text(create_slot(2, 0), Some(original.header().reference()), "open");
+    let delayed = [original, successor];
+    let copy = deliver_before_delayed(&mut run, &delayed, create_slot(3, 0), 0);
+    assert_eq!(list_originals(&run), [None, Some(copy.id), None], "precondition: node 0 delivers the copy first");
+    (run, delayed.map(|message| message.header().reference()))
+}
+
+fn is_record(run: &Run, node: usize, reference: MessageRef) -> bool {
+    run.find_delivery(node, reference.id).expect("precondition: it is delivered").notes.duplicate_of.is_none()
+}
+
+#[test]
+fn equal_update_that_descends_from_an_alias_below_the_first_copy_is_a_record() {
+    for prev_index in 0..2 {
+        let (mut run, delayed) = deliver_copy_before_original();
+        let update = deliver_text(&mut run, create_slot(4, 0), Some(delayed[prev_index]), to_micros(2), "closed");
+        let copy = deliver_text(&mut run, create_slot(5, 0), Some(update), to_micros(2), "closed");
+        for node in 0..SENDER {
+            let are_records = [update, copy].map(|reference| is_record(&run, node, reference));
+            assert_eq!(are_records, [true, false], "node {node}, prev_index {prev_index}");
+        }
+    }
+}
+
+/// The copy descends from the alias, and the retry bypasses every earlier message.
+#[test]
+fn copy_and_retry_are_aliases_at_a_node_with_an_alias_below_the_first_copy() {
+    let (mut run, [_, successor]) = deliver_copy_before_original();
+    let copy = deliver_text(&mut run, create_slot(4, 0), Some(successor), 0, "closed");
+    let retry = deliver_text(&mut run, create_slot(5, 0), None, 60_000_000, "closed");
+    for node in 0..SENDER {
+        assert_eq!([copy, retry].map(|reference| is_record(&run, node, reference)), [false; 2], "node {node}");
+    }
+}
+
+/// Incarnation 2 bypasses the original, and only incarnation 3 has its copy.
+#[test]
+fn equal_update_that_descends_from_an_alias_two_incarnations_above_the_first_copy_is_a_record() {
+    let mut run = start_run();
+    let original = deliver_text(&mut run, create_slot(1, 0), None, 0, "closed");
+    let other = deliver_text(&mut run, create_slot(2, 0), None, 0, "open");
+    let copy = deliver_text(&mut run, create_slot(3, 0), Some(other), 0, "closed");
+    deliver_text(&mut run, create_slot(4, 0), Some(copy), to_micros(2), "closed");
+    assert_eq!(list_originals(&run), [None, None, Some(original.id), None]);
+}
+
+/// Two copies of one roster version bypass the original and each other. The new update descends from the second.
+#[test]
+#[should_panic(expected = "known issue U65")]
+fn known_issue_u65_equal_update_that_descends_from_an_unindexed_alias_is_hidden() {
+    let mut run = start_run();
+    let copies = [1, 2, 3].map(|number| deliver_text(&mut run, create_slot(number, 0), None, 0, "closed"));
+    assert_eq!(list_originals(&run), [None, Some(copies[0].id), Some(copies[0].id)], "precondition: two are aliases");
+    let update = deliver_text(&mut run, create_slot(4, 0), Some(copies[2]), to_micros(2), "closed");
+    assert!(is_record(&run, 0, update), "known issue U65");
 }
 
 /// Node 0 prunes an update with `first_micros`. An equal one with `second_micros` descends from it in a later incarnation.
@@ -353,6 +437,33 @@ fn retry_is_no_record_if_the_roster_changes_after_an_earlier_retry_is_delivered(
     for node in 0..10 {
         let records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
         assert_eq!(Vec::from_iter(records.map(|delivery| delivery.header.reference())), [first, second], "node {node}");
+    }
+}
+
+/// The injected messages stand for an update, its copy and a successor of that copy, which node 0 lost with its disk.
+#[test]
+fn retry_is_no_record_if_the_new_chain_descends_from_an_alias_of_its_original() {
+    let mut run = Script::new(10).start_run();
+    run.run_until(1000);
+    let content = Content { key_hash: KeyHash::from_key(b"route-9"), payload: "closed".into(), ..Content::default() };
+    let engine = run.simulation.get_engine(0);
+    engine.publish_written_at(Default::default(), content.clone(), 10_000_000).unwrap();
+    let signature = engine.list_pending()[0].signature();
+    drop_packets_with(&mut run, signature.into());
+    let original = run.inject_message(0, 1, content.clone());
+    run.run_for(300);
+    let copy = run.inject_message(0, INCARNATION_STEP, content);
+    let successor = run.inject_successor(copy, Content { payload: "other".into(), ..Content::default() });
+    run.run_for(500);
+    assert_eq!(list_originals(&run), [None, Some(original.id), None], "precondition: the copy is an alias");
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+    run.run_for(4 * TOTALITY_MS);
+    assert_eq!(run.simulation.get_engine(0).list_pending(), []);
+    for node in 0..10 {
+        let records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
+        let references = Vec::from_iter(records.map(|delivery| delivery.header.reference()));
+        assert_eq!(references, [original, successor], "node {node}");
     }
 }
 

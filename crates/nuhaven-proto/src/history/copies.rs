@@ -5,7 +5,7 @@
 //! | The later message | It is |
 //! |---|---|
 //! | Has the same `timestamp` | A copy: the sender has signed the update again |
-//! | Otherwise descends from the earlier one through `prev` | New: the sender had the earlier one, so its key had expired |
+//! | Otherwise descends from the earlier one, or from an alias of it, through `prev` | New: the sender had the earlier one, so its key had expired |
 //! | Otherwise | A copy, within the age limit: the sender had lost the earlier one, and a client has retried it |
 //!
 //! This node's age limit need not be the sender's, so it does not apply if the earlier message is delivered second.
@@ -123,39 +123,72 @@ impl LogHistory<'_> {
         if get_offset_micros(header, other) > self.storage.get_max_age_micros() {
             return Poll::Ready(false);
         }
-        let (ancestor, prev) = ready!(self.poll_lowest_ancestor(header, other_slot.chain()));
-        if prev >= Some(other_slot) {
+        if ready!(self.poll_ancestor_up_to(header, other_slot.chain())) >= Some(other_slot) {
             return Poll::Ready(false);
         }
-        // An incarnation that bypasses `other` may have an alias of it.
-        let alias = ready!(self.poll_key(slot.sender, derive_alias_key(other.id(), ancestor.seq.roster_version())));
-        let Some(alias) = alias.filter(|alias| (ancestor.chain()..=ancestor).contains(&alias.slot)) else {
-            return Poll::Ready(true);
-        };
+        let Some(alias) = ready!(self.poll_ancestor_alias(header, other)) else { return Poll::Ready(true) };
         self.poll_repaired_header(alias).map(|alias| alias.is_some_and(|alias| is_signed_again(header, &alias)))
     }
 
-    /// Follows `prev` from `header` to its last ancestor in the lowest incarnation above `chain`, as far as the log
-    /// retains them. Returns that slot, and the `prev` of its incarnation.
-    fn poll_lowest_ancestor(&mut self, header: &Header, chain: Slot) -> Poll<(Slot, Option<Slot>)> {
+    /// Follows `prev` from `header` to its last ancestor in the incarnation `chain` or a lower one, as far as the log
+    /// retains them.
+    fn poll_ancestor_up_to(&mut self, header: &Header, chain: Slot) -> Poll<Option<Slot>> {
         // The results of a long search would expire before its end.
         let search = (header.slot().chain(), chain);
         let mut reached = self.lookups.ancestors.iter().find_map(|ancestors| ancestors.get(&search)).copied();
         loop {
             self.lookups.ancestors[0].extend(reached.map(|slot| (search, slot)));
-            let ancestor = reached.unwrap_or(header.slot());
-            let prev = if ancestor.chain() == header.slot() {
-                header.prev()
-            } else if let Some(first) = ready!(self.poll_reference(chain.sender, Lookup::Id(ancestor.chain()))) {
-                ready!(self.poll_repaired_header(first)).and_then(|first| first.prev())
-            } else {
-                None
-            };
-            match prev.map(|prev| prev.slot) {
+            match ready!(self.poll_chain_prev(header, reached.unwrap_or(header.slot()))) {
                 Some(prev) if prev.chain() > chain => reached = Some(prev),
-                prev => return Poll::Ready((ancestor, prev)),
+                prev => return Poll::Ready(prev),
             }
         }
+    }
+
+    /// Returns the nearest indexed alias of `other` that `header` descends from. An alias is delivered after `other`, and
+    /// so is no ancestor of it. The search therefore ends in the first incarnation that both descend from.
+    fn poll_ancestor_alias(&mut self, header: &Header, other: &Header) -> Poll<Option<MessageRef>> {
+        // The stored progress excludes the incarnation of `header`, whose earlier slots may still be undelivered.
+        if let Some(alias) = ready!(self.poll_alias_in_chain(other, header.slot())) {
+            return Poll::Ready(Some(alias));
+        }
+        let search = (header.slot().chain(), other.slot());
+        let stored = self.lookups.alias_searches.iter().find_map(|searches| searches.get(&search)).copied();
+        let [mut ancestor, mut other_ancestor] = match stored {
+            Some(ancestors) => ancestors,
+            None => [ready!(self.poll_chain_prev(header, header.slot())), Some(other.slot())],
+        };
+        while let Some(slot) = ancestor {
+            self.lookups.alias_searches[0].insert(search, [ancestor, other_ancestor]);
+            if let Some(other_slot) = other_ancestor.filter(|other_slot| other_slot.chain() > slot.chain()) {
+                other_ancestor = ready!(self.poll_chain_prev(other, other_slot));
+                continue;
+            }
+            let alias = ready!(self.poll_alias_in_chain(other, slot));
+            if alias.is_some() || other_ancestor.is_some_and(|other_slot| other_slot.chain() == slot.chain()) {
+                return Poll::Ready(alias);
+            }
+            ancestor = ready!(self.poll_chain_prev(header, slot));
+        }
+        Poll::Ready(None)
+    }
+
+    /// Returns the indexed alias of `original` in the incarnation of `last`, if it is not above `last`.
+    fn poll_alias_in_chain(&mut self, original: &Header, last: Slot) -> Poll<Option<MessageRef>> {
+        self.poll_key(last.sender, derive_alias_key(original.id(), last.seq.roster_version()))
+            .map(|alias| alias.filter(|alias| (last.chain()..=last).contains(&alias.slot)))
+    }
+
+    /// Returns the `prev` of the incarnation of `slot`, if its first message is `header` or the log retains it.
+    fn poll_chain_prev(&mut self, header: &Header, slot: Slot) -> Poll<Option<Slot>> {
+        let prev = if slot.chain() == header.slot() {
+            header.prev()
+        } else if let Some(first) = ready!(self.poll_reference(slot.sender, Lookup::Id(slot.chain()))) {
+            ready!(self.poll_repaired_header(first)).and_then(|first| first.prev())
+        } else {
+            None
+        };
+        Poll::Ready(prev.map(|prev| prev.slot))
     }
 
     fn poll_pruned_original(&mut self, header: &Header) -> Poll<Option<MessageRef>> {

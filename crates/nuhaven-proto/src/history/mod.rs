@@ -57,6 +57,8 @@ enum Outcome {
     Header(Option<Header>),
 }
 
+type AncestorPair = [Option<Slot>; 2];
+
 /// The background lookups of [`LogHistory`]. Results are kept for one or two calls of [`Self::expire_results`].
 #[derive(Default)]
 pub struct Lookups {
@@ -66,6 +68,8 @@ pub struct Lookups {
     key_positions: [BTreeMap<(MemberId, KeyHash), u64>; 2],
     /// For a message and an earlier incarnation, the furthest ancestor above that incarnation that a search has reached.
     ancestors: [BTreeMap<(Slot, Slot), Slot>; 2],
+    /// For an incarnation and a message that it bypasses, the ancestor of each that the search for an alias has reached.
+    alias_searches: [BTreeMap<(Slot, Slot), AncestorPair>; 2],
     /// For an incarnation and a newer one, the index below which the newer one has no update that makes the first `late`.
     compared_ends: [BTreeMap<(Slot, Slot), u32>; 2],
     /// The lookups in which a read has failed since the last [`Self::take_awaiting_repair`].
@@ -101,6 +105,7 @@ impl Lookups {
         self.results[1] = std::mem::take(&mut self.results[0]);
         self.key_positions[1] = std::mem::take(&mut self.key_positions[0]);
         self.ancestors[1] = std::mem::take(&mut self.ancestors[0]);
+        self.alias_searches[1] = std::mem::take(&mut self.alias_searches[0]);
         self.compared_ends[1] = std::mem::take(&mut self.compared_ends[0]);
     }
 }

@@ -265,14 +265,17 @@ impl Publisher {
         if let Some(saved) = saved_copy {
             // If the new chain does not descend from the saved message, only a copy keeps the order of the updates.
             // Once it has a copy, a node with a gap before that copy needs every later update in it too.
-            // A retry is no later update, and nodes would take a copy of it that descends from `saved` for a new one.
+            // A retry is no later update, and nodes would take a copy of it that descends from `saved` or an alias for a new one.
             let slot = saved.reference.slot;
             let is_bypassed = slot < header.slot() && !broadcast.frontier().precedes_latest_chain(slot);
             let needs_copy = if stranded.is_above_fork(slot) {
                 true
             } else if is_retry(context.log, header, saved.reference) {
                 // The new chain need not continue the latest delivered one.
-                is_bypassed && !next_ancestors.get_or_insert_with(|| self.read_next_ancestors(context)).contains(slot)
+                is_bypassed
+                    && (next_ancestors.get_or_insert_with(|| self.read_next_ancestors(context)))
+                        .find_copy(context.log.storage.as_mut(), saved.reference)
+                        .is_none()
             } else {
                 is_bypassed || self.signer.tail.is_some()
             };

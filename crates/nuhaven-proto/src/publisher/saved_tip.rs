@@ -249,7 +249,7 @@ impl Ancestors {
     }
 
     /// Returns `first`, the first delivery of an update, or an alias of it, if one of the slots has that message.
-    fn find_copy(&self, storage: &mut dyn Storage, first: MessageRef) -> Option<MessageRef> {
+    pub(super) fn find_copy(&self, storage: &mut dyn Storage, first: MessageRef) -> Option<MessageRef> {
         if self.contains(first.slot) {
             return Some(first);
         }
