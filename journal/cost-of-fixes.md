@@ -62,3 +62,14 @@ In each of two runs of about 88,000 updates, nothing was lost, repeated, reorder
 | 1 to 40 ms of delay | 30 to 95 | 264, 348 | 1,214, 1,349 |
 
 One rotation had a p99 of 2.2 s, and one new member needed 5.9 s for 53,000 messages.
+
+## The message path in 0.6.0
+
+The command and method of 0.3.0. Every run delivered all 19,983 messages everywhere without a violation.
+
+| Commit | CPU per delivery, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| c2e6028 (0.2.0) | 99.3, 90.3, 85.0 | 732, 751, 717 | 2,482, 3,234, 2,099 |
+| 5327089 | 90.3, 95.2, 92.4 | 728, 716, 747 | 1,953, 3,182, 1,858 |
+
+The ranges overlap, so three runs show neither a cost nor a gain. No format or wire version changes. Each bug's entry names its other costs, most of them by reasoning.
