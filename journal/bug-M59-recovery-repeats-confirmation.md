@@ -11,4 +11,5 @@ for two more queries, and the liar's hints were fetched once more.
 **Not fixed.** No attempt was built. Releasing a target for good would remove the second wait. But the second check also catches a message that becomes available during the recovery, and without it
 the node would be `ready`, and sign, with less history. A delay of 0.4 s in one of 10,000 schedules did not justify that risk. Voting during the second wait would use the relaxed echo rules of a search.
 
-**Test.** `known_issue_m59_recovery_awaits_an_unconfirmed_target_again` shows the repeated wait, but not its duration.
+**Test.** `known_issue_m59_recovery_awaits_an_unconfirmed_target_again` runs one engine against scripted voters, which claim two deliveries and confirm neither.
+Its recovery takes 1.8 s, and 5.5 s if votes decide the first message while it fetches a hint.

@@ -20,3 +20,7 @@ exceed the limit by 0.5 MB. Keeping part of a segment would need its deliveries 
 **A failed attempt.** The size limit no longer pruned the last segment with deliveries if that was over twice the present segment size. The test then kept 241 of 990 deliveries, but in 8.5 MB with a limit of 4 MiB,
 which defeats the remedy for a full disk. The next delivery pruned them all anyway, and `a_burst_beyond_max_bytes_is_readable_by_a_follower_that_has_read_nothing` failed. It was dropped.
 Files are deleted whole, so a log that keeps a delivery of a file larger than the limit exceeds the limit. A fix needs a record that prunes part of a segment, and a way to free part of a file: a new log format, which was not built.
+
+**Six segments are not always enough.** Another tester (model-labelled) lowered 48 MiB to 18, which is six of the old segments, and kept nothing. That data was not traced.
+On an in-memory disk, the same change kept part of the history in all 36 cases with up to 3 MB of undelivered messages, and nothing in 5 of 12 with 5 MB, which retention cannot remove.
+`known_issue_n27_limit_of_six_old_segments_prunes_every_delivery_beside_undelivered_messages` is one of those.

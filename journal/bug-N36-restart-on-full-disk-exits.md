@@ -1,4 +1,4 @@
-# N36: A restart on a full disk exited instead of serving reads
+# N36 (partly open): A restart on a full disk exited instead of serving reads
 
 A tester of the storage layer saw it once, with exhausted inodes (model-labelled).
 
@@ -22,4 +22,12 @@ Serving reads without the missing index was rejected: lookups by id search only 
 
 ## Cost
 
-None. A start still needs space, and otherwise exits with the write error, if it must migrate the log, apply a lowered limit, or rebuild an index that was deleted or lost with the power.
+None.
+
+## Open
+
+A start still needs space, and otherwise exits with the write error, if it must migrate the log, or rebuild an index that was deleted or lost with the power.
+The docs said without that condition that such a directory opens and that a full disk serves reads. No fix was attempted.
+`known_issue_n36_start_that_migrates_the_log_fails_on_a_full_disk` and `known_issue_n36_start_that_rebuilds_an_index_fails_on_a_full_disk` show it.
+
+A start with a lowered limit writes too, but first releases `space.reserve`. In 80 starts with a new limit on an in-memory disk without a free byte, none failed, so that case has no test. Exhausted inodes were not tried.

@@ -28,6 +28,7 @@ So the member would have to deliver the question on the word of fewer than `feed
 
 What is left for an offline sender is to hold the later updates back for good. A hostile member could then block every sender that has replied to it, so the wait has a timeout.
 
-**Test.** `stranded_thread_of_two_senders_spreads_and_blocks_neither`; `known_issue_r19_saved_reply_to_a_revoked_sender_does_not_spread` for the open part.
+**Test.** `stranded_thread_of_two_senders_spreads_and_blocks_neither`; `known_issue_r19_saved_reply_to_a_revoked_sender_does_not_spread` and
+`known_issue_r19_saved_reply_does_not_spread_if_the_cited_sender_returns_after_the_timeout` for the open part.
 
 **Cost.** Each step of a thread takes a round of queries, up to 15 s, and its senders' new updates wait behind it.

@@ -16,3 +16,5 @@ and each attempt would reset the `key_mismatch` diagnosis. An initiation's MAC c
 **Tests.** `both_sides_report_a_fork_that_rotates_the_key_of_its_only_node`, which also ends the fork, and `key_of_an_equal_version_is_used_only_for_its_own_initiation_and_carries_no_message`.
 
 **Cost.** At most one more key exchange per failed handshake attempt. During such a fork the session is opened every few seconds, so the forked node no longer reports `key_mismatch`. On real processes, all five nodes reported `roster_fork` within 14 s, and at every reading for a minute.
+
+**Not covered.** Forks that add or revoke the node, or rotate a second key: [R42](bug-R42-forks-without-a-session-are-not-reported.md).

@@ -35,7 +35,8 @@ a node with a small limit marked an update `late` after an ordinary roster chang
 
 **Open.** The mark is still missing if the node has pruned the saved update, and has forgotten it or may have forgotten an alias. The latter includes a node that delivered the first retry after its original, and has pruned both.
 The log then cannot exclude an ordinary roster change. Setting the mark was tried, and fails `forgotten_aliases_cause_no_late_mark`. An exact answer needs an entry for each pruned delivery, which no size limit allows.
-`known_issue_r38_late_mark_is_missing_if_the_update_between_retries_is_forgotten` shows it.
+`known_issue_r38_late_mark_is_missing_if_the_update_between_retries_is_forgotten` shows it, and
+`known_issue_r38_next_update_skips_a_pruned_one_between_retries_if_an_original_is_pruned_too` shows the sender's next update.
 
 **Tests.** `lost_update_is_late_after_a_saved_one_between_retries`, `next_update_follows_a_pruned_one_between_retries` and `lost_updates_are_late_after_a_saved_one_among_many_retries` fail without the scan.
 `originals_are_delivered_unmarked_after_a_roster_change_with_many_copies` and `lost_updates_are_delivered_unmarked_after_many_retries` have 1,000 copies and slow reads. With the first attempt, both deliver nothing.

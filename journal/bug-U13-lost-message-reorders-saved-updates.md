@@ -29,6 +29,7 @@ Any rule therefore fails in one of them, and the second is the ordinary one. Aft
 That happens if it has continued from a lost message, as in the test above, or did not get L, as in [U5](bug-U5-recovering-node-guesses.md). A fix needs a second predecessor in the signed header, which every node and every verifying client would have to learn.
 
 **Tests.** `lost_message_with_a_higher_incarnation_does_not_separate_saved_updates`, `lost_message_does_not_separate_saved_updates_across_a_restart`, and
-`known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separates_saved_updates` for the open part.
+`known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separates_saved_updates` and
+`known_issue_u13_lost_message_separates_saved_updates_after_a_second_disk_loss` for the open part.
 
 **Cost.** The lost message stays a tip of its sender's history.

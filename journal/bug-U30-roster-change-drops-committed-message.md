@@ -33,8 +33,8 @@ On ten real processes, with an update that had commit votes but was not yet save
 
 | Case | Why |
 |---|---|
-| The sender's key has been rotated | The sender cannot tell its lost update from a thief's, so no copy is safe |
+| The sender's key has been rotated | The sender cannot tell its lost update from a thief's, so no copy is safe. `known_issue_u30_new_key_drops_the_copy_of_an_undecided_update` shows it |
 | The roster changes again before the copy has an honest commit vote | The copy is dropped like any message from a peer. Treating it as a client's was tried, and fails the guard of R5. `known_issue_u30_second_roster_change_drops_the_copy_of_an_undecided_update` shows it |
-| A restored backup holds the update as pending | It fails with `outcome_unknown`, as before |
+| A restored backup holds the update as pending | It fails with `outcome_unknown`, as before. This has no test: in the scripts tried, the sender signed a copy and kept the order, apparently because it did not detect the restore |
 
 **Cost.** One alias for each such update. No format changes.

@@ -1,9 +1,9 @@
 //! States in which a node must still request a message or a vote, or cast one, for the sake of totality.
 
-use nuhaven_proto::engine::Mode;
+use nuhaven_proto::engine::{Mode, NodeState};
 use nuhaven_proto::message::Message;
 use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
-use nuhaven_proto::wire::{Answer, Frame, Packet, Target};
+use nuhaven_proto::wire::{Answer, ChainVotes, Frame, Packet, Target};
 
 use crate::node::*;
 
@@ -106,4 +106,45 @@ fn follower_votes_for_a_queried_message_that_it_has_decided_and_cannot_deliver()
         _ => None,
     });
     assert!(votes.unwrap().contains(&(reply.header().reference(), Votes::READY | Votes::COMMIT)), "{votes:?}");
+}
+
+/// Returns the number of steps that a recovery takes if `feedback_threshold` voters claim the delivery of two messages and
+/// confirm neither. At `advance_step`, votes decide the first of them.
+fn count_recovery_steps(advance_step: Option<usize>) -> usize {
+    let (mut node, head) = Node::start_voting();
+    let [target, unknown_tip] = [0, 1].map(|payload| node.sign_message(Some(&head), payload));
+    node.push_message(&target);
+    node.send_ends(0..FEEDBACK_THRESHOLD + TAG_MARGIN, &unknown_tip, [2; 4]);
+    // The recovery pulls this voter's hint once no target is pending.
+    let hint = ChainVotes { tip: create_unknown_reference(2, 0).slot, ends: DELIVERED, is_current: true };
+    node.send_frame([FEEDBACK_THRESHOLD + TAG_MARGIN], &Frame { chains: vec![hint], ..Frame::default() }, &head);
+    node.send_frame(0.., &Frame::default(), &head);
+    let start = node.now.monotonic;
+    for step in 0..1000 {
+        if node.engine.state() == NodeState::Ready {
+            assert_eq!(node.run_steps(0), usize::from(advance_step.is_some()), "precondition: the delivery count");
+            return ((node.now.monotonic - start).as_millis() / STEP_TIME.as_millis()) as usize;
+        }
+        if advance_step == Some(step) {
+            send_explicit_votes(&mut node, 0.., &head, Votes::DELIVERED);
+        }
+        for (peer, packet) in std::mem::take(&mut node.sent_packets) {
+            if let Packet::Query(slots) = packet {
+                let answers = slots.into_iter().map(|slot| Answer { slot, votes: Vec::new(), floor: None });
+                node.send_control(peer, &Packet::Answers(answers.collect()));
+            }
+        }
+        node.run_steps(1);
+    }
+    panic!("precondition: the recovery ends with advance_step {advance_step:?}");
+}
+
+/// The decision arrives while the recovery pulls the hint, after it has stopped waiting for the unconfirmed messages.
+#[test]
+#[should_panic(expected = "known issue M59")]
+fn known_issue_m59_recovery_awaits_an_unconfirmed_target_again() {
+    let step_count = count_recovery_steps(None);
+    let repeated_step_count = count_recovery_steps(Some(step_count - 10));
+    // One query round of 400 ms is allowed for the decision.
+    assert!(repeated_step_count <= step_count + 20, "known issue M59: {repeated_step_count} steps, not {step_count}");
 }

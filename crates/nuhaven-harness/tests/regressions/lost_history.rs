@@ -1,6 +1,6 @@
 //! The order of a sender's saved updates across a disk loss.
 
-use nuhaven_harness::scenario::Operation::{Kill, Restart, Rollback, Snapshot, Wipe};
+use nuhaven_harness::scenario::Operation::{self, Kill, Restart, Rollback, Snapshot, Wipe};
 use nuhaven_harness::simulator::Action;
 use nuhaven_proto::engine::PublishState;
 use nuhaven_proto::message::{Content, Draft};
@@ -194,14 +194,15 @@ fn next_update_follows_a_saved_one_that_a_quorum_leaves_undecided() {
     );
 }
 
+fn rotate_key_and_wait(run: &mut Run) {
+    rotate_sender_key(run);
+    run.run_for(3 * TOTALITY_MS);
+}
+
 /// The sender cannot tell its lost update from one that was signed with a stolen key.
 #[test]
 fn new_key_does_not_sign_the_copy_of_an_undecided_update() {
-    let (run, _) = run_with_undecided_update(2000, HOLDER_TIMEOUT_MS + 30_000, true, |run| {
-        run.simulation.apply_action(&Action::RotateKey { node: SENDER });
-        run.simulation.apply_action(&Action::SpreadRoster);
-        run.run_for(3 * TOTALITY_MS);
-    });
+    let (run, _) = run_with_undecided_update(2000, HOLDER_TIMEOUT_MS + 30_000, true, rotate_key_and_wait);
     let version = run.simulation.roster().roster().version;
     let with_new_key = run.iter_deliveries(0).filter(|delivery| delivery.header.slot().seq.roster_version() == version);
     assert_eq!(Vec::from_iter(with_new_key.map(get_publication_index)), [Some(1)]);
@@ -216,6 +217,12 @@ fn known_issue_u30_second_roster_change_drops_the_copy_of_an_undecided_update() 
         run.run_for(TOTALITY_MS);
     });
     assert!(is_ordered, "known issue U30");
+}
+
+#[test]
+#[should_panic(expected = "known issue U30")]
+fn known_issue_u30_new_key_drops_the_copy_of_an_undecided_update() {
+    assert!(follows_overdue_update(rotate_key_and_wait), "known issue U30");
 }
 
 /// Nodes 0 to 4 of 7 deliver the first `saved_count` updates, between which [`SENDER`] restarts. Then it loses its disk, and
@@ -369,9 +376,9 @@ fn known_issue_u5_late_if_every_reachable_voter_denies_its_commit_vote() {
     assert!(!is_saved_update_overtaken(&[4, 8, 9], 2000), "known issue U5: the saved update is late");
 }
 
-#[test]
-#[should_panic(expected = "known issue U13")]
-fn known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separates_saved_updates() {
+/// A lost message of [`SENDER`] with a higher incarnation spreads after a saved update, and reaches the sender only after
+/// `operations`. Returns whether the next update follows the saved one.
+fn follows_saved_update_after_lost_message(operations: &[Operation]) -> bool {
     let mut script = Script::new(10);
     let [closed, open] = [0, 15_000].map(|at_ms| script.add_publication(at_ms, SENDER, &[]));
     let mut run = script.start_run();
@@ -381,13 +388,26 @@ fn known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separate
     let lost = run.inject_message(SENDER, saved.slot.seq.incarnation() + 72_000, Default::default());
     run.run_for(TOTALITY_MS);
     assert!(run.find_delivery(0, lost.id).is_some(), "precondition: the lost message is delivered");
-    run.apply_operations(&[Kill, Restart], &[SENDER]);
+    run.apply_operations(operations, &[SENDER]);
     run.set_reachability(|_, _| true);
     run.run_for(2 * TOTALITY_MS);
-    assert_eq!(run.get_publication(0, open).header.prev(), Some(saved), "known issue U13");
+    run.get_publication(0, open).header.prev() == Some(saved)
 }
 
-/// The restored log equals that of the preceding test, but saved updates have since followed the lost message.
+#[test]
+#[should_panic(expected = "known issue U13")]
+fn known_issue_u13_lost_message_that_reaches_its_sender_after_a_restart_separates_saved_updates() {
+    assert!(follows_saved_update_after_lost_message(&[Kill, Restart]), "known issue U13");
+}
+
+#[test]
+#[should_panic(expected = "known issue U13")]
+fn known_issue_u13_lost_message_separates_saved_updates_after_a_second_disk_loss() {
+    assert!(follows_saved_update_after_lost_message(&[]), "precondition: a running sender keeps the order");
+    assert!(follows_saved_update_after_lost_message(&[Wipe, Restart]), "known issue U13");
+}
+
+/// The restored log equals that of U13 after a restart, but saved updates have since followed the lost message.
 #[test]
 fn restored_backup_does_not_fork_below_the_successors_of_a_lost_message() {
     let mut script = Script::new(10);

@@ -62,6 +62,17 @@ fn reply_that_has_waited_for_the_timeout_delays_no_new_update() {
 }
 
 #[test]
+#[should_panic(expected = "known issue R19")]
+fn known_issue_r19_saved_reply_does_not_spread_if_the_cited_sender_returns_after_the_timeout() {
+    let mut run = strand_reply(Some(30_000));
+    run.run_until(HOLDER_TIMEOUT_MS + 120_000);
+    restart_cited_sender(&mut run);
+    let publications = run.list_publications(LACKING);
+    assert!(publications.contains(&0) && publications.contains(&2), "precondition: the other updates spread");
+    assert!(publications.contains(&1), "known issue R19");
+}
+
+#[test]
 #[should_panic(expected = "known issue R23")]
 fn known_issue_r23_stranded_reply_delays_an_unrelated_update() {
     let mut run = strand_reply(Some(30_000));

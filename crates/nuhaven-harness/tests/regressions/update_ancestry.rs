@@ -191,11 +191,16 @@ fn assert_next_update_follows_retries(retry_delay_ms: u64) {
 /// [`RETURNING`] receive the lost chain. Returns whether [`RETURNING`] marks update 3 `late`, and whether the sender's
 /// next update follows the last saved one.
 fn deliver_lost_chain_after_retries(saved_keys: &[u8], retry_delay_ms: u64) -> (bool, bool) {
+    deliver_lost_suffix_after_retries(0, saved_keys, retry_delay_ms)
+}
+
+/// Like [`deliver_lost_chain_after_retries`], but both nodes deliver the first `received_count` lost updates at once.
+fn deliver_lost_suffix_after_retries(received_count: usize, saved_keys: &[u8], retry_delay_ms: u64) -> (bool, bool) {
     let mut script = Script::new(NODE_COUNT).with_retention(60_000, &[0, 2, 3, 4, 5, 6, 7, 8, 9]);
     let publication = script.add_publication(130_000, SENDER, &[]);
     let mut run = script.start_run();
     let lost = sign_chain(&run, 100_000, None, &[1, 2, 3], 0);
-    let signatures = Vec::from_iter(lost.iter().map(|message| message.header().signature().to_vec()));
+    let signatures = Vec::from_iter(lost[received_count..].iter().map(|message| message.header().signature().to_vec()));
     run.simulation.set_packet_filter(Some(Box::new(move |packet| {
         ![SENDER, RETURNING].contains(&packet.receiver.index())
             || signatures.iter().all(|signature| memchr::memmem::find(&packet.bytes, signature).is_none())
@@ -234,6 +239,14 @@ fn next_update_follows_a_pruned_one_between_retries() {
     for saved_keys in [&[1, 9][..], &[1, 9, 2]] {
         assert!(deliver_lost_chain_after_retries(saved_keys, 4000).1, "saved_keys {saved_keys:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue R38")]
+fn known_issue_r38_next_update_skips_a_pruned_one_between_retries_if_an_original_is_pruned_too() {
+    let (is_late, follows_saved_update) = deliver_lost_suffix_after_retries(1, &[1, 9, 2], 4000);
+    assert!(is_late, "precondition: a node that retains the saved update marks the lost one");
+    assert!(follows_saved_update, "known issue R38");
 }
 
 #[test]

@@ -134,18 +134,6 @@ mod tests {
         assert!(recovery.list_own_tips().map(|(slot, _)| slot).eq(slots[2 * MAX_OWN_TIPS..].iter().copied()));
     }
 
-    /// A target stops being pending once a quorum has not confirmed its chain's head, and is pending again when that head advances.
-    #[test]
-    #[should_panic(expected = "known issue M59")]
-    fn known_issue_m59_recovery_awaits_an_unconfirmed_target_again() {
-        let mut recovery = Recovery::default();
-        let results = [true, false, true].map(|is_pending| {
-            recovery.poll_targets(Duration::ZERO, true, false, || vec![create_slot(1, 1, 1)], |_| is_pending)
-        });
-        assert_eq!(results[..2], [false, true], "precondition: phase 2 completes");
-        assert!(results[2], "known issue M59");
-    }
-
     #[test]
     fn liar_delays_the_recovery_by_two_attempts() {
         let (mut recovery, response_time) = (Recovery::default(), Duration::from_millis(100));

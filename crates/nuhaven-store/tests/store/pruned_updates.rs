@@ -103,6 +103,20 @@ fn known_issue_n27_limit_near_the_old_segment_size_prunes_every_delivery() {
     assert_ne!(reader.get_oldest_cursor().position(), 990, "known issue N27");
 }
 
+/// The new limit is six of the old segments, and the undelivered messages take less than a third of it.
+#[test]
+#[should_panic(expected = "known issue N27")]
+fn known_issue_n27_limit_of_six_old_segments_prunes_every_delivery_beside_undelivered_messages() {
+    let disk = MemoryFileSystem::default().with_sector_size(4096);
+    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: 48 << 20, ..Config::new(1) }).unwrap();
+    store.deliver_messages(&create_chain(0, 0..27_594, 1000));
+    create_chain(1, 0..250, 20_000).iter().for_each(|message| _ = store.commit_records(&[Record::Message(message)]));
+    drop(store);
+    let reader = TestStore::try_open(disk, Config { max_bytes: 18 << 20, ..Config::new(2) }).unwrap().reader;
+    assert_eq!(reader.get_end_cursor().position(), 27_594, "precondition: the deliveries are durable");
+    assert_ne!(reader.get_oldest_cursor().position(), 27_594, "known issue N27");
+}
+
 #[test]
 fn lowered_limit_prunes_no_delivery_for_the_updates_that_it_forgets() {
     let config = Config { max_bytes: 8 * MAX_BYTES, max_age: std::time::Duration::from_secs(60), ..Config::new(1) };

@@ -272,3 +272,26 @@ fn restart_serves_reads_at_whichever_write_the_disk_has_filled() {
         assert!(store.read_all_entries().unwrap().len() >= failed_index.unwrap());
     }
 }
+
+/// Asserts that `disk` opens with `config` and serves its records although it has no free byte.
+pub fn assert_start_on_full_disk(disk: &MemoryFileSystem, config: Config) {
+    let control = TestStore::try_open(disk.take_snapshot(), config.clone()).expect("precondition: a start with space");
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    match TestStore::try_open(disk.clone(), config) {
+        Ok(store) => assert_eq!(store.read_all_entries().unwrap(), control.read_all_entries().unwrap()),
+        Err(StoreError::Io(error)) if error.kind() == std::io::ErrorKind::StorageFull => {
+            panic!("known issue N36: {error}")
+        }
+        Err(error) => panic!("the start fails for another reason: {error:?}"),
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue N36")]
+fn known_issue_n36_start_that_rebuilds_an_index_fails_on_a_full_disk() {
+    let (disk, config) = (MemoryFileSystem::default(), Config { segment_size: 4096, ..Config::new(1) });
+    TestStore::try_open(disk.clone(), config.clone()).unwrap().deliver_messages(&create_chain(0, 0..20, 1000));
+    let index_files = disk.list_files().unwrap().into_keys().filter(|file| file.is_index());
+    index_files.for_each(|file| disk.remove_file(file).unwrap());
+    assert_start_on_full_disk(&disk, Config { nonce: 2, ..config });
+}

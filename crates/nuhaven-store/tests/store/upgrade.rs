@@ -11,6 +11,7 @@ use nuhaven_proto::types::{KeyHash, MemberId, MessageId, Votes};
 use nuhaven_store::*;
 use serde::Deserialize;
 
+use crate::retention::assert_start_on_full_disk;
 use crate::support::*;
 
 #[derive(Deserialize)]
@@ -227,4 +228,10 @@ fn read_errors_during_the_upgrade_do_not_damage_an_archive_of_format_1() {
     });
     disk.fail_sector(FileId::Archive, 0, 0).unwrap();
     assert_eq!(open_store(&disk, 2).unwrap().recovered.rosters, expected);
+}
+
+#[test]
+#[should_panic(expected = "known issue N36")]
+fn known_issue_n36_start_that_migrates_the_log_fails_on_a_full_disk() {
+    assert_start_on_full_disk(&load_fixture("format-4"), Config::new(2));
 }

@@ -1,10 +1,12 @@
 //! A node that has accepted another roster than its peers.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use crate::support::{Testnet, wait_until};
+use crate::stale_roster::{self, format_addition, has_problem};
+use crate::support::{Process, Testnet, wait_until};
 
 #[test]
 fn next_version_spreads_to_the_forked_node() {
@@ -75,14 +77,11 @@ fn forked_node_starts_with_a_rotated_key_and_sends_its_pending_update() {
 #[test]
 fn both_sides_report_a_fork_that_rotates_the_key_of_its_only_node() {
     let testnet = start_testnet();
-    let key = testnet.spawn_command("init --json --dir rotated").expect_success().read_fields("public_key").remove(0);
-    sign_edit(&testnet, "minority", &format!("rotate --name node-0000 --public-key {key}"));
+    let key = sign_rotation(&testnet, 0, "minority");
     testnet.kill_node(0);
     apply_edit(&testnet, 1, "majority", "budget --messages-per-second 2000");
     (1..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
-    fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("testnet/node-0000/node.key")).unwrap();
-    fs::copy(testnet.resolve_path("minority"), testnet.nodes[0].data_directory.with_added_extension("roster")).unwrap();
-    let _node = testnet.spawn_client(0, "run");
+    let _node = start_rotated_node(&testnet, 0, "minority");
     (0..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("roster_fork: ")));
     assert_ne!(testnet.spawn_client(0, "status --json").expect_json()["state"], "ready");
     let mut ids = vec![testnet.publish_message(1, b"during the fork")];
@@ -92,6 +91,73 @@ fn both_sides_report_a_fork_that_rotates_the_key_of_its_only_node() {
     }
     ids.push(testnet.publish_message(0, b"after the fork"));
     assert_eq!(testnet.wait_for_deliveries(0, 2).read_fields("id"), ids);
+}
+
+#[test]
+#[should_panic(expected = "known issue R42")]
+fn known_issue_r42_fork_that_only_its_new_member_holds_is_not_reported() {
+    let testnet = start_testnet();
+    sign_edit(&testnet, "minority", &format_addition(&testnet, 5));
+    apply_edit(&testnet, 1, "majority", "budget --messages-per-second 2000");
+    (0..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
+    fs::copy(testnet.resolve_path("minority"), testnet.resolve_path("new-5/roster.bin")).unwrap();
+    let _node = testnet.spawn_command("run --config new-5/nuhaven.toml");
+    assert!(is_fork_reported(&testnet, "new-5"), "known issue R42");
+}
+
+#[test]
+#[should_panic(expected = "known issue R42")]
+fn known_issue_r42_fork_that_rotates_or_revokes_one_key_is_not_reported() {
+    let testnet = start_testnet();
+    sign_rotation(&testnet, 0, "minority");
+    testnet.kill_node(0);
+    apply_edit(&testnet, 1, "majority", "revoke --name node-0000");
+    (1..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
+    let _node = start_rotated_node(&testnet, 0, "minority");
+    assert!(is_fork_reported(&testnet, "testnet/node-0000"), "known issue R42");
+}
+
+#[test]
+#[should_panic(expected = "known issue R42")]
+fn known_issue_r42_rotated_node_does_not_report_a_fork_that_rotates_another_key() {
+    let testnet = start_testnet();
+    for (index, file) in [(0, "minority"), (1, "majority")] {
+        sign_rotation(&testnet, index, file);
+        testnet.kill_node(index);
+    }
+    testnet.spawn_client(2, "roster apply majority").expect_success();
+    (2..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
+    let _nodes = [start_rotated_node(&testnet, 1, "majority"), start_rotated_node(&testnet, 0, "minority")];
+    [0, 2].into_iter().for_each(|index| wait_for_status(&testnet, index, |text| text.contains("roster_fork: ")));
+    assert!(is_fork_reported(&testnet, "testnet/node-0001"), "known issue R42");
+}
+
+/// Returns whether the node in `directory`, which holds a version 2, reports the fork within 30 s. The fork of
+/// [`both_sides_report_a_fork_that_rotates_the_key_of_its_only_node`] takes up to 14 s.
+fn is_fork_reported(testnet: &Testnet, directory: &str) -> bool {
+    stale_roster::wait_for_status(testnet, directory, |status| status["roster_version"] == 2);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    let status = stale_roster::wait_for_status(testnet, directory, |status| {
+        has_problem(status, "roster_fork") || Instant::now() >= deadline
+    });
+    assert_eq!(status["roster_version"], 2, "precondition: the fork persists");
+    has_problem(&status, "roster_fork")
+}
+
+/// Signs a version of `file` that gives node `index` a new key, and returns that public key.
+fn sign_rotation(testnet: &Testnet, index: usize, file: &str) -> String {
+    let process = testnet.spawn_command(&format!("init --json --dir rotated-{index}")).expect_success();
+    let key = process.read_fields("public_key").remove(0);
+    sign_edit(testnet, file, &format!("rotate --name node-{index:04} --public-key {key}"));
+    key
+}
+
+/// Starts node `index` with the key of [`sign_rotation`], and with `file` as its roster backup.
+fn start_rotated_node(testnet: &Testnet, index: usize, file: &str) -> Process {
+    let key_file = testnet.resolve_path(&format!("testnet/node-{index:04}/node.key"));
+    fs::rename(testnet.resolve_path(&format!("rotated-{index}/node.key")), key_file).unwrap();
+    fs::copy(testnet.resolve_path(file), testnet.nodes[index].data_directory.with_added_extension("roster")).unwrap();
+    testnet.spawn_client(index, "run")
 }
 
 fn start_testnet() -> Testnet {

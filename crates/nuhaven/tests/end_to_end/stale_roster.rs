@@ -27,7 +27,7 @@ fn create_node(testnet: &Testnet, index: usize) -> String {
     testnet.spawn_command(&command).expect_success().read_fields("public_key").remove(0)
 }
 
-fn format_addition(testnet: &Testnet, index: usize) -> String {
+pub fn format_addition(testnet: &Testnet, index: usize) -> String {
     let (key, port) = (create_node(testnet, index), testnet.ports.base_port + 2 * index as u16);
     format!("add --name new-{index} --public-key {key} --address 127.0.0.1:{port}")
 }
@@ -37,7 +37,7 @@ fn start_new_node(testnet: &Testnet, index: usize) -> Process {
     testnet.spawn_command(&format!("run --config new-{index}/nuhaven.toml"))
 }
 
-fn wait_for_status(testnet: &Testnet, directory: &str, is_expected: impl Fn(&Value) -> bool) -> Value {
+pub fn wait_for_status(testnet: &Testnet, directory: &str, is_expected: impl Fn(&Value) -> bool) -> Value {
     let mut status = None;
     wait_until(&format!("{directory} has the expected status"), || {
         let mut process = testnet.spawn_command(&format!("status --json --config {directory}/nuhaven.toml"));
@@ -52,7 +52,7 @@ fn is_ready(status: &Value) -> bool {
     status["state"] == "ready"
 }
 
-fn has_problem(status: &Value, kind: &str) -> bool {
+pub fn has_problem(status: &Value, kind: &str) -> bool {
     status["problems"].as_array().unwrap().iter().any(|problem| problem["kind"] == kind)
 }
 
