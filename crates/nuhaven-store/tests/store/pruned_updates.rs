@@ -110,7 +110,7 @@ fn known_issue_n27_limit_of_six_old_segments_prunes_every_delivery_beside_undeli
     let disk = MemoryFileSystem::default().with_sector_size(4096);
     let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: 48 << 20, ..Config::new(1) }).unwrap();
     store.deliver_messages(&create_chain(0, 0..27_594, 1000));
-    create_chain(1, 0..250, 20_000).iter().for_each(|message| _ = store.commit_records(&[Record::Message(message)]));
+    create_chain(1, 0..250, 20_000).iter().for_each(|message| store.commit_records(&[Record::Message(message)]));
     drop(store);
     let reader = TestStore::try_open(disk, Config { max_bytes: 18 << 20, ..Config::new(2) }).unwrap().reader;
     assert_eq!(reader.get_end_cursor().position(), 27_594, "precondition: the deliveries are durable");
