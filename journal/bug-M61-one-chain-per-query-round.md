@@ -15,7 +15,10 @@ But it was checked for each chain, so the first chain used it up, and all others
 **Test.** `chains_with_unbound_backlogs_share_a_round_of_queries`. With only this fix applied to 309a6a6, the slowest delivery of 1500286 takes 1.6 s.
 
 **Open.** With the fix, 1507090 still violates the limit: its slowest delivery, of a Byzantine sender's message, takes 7.3 s. The rest was not traced, since one run takes about 20 minutes of CPU time.
-The attackers in that schedule also become the best-ranked sources of pulls, and then ignore them.
+The attackers in that schedule also become the best-ranked sources of pulls, and then ignore them. At b441e3b the seed gives 6.4 s.
+
+**No smaller case was found**, so `known_issue_m61_withheld_backlogs_exceed_the_totality_limit` stays ignored. Of 100,000 seeds from 1500000, 32 have that attack at 20%, a long partition and 13 to 40 nodes.
+Their slowest delivery takes 2.1 s at 9a7436a. Eight scripts with the seed's options and a partition like its long one, on 20 to 70 nodes for 54 or 132 s, take at most 1.2 s. The largest already run for over 90 s.
 
 **Cost.** Up to 18% more queried slots in five simulated runs of 130 nodes that lack CPU, with 20% attackers, 600 messages/s and `--duration 3`. Each figure is one run. Larger networks were not run.
 

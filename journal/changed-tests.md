@@ -188,3 +188,13 @@ It did not undo a fix to see a test fail. No released fixture changed, and relea
 Every row of the README has a test, and every such test has a row. A fix would make each fail in CI, except that of M59, and that of M61, which is ignored and so **never runs in CI**.
 The seed of M61 still fails at b441e3b, with 6.4 s. The test of M60 accepted any kind of violation, which is **corrected**. These statements have **no expected-failure test**: the promise check in M19, the new key and the backup in U30,
 the sender's own order in R38, the offline sender in R19, and the second disk loss of U13.
+
+A developer (model-labelled) then closed most of these. No second reader has checked the changes.
+
+| Item | Result |
+|---|---|
+| M59 | The mock's test is replaced by one that runs the engine and compares the durations of two recoveries. |
+| The new key in U30, the sender's order in R38, the offline sender in R19, the second disk loss of U13 | Each has an expected failure. The first test of U13 shares its script, with the same inputs and comparison. |
+| R42 (new), the rest of N36, six segments in N27 | Each has expected failures and a row. The test of R29 shares its set-up, with the same assertions. |
+| M61 | **Still never runs in CI.** Its [entry](bug-M61-one-chain-per-query-round.md) has the search for a smaller case. The row now says 6.4 s. |
+| The backup in U30, the promise check in M19 | **Still no test.** The scripts for the backup kept the order, so that clause is unconfirmed. |
