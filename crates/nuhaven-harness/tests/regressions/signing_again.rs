@@ -1,5 +1,6 @@
 //! After a roster change, a sender signs its clients' pending updates again, and nothing else.
 
+use nuhaven_harness::scenario::Network;
 use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Pause, Restart, Resume, Wipe};
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::{FailureCause, Problem, PublishError};
@@ -341,6 +342,66 @@ fn next_update_follows_all_saved_ones_after_a_crash_between_their_copies() {
     let is_interrupted = results.iter().any(|(copy_count, _)| (1..UPDATE_COUNT).contains(copy_count));
     assert!(is_interrupted, "precondition: the log ends between copies; results {results:?}");
     assert!(results.iter().all(|&(_, ancestor_count)| ancestor_count == UPDATE_COUNT), "results {results:?}");
+}
+
+/// Node 0 drops a sent chain at a restart, because its first message repeats a saved update, and signs the second update
+/// again. The members get the dropped messages `lead_ms` before that copy, and `interval_ms` apart. Returns the number of
+/// delivered messages with the second update, and the number of updates in a later, third one and its ancestors.
+fn publish_after_dropped_chain(lead_ms: u64, interval_ms: u64) -> (usize, usize) {
+    let mut script = Script::new(10);
+    (script.arguments.network, script.options.fsync_ms) = (Network::Lan, 80);
+    let mut run = script.start_run();
+    let publish_update = |run: &mut Run, key| {
+        run.simulation.get_engine(0).publish(Default::default(), create_content(key, "update", &[])).unwrap();
+        run.run_for(500);
+        let engine = run.simulation.get_engine(0);
+        Vec::from_iter(engine.list_pending().iter().map(|header| engine.read_pending(header.id()).unwrap()))
+    };
+    isolate_sender(&mut run, &[]);
+    let originals = publish_update(&mut run, "first");
+    isolate_sender(&mut run, &originals);
+    run.send_message(&originals[0]);
+    run.run_for(TOTALITY_MS);
+    run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+    (0..10).for_each(|node| run.simulation.apply_action(&Action::ApplyRoster { node }));
+    run.run_for(500);
+    let dropped = publish_update(&mut run, "second");
+    assert_eq!(dropped.len(), 2, "precondition: a copy of the first update is pending");
+    run.apply_operations(&[Kill, Restart], &[0]);
+    run.simulation.set_packet_filter(None);
+    while run.simulation.get_engine(0).find_replacement(dropped[1].header().id()).is_none() {
+        assert!(run.get_time_ms() < 60_000, "precondition: the second update is signed again");
+        run.run_for(1);
+    }
+    run.apply_operations(&[Pause], &[0]);
+    for elapsed_ms in 0..=lead_ms.max(interval_ms) {
+        for (message, _) in dropped.iter().zip([0, interval_ms]).filter(|&(_, at_ms)| at_ms == elapsed_ms) {
+            run.send_message(message);
+        }
+        if elapsed_ms == lead_ms {
+            run.apply_operations(&[Resume], &[0]);
+        }
+        run.run_for(1);
+    }
+    run.run_for(TOTALITY_MS);
+    let next = run.simulation.get_engine(0).publish(Default::default(), create_content("next", "update", &[])).unwrap();
+    run.run_for(TOTALITY_MS);
+    let get_header = |reference: MessageRef| Some(&run.find_delivery(1, reference.id)?.header);
+    let ancestors = std::iter::successors(get_header(next.reference), |header| get_header(header.prev()?));
+    let update_count = std::collections::BTreeSet::from_iter(ancestors.map(|header| header.key_hash())).len();
+    let key_hash = dropped[1].header().key_hash();
+    (run.iter_deliveries(1).filter(|delivery| delivery.header.key_hash() == key_hash).count(), update_count)
+}
+
+#[test]
+fn sender_stops_signing_copies_when_the_network_delivers_each_replaced_one() {
+    let timings = (60..=300).step_by(40).flat_map(|lead_ms| [50, 100, 150, 200].map(|ms| (lead_ms, ms)));
+    let results = Vec::from_iter(timings.map(|(lead_ms, ms)| publish_after_dropped_chain(lead_ms, ms)));
+    // The original, the copy from the restart, and one for each dropped message that is delivered while a copy is pending.
+    let is_bounded = results.iter().all(|&(message_count, update_count)| message_count <= 4 && update_count == 3);
+    assert!(is_bounded, "results {results:?}");
+    let is_replaced = results.iter().any(|&(message_count, _)| message_count > 2);
+    assert!(is_replaced, "precondition: a replaced copy is delivered; results {results:?}");
 }
 
 /// Returns whether node 0 marks a copy that becomes deliverable after it has pruned the original.

@@ -277,7 +277,15 @@ impl Publisher {
                         .find_copy(context.log.storage.as_mut(), saved.reference)
                         .is_none()
             } else {
-                is_bypassed || self.signer.tail.is_some()
+                // The network can deliver each replaced copy in time to make the next one a refused fork. No copy then
+                // descends from `saved`, so only an alias in the latest chain's ancestors ends the replacements.
+                self.signer.tail.is_some()
+                    || (is_bypassed && {
+                        let ancestors = next_ancestors.get_or_insert_with(|| self.read_next_ancestors(context));
+                        let latest = broadcast.frontier().get_chains(self.member_id).last();
+                        latest.is_none_or(|latest| !ancestors.contains(latest.last))
+                            || ancestors.find_copy(context.log.storage.as_mut(), saved.reference).is_none()
+                    })
             };
             // The network may still deliver some of the dropped copies, so the stranded updates must be checked again.
             if !needs_copy && self.dependency_check.bypassed_chains.contains(&slot.chain()) {
