@@ -48,23 +48,25 @@ impl Outbox {
     }
 
     /// Resolves the links that name a message of this node, and selects the key hash with which to publish `content`.
-    /// `timestamp_micros` is that of the request.
+    /// `timestamp_micros` is that of the request. See [`QueuedUpdate::accepted_links`].
     pub(super) fn resolve_content(
         &self,
         engine: &mut Engine,
         content: &mut Content,
         bare_key_hash: Option<KeyHash>,
         timestamp_micros: u64,
+        accepted_links: &[MessageRef],
     ) -> Result<(), ReadError> {
         content.key_hash =
             bare_key_hash.filter(|hash| engine.find_published(*hash).is_some()).unwrap_or(content.key_hash);
         content.record_request();
         let key_hash = content.key_hash;
-        for link in content.links.iter_mut().filter(|link| link.slot == UNKNOWN_SLOT) {
+        for (index, link) in content.links.iter_mut().enumerate().filter(|(_, link)| link.slot == UNKNOWN_SLOT) {
             let Some(reference) = self.resolve_link(engine, link.id)? else { continue };
             // A pruned message matches by its key alone, and the outbox id may be that of an earlier update with the
             // key. That suffices to recognize a retry, but not to sign a link.
             if parse_outbox_id(link.id).is_none_or(|link_key| self.is_dequeued(link_key, link.id))
+                || accepted_links.get(index) == Some(&reference)
                 || engine.find_published_at(key_hash, timestamp_micros).is_some()
                 || self.read_header(engine, reference.id)?.is_some()
             {
@@ -99,7 +101,13 @@ impl Outbox {
         update: &QueuedUpdate,
         content: &mut Content,
     ) -> Result<Result<Option<Published>, PublishError>, ReadError> {
-        self.resolve_content(engine, content, update.metadata.bare_key_hash, update.metadata.timestamp_micros)?;
+        self.resolve_content(
+            engine,
+            content,
+            update.metadata.bare_key_hash,
+            update.metadata.timestamp_micros,
+            &update.accepted_links,
+        )?;
         Ok(engine.find_same_update(content, update.metadata.timestamp_micros))
     }
 

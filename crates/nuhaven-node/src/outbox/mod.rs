@@ -137,8 +137,9 @@ impl Outbox {
         let (reply, outcome) = tokio::sync::oneshot::channel();
         let submission = self.handle.call(move |event_loop| {
             let (unix_micros, engine) = (event_loop.now().unix_micros, event_loop.engine());
-            engine.try_read(|engine| outbox.resolve_content(engine, &mut content, bare_key_hash, unix_micros))??;
-            let key_hash = content.key_hash;
+            engine
+                .try_read(|engine| outbox.resolve_content(engine, &mut content, bare_key_hash, unix_micros, &[]))??;
+            let (key_hash, links) = (content.key_hash, content.links.clone());
             // Only a retry or a refusal may overtake a queued update.
             if !is_behind_queue
                 || engine.try_read(|engine| engine.find_published_at(key_hash, unix_micros))?.is_some()
@@ -146,9 +147,9 @@ impl Outbox {
             {
                 event_loop.publish(content, timeout, reply);
             }
-            ApiResult::Ok(key_hash)
+            ApiResult::Ok((key_hash, links))
         });
-        let key_hash = submission.await??;
+        let (key_hash, accepted_links) = submission.await??;
         let error = match outcome.await {
             Ok(PublishOutcome::Accepted(reference, state)) => {
                 self.remove_failed_update(&queue_content, key_hash, reference.id).await;
@@ -171,7 +172,7 @@ impl Outbox {
         let is_queued = signer::is_temporary(&error)
             && self.queue.find_update(queue_content.key_hash).is_some_and(|update| update.is_waiting());
         if is_queued || may_queue && error.0.code == "recovering" {
-            self.change_queue(|outbox| outbox.enqueue(queue_content, bare_key_hash)).await
+            self.change_queue(|outbox| outbox.enqueue(queue_content, bare_key_hash, accepted_links)).await
         } else {
             Err(error)
         }
@@ -327,7 +328,12 @@ impl Outbox {
         task.await.map_err(|_| Stopped)?
     }
 
-    async fn enqueue(self: Arc<Self>, content: Content, bare_key_hash: Option<KeyHash>) -> ApiResult<Accepted> {
+    async fn enqueue(
+        self: Arc<Self>,
+        content: Content,
+        bare_key_hash: Option<KeyHash>,
+        accepted_links: Vec<MessageRef>,
+    ) -> ApiResult<Accepted> {
         let outbox_id = create_outbox_id(&content);
         let Content { links, content_type, key_hash, payload, .. } = content;
         let links: Vec<_> = links.iter().map(|link| link.id).collect();
@@ -350,8 +356,15 @@ impl Outbox {
         });
         let timestamp_micros = registration.await?;
         let metadata = Metadata { timestamp_micros, links, content_type, payload_size, error: None, bare_key_hash };
-        let update =
-            QueuedUpdate { number, key_hash, outbox_id, metadata, source: Source::Request, read_lock: Arc::default() };
+        let update = QueuedUpdate {
+            number,
+            key_hash,
+            outbox_id,
+            metadata,
+            source: Source::Request,
+            accepted_links,
+            read_lock: Arc::default(),
+        };
         self.save_horizon().await?;
         let result = self.change_files(move |outbox| outbox.queue.write_update(update, &payload)).await;
         result.map(|()| accepted).map_err(|_| create_unknown_outcome_error("storage failed"))

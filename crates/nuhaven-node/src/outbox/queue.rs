@@ -8,7 +8,7 @@ use std::{io, sync::Arc, time::SystemTime};
 use bytes::Bytes;
 use nuhaven_client::types::Problem;
 use nuhaven_proto::message::Content;
-use nuhaven_proto::types::{KeyHash, MessageId};
+use nuhaven_proto::types::{KeyHash, MessageId, MessageRef};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub struct QueuedUpdate {
     pub outbox_id: MessageId,
     pub metadata: Metadata,
     pub source: Source,
+    /// What each link resolved to when this process accepted the update. Empty for an update from a file.
+    pub accepted_links: Vec<MessageRef>,
     /// Held by a client's read, so that a file which hangs takes one thread.
     pub read_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -277,6 +279,7 @@ pub fn parse_file_name(name: &str) -> Option<QueuedUpdate> {
         outbox_id: create_key_only_id(key_hash),
         metadata: Metadata::default(),
         source,
+        accepted_links: Vec::new(),
         read_lock: Arc::default(),
     })
 }

@@ -8,7 +8,9 @@ use nuhaven_proto::message::Content;
 use crate::history::Incarnation;
 use crate::network::{Network, Node, RequestExt, wait_until};
 use crate::outbox::{create_request, get_entry, list_queue_files, list_receipts, start_recovering_node};
-use crate::outbox_states::{Backup, create_delete_request, fail_file_reads, queue_update, wait_for_outcome};
+use crate::outbox_states::{
+    Backup, create_delete_request, fail_file_reads, fail_queue_reads, queue_update, wait_for_outcome,
+};
 use crate::retries::prune_message;
 use crate::saved_keys::{compute_timestamp_micros, create_network_with_content, recover_messages};
 
@@ -134,6 +136,41 @@ fn queued_reply_cites_a_queued_update_that_is_pruned_before_the_reply_is_signed(
     }
     restore_file();
     assert_eq!(wait_for_outcome(node, &reply.outbox_id), None);
+}
+
+/// Returns the outcome of a queued reply to a retained update, which is pruned before the node can sign the reply.
+fn reply_to_update_that_is_pruned_later(is_restarted: bool) -> Option<String> {
+    let mut network = Network::start(2, |node| node.config.retention.max_size_mib = 1);
+    let cited: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=50000").expect_json(201);
+    network.nodes.iter_mut().for_each(Node::stop);
+    let node = &mut network.nodes[0];
+    node.start();
+    let reply: Receipt = create_request(node, "detour", &format!("link={}", cited.outbox_id)).expect_json(202);
+    if is_restarted {
+        node.stop();
+        node.start();
+    }
+    assert_eq!(get_entry(node, &reply.outbox_id).receipt.state, MessageState::Queued);
+    let restore_file = fail_queue_reads(node);
+    network.start_stopped_nodes();
+    while network.nodes[0].get(&format!("/v1/messages/{}", cited.id)).send().unwrap().status() == 200 {
+        network.nodes[1].publish([1; 65_536]);
+    }
+    restore_file();
+    wait_for_outcome(&network.nodes[0], &reply.outbox_id)
+}
+
+#[test]
+fn queued_reply_cites_an_update_that_is_pruned_after_the_reply_is_accepted() {
+    assert_eq!(reply_to_update_that_is_pruned_later(false), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue U51")]
+fn known_issue_u51_queued_reply_fails_after_a_restart_if_its_link_is_pruned() {
+    let error_code = reply_to_update_that_is_pruned_later(true);
+    assert_ne!(error_code.as_deref(), Some("unknown_link"), "known issue U51: the reply has failed");
+    assert_eq!(error_code, None);
 }
 
 #[test]
