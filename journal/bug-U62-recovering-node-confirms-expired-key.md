@@ -8,7 +8,7 @@ The retry of a later use of another key got 422.
 **Cause.** A backup's keys [expire by their timestamps](bug-U31-restore-revives-expired-keys.md) only once the node has found a later message of its own. Before that, it gave final answers from them.
 A pending message of the backup had the same effect: the new update counted as its retry.
 
-**Fix.** A recovering node does not match a request with a saved or pending update whose timestamp is more than the age limit before it. It answers 503 or queues the request, and compares it when it is ready.
+**Fix.** A recovering node does not match a request with a saved or pending update whose timestamp is more than the age limit before it. It answers 503. At first it also queued such a request, which caused [U67](bug-U67-request-with-expired-key-is-queued.md), and it missed a backup's queued updates: [U66](bug-U66-queued-update-of-a-backup-matches-a-new-one.md).
 The check is in `Engine::find_same_update`, so it also covers the signer's removal of queued retries, and DELETE.
 
 **Tests.** `recovering_node_does_not_confirm_an_expired_key_of_its_backup` and `recovering_node_does_not_take_an_update_for_an_expired_pending_one_of_its_backup` failed before the fix.

@@ -169,13 +169,29 @@ impl Outbox {
             Err(_) => queue_error.unwrap_or_else(|| create_unknown_outcome_error("the node stopped")),
         };
         // A refusal would tell the client that an update which is still queued is not sent.
-        let is_queued = signer::is_temporary(&error)
-            && self.queue.find_update(queue_content.key_hash).is_some_and(|update| update.is_waiting());
-        if is_queued || may_queue && error.0.code == "recovering" {
+        let waiting = self.queue.find_update(queue_content.key_hash).filter(|update| update.is_waiting());
+        let is_queued = signer::is_temporary(&error) && waiting.is_some();
+        if (is_queued || may_queue && error.0.code == "recovering") && !self.may_be_expired(key_hash, waiting).await? {
             self.change_queue(|outbox| outbox.enqueue(queue_content, bare_key_hash, accepted_links)).await
         } else {
             Err(error)
         }
+    }
+
+    /// Returns whether the last use of `key_hash`, which is `waiting` or else in the log, is beyond the age limit and may
+    /// be from a backup. A request with that key may be a retry or a new update, so the queue must not accept it.
+    async fn may_be_expired(&self, key_hash: KeyHash, waiting: Option<Arc<QueuedUpdate>>) -> ApiResult<bool> {
+        let check = self.handle.call(move |event_loop| {
+            let unix_micros = event_loop.now().unix_micros;
+            event_loop.engine().try_read(|engine| match waiting {
+                Some(update) => {
+                    update.source != Source::Request
+                        && unix_micros.saturating_sub(update.metadata.timestamp_micros) > engine.get_max_age_micros()
+                }
+                None => engine.is_key_expiry_unknown(key_hash, unix_micros),
+            })
+        });
+        Ok(check.await??)
     }
 
     /// Returns the queued or failed update with the outbox id `id`.

@@ -320,8 +320,9 @@ fn create_saved_key(message: &Message) -> SavedKey {
 }
 
 /// Node 0 has saved "closed" `age` ago, or with `is_pending` only signed it, and gets that request again while it
-/// recovers. With `is_restored`, its peers have a later message. Returns the first state, and whether the update is new.
-fn repeat_key_during_recovery(age: Duration, is_pending: bool, is_restored: bool) -> (MessageState, bool) {
+/// recovers and afterwards. With `is_restored`, its peers have a later message. Returns the first status, and whether the
+/// update is new.
+fn repeat_key_during_recovery(age: Duration, is_pending: bool, is_restored: bool) -> (u16, bool) {
     let (mut network, content, outbox_id) = create_network_with_content();
     let mut sender = Incarnation::new(&network, 0, 1);
     sender.draft.timestamp_micros = compute_timestamp_micros(age);
@@ -333,35 +334,65 @@ fn repeat_key_during_recovery(age: Duration, is_pending: bool, is_restored: bool
     }
     let messages = [first, sender.with_present_time().sign_text("open")];
     network.nodes[0].start();
-    let receipt: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=0").send().unwrap().json().unwrap();
-    // The signer compares the queue with the saved updates every 100 ms. A late pass only checks less.
-    std::thread::sleep(Duration::from_millis(500));
-    assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.state, receipt.state);
+    let status = create_request(&network.nodes[0], "closed", "timeout_ms=0").send().unwrap().status().as_u16();
+    assert_eq!(crate::outbox::list_receipts(&network.nodes[0]).len(), usize::from(is_pending));
+    if is_pending {
+        create_request(&network.nodes[0], "closed", "timeout_ms=0").body("other").expect_problem(503, "recovering");
+        assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.state, MessageState::Pending);
+        network.nodes[0].request(reqwest::Method::DELETE, &format!("/v1/outbox/{outbox_id}")).expect_status(409);
+    }
     recover_messages(&mut network, &messages[..=usize::from(is_restored)]);
     wait_until("an empty outbox", || crate::outbox::list_receipts(&network.nodes[0]).is_empty());
-    let id = get_entry(&network.nodes[0], &outbox_id).receipt.id;
+    let id = publish_text(&network.nodes[0], "closed");
+    assert_eq!(get_entry(&network.nodes[0], &outbox_id).receipt.id, id);
     network.nodes[1].wait_for_delivery(&id);
-    (receipt.state, id != get_id(&messages[0]))
+    (status, id != get_id(&messages[0]))
 }
 
 #[test]
 fn recovering_node_does_not_confirm_an_expired_key_of_its_backup() {
-    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE, false, true), (MessageState::Queued, true));
+    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE, false, true), (503, true));
 }
 
 #[test]
 fn recovering_node_does_not_take_an_update_for_an_expired_pending_one_of_its_backup() {
-    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE, true, true), (MessageState::Queued, true));
+    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE, true, true), (503, true));
 }
 
 #[test]
 fn recovering_node_confirms_a_retry_within_the_age_limit() {
-    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE / 4, false, true), (MessageState::Saved, false));
+    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE / 4, false, true), (201, false));
 }
 
 #[test]
 fn retry_after_an_outage_beyond_the_age_limit_is_the_same_update() {
-    assert!(!repeat_key_during_recovery(EXPIRED_AGE, false, false).1);
+    assert_eq!(repeat_key_during_recovery(EXPIRED_AGE, false, false), (503, false));
+}
+
+#[test]
+fn queued_update_of_an_earlier_process_matches_no_request_beyond_the_age_limit() {
+    const MAX_AGE: Duration = Duration::from_secs(4);
+    let mut network = create_network();
+    let node = &mut network.nodes[0];
+    let default_max_age_hours = node.config.retention.max_age_hours;
+    node.config.retention.max_age_hours = MAX_AGE.as_secs_f64() / 3600.0;
+    node.start();
+    let receipt: Receipt = create_request(node, "closed", "").expect_json(202);
+    std::thread::sleep(MAX_AGE + Duration::from_millis(100));
+    // No other data directory can have sent an update of this process.
+    assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(202), receipt);
+    node.stop();
+    node.start();
+    create_request(node, "closed", "").expect_problem(503, "recovering");
+    create_request(node, "closed", "").body("open").expect_problem(503, "recovering");
+    node.post("/v1/messages").header("idempotency-key", "closed").body("closed").expect_problem(503, "recovering");
+    node.stop();
+    node.config.retention.max_age_hours = default_max_age_hours;
+    node.start();
+    assert_eq!(create_request(node, "closed", "").expect_json::<Receipt>(202), receipt);
+    network.start_stopped_nodes();
+    network.nodes[1].wait_for_delivery(&publish_text(&network.nodes[0], "closed"));
+    assert_eq!(crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries")), ["closed"]);
 }
 
 /// Node 0 has saved "closed" an hour ago. Under a lower age limit, it has then signed "open" and an equal "closed",

@@ -76,10 +76,7 @@ impl Engine {
         content: &Content,
         timestamp_micros: u64,
     ) -> Result<Option<Published>, PublishError> {
-        // Only the end of the recovery shows whether the log is a backup, whose keys expire by their timestamps.
-        if self.recovery.is_some()
-            && self.publisher.is_key_use_expired(self.durability.log(), content.key_hash, timestamp_micros)
-        {
+        if self.is_key_expiry_unknown(content.key_hash, timestamp_micros) {
             return Ok(None);
         }
         self.publisher.find_requested_update(
@@ -88,6 +85,17 @@ impl Engine {
             content,
             timestamp_micros,
         )
+    }
+
+    /// Returns whether this node is recovering, and `key_hash` has expired at `timestamp_micros` if its log is a backup.
+    /// Only the end of the recovery shows whether it is one, and the keys of a backup expire by their timestamps.
+    pub fn is_key_expiry_unknown(&mut self, key_hash: KeyHash, timestamp_micros: u64) -> bool {
+        self.recovery.is_some() && self.publisher.is_key_use_expired(self.durability.log(), key_hash, timestamp_micros)
+    }
+
+    /// Returns the age limit of messages and idempotency keys.
+    pub fn get_max_age_micros(&mut self) -> u64 {
+        self.durability.log().storage.get_max_age_micros()
     }
 
     /// Returns this node's saved or pending message with the idempotency key.
