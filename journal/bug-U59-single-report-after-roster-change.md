@@ -27,7 +27,8 @@ bound the effect of a report, and pass without the fix too. The tester's script 
 
 **Cost.** If the reported message can never be delivered, the `ready` sender's updates stay `pending` for 10 minutes, once. That happens if too few holders remain.
 One hostile member can cause it too, if it holds a message that was lost with the sender's disk before a roster change, or has the sender's current key. No format changes.
-Fault schedule 1612141 therefore violates liveness, which it did not before the fix. After a rollback, three `lie-frontier` members report a message that had only echoes. The sender's updates wait 600 s, and are then saved.
+Fault schedule 1612141 therefore violates liveness, which it did not before the fix. After a rollback, three `lie-frontier` members report a message that had only echoes. The sender's updates wait 600 s, and are then saved
+(`known_issue_u59_schedule_with_false_reports_delays_new_updates`).
 
 **Open.** The update is still `late` if the sender's key was rotated, if enough holders return only after the 10 minutes, or if the reporting members do not serve it within the 1.5 s for which a recovery asks single members.
 Each has a `known_issue_u59` test.

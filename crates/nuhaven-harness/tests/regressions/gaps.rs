@@ -453,6 +453,36 @@ fn original_is_not_late_after_a_gap_over_all_of_a_later_chain() {
     assert_eq!(list_records_after_two_gaps(false, 2_000_000), [(create_update("third").key_hash, false)]);
 }
 
+/// Node 1 delivers "second" late, so it alone retains it. "third" starts a new chain, and is pruned everywhere.
+#[test]
+#[should_panic(expected = "known issue M68")]
+fn known_issue_m68_update_follows_the_gap_over_a_newer_one_without_a_mark() {
+    let mut run = Script::new(10).with_retention(10_000, &[]).start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    let first = run.inject_message(INJECTED_SENDER, 1, create_update("first"));
+    run.run_for(1000);
+    run.simulation.set_packet_filter(Some(Box::new(|packet| {
+        packet.receiver.index() != 1 || memchr::memmem::find(&packet.bytes, b"second").is_none()
+    })));
+    let second = run.inject_successor(first, create_update("second"));
+    run.run_for(1000);
+    let (slot, content) = (Slot { seq: Seq::new(1, 100_000, 0), ..first.slot }, create_update("third"));
+    let third =
+        run.inject_draft(Draft { slot, prev: Some(first), content, timestamp_micros: 2_000_000, ..Draft::default() });
+    run.run_until(9000);
+    run.simulation.set_packet_filter(None);
+    run.run_until(16_000);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(TOTALITY_MS);
+    let entries = Vec::from_iter(run.logs[RETURNING].iter().map(|entry| match &entry.body {
+        EntryBody::Delivery(delivery) => (delivery.header.slot(), delivery.notes.is_late),
+        EntryBody::Gap(gap) => (gap.last, false),
+    }));
+    let [first, second, third] = [first, second, third].map(|message| (message.slot, false));
+    assert_ne!(entries, [first, third, second], "known issue M68: the second update follows the gap over the third");
+    assert_eq!(entries, [first, second, third]);
+}
+
 #[test]
 fn original_is_not_late_after_a_copy_of_its_skipped_prev() {
     let (mut run, first) = start_with_first_update();

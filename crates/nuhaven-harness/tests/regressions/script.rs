@@ -81,7 +81,7 @@ impl Script {
 
 pub struct Run {
     pub simulation: Simulation,
-    logs: Vec<Vec<Entry>>,
+    pub logs: Vec<Vec<Entry>>,
     is_running: Vec<bool>,
 }
 

@@ -62,6 +62,14 @@ fn random_schedules_keep_every_promise() {
     });
 }
 
+/// After a rollback, lying members report a lost message as delivered, and the sender's updates wait for it.
+#[test]
+#[should_panic(expected = "known issue U59")]
+fn known_issue_u59_schedule_with_false_reports_delays_new_updates() {
+    let violations = Schedule::from_seed(1_612_141).run().unwrap().violations;
+    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue U59: {violations:#?}");
+}
+
 #[test]
 #[should_panic(expected = "known issue U26")]
 fn known_issue_u26_schedule_fails_pending_updates() {
