@@ -44,6 +44,7 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
         if api_url in pruned_urls or is_gap_source:
             url += "&accept_gap=true"
         headers = {"Authorization": f"Bearer {token}"}
+        is_connected = False
         try:
             if federation is None:  # Nodes of any other federation then refuse the checkpoint.
                 request = Request(f"{api_url}/v1/status", None, headers)
@@ -52,6 +53,7 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
             checkpoint: dict[str, Any] = {"federation": federation, "last_seen": list(last_seen.values())}
             request = Request(url, json.dumps(checkpoint).encode(), headers)
             with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
+                is_connected = True
                 for line in map(json.loads, response):
                     if "error" in line:
                         raise ConnectionError(line["error"]["detail"])
@@ -83,9 +85,11 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
                             record["last_seq"] = str(served_seq - 1)
                     elif "gap" in line and is_gap_source:
                         # A pruned range is accepted only if another node has recorded it as a gap, and none serves it.
+                        is_final = any(is_healthy(node, retry_times) for node in others if node[0] in gap_urls)
                         seqs = search_gap(others, checkpoint, record, retry_times)
                         if set(seqs.values()) != {end_seq}:
-                            gap_urls.add(api_url)
+                            # Without an answer from the node that was left, the next search includes this node.
+                            gap_urls = gap_urls | {api_url} if is_final else set()
                             raise ConnectionError(f"the node has pruned seq {record['first_seq']}")
                     if not served_seq or served_seq > int(record["first_seq"]):
                         sender_id, seq = record["sender_id"], record.get("seq") or record["last_seq"]
@@ -101,6 +105,8 @@ def follow_records(nodes: list[tuple[str, str]]) -> Iterator[dict[str, Any]]:
             print(f"{api_url}: {error!r}", file=sys.stderr)
             if gap_urls and is_refusal(error):  # An earlier 410 may concern only the start of a gap.
                 gap_urls.add(api_url)
+            elif api_url in gap_urls and not is_connected:  # It may have failed during the last search.
+                gap_urls.clear()
             if isinstance(error, HTTPError) and error.code == 410:
                 pruned_urls.add(api_url)
             elif isinstance(error, HTTPError) and is_deferred(error):
@@ -124,17 +130,8 @@ def find_first_served_seq(
     """
     api_url, token = node
     headers = {"Authorization": f"Bearer {token}"}
-    first_seq, last_seq, start = int(gap["first_seq"]), int(gap["last_seq"]), time.monotonic()
-    if start < retry_times.get(api_url, start):
-        return None
-    try:
-        with OPENER.open(Request(f"{api_url}/v1/status", None, headers), timeout=SILENCE_TIMEOUT_SECONDS) as response:
-            status = json.load(response)
-    except (OSError, HTTPException, ValueError):
-        # Nodes that hang must not delay each of many gaps.
-        retry_times[api_url] = time.monotonic() + (time.monotonic() - start)
-        return None
-    if status["state"] != "ready" or status["lag_ms"] > MAX_LAG_MS:
+    first_seq, last_seq = int(gap["first_seq"]), int(gap["last_seq"])
+    if not is_healthy(node, retry_times):
         return None
     url = f"{api_url}/v1/deliveries?payload=false&aliases=true&accept_gap=true&sender={quote(gap['sender'])}"
     try:
@@ -154,6 +151,23 @@ def find_first_served_seq(
             return None
     except (OSError, HTTPException, ValueError) as error:
         return None if is_refusal(error) else first_seq
+
+
+def is_healthy(node: tuple[str, str], retry_times: dict[str, float]) -> bool:
+    """Return whether `node` is reachable, ready and up to date. It is not asked before its time in `retry_times`."""
+    api_url, token = node
+    start = time.monotonic()
+    if start < retry_times.get(api_url, start):
+        return False
+    try:
+        request = Request(f"{api_url}/v1/status", None, {"Authorization": f"Bearer {token}"})
+        with OPENER.open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
+            status = json.load(response)
+    except (OSError, HTTPException, ValueError):
+        # Nodes that hang must not delay each of many gaps.
+        retry_times[api_url] = time.monotonic() + (time.monotonic() - start)
+        return False
+    return bool(status["state"] == "ready" and status["lag_ms"] <= MAX_LAG_MS)
 
 
 def is_refusal(error: Exception) -> bool:

@@ -14,4 +14,4 @@
 
 **Test.** `last_without_follow_prints_the_counted_records`.
 
-**Cost.** The command waits until its node has delivered the counted records. For a message that never spreads (R18), that wait does not end.
+**Cost.** The command waited until its node had delivered the counted records. For a message that never spreads (R18), that wait did not end: [Q45](bug-Q45-last-waits-for-stranded-update.md).

@@ -1,6 +1,6 @@
 //! Asks other nodes for the messages of a gap that one node has recorded.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use futures_util::future::join_all;
 use tokio::time::Instant;
@@ -15,6 +15,8 @@ pub struct GapSearchResult {
     pub source: Option<(u64, usize)>,
     /// Whether a healthy node has recorded a gap up to the end of `gap`, and serves nothing in it.
     pub is_recorded: bool,
+    /// The clients whose nodes were reachable and healthy.
+    pub healthy_indexes: BTreeSet<usize>,
     /// For each unreachable client, when to ask it again. The delay equals the duration of its failed request, so a
     /// node that hangs takes at most half of the time of a stream with many gaps.
     pub retry_times: HashMap<usize, Instant>,
@@ -26,6 +28,7 @@ enum GapAnswer {
     Served(u64),
     Recorded,
     Missing,
+    Unhealthy,
 }
 
 pub async fn search_gap(
@@ -40,7 +43,7 @@ pub async fn search_gap(
         let status = limit_duration(options.silence_timeout, client.get_status()).await;
         let status = status.map_err(|_| Instant::now() + request_time.elapsed())?;
         if !options.is_healthy(status.state, status.lag_ms) {
-            return Ok(GapAnswer::Missing);
+            return Ok(GapAnswer::Unhealthy);
         }
         Ok(match read_gap_answer(client, &start, &gap, &options.filter).await {
             Ok(answer) => answer,
@@ -51,15 +54,19 @@ pub async fn search_gap(
     };
     let answers = join_all(clients.iter().map(|(_, client)| ask_node(client))).await;
     let (mut sources, mut is_recorded, mut retry_times) = (Vec::new(), false, HashMap::new());
+    let mut healthy_indexes = BTreeSet::new();
     for (&(index, _), answer) in clients.iter().zip(answers) {
+        if !matches!(answer, Ok(GapAnswer::Unhealthy) | Err(_)) {
+            healthy_indexes.insert(index);
+        }
         match answer {
             Ok(GapAnswer::Served(seq)) => sources.push((seq, index)),
             Ok(GapAnswer::Recorded) => is_recorded = true,
-            Ok(GapAnswer::Missing) => {}
+            Ok(GapAnswer::Missing | GapAnswer::Unhealthy) => {}
             Err(retry_time) => _ = retry_times.insert(index, retry_time),
         }
     }
-    GapSearchResult { gap, source: sources.into_iter().min(), is_recorded, retry_times }
+    GapSearchResult { gap, source: sources.into_iter().min(), is_recorded, healthy_indexes, retry_times }
 }
 
 async fn read_gap_answer(client: &Client, start: &Start, gap: &Gap, filter: &Filter) -> Result<GapAnswer> {

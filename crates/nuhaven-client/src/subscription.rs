@@ -167,6 +167,10 @@ impl Subscription {
         let is_transient = error.is_transient()
             || error.is_missing_proxy_route() && self.connected_indexes.contains(&self.client_index);
         self.pruned_indexes.extend(is_acceptable_gap.then_some(self.client_index));
+        // The node that was left may have failed before it could confirm the pruned ranges of another.
+        if is_transient && self.gap_indexes.contains(&self.client_index) {
+            self.gap_indexes.clear();
+        }
         // Before a node is left at a gap, a 410 is not final: the search may accept the pruned part of that gap.
         if !is_transient && !is_error_line && !self.gap_indexes.is_empty() {
             self.gap_indexes.insert(self.client_index);
@@ -232,10 +236,14 @@ impl Subscription {
 
     /// Accepts the part of the gap before the first message that another node serves, and continues at that node.
     fn finish_gap_search(&mut self, result: GapSearchResult, is_pruned: bool) -> Option<Event> {
-        let GapSearchResult { gap, source, is_recorded, retry_times } = result;
+        let GapSearchResult { gap, source, is_recorded, healthy_indexes, retry_times } = result;
         self.gap_search = None;
         self.gap_retry_times.extend(retry_times);
         if is_pruned && (!is_recorded || source.is_some_and(|(_, index)| self.gap_indexes.contains(&index))) {
+            // Without an answer from the node that was left, the refusal must not exclude this node from later searches.
+            if self.gap_indexes.is_disjoint(&healthy_indexes) {
+                self.gap_indexes.clear();
+            }
             // The node answers this request with 410, which `next_event` handles.
             self.select_client(self.client_index, Duration::ZERO);
             return None;

@@ -1,5 +1,6 @@
 //! Retries and failover against scripted servers, which produce failures at exact byte positions.
 
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -466,4 +467,62 @@ async fn pruned_range_of_a_gap_source_is_accepted_only_if_another_node_has_recor
         assert_eq!(subscription.checkpoint().contains(0, seq), expected_seq == 1);
         assert!(second.get_requests()[2].contains("accept_gap=true"));
     }
+}
+
+#[tokio::test]
+async fn gap_source_is_asked_again_if_the_first_node_fails_during_the_search() {
+    let seq = 1 << 18;
+    let Reply::Close(_, status) = create_healthy_status() else { unreachable!() };
+    for failures in [
+        vec![Reply::Disconnect],
+        vec![Reply::Close(200, status.replace("ready", "recovering"))],
+        vec![create_healthy_status(), Reply::Disconnect, Reply::Disconnect],
+    ] {
+        let create_stream = || Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]));
+        let refusal_count = failures.len().div_ceil(2);
+        let confirmation = [create_stream(), create_healthy_status(), Reply::Close(200, format_gap(seq, seq + 1))];
+        let first = MockNode::start([create_stream()].into_iter().chain(failures).chain(confirmation).collect()).await;
+        let create_replies = || {
+            let stream = Reply::Stall(format_pruned_range(seq, seq) + &format_deliveries(&[1]));
+            [create_healthy_status(), Reply::Close(200, format_deliveries(&[1])), stream]
+        };
+        let refusals = (0..refusal_count).map(|_| create_refusal(410));
+        let second = MockNode::start(create_replies().into_iter().chain(refusals).chain(create_replies()).collect());
+        let mut subscription = create_subscription(&[&first, &second.await], TEST_TIMEOUT);
+        assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [1]);
+    }
+}
+
+#[tokio::test]
+async fn python_example_asks_a_gap_source_again_if_the_first_node_is_unhealthy_during_the_search() {
+    let (seq, Reply::Close(_, status)) = (1 << 18, create_healthy_status()) else { unreachable!() };
+    let create_stream = || Reply::Stall(format_gap(1, 2));
+    let create_unhealthy_status = || Reply::Close(200, status.replace("ready", "recovering"));
+    let first = MockNode::start(vec![
+        create_healthy_status(),
+        create_stream(),
+        create_unhealthy_status(),
+        create_unhealthy_status(),
+        create_stream(),
+        create_healthy_status(),
+        create_healthy_status(),
+        Reply::Close(200, format_gap(seq, seq + 1)),
+    ])
+    .await;
+    let create_replies = |_| {
+        [
+            create_healthy_status(),
+            Reply::Close(200, format_deliveries(&[1])),
+            Reply::Stall(format_pruned_range(seq, seq)),
+        ]
+    };
+    let second = MockNode::start((0..2).flat_map(create_replies).collect()).await;
+    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
+    command.args([first.client.url(), "/dev/null", second.client.url(), "/dev/null"]);
+    let mut example = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(example.stdout.take().unwrap()));
+    let line = timeout(TEST_TIMEOUT, tokio::task::spawn_blocking(move || lines.next())).await;
+    example.kill().unwrap();
+    example.wait().unwrap();
+    assert_eq!(line.unwrap().unwrap().unwrap().unwrap(), format!("'sender': seq {seq} to {seq} is pruned"));
 }

@@ -65,13 +65,13 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         checkpoint.is_none() || !filter.has_age(),
         "with --checkpoint, --since and --until need an RFC 3339 time; an age would skip messages between two runs"
     );
-    let (clients, filter) = (node.connect_all()?, filter.into_filter());
+    let (mut clients, filter) = (node.connect_all()?, filter.into_filter());
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
     let mut counted_log = None;
     let mut checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
         // Without `federation`, a subscription would skip the pruned messages silently.
         (Some(mut checkpoint), _) if checkpoint == Checkpoint::default() => {
-            checkpoint.federation = get_end_checkpoint(&clients).await?.1.federation;
+            checkpoint.federation = get_end_checkpoint(&clients).await?.checkpoint.federation;
             checkpoint
         }
         (Some(checkpoint), _) => checkpoint,
@@ -83,11 +83,14 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         }
         (None, None) => Checkpoint::default(),
     };
-    let (end_state, mut end_checkpoint) =
-        if no_follow { Some(get_end_checkpoint(&clients).await?) } else { None }.unzip();
-    if let (Some(log), Some(end)) = (&counted_log, &mut end_checkpoint) {
-        log.extend_end(end);
-    }
+    let end = match &counted_log {
+        _ if !no_follow => None,
+        Some(log) => Some(log.get_end()),
+        None => Some(get_end_checkpoint(&clients).await?),
+    };
+    let (end_state, end_checkpoint) = end.as_ref().map(|end| (end.state, &end.checkpoint)).unzip();
+    // A subscription fails over only to a ready node, so it may never reach the end of any other.
+    let mut failover_url = end.as_ref().filter(|end| end.state != NodeState::Ready).map(|end| &end.url);
     if let Some(end) = end_checkpoint.as_ref().filter(|end| end.entries().next().is_none()) {
         // No stream is opened for an empty log, but the next run must continue from here.
         checkpoint.federation = checkpoint.federation.take().or_else(|| end.federation.clone());
@@ -134,6 +137,15 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 }
                 event => event.map_err(|error| anyhow!("{error}"))?,
             };
+            // The first connection determines the oldest message, which the node at `end_url` may have pruned.
+            if let Event::Connected { url } = &event
+                && let Some(end_url) = failover_url.take().filter(|end_url| *end_url != url)
+            {
+                clients.sort_by_key(|client| client.url() != end_url);
+                let checkpoint = subscription.checkpoint().clone();
+                subscription = Subscription::new(clients.clone(), checkpoint, reporter.options.clone());
+                continue;
+            }
             let Some(record) = reporter.handle_event(event) else {
                 if position.checkpoint() != subscription.checkpoint() {
                     position.update_checkpoint(|checkpoint| checkpoint.clone_from(subscription.checkpoint()));

@@ -12,18 +12,28 @@ use crate::record::{get_cursor, get_seq_range};
 
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The checkpoint of the whole log of the node at `url`.
+pub struct LogEnd {
+    pub url: String,
+    pub state: NodeState,
+    pub checkpoint: Checkpoint,
+}
+
 /// The log in which `--last` has counted records.
 pub struct CountedLog {
     client: Client,
+    state: NodeState,
     end: Checkpoint,
     /// Covers the counted records, which may have been delivered after `end` was read.
     records: Checkpoint,
 }
 
 impl CountedLog {
-    /// Adds the counted records to `end`, which may be from a node that has yet to deliver them.
-    pub fn extend_end(&self, end: &mut Checkpoint) {
-        self.records.entries().for_each(|LastSeen { sender_id, seq }| end.advance(sender_id, seq));
+    /// Returns the end of this log. Another node may lack the counted records, and may never deliver them.
+    pub fn get_end(&self) -> LogEnd {
+        let mut checkpoint = self.end.clone();
+        self.records.entries().for_each(|LastSeen { sender_id, seq }| checkpoint.advance(sender_id, seq));
+        LogEnd { url: self.client.url().to_owned(), state: self.state, checkpoint }
     }
 
     /// Returns `checkpoint` with the records before `end` that the node has pruned since, or `None` if it lacks none.
@@ -45,13 +55,14 @@ pub fn is_pruned(error: &nuhaven_client::Error) -> bool {
 
 /// Returns the checkpoint `record_count` matching records before the end of the log of a node that is not recovering.
 ///
-/// It reads all nodes concurrently, because the subscriber skips whatever is published while it waits for one.
+/// With `follow`, it takes the first healthy node to answer, because the subscriber skips whatever is published while
+/// it waits for one. Otherwise it prefers the same node as [`get_end_checkpoint`].
 pub async fn get_start_checkpoint(
     clients: &[Client],
     record_count: u64,
     filter: &Filter,
     with_aliases: bool,
-    waits_for_recovery: bool,
+    follow: bool,
 ) -> Result<(Checkpoint, CountedLog)> {
     let read_node = async |client: &Client| {
         let status = client.get_status().await?;
@@ -60,7 +71,8 @@ pub async fn get_start_checkpoint(
         }
         loop {
             let end = client.get_checkpoint(0).await?.checkpoint;
-            let mut log = CountedLog { client: client.clone(), end, records: Checkpoint::default() };
+            let mut log =
+                CountedLog { client: client.clone(), state: status.state, end, records: Checkpoint::default() };
             match read_checkpoint(&mut log, record_count, filter, with_aliases).await {
                 Err(error) if is_pruned(&error) => {}
                 result => return Ok((status, Some((result?, log)))),
@@ -69,12 +81,17 @@ pub async fn get_start_checkpoint(
     };
     let mut is_first_attempt = true;
     loop {
-        let responses: FuturesUnordered<_> = clients.iter().map(&read_node).collect();
+        let requests = clients.iter().map(&read_node);
+        let responses = if follow {
+            FuturesUnordered::from_iter(requests).left_stream()
+        } else {
+            FuturesOrdered::from_iter(requests).right_stream()
+        };
         if let (state, Some(start)) = select_response(responses).await? {
             print_incomplete_warning(state);
             return Ok(start);
         }
-        ensure!(waits_for_recovery, "the node is recovering, and --last counts from the end of its log; retry later");
+        ensure!(follow, "the node is recovering, and --last counts from the end of its log; retry later");
         if std::mem::take(&mut is_first_attempt) {
             print_diagnostic!("waiting for the node's recovery, because --last counts from the end of its log");
         }
@@ -82,8 +99,8 @@ pub async fn get_start_checkpoint(
     }
 }
 
-/// Returns the state of a node and the checkpoint of its whole log. It prefers the first healthy one of `clients`.
-pub async fn get_end_checkpoint(clients: &[Client]) -> Result<(NodeState, Checkpoint)> {
+/// Returns the end of one node's log. It prefers the first healthy one of `clients`.
+pub async fn get_end_checkpoint(clients: &[Client]) -> Result<LogEnd> {
     let read_node = async |client: &Client| {
         let mut status = client.get_status().await?;
         let end = match client.get_checkpoint(0).await {
@@ -93,10 +110,13 @@ pub async fn get_end_checkpoint(clients: &[Client]) -> Result<(NodeState, Checkp
             }
             result => result,
         };
-        Ok((status, end?.checkpoint))
+        let end = LogEnd { url: client.url().to_owned(), state: status.state, checkpoint: end?.checkpoint };
+        Ok((status, end))
     };
     let responses: FuturesOrdered<_> = clients.iter().map(&read_node).collect();
-    select_response(responses).await.inspect(|&(state, _)| print_incomplete_warning(state))
+    let (state, end) = select_response(responses).await?;
+    print_incomplete_warning(state);
+    Ok(end)
 }
 
 /// Returns the first response of a healthy node, and that of a recovering node only if no other answers.
@@ -128,7 +148,7 @@ fn print_incomplete_warning(state: NodeState) {
 }
 
 async fn read_checkpoint(
-    CountedLog { client, end, records }: &mut CountedLog,
+    CountedLog { client, end, records, .. }: &mut CountedLog,
     record_count: u64,
     filter: &Filter,
     with_aliases: bool,

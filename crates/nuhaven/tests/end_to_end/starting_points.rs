@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, mpsc};
-use std::{fs, thread};
+use std::{fs, thread, time::Duration};
 
 use nuhaven_node::Config;
 use rustix::process::Signal;
@@ -161,7 +161,7 @@ fn last_without_follow_prints_the_counted_records() {
     testnet.wait_for_deliveries(1, 1);
     testnet.spawn_client(0, "subscribe --no-follow --checkpoint old").expect_success();
     let end = format!(r#"{{"cursor":"","checkpoint":{}}}"#, fs::read_to_string(testnet.resolve_path("old")).unwrap());
-    let response = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{end}", end.len());
+    let response = format_response(&end);
     let expected_id = testnet.publish_message(1, b"new order");
     testnet.wait_for_deliveries(1, 2);
     // Both nodes report the end that they had before the update, and only the second one counts records.
@@ -169,10 +169,75 @@ fn last_without_follow_prints_the_counted_records() {
         let (node, response) = (&testnet.nodes[index], response.clone());
         let url = start_proxy(&node.api, move |request| match request {
             _ if request.starts_with("GET /v1/checkpoint") => Some(response.clone()),
-            _ => (index == 0 && request.starts_with("GET /v1/deliveries")).then(String::new),
+            _ => (index == 0 && request.starts_with("GET /v1/deliveries"))
+                .then(|| "HTTP/1.1 502 Bad Gateway\r\ncontent-length: 0\r\n\r\n".to_owned()),
         });
         format!("--api {url} --token {}", node.token)
     });
     let subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow --last 1 {}", selection.join(" ")));
     assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
+}
+
+fn format_response(body: &str) -> String {
+    format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
+#[test]
+fn last_without_follow_does_not_wait_for_a_record_that_only_the_second_node_has() {
+    let testnet = Testnet::start(1);
+    let expected_id = testnet.publish_message(0, b"order");
+    let mut record = testnet.wait_for_deliveries(0, 1).read_json_lines().remove(0);
+    record["seq"] = (record["seq"].as_str().unwrap().parse::<u64>().unwrap() + 1).to_string().into();
+    let (node, response) = (&testnet.nodes[0], format_response(&format!("{record}\n")));
+    let slow_url = start_proxy(&node.api, |_| {
+        thread::sleep(Duration::from_millis(200));
+        None
+    });
+    let url =
+        start_proxy(&node.api, move |request| request.starts_with("GET /v1/deliveries").then(|| response.clone()));
+    let selection = [slow_url, url].map(|url| format!("--api {url} --token {}", node.token)).join(" ");
+    let subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow --last 1 {selection}"));
+    assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
+}
+
+#[test]
+fn no_follow_continues_at_the_node_of_its_end_if_all_are_cut_off() {
+    let testnet = Testnet::start(1);
+    let expected_id = testnet.publish_message(0, b"order");
+    testnet.wait_for_deliveries(0, 1);
+    let mut status = testnet.spawn_client(0, "status --json").expect_json();
+    status["state"] = "cut_off".into();
+    let [stale_status, status] = [9000, 8000].map(|lag_ms| {
+        status["lag_ms"] = lag_ms.into();
+        format_response(&status.to_string())
+    });
+    // The first node has an empty log, so its stream has only heartbeats.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream_address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut client in listener.incoming().map(Result::unwrap) {
+            thread::spawn(move || {
+                let mut text = "HTTP/1.1 200 OK\r\n\r\n";
+                client.read_exact(&mut [0]).ok();
+                while client.write_all(text.as_bytes()).is_ok() {
+                    text = "{\"heartbeat\":{\"state\":\"cut_off\",\"lag_ms\":9000}}\n";
+                    thread::sleep(Duration::from_millis(100));
+                }
+            });
+        }
+    });
+    let stale_url = start_proxy(&stream_address, move |request| match request {
+        _ if request.starts_with("GET /v1/status") => Some(stale_status.clone()),
+        _ if request.starts_with("GET /v1/checkpoint") => {
+            Some(format_response(r#"{"cursor":"","checkpoint":{"last_seen":[]}}"#))
+        }
+        _ => request.starts_with("GET /v1/deliveries").then(|| format_response("")),
+    });
+    let node = &testnet.nodes[0];
+    let url = start_proxy(&node.api, move |request| request.starts_with("GET /v1/status").then(|| status.clone()));
+    let selection = [stale_url, url].map(|url| format!("--api {url} --token {}", node.token)).join(" ");
+    for option in ["", " --last 1"] {
+        let subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow{option} {selection}"));
+        assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id.as_str()]);
+    }
 }
