@@ -12,4 +12,7 @@
 
 **Test.** `no_follow_continues_at_the_node_of_its_end_if_all_are_cut_off`.
 
-**Cost.** One more connection. If the node of the end has recorded a gap, the command prints it even if the first node, which is not healthy, serves those messages. It still waits if that node fails or refuses the checkpoint, until the first one catches up.
+**Cost.** One more connection. If the node of the end has recorded a gap, the command prints it even if the first node, which is not healthy, serves those messages.
+
+**Open.** If the node of the end refuses the checkpoint, for example because it has pruned more, the command returns to the first node and waits there until one is healthy: `known_issue_q46`.
+A later switch would need a new subscription, which loses the remembered aliases.
