@@ -13,6 +13,7 @@ This covers lookups, retries, links and the replacement at a roster change.
 the pending message's timestamp: a clock step would turn a retry into a second update.
 
 **Still open.** The descent is unknown if the log lacks the first message of an incarnation between the two, which the size limit can prune while the key's entry stays in its file.
+The age limit can prune it too: a second tester lost the update on real processes by killing the node within 0.3 s of that, but not after 1 s. Release 0.5.0 does the same.
 The sender then assumes a copy, as before. By reading, the same holds for a failed update whose incarnation starts with another undelivered message.
 Assuming a new update instead would repeat retries after a disk loss.
 

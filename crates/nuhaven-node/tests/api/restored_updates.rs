@@ -1,9 +1,12 @@
 //! Updates whose history this node has lost, has pruned or never gets.
 
+use std::time::Duration;
+
 use nuhaven_client::types::{Checkpoint, MessageState, Receipt, StreamLine};
 use nuhaven_node::files::read_roster;
+use nuhaven_proto::message::Content;
 use nuhaven_proto::storage::Record;
-use nuhaven_proto::types::Seq;
+use nuhaven_proto::types::{KeyHash, Seq};
 use reqwest::Method;
 
 use crate::aliases::create_plain;
@@ -120,4 +123,36 @@ fn spreads_stranded_update(failure_count: u32) -> bool {
 fn sender_waits_for_a_stranded_update_whose_sector_is_unreadable() {
     assert!(spreads_stranded_update(0), "precondition: a readable update is signed again");
     assert!(spreads_stranded_update(u32::MAX), "the later update arrives without the saved one");
+}
+
+/// Only node 0 holds two saved updates, which it signed an hour apart under a lower age limit. The first has the key
+/// "level", and the second `second_key`. Returns the payloads at node 1 after a further update.
+fn spread_stranded_updates(second_key: &str) -> Vec<String> {
+    let mut network = Network::create(10, |_| {});
+    let roster = read_roster(&network.nodes[0].config.roster_file).unwrap();
+    // The sender needs roster version 1 to verify that its present key has signed the updates.
+    append_records(&network.nodes[0], [Record::Roster(&roster.encode())]);
+    let mut sender = Incarnation::new(&network, 0, 1);
+    for (age_hours, key, text) in [(1, "level", "level 1"), (0, second_key, "level 2")] {
+        sender.draft.timestamp_micros = crate::saved_keys::compute_timestamp_micros(Duration::from_hours(age_hours));
+        let key_hash = KeyHash::from_key(key.as_bytes());
+        let message = sender.sign_content(Content { key_hash, payload: text.into(), ..Content::default() });
+        crate::saved_keys::append_saved_update(&network.nodes[0], &message);
+    }
+    let roster = roster.create_successor(network.spec.derive_authority_seed(), |_| {}).unwrap();
+    network.nodes.iter().for_each(|node| std::fs::write(&node.config.roster_file, roster.encode()).unwrap());
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    let receipt: Receipt = node.post("/v1/messages?timeout_ms=50000").body("last").send().unwrap().json().unwrap();
+    wait_until("the last update", || get_entry(node, &receipt.outbox_id).receipt.state == MessageState::Saved);
+    network.nodes[1].wait_for_delivery(&get_entry(node, &receipt.outbox_id).receipt.id);
+    crate::outbox_states::read_messages(network.nodes[1].get("/v1/deliveries"))
+}
+
+#[test]
+#[should_panic(expected = "known issue U68")]
+fn known_issue_u68_second_stranded_update_with_one_key_does_not_spread() {
+    assert_eq!(spread_stranded_updates("other"), ["level 1", "level 2", "last"], "precondition: both keys spread");
+    let texts = spread_stranded_updates("level");
+    assert!(texts.iter().any(|text| text == "level 2"), "known issue U68: node 1 has {texts:?}");
 }

@@ -302,7 +302,7 @@ fn restored_snapshot_of_a_running_node_revives_no_expired_key() {
 }
 
 /// Appends the records of an update that `node` has signed and delivered.
-fn append_saved_update(node: &Node, message: &Message) {
+pub fn append_saved_update(node: &Node, message: &Message) {
     let header = message.header();
     append_records(node, [Record::Incarnation(header.slot().chain().seq), Record::SavedKey(create_saved_key(message))]);
     write_deliveries(node, &[create_plain(message)]);
