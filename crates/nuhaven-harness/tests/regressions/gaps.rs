@@ -1,7 +1,9 @@
 //! A node records a gap only if every member lacks the message, or has not served it for [`GAP_TIMEOUT_MS`].
 
+use std::time::Duration;
+
 use nuhaven_harness::scenario::Operation::{Kill, Pause, Restart, Resume};
-use nuhaven_harness::simulator::Action;
+use nuhaven_harness::simulator::{self, Action};
 use nuhaven_proto::message::{Content, Draft, Header};
 use nuhaven_proto::types::{Class, KeyHash, MemberId, MessageRef, Seq, Slot};
 use nuhaven_proto::wire::Packet;
@@ -632,4 +634,61 @@ fn stalled_copy_of_a_saved_update_is_dropped_although_its_sender_has_counted_an_
     assert_eq!(run.simulation.get_engine(SENDER).get_status().outbox_messages, 1, "precondition: the copy is pending");
     run.run_for(2 * TOTALITY_MS);
     assert_eq!(run.simulation.get_engine(SENDER).get_status().outbox_messages, 0);
+}
+
+/// Two updates are pending at a roster change, and their originals are delivered instead of their copies. At the next
+/// roster change, [`RETURNING`] skips the first original. Returns the publications of its records with their `late` marks.
+fn list_records_after_two_roster_changes(sender_max_age_ms: u64) -> Vec<(Option<u32>, bool)> {
+    const SENDER: usize = 1;
+    const HOLDER: usize = 3;
+    let mut script = Script::new(10).with_retention(10_000, &[]);
+    script.options.max_age_by_node.insert(SENDER, Duration::from_millis(sender_max_age_ms));
+    script.add_publication(1000, SENDER, &[]);
+    script.add_publication(1100, SENDER, &[]);
+    let mut run = script.start_run();
+    run.apply_operations(&[Kill], &[RETURNING]);
+    // `HOLDER` delivers the second original late, so it prunes it last. No copy spreads before the second roster change.
+    let is_passed = |packet: &simulator::Packet| {
+        let header = Header::decode(packet.bytes.clone()).ok().filter(|_| packet.class > Class::Control);
+        header.map(|header| header.slot()).is_none_or(|slot| {
+            slot.seq.roster_version() == 1 && (slot.index() == 0 || packet.receiver.index() != HOLDER)
+        })
+    };
+    let apply_next_roster = |run: &mut Run| {
+        run.add_members(0);
+        run.simulation.apply_action(&Action::ApplyRoster { node: SENDER });
+        run.run_for(200);
+    };
+    run.run_until(1000);
+    run.simulation
+        .set_packet_filter(Some(Box::new(move |packet| packet.receiver.index() != SENDER && is_passed(packet))));
+    run.run_until(1700);
+    apply_next_roster(&mut run);
+    run.simulation.set_packet_filter(Some(Box::new(is_passed)));
+    run.run_until(8000);
+    assert_eq!(run.list_publications(SENDER), [0, 1], "precondition: the sender delivers the originals");
+    let first_original = run.get_publication(SENDER, 0).header.slot();
+    apply_next_roster(&mut run);
+    run.simulation.set_packet_filter(None);
+    run.run_until(15_000);
+    run.apply_operations(&[Restart], &[RETURNING]);
+    run.run_for(TOTALITY_MS);
+    let gap_ends = Vec::from_iter(run.list_gaps(RETURNING).iter().map(|gap| gap.last));
+    assert_eq!(gap_ends, [first_original], "precondition: only the first original is skipped");
+    let records = run.iter_deliveries(RETURNING).filter(|delivery| delivery.notes.duplicate_of.is_none());
+    records.map(|delivery| (get_publication_index(delivery), delivery.notes.is_late)).collect()
+}
+
+#[test]
+fn sender_that_retains_its_saved_updates_signs_no_copy_behind_a_newer_one() {
+    assert_eq!(list_records_after_two_roster_changes(10_000), [(Some(1), false)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue M69")]
+fn known_issue_m69_copy_of_a_pruned_update_follows_a_newer_original() {
+    let [first, second] = [0, 1].map(|publication| (Some(publication), false));
+    let records = list_records_after_two_roster_changes(2000);
+    assert_ne!(records, [second, first], "known issue M69: the first update follows the second without a mark");
+    assert!(records == [second] || records == [first, second], "records: {records:?}");
 }

@@ -70,6 +70,22 @@ fn known_issue_u59_schedule_with_false_reports_delays_new_updates() {
     assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue U59: {violations:#?}");
 }
 
+/// After a throttled link, the pull timeout stays at 3 s, and two attempts in a row go to members that withhold.
+#[test]
+#[should_panic(expected = "known issue M70")]
+fn known_issue_m70_withheld_pulls_after_a_slow_link_exceed_the_totality_limit() {
+    let violations = Schedule::from_seed(1_700_247).run().unwrap().violations;
+    assert!(!violations.counts.contains_key(&Promise::Totality), "known issue M70: {violations:#?}");
+}
+
+/// After a clock step back, the node refuses a retry with an expired key, and the simulated client repeats it without end.
+#[test]
+#[should_panic(expected = "known issue M71")]
+fn known_issue_m71_simulated_client_repeats_a_refused_retry() {
+    let violations = Schedule::from_seed(1_701_342).run().unwrap().violations;
+    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue M71: {violations:#?}");
+}
+
 #[test]
 #[should_panic(expected = "known issue U26")]
 fn known_issue_u26_schedule_fails_pending_updates() {
