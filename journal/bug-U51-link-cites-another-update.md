@@ -19,7 +19,9 @@ The node now remembers the outbox ids that leave the queue while other updates w
 A second tester (model-labelled) had a catch-up prune an update that was retained when its reply was queued. A queued update now keeps in memory what its links resolved to
 (`queued_reply_cites_an_update_that_is_pruned_after_the_reply_is_accepted`).
 
-**Open.** A restart loses both, so the reply fails with `unknown_link` if the cited update is then pruned first (`known_issue_u51_queued_reply_fails_after_a_restart_if_its_link_is_pruned`).
-Release 0.5.0 sent it. Storing the references needs a new format of the queued files. The fix stays, since an explicit failure is better than a signed link to the wrong update.
+A third tester (model-labelled) showed the same failure for a message id, which release 0.5.0 has too. Such a link now uses that memory as well.
+
+**Open.** A node that lost its disk cannot resolve the link when it accepts the reply, and a restart loses the memory, so the reply fails with `unknown_link` if the cited update is then pruned first (`known_issue_u51_queued_reply_fails_after_a_restart_if_its_link_is_pruned`).
+Release 0.5.0 sent it if the link was an outbox id. Storing the references needs a new format of the queued files. The fix stays, since an explicit failure is better than a signed link to the wrong update.
 
 **Cost.** A new reply cannot cite a pruned update by its outbox id. While the cited header is damaged, it gets 503, or waits if it is queued. Each such link reads one more header.

@@ -62,11 +62,13 @@ impl Outbox {
         content.record_request();
         let key_hash = content.key_hash;
         for (index, link) in content.links.iter_mut().enumerate().filter(|(_, link)| link.slot == UNKNOWN_SLOT) {
-            let Some(reference) = self.resolve_link(engine, link.id)? else { continue };
+            let accepted = accepted_links.get(index).copied();
+            let pruned = accepted.filter(|accepted| accepted.id == link.id);
+            let Some(reference) = self.resolve_link(engine, link.id)?.or(pruned) else { continue };
             // A pruned message matches by its key alone, and the outbox id may be that of an earlier update with the
             // key. That suffices to recognize a retry, but not to sign a link.
             if parse_outbox_id(link.id).is_none_or(|link_key| self.is_dequeued(link_key, link.id))
-                || accepted_links.get(index) == Some(&reference)
+                || accepted == Some(reference)
                 || engine.find_published_at(key_hash, timestamp_micros).is_some()
                 || self.read_header(engine, reference.id)?.is_some()
             {

@@ -139,13 +139,13 @@ fn queued_reply_cites_a_queued_update_that_is_pruned_before_the_reply_is_signed(
 }
 
 /// Returns the outcome of a queued reply to a retained update, which is pruned before the node can sign the reply.
-fn reply_to_update_that_is_pruned_later(is_restarted: bool) -> Option<String> {
+fn reply_to_update_that_is_pruned_later(get_link: fn(&Receipt) -> &str, is_restarted: bool) -> Option<String> {
     let mut network = Network::start(2, |node| node.config.retention.max_size_mib = 1);
     let cited: Receipt = create_request(&network.nodes[0], "closed", "timeout_ms=50000").expect_json(201);
     network.nodes.iter_mut().for_each(Node::stop);
     let node = &mut network.nodes[0];
     node.start();
-    let reply: Receipt = create_request(node, "detour", &format!("link={}", cited.outbox_id)).expect_json(202);
+    let reply: Receipt = create_request(node, "detour", &format!("link={}", get_link(&cited))).expect_json(202);
     if is_restarted {
         node.stop();
         node.start();
@@ -162,13 +162,14 @@ fn reply_to_update_that_is_pruned_later(is_restarted: bool) -> Option<String> {
 
 #[test]
 fn queued_reply_cites_an_update_that_is_pruned_after_the_reply_is_accepted() {
-    assert_eq!(reply_to_update_that_is_pruned_later(false), None);
+    assert_eq!(reply_to_update_that_is_pruned_later(|cited| &cited.outbox_id, false), None);
+    assert_eq!(reply_to_update_that_is_pruned_later(|cited| &cited.id, false), None);
 }
 
 #[test]
 #[should_panic(expected = "known issue U51")]
 fn known_issue_u51_queued_reply_fails_after_a_restart_if_its_link_is_pruned() {
-    let error_code = reply_to_update_that_is_pruned_later(true);
+    let error_code = reply_to_update_that_is_pruned_later(|cited| &cited.outbox_id, true);
     assert_ne!(error_code.as_deref(), Some("unknown_link"), "known issue U51: the reply has failed");
     assert_eq!(error_code, None);
 }
