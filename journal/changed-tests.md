@@ -198,3 +198,13 @@ A developer (model-labelled) then closed most of these. No second reader has che
 | R42 (new), the rest of N36, six segments in N27 | Each has expected failures and a row. The test of R29 shares its set-up, with the same assertions. |
 | M61 | **Still never runs in CI.** Its [entry](bug-M61-one-chain-per-query-round.md) has the search for a smaller case. The row now says 6.4 s. |
 | The backup in U30, the promise check in M19 | **Still no test.** The scripts for the backup kept the order, so that clause is unconfirmed. |
+
+### The last changes
+
+A developer (model-labelled) who did not write them read these three.
+
+| Change | Verdict |
+|---|---|
+| The tests of U62 expect 503 instead of `queued`, and repeat the request afterwards | As strict: the fix of U67 removed the queued state, and they still check whether the update is new. |
+| `own_message_restored_from_peers_is_not_reported_as_pending` signs with the present time | Set-up only, with the same assertions. |
+| In `last_without_follow_prints_the_counted_records`, the first node answers the count with 502 instead of hanging | **Weaker**: it no longer covers a hanging count, for which the command now waits. |

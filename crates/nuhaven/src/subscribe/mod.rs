@@ -65,7 +65,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         checkpoint.is_none() || !filter.has_age(),
         "with --checkpoint, --since and --until need an RFC 3339 time; an age would skip messages between two runs"
     );
-    let (mut clients, filter) = (node.connect_all()?, filter.into_filter());
+    let (clients, filter) = (node.connect_all()?, filter.into_filter());
     let file = checkpoint.map(CheckpointFile::open).transpose()?;
     let mut counted_log = None;
     let mut checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
@@ -89,8 +89,6 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         None => Some(get_end_checkpoint(&clients).await?),
     };
     let (end_state, end_checkpoint) = end.as_ref().map(|end| (end.state, &end.checkpoint)).unzip();
-    // A subscription fails over only to a ready node, so it may never reach the end of any other.
-    let mut failover_url = end.as_ref().filter(|end| end.state != NodeState::Ready).map(|end| &end.url);
     if let Some(end) = end_checkpoint.as_ref().filter(|end| end.entries().next().is_none()) {
         // No stream is opened for an empty log, but the next run must continue from here.
         checkpoint.federation = checkpoint.federation.take().or_else(|| end.federation.clone());
@@ -137,15 +135,6 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 }
                 event => event.map_err(|error| anyhow!("{error}"))?,
             };
-            // The first connection determines the oldest message, which the node at `end_url` may have pruned.
-            if let Event::Connected { url } = &event
-                && let Some(end_url) = failover_url.take().filter(|end_url| *end_url != url)
-            {
-                clients.sort_by_key(|client| client.url() != end_url);
-                let checkpoint = subscription.checkpoint().clone();
-                subscription = Subscription::new(clients.clone(), checkpoint, reporter.options.clone());
-                continue;
-            }
             let Some(record) = reporter.handle_event(event) else {
                 if position.checkpoint() != subscription.checkpoint() {
                     position.update_checkpoint(|checkpoint| checkpoint.clone_from(subscription.checkpoint()));

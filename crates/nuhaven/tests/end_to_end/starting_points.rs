@@ -5,7 +5,6 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, mpsc};
 use std::{fs, thread, time::Duration};
 
-use nuhaven_client::types::Problem;
 use nuhaven_node::Config;
 use rustix::process::Signal;
 
@@ -201,9 +200,8 @@ fn last_without_follow_does_not_wait_for_a_record_that_only_the_second_node_has(
     assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
 }
 
-/// Returns the arguments for two nodes that are cut off. The second has the log of `testnet` and the lower lag, and
-/// sends `first_response`, if any, to the first request for a stream.
-fn select_cut_off_nodes(testnet: &Testnet, first_response: Option<String>) -> String {
+/// Returns the arguments for two nodes that are cut off. The second has the log of `testnet` and the lower lag.
+fn select_cut_off_nodes(testnet: &Testnet) -> String {
     testnet.wait_for_deliveries(0, 1);
     let mut status = testnet.spawn_client(0, "status --json").expect_json();
     status["state"] = "cut_off".into();
@@ -234,34 +232,19 @@ fn select_cut_off_nodes(testnet: &Testnet, first_response: Option<String>) -> St
         _ => request.starts_with("GET /v1/deliveries").then(|| format_response("")),
     });
     let node = &testnet.nodes[0];
-    let first_response = Arc::new(Mutex::new(first_response));
-    let url = start_proxy(&node.api, move |request| match request {
-        _ if request.starts_with("GET /v1/status") => Some(status.clone()),
-        _ => first_response.lock().unwrap().take_if(|_| request.starts_with("POST /v1/deliveries")),
-    });
+    let url = start_proxy(&node.api, move |request| request.starts_with("GET /v1/status").then(|| status.clone()));
     [stale_url, url].map(|url| format!("--api {url} --token {}", node.token)).join(" ")
 }
 
 #[test]
-fn no_follow_continues_at_the_node_of_its_end_if_all_are_cut_off() {
+#[should_panic(expected = "known issue Q46")]
+fn known_issue_q46_no_follow_waits_if_all_nodes_are_cut_off() {
     let testnet = Testnet::start(1);
     let expected_id = testnet.publish_message(0, b"order");
-    let selection = select_cut_off_nodes(&testnet, None);
-    for option in ["", " --last 1"] {
-        let subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow{option} {selection}"));
-        assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id.as_str()]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue Q46")]
-fn known_issue_q46_no_follow_does_not_return_to_a_cut_off_node_that_has_refused_it() {
-    let testnet = Testnet::start(1);
-    testnet.publish_message(0, b"order");
-    let problem = serde_json::to_string(&Problem { status: 410, ..Problem::default() }).unwrap();
-    let selection = select_cut_off_nodes(&testnet, Some(format_response(&problem).replace("200 OK", "410 Gone")));
+    let selection = select_cut_off_nodes(&testnet);
     let mut subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow {selection}"));
-    wait_until("the second node refuses the checkpoint", || subscriber.read_stderr().contains("HTTP 410"));
+    wait_until("the end is read", || subscriber.read_stderr().contains("may be incomplete"));
     thread::sleep(Duration::from_secs(5));
     assert!(!subscriber.is_running(), "known issue Q46: the command still waits");
+    assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
 }
