@@ -15,6 +15,7 @@ the pending message's timestamp: a clock step would turn a retry into a second u
 **Still open.** The descent is unknown if the log lacks the first message of an incarnation between the two, which the size limit can prune while the key's entry stays in its file.
 The age limit can prune it too: a second tester lost the update on real processes by killing the node within 0.3 s of that, but not after 1 s. Release 0.5.0 does the same.
 The sender then assumes a copy, as before. By reading, the same holds for a failed update whose incarnation starts with another undelivered message.
+It also holds, by reading, if the first update is stranded and the sender has not delivered its copy yet ([U68](bug-U68-second-stranded-update-with-one-key.md)).
 Assuming a new update instead would repeat retries after a disk loss.
 
 **Tests.** `pending_repetition_of_an_expired_key_is_sent_after_the_age_limit_is_raised` failed before the fix. `known_issue_u63_*` shows the rest. No test has the descent from an alias.

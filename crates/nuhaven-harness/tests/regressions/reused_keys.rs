@@ -1,6 +1,6 @@
 //! An update that repeats an expired idempotency key and its content is new, and its own copies are aliases.
 
-use nuhaven_harness::scenario::Operation::{Kill, Restart, Wipe};
+use nuhaven_harness::scenario::Operation::{Heal, Kill, Partition, Restart, Wipe};
 use nuhaven_harness::simulator::{Action, Packet};
 use nuhaven_proto::engine::{PublishError, PublishState};
 use nuhaven_proto::message::{Content, Draft, Message};
@@ -512,4 +512,79 @@ fn pending_retries_of_a_lost_thread_are_saved() {
 #[test]
 fn pending_reply_is_not_taken_for_a_lost_reply_to_other_content() {
     assert_eq!(deliver_lost_thread("closed"), (vec![PublishState::Pending; 3], 6));
+}
+
+/// A segment spans an eighth of it, so the first update is retained for about 70 s after its key has expired.
+const STRANDED_MAX_AGE_MS: u64 = 640_000;
+
+/// Node 0 publishes "level 1", and `second_text` with the same key once that has expired. A roster change revokes all
+/// other holders. `apply_fault` runs while the copies are pending.
+fn check_stranded_updates(second_text: &'static str, is_second_saved: bool, apply_fault: fn(&mut Run)) {
+    let mut script = Script::new(30).with_retention(STRANDED_MAX_AGE_MS, &Vec::from_iter(1..30));
+    for at_ms in [0, 70_000] {
+        script.add_publication(at_ms, 0, &[]);
+    }
+    let mut run = script.start_run();
+    run.apply_operations(&[Partition], &Vec::from_iter(1..9));
+    run.run_until(2000);
+    let (key_hash, start_micros) = (KeyHash::from_key(b"level"), run.get_publication(0, 0).header.timestamp_micros());
+    let publish_text = |run: &mut Run, text: &'static str| {
+        let content = Content { key_hash, content_type: text.into(), payload: text.into(), ..Content::default() };
+        let timestamp_micros = start_micros + 1000 * run.get_time_ms();
+        let published = run.simulation.get_engine(0).publish_written_at(Default::default(), content, timestamp_micros);
+        assert_eq!(published.as_ref().unwrap().state, PublishState::Pending, "precondition: the key is unused");
+        published.unwrap().reference.id
+    };
+    publish_text(&mut run, "level 1");
+    run.run_until(STRANDED_MAX_AGE_MS + 5000);
+    let second_id = publish_text(&mut run, second_text);
+    if is_second_saved {
+        run.run_for(2000);
+    }
+    run.apply_operations(&[Kill], &Vec::from_iter(9..30));
+    (9..30).for_each(|node| run.simulation.apply_action(&Action::Revoke { node }));
+    drop_packets_with(&mut run, b"level 1".into());
+    run.apply_operations(&[Heal], &[]);
+    run.run_for(25_000);
+    assert_eq!(run.find_delivery(0, second_id).is_some(), is_second_saved, "precondition: is_second_saved holds");
+    assert_eq!(run.list_publications(1), [0], "precondition: only the first copy is delivered");
+    let listed = run.simulation.get_engine(0).list_pending();
+    apply_fault(&mut run);
+    run.simulation.set_packet_filter(None);
+    run.run_for(60_000);
+    assert_eq!(run.list_publications(1), [0, 1]);
+    for node in [1, 0] {
+        let records = run.iter_deliveries(node).filter(|delivery| delivery.notes.duplicate_of.is_none());
+        let records = records.filter(|delivery| delivery.header.key_hash() == key_hash);
+        let texts = Vec::from_iter(records.map(|delivery| delivery.header.content_type()));
+        assert_eq!(texts, ["level 1", second_text], "node {node}, is_second_saved {is_second_saved}");
+    }
+    let is_listed = listed.iter().any(|header| header.content_type() == second_text);
+    assert!(is_second_saved || is_listed, "list_pending omits the second update");
+}
+
+fn check_stranded_key_reuse(apply_fault: fn(&mut Run)) {
+    for (second_text, is_second_saved) in [("level 2", true), ("level 2", false), ("level 1", true), ("level 1", false)]
+    {
+        check_stranded_updates(second_text, is_second_saved, apply_fault);
+    }
+}
+
+#[test]
+fn stranded_updates_with_one_key_both_spread() {
+    check_stranded_key_reuse(|_| {});
+}
+
+#[test]
+fn stranded_updates_with_one_key_both_spread_after_a_restart() {
+    check_stranded_key_reuse(|run| run.apply_operations(&[Kill, Restart], &[0]));
+}
+
+#[test]
+fn stranded_updates_with_one_key_both_spread_after_another_roster_change() {
+    check_stranded_key_reuse(|run| {
+        run.simulation.apply_action(&Action::ChangeMembers { added_count: 0, revoked_nodes: Vec::new() });
+        run.simulation.apply_action(&Action::ApplyRoster { node: 0 });
+        run.run_for(1000);
+    });
 }

@@ -127,11 +127,13 @@ fn sender_waits_for_a_stranded_update_whose_sector_is_unreadable() {
 
 /// Only node 0 holds two saved updates, which it signed an hour apart under a lower age limit. The first has the key
 /// "level", and the second `second_key`. Returns the payloads at node 1 after a further update.
-fn spread_stranded_updates(second_key: &str) -> Vec<String> {
+fn spread_stranded_updates(second_key: &str, has_first_roster: bool) -> Vec<String> {
     let mut network = Network::create(10, |_| {});
     let roster = read_roster(&network.nodes[0].config.roster_file).unwrap();
     // The sender needs roster version 1 to verify that its present key has signed the updates.
-    append_records(&network.nodes[0], [Record::Roster(&roster.encode())]);
+    if has_first_roster {
+        append_records(&network.nodes[0], [Record::Roster(&roster.encode())]);
+    }
     let mut sender = Incarnation::new(&network, 0, 1);
     for (age_hours, key, text) in [(1, "level", "level 1"), (0, second_key, "level 2")] {
         sender.draft.timestamp_micros = crate::saved_keys::compute_timestamp_micros(Duration::from_hours(age_hours));
@@ -150,9 +152,16 @@ fn spread_stranded_updates(second_key: &str) -> Vec<String> {
 }
 
 #[test]
+fn second_stranded_update_with_one_key_spreads() {
+    assert_eq!(spread_stranded_updates("level", true), ["level 1", "level 2", "last"]);
+}
+
+#[test]
 #[should_panic(expected = "known issue U68")]
-fn known_issue_u68_second_stranded_update_with_one_key_does_not_spread() {
-    assert_eq!(spread_stranded_updates("other"), ["level 1", "level 2", "last"], "precondition: both keys spread");
-    let texts = spread_stranded_updates("level");
-    assert!(texts.iter().any(|text| text == "level 2"), "known issue U68: node 1 has {texts:?}");
+fn known_issue_u68_first_stranded_update_with_one_key_is_omitted_if_its_signing_key_is_unknown() {
+    let expected = ["level 1", "level 2", "last"];
+    assert_eq!(spread_stranded_updates("other", false), expected, "precondition: both keys spread");
+    let texts = spread_stranded_updates("level", false);
+    assert!(texts.ends_with(&["level 2".into(), "last".into()]), "precondition: node 1 has {texts:?}");
+    assert_eq!(texts, expected, "known issue U68");
 }

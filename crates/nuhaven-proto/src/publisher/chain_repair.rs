@@ -158,7 +158,13 @@ impl Publisher {
             if orphan.is_displaced || !context.broadcast.frontier().contains(old.slot) {
                 saved_references.extend(saved_copy.map(|saved| (old.id, saved.reference)));
             }
-            match self.replace_orphan(context, orphan, saved_copy, &new_references, stranded, &mut next_ancestors) {
+            let replacement = match self.find_pending_copy(orphan, &orphans) {
+                Some(copy) => Ok(Some(copy)),
+                None => {
+                    self.replace_orphan(context, orphan, saved_copy, &new_references, stranded, &mut next_ancestors)
+                }
+            };
+            match replacement {
                 Ok(Some(new)) => {
                     tracing::info!(old = ?old.slot, new = ?new.reference.slot, "replaced a pending message");
                     self.record_replacement(context.log, &orphan.header, new);
@@ -234,6 +240,27 @@ impl Publisher {
                 .is_some_and(|saved| !context.broadcast.is_superseded(saved.reference.slot))
     }
 
+    /// Returns the pending message of a client that carries the update of the client's `orphan`. One exists if a crash
+    /// has interrupted [`Self::replace_orphans`], or if `orphan` is a retry of an earlier one of the sorted `orphans`.
+    fn find_pending_copy(&self, orphan: &Pending, orphans: &[Pending]) -> Option<Published> {
+        let header = &orphan.header;
+        let find_prev = |pending: &&Pending| {
+            let prev = pending.header.prev()?;
+            let index = orphans.binary_search_by_key(&prev, |other| other.header.reference());
+            index.ok().map(|index| &orphans[index]).or_else(|| self.outbox.find_by_id(prev.id))
+        };
+        // As for the receivers, a message that descends from another use of its key is a new update.
+        let is_earlier_use = |copy: &Pending| {
+            std::iter::successors(Some(orphan), find_prev).any(|other| {
+                other.header.key_hash() == header.key_hash() && is_signed_again(&other.header, &copy.header)
+            })
+        };
+        let mut copies =
+            self.outbox.iter_by_key(header.key_hash()).filter(|copy| orphan.is_from_client && copy.is_from_client);
+        let same_request = copies.clone().find(|copy| is_signed_again(header, &copy.header));
+        same_request.or_else(|| copies.find(|copy| !is_earlier_use(copy))).map(Pending::to_published)
+    }
+
     /// Returns `None` for a message that no client published and that has no copy. `new_references` has the results for
     /// the earlier orphans, and `next_ancestors` caches [`Self::read_next_ancestors`].
     ///
@@ -257,10 +284,6 @@ impl Publisher {
                 }
                 copy => copy.ok().flatten().filter(|copy| copy.state != PublishState::Restored),
             });
-        }
-        // Two pending messages of clients have one key only if a crash has interrupted `replace_orphans`.
-        if let Some(copy) = self.outbox.find_by_key(header.key_hash()).filter(|copy| copy.is_from_client) {
-            return Ok(Some(copy.to_published()));
         }
         if let Some(saved) = saved_copy {
             // If the new chain does not descend from the saved message, only a copy keeps the order of the updates.
@@ -304,7 +327,8 @@ impl Publisher {
         let restored = content
             .as_ref()
             .ok()
-            .and_then(|content| self.find_same_update(context.log, content, header.timestamp_micros()).ok()?);
+            .and_then(|content| self.find_same_update(context.log, content, header.timestamp_micros()).ok()?)
+            .filter(|copy| copy.state != PublishState::Pending);
         let is_outdated = self.is_outdated(orphan);
         Ok(Some(match restored.and_then(|copy| self.outbox.get_mut(copy.reference.slot.seq)) {
             // A restored message with the same content takes over.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::config::Window;
 use crate::engine::{PublishState, Published};
+use crate::history::is_signed_again;
 use crate::message::Header;
 use crate::storage::to_displaced_reference;
 use crate::types::{KeyHash, MessageId, MessageRef, Seq};
@@ -141,10 +142,15 @@ impl Outbox {
         self.get_mut(seq).into_iter().for_each(|pending| pending.has_saved_copy = has_saved_copy);
     }
 
-    /// Returns the first message of a client with the key, or else the last restored one.
+    /// Returns the first message of a client with the latest use of the key, or else the last restored one. The copy of a
+    /// stranded update can have an earlier use.
     pub fn find_by_key(&self, key_hash: KeyHash) -> Option<&Pending> {
         let copies = self.iter_by_key(key_hash);
-        copies.clone().find(|pending| pending.is_from_client).or_else(|| copies.clone().next_back())
+        let mut from_client = copies.clone().filter(|pending| pending.is_from_client);
+        match from_client.clone().max_by_key(|pending| pending.header.timestamp_micros()) {
+            Some(latest) => from_client.find(|pending| is_signed_again(&pending.header, &latest.header)),
+            None => copies.clone().next_back(),
+        }
     }
 
     pub fn find_by_id(&self, id: MessageId) -> Option<&Pending> {
