@@ -20,7 +20,7 @@ with unequal retention were in order; three more runs failed their set-up on a l
 
 **Cost.** The first message after a gap can wait for more searches, each of up to 60 s if a member is silent. No format changes.
 
-**Limits.** Two heads of one burst are [M66](bug-M66-gap-reorders-burst.md). From reading, without a test: two heads between which the sender's clock went back can be ordered wrongly.
-After such a clock step and a disk loss, a lost message that follows a gap can lack its `late` mark.
+**Limits.** Two heads of one burst are [M66](bug-M66-gap-reorders-burst.md). Two heads between which the sender's clock went back are [M72](bug-M72-clock-step-reorders-heads.md).
+From reading, without a test: after such a clock step and a disk loss, a lost message that follows a gap can lack its `late` mark.
 
 The id M54 was given to a tester's case of this bug on real processes.

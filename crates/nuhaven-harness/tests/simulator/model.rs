@@ -86,6 +86,22 @@ fn known_issue_m71_simulated_client_repeats_a_refused_retry() {
     assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue M71: {violations:#?}");
 }
 
+/// Two chains of a sender follow gaps, and its clock has stepped back between their heads.
+#[test]
+#[should_panic(expected = "known issue M72")]
+fn known_issue_m72_clock_step_reorders_updates_after_two_gaps() {
+    let violations = Schedule::from_seed(1_705_516).run().unwrap().violations;
+    assert!(!violations.counts.contains_key(&Promise::NoReordering), "known issue M72: {violations:#?}");
+}
+
+/// The sender counts an echo quorum that the other honest nodes lack, and two of them never get its message.
+#[test]
+#[should_panic(expected = "known issue M73")]
+fn known_issue_m73_echo_quorum_at_the_sender_alone_stalls_its_updates() {
+    let violations = Schedule::from_seed(1_704_876).run().unwrap().violations;
+    assert!(!violations.counts.contains_key(&Promise::Liveness), "known issue M73: {violations:#?}");
+}
+
 #[test]
 #[should_panic(expected = "known issue U26")]
 fn known_issue_u26_schedule_fails_pending_updates() {
