@@ -165,3 +165,21 @@ An earlier version of this table took the feature `fork` for a roster fork. It i
 | 1500286, 1507090 | 1.35 s late at 94 nodes, and a delivery of 19 s at 110 | [M61](bug-M61-one-chain-per-query-round.md) |
 
 Four `known_issue_*` tests named these seeds, so any change of timing could end their failure. Each traced cause now has a scripted test instead.
+
+## The series at 11664bf
+
+Of the 10,000 schedules from seed 1700000, all finished and 19 had a violation. The engine then got the fix of U68 and two accessors.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 1700011, 1700183, 1701611, 1702298, 1702650, 1704657, 1705114, 1706769, 1706936, 1707749 | An update is not confirmed | Probably the wait of [U59](bug-U59-single-report-after-roster-change.md): each has a disk loss or a restore and a lying member, passes at b441e3b and fails at 9a7436a. None was traced |
+| 1700170 | Reordering | [M69](bug-M69-copy-of-pruned-update-follows-newer-one.md) |
+| 1705516 | Reordering | [M72](bug-M72-clock-step-reorders-heads.md) |
+| 1704718, 1705590 | Repeats and reordering | They have the form of [U7](bug-U7-update-identity.md), which was not confirmed |
+| 1704876 | An update stays pending | [M73](bug-M73-echo-quorum-at-sender-stops-resending.md) |
+| 1701342 | An update is not confirmed | [M71](bug-M71-simulated-client-repeats-refused-retry.md), a fault of the harness |
+| 1700247 | A delivery takes 6.2 s | [M70](bug-M70-pull-timeout-outlasts-slow-link.md) |
+| 1707817, 1701204 | A delivery is 1.9 s and 5.7 s late | Not traced. They take minutes of CPU time and have no test |
+
+Release 0.5.0 passes the first 14 of these seeds and 1700247, and fails 1704876 and 1701342. Its own series had 8 violations, so the fix of U59 accounts for most of the increase.
+That fix stays, because it replaces a wrong order by a wait.

@@ -96,3 +96,8 @@ Not tried: the engine spent 30% of its CPU time on one lookup in every key file 
 
 On that overloaded host the promise check still fails: the last wiped node was `ready` after 14.0 s, against 13.8 s with release 0.5.0; one run each, both with a saturated recorder.
 The run with the fix also reported 2 lookups and 21 responses. The five that were examined concern records that the node had just pruned, as its `oldest_cursor` shows. The checker missed that, because its cursor client got 410 before it reached that cursor.
+
+## The promise check at 0b7892c
+
+One valid run on an idle host failed three time limits and nothing else. The wiped node with 16 MiB was `ready` after 6.3 s, against 10.4 s at cc4d7b7, and its slowest delivery took 7.8 s.
+`progress_time` failed for two messages, with up to 23 s. Both were originals that a roster change had replaced, and arrived as aliases at the next change. Why they were decided only then was not traced.

@@ -201,10 +201,11 @@ A developer (model-labelled) then closed most of these. No second reader has che
 
 ### The last changes
 
-A developer (model-labelled) who did not write them read these three.
+A developer (model-labelled) who did not write them read these.
 
 | Change | Verdict |
 |---|---|
 | The tests of U62 expect 503 instead of `queued`, and repeat the request afterwards | As strict: the fix of U67 removed the queued state, and they still check whether the update is new. |
 | `own_message_restored_from_peers_is_not_reported_as_pending` signs with the present time | Set-up only, with the same assertions. |
 | In `last_without_follow_prints_the_counted_records`, the first node answers the count with 502 instead of hanging | **Weaker**: it no longer covers a hanging count, for which the command now waits. |
+| The test of U68 became an ordinary test | Stricter: it compares all texts. A new expected failure covers the rest. |
