@@ -6,6 +6,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, bail};
 use nuhaven_client::types::Checkpoint;
 use nuhaven_node::files::read_text;
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use tokio::time::{Instant, timeout_at};
 
 use crate::files::replace_file;
@@ -74,7 +75,15 @@ pub struct CheckpointFile {
 
 impl CheckpointFile {
     /// Fails if another process has opened `path`.
+    ///
+    /// It first sets `O_APPEND` on a regular standard output. systemd's `StandardOutput=file:` opens that at offset 0
+    /// without truncation, where a record or a diagnostic would overwrite records that the checkpoint contains.
     pub fn open(path: PathBuf) -> Result<Self> {
+        let stdout = duplicate_stdout()?;
+        let output_file = stdout.metadata()?.is_file().then_some(stdout);
+        if let Some(file) = &output_file {
+            fcntl_setfl(file, fcntl_getfl(file)? | OFlags::APPEND).context("cannot append to standard output")?;
+        }
         let path = resolve_symlinks(path)?;
         let lock_path = path.with_added_extension("lock");
         let lock = File::options().read(true).write(true).create(true).truncate(false).open(&lock_path);
@@ -85,8 +94,7 @@ impl CheckpointFile {
             }
             result => result?,
         }
-        let stdout = duplicate_stdout()?;
-        Ok(Self { path, lock, output_file: stdout.metadata()?.is_file().then_some(stdout) })
+        Ok(Self { path, lock, output_file })
     }
 
     /// The content of the lock file belongs to the consumer.

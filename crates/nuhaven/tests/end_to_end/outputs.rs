@@ -99,6 +99,18 @@ fn checkpoint_is_not_saved_after_one_failed_sync() {
 }
 
 #[test]
+fn output_file_at_offset_0_keeps_its_records() {
+    let (testnet, ids) = start_with_messages(10);
+    for options in ["--limit 2", "--since 2h", "--limit 2 --exec cat", ""] {
+        let script = format!("exec nuhaven {ARGUMENTS} {options} {} 1<> feed 2>&1", select_node(0));
+        assert_eq!(testnet.spawn_script(&script).wait_for_exit().success(), options != "--since 2h");
+    }
+    let feed = fs::read_to_string(testnet.resolve_path("feed")).unwrap();
+    let records: String = feed.split_inclusive('\n').filter(|line| line.starts_with('{')).collect();
+    assert_eq!(read_ids(records.as_bytes(), usize::MAX), ids);
+}
+
+#[test]
 fn no_record_is_appended_to_a_partial_line() {
     let (testnet, ids) = start_with_messages(20_000);
     fs::write(testnet.resolve_path("feed"), "partial").unwrap();
