@@ -1,4 +1,4 @@
-# Q38 (partly open): a subscriber took a recorded gap although another listed node served the messages
+# Q38: a subscriber took a recorded gap although another listed node served the messages
 
 **Found by** a tester of the clients (model-labelled), on real processes.
 
@@ -31,3 +31,5 @@ one of the gaps. Merging two logs could break causal order, because a record doe
 | A `pruned` or `recovering` error line counted as "not served" | Every error line was taken as final | `pruned` repeats the request, and `recovering` counts as serving | `only_a_permanent_error_line_ends_the_search_for_a_gap` |
 
 **Cost.** One more search per pruned range of the selected node. A subscriber can now leave a node for a mere alias, and meet the open case above there. Filters still cause false gaps: [Q43](bug-Q43-filtered-subscriber-gets-false-gap.md).
+
+**Closed** by [a subscriber reports a recorded gap](subscriber-reports-gaps.md), which deleted the search and the tests named here.

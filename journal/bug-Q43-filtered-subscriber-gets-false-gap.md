@@ -1,4 +1,4 @@
-# Q43 (open): a filtered subscriber gets a gap whose messages another node retains
+# Q43: a filtered subscriber gets a gap whose messages another node retains
 
 **Found by** a tester of the clients (model-labelled), on real processes.
 
@@ -10,3 +10,5 @@
 and a later gap of the second node would hide matching records that the first one serves. That is worse than a false gap.
 
 **Test.** `known_issue_q43_filtered_subscriber_gets_a_gap_that_another_node_serves`.
+
+**Closed** by [a subscriber reports a recorded gap](subscriber-reports-gaps.md), which deleted the search and the tests named here.

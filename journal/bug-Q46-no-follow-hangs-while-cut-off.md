@@ -1,4 +1,4 @@
-# Q46 (open): `subscribe --no-follow` waits while all of its nodes are cut off
+# Q46: `subscribe --no-follow` waits while all of its nodes are cut off
 
 **Found by** a tester of the clients (model-labelled), on real processes. Release 0.5.0 has it too.
 
@@ -12,3 +12,5 @@ although the first node retained the messages: 0 of 20 records, and a checkpoint
 **Rejected, by reading.** Connecting to the node of the end first would start at its oldest message, and silently omit older ones that the first node retains.
 
 **Test.** `known_issue_q46_no_follow_waits_if_all_nodes_are_cut_off`.
+
+**Closed** by [a subscriber reports a recorded gap](subscriber-reports-gaps.md), which deleted the search and the tests named here.

@@ -20,9 +20,10 @@
 //! ```
 
 mod aliases;
+mod checkpoint;
 mod client;
 mod error;
-mod gaps;
+mod filter;
 mod publish;
 mod stream;
 mod subscription;
@@ -32,9 +33,10 @@ mod verify;
 
 pub use client::Client;
 pub use error::{Error, Result};
+pub use filter::Filter;
 pub use nuhaven_proto::roster::SignedRoster;
 pub use publish::{Publication, generate_idempotency_key};
-pub use stream::{DeliveryStream, Filter, Start, StreamOptions};
+pub use stream::{DeliveryStream, Start, StreamOptions};
 pub use subscription::{Event, Subscription, SubscriptionOptions};
 pub use time::parse_unix_micros;
 pub use verify::{RecordVerifier, VerifyError, convert_timestamp, get_content_type};

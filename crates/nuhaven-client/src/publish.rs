@@ -12,7 +12,7 @@ use crate::{Client, Error, Result};
 
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(MAX_PUBLISH_TIMEOUT_MS);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A publish request.
 #[derive(Clone, Debug)]

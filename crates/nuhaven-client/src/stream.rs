@@ -9,10 +9,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::{check_id, send_request};
 use crate::types::{
-    BLOCKED_TIMEOUT, CURSOR_HEADER, Checkpoint, Delivery, END_LINE_HEADER, END_LINE_MEDIA_TYPE,
-    MAX_UPLOAD_TIME_PER_BYTE, StreamLine,
+    BLOCKED_TIMEOUT, Checkpoint, Delivery, END_LINE_HEADER, END_LINE_MEDIA_TYPE, MAX_UPLOAD_TIME_PER_BYTE, StreamLine,
 };
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Filter, Result};
 
 /// A delivery record with the largest payload and the most links has about 100 KB.
 const MAX_LINE_SIZE: usize = 1 << 20;
@@ -32,19 +31,6 @@ pub enum Start {
     Before(String),
     /// The stream omits the messages in this checkpoint, which is valid at every node of the federation.
     Checkpoint(Checkpoint),
-}
-
-/// Selects the records that match every field that is set.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Filter {
-    /// Member names, of which one must match.
-    pub senders: Vec<String>,
-    /// Media types such as `text/plain` or `image/*`, of which one must match. Case and parameters are ignored.
-    pub content_types: Vec<String>,
-    /// The earliest `timestamp`, RFC 3339.
-    pub since: Option<String>,
-    /// The exclusive upper bound of `timestamp`, RFC 3339.
-    pub until: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -99,7 +85,9 @@ impl Client {
             Start::After(cursor) => request.query(&[("after", cursor)]),
             Start::Last(record_count) => request.query(&[("last", record_count)]),
             Start::Before(cursor) => request.query(&[("before", cursor)]),
-            Start::Checkpoint(checkpoint) => request.query(&[("accept_gap", options.accept_gap)]).json(checkpoint),
+            Start::Checkpoint(checkpoint) => {
+                request.query(&[("accept_gap", options.accept_gap)]).json(&checkpoint.without_filter())
+            }
         };
         let Filter { senders, content_types, since, until } = &options.filter;
         let request = request
@@ -170,11 +158,6 @@ pub struct DeliveryStream {
 }
 
 impl DeliveryStream {
-    /// The gap lines of pruned records have this cursor, unlike a gap that is an entry of the log.
-    pub(crate) fn is_start_cursor(&self, cursor: &str) -> bool {
-        self.response.headers().get(CURSOR_HEADER).is_some_and(|value| value == cursor)
-    }
-
     /// Returns the next line, or `None` at the end of the stream. An error line becomes [`Error::Refused`].
     pub async fn next_event(&mut self) -> Result<Option<StreamLine>> {
         match self.next_line().await?.map(StreamLine::parse).transpose()? {

@@ -4,16 +4,15 @@
 //! set of seen messages is therefore a causally closed prefix of each incarnation, and any other node's log without
 //! that set continues it in causal order.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::aliases::SeenAliases;
-use crate::gaps::{GapSearchResult, search_gap};
-use crate::publish::compute_retry_delay;
+use crate::publish::{MAX_RETRY_DELAY, compute_retry_delay};
 use crate::stream::limit_duration;
 use crate::types::{
     Alias, Checkpoint, Delivery, Gap, Heartbeat, LastSeen, NodeState, Progress, SEQ_INDEX_BITS, StreamLine,
@@ -26,7 +25,7 @@ pub struct SubscriptionOptions {
     pub payload: bool,
     /// See [`StreamOptions::header`].
     pub header: bool,
-    /// The checkpoint also advances past the messages that it rejects.
+    /// The checkpoint also advances past the messages that it rejects; see [`Checkpoint::narrow_filter`].
     pub filter: Filter,
     /// See [`StreamOptions::silence_timeout`].
     pub silence_timeout: Duration,
@@ -52,7 +51,7 @@ impl SubscriptionOptions {
 #[derive(Debug)]
 pub enum Event {
     Delivery(Delivery),
-    /// Messages that the current node will never deliver, and that no other healthy node can continue with.
+    /// Messages that the current node will never deliver. Another node may retain them.
     Gap(Gap),
     /// A further id of a message that an earlier event returned.
     Alias(Alias),
@@ -85,16 +84,6 @@ pub struct Subscription {
     /// The clients that have answered 410 since the last sign that a node can serve the checkpoint. A gap is accepted
     /// only when one of them is selected again, because another node may retain the messages.
     pruned_indexes: BTreeSet<usize>,
-    /// The search for the messages of the last gap line, and whether that line is a pruned range. The stream is not
-    /// read while it runs.
-    gap_search: Option<(BoxFuture<'static, GapSearchResult>, bool)>,
-    /// Whether a search has selected the current node. Its stream then lists the unseen ranges that it has pruned,
-    /// because the node that was left may have recorded them as further gaps.
-    is_gap_source: bool,
-    /// The clients that were left at a gap since the checkpoint advanced, or have refused it after that. A search skips them.
-    gap_indexes: BTreeSet<usize>,
-    /// See [`GapSearchResult::retry_times`].
-    gap_retry_times: HashMap<usize, Instant>,
     /// The clients that have opened a stream, which shows that their URLs are correct.
     connected_indexes: BTreeSet<usize>,
     /// Failures since the last received line.
@@ -119,7 +108,7 @@ impl Subscription {
     /// If `clients` is empty.
     pub fn new(clients: Vec<Client>, checkpoint: Checkpoint, options: SubscriptionOptions) -> Self {
         let client = clients[0].clone();
-        let connection = Connection::new(0, client, checkpoint.clone(), options.clone(), Duration::ZERO, false);
+        let connection = Connection::new(0, client, checkpoint.clone(), options.clone(), Duration::ZERO);
         Self {
             clients,
             checkpoint,
@@ -130,10 +119,6 @@ impl Subscription {
             probe: None,
             tried_indexes: BTreeSet::new(),
             pruned_indexes: BTreeSet::new(),
-            gap_search: None,
-            is_gap_source: false,
-            gap_indexes: BTreeSet::new(),
-            gap_retry_times: HashMap::new(),
             connected_indexes: BTreeSet::new(),
             failure_count: 0,
             refusal_count: 0,
@@ -143,6 +128,13 @@ impl Subscription {
     /// Contains every delivery, alias and gap returned so far. Store it atomically with the effects of those events.
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
+    }
+
+    /// Continues at the client with `url` after the longest retry delay, unless that is the current one.
+    pub fn switch_node(&mut self, url: &str) {
+        if let Some(index) = self.clients.iter().position(|client| client.url() == url && url != self.get_url()) {
+            self.select_client(index, MAX_RETRY_DELAY);
+        }
     }
 
     /// Returns the next event. Cancel-safe.
@@ -167,14 +159,6 @@ impl Subscription {
         let is_transient = error.is_transient()
             || error.is_missing_proxy_route() && self.connected_indexes.contains(&self.client_index);
         self.pruned_indexes.extend(is_acceptable_gap.then_some(self.client_index));
-        // The node that was left may have failed before it could confirm the pruned ranges of another.
-        if is_transient && self.gap_indexes.contains(&self.client_index) {
-            self.gap_indexes.clear();
-        }
-        // Before a node is left at a gap, a 410 is not final: the search may accept the pruned part of that gap.
-        if !is_transient && !is_error_line && !self.gap_indexes.is_empty() {
-            self.gap_indexes.insert(self.client_index);
-        }
         self.refusal_count =
             if is_transient || is_error_line || is_acceptable_gap { 0 } else { self.refusal_count + 1 };
         let delay = compute_retry_delay((self.failure_count / client_count).try_into().unwrap_or(u32::MAX));
@@ -185,12 +169,6 @@ impl Subscription {
 
     async fn read_event(&mut self) -> Result<Event> {
         loop {
-            if let Some((search, is_pruned)) = &mut self.gap_search {
-                let (result, is_pruned) = (search.await, *is_pruned);
-                if let Some(event) = self.finish_gap_search(result, is_pruned) {
-                    return Ok(event);
-                }
-            }
             let stream = match &mut self.connection {
                 Connection::Open(stream) => stream,
                 Connection::Opening(opening) => {
@@ -209,54 +187,13 @@ impl Subscription {
                     Some(index) => self.select_client(index, Duration::ZERO),
                     None => (self.probe, self.tried_indexes) = (None, BTreeSet::new()),
                 },
-                line = stream.next_event() => match line?.ok_or(Error::StreamClosed)? {
-                    StreamLine::Gap(gap) if !stream.is_start_cursor(&gap.cursor) => self.start_gap_search(gap, false),
-                    StreamLine::Gap(gap) if self.is_gap_source => self.start_gap_search(gap, true),
-                    line => {
-                        if let Some(event) = self.handle_line(line) {
-                            return Ok(event);
-                        }
+                line = stream.next_event() => {
+                    if let Some(event) = self.handle_line(line?.ok_or(Error::StreamClosed)?) {
+                        return Ok(event);
                     }
                 }
             }
         }
-    }
-
-    fn start_gap_search(&mut self, gap: Gap, is_pruned: bool) {
-        self.gap_retry_times.retain(|_, retry_time| *retry_time > Instant::now());
-        let mut clients: Vec<_> = self.clients.iter().cloned().enumerate().collect();
-        clients.retain(|(index, _)| {
-            *index != self.client_index
-                && (is_pruned || !self.gap_indexes.contains(index))
-                && !self.gap_retry_times.contains_key(index)
-        });
-        let search = search_gap(clients, gap, self.checkpoint.clone(), self.options.clone());
-        self.gap_search = Some((search.boxed(), is_pruned));
-    }
-
-    /// Accepts the part of the gap before the first message that another node serves, and continues at that node.
-    fn finish_gap_search(&mut self, result: GapSearchResult, is_pruned: bool) -> Option<Event> {
-        let GapSearchResult { gap, source, is_recorded, healthy_indexes, retry_times } = result;
-        self.gap_search = None;
-        self.gap_retry_times.extend(retry_times);
-        if is_pruned && (!is_recorded || source.is_some_and(|(_, index)| self.gap_indexes.contains(&index))) {
-            // Without an answer from the node that was left, the refusal must not exclude this node from later searches.
-            if self.gap_indexes.is_disjoint(&healthy_indexes) {
-                self.gap_indexes.clear();
-            }
-            // The node answers this request with 410, which `next_event` handles.
-            self.select_client(self.client_index, Duration::ZERO);
-            return None;
-        }
-        let Some((seq, index)) = source else { return self.handle_line(StreamLine::Gap(gap)) };
-        let prefix = (seq > gap.first_seq).then(|| Gap { last_seq: seq - 1, ..gap });
-        let event = prefix.and_then(|prefix| self.handle_line(StreamLine::Gap(prefix)));
-        self.refusal_count = 0;
-        self.gap_indexes.insert(self.client_index);
-        // This node has accepted the checkpoint, so no pruned range may be accepted in its place.
-        self.pruned_indexes.clear();
-        self.open_connection(index, Duration::ZERO, true);
-        event
     }
 
     fn handle_line(&mut self, line: StreamLine) -> Option<Event> {
@@ -269,7 +206,6 @@ impl Subscription {
             StreamLine::Progress(Progress { heartbeat, last_seen, .. }) => {
                 if last_seen.iter().any(|seen| !self.checkpoint.contains(seen.sender_id, seen.seq)) {
                     self.pruned_indexes.clear();
-                    self.gap_indexes.clear();
                 }
                 last_seen.iter().for_each(|seen| self.checkpoint.advance(seen.sender_id, seen.seq));
                 return Some(self.handle_heartbeat(heartbeat));
@@ -281,7 +217,6 @@ impl Subscription {
         }
         self.checkpoint.advance(sender_id, seq);
         self.pruned_indexes.clear();
-        self.gap_indexes.clear();
         match &mut event {
             Event::Delivery(delivery) => self.aliases.resolve_citations(delivery),
             Event::Alias(alias) => self.aliases.add_alias(alias),
@@ -310,11 +245,6 @@ impl Subscription {
     }
 
     fn select_client(&mut self, index: usize, delay: Duration) {
-        self.open_connection(index, delay, false);
-    }
-
-    fn open_connection(&mut self, index: usize, delay: Duration, is_gap_source: bool) {
-        self.is_gap_source = is_gap_source;
         self.tried_indexes.insert(std::mem::replace(&mut self.client_index, index));
         self.probe = None;
         let (checkpoint, options) = (self.checkpoint.clone(), self.options.clone());
@@ -322,7 +252,7 @@ impl Subscription {
             let clients = self.pruned_indexes.iter().map(|&index| (index, self.clients[index].clone())).collect();
             Connection::Opening(sleep(delay).then(|()| open_with_smallest_gap(clients, checkpoint, options)).boxed())
         } else {
-            Connection::new(index, self.clients[index].clone(), checkpoint, options, delay, is_gap_source)
+            Connection::new(index, self.clients[index].clone(), checkpoint, options, delay)
         };
     }
 
@@ -338,7 +268,6 @@ impl Connection {
         mut checkpoint: Checkpoint,
         options: SubscriptionOptions,
         delay: Duration,
-        accept_gap: bool,
     ) -> Self {
         Self::Opening(Box::pin(async move {
             sleep(delay).await;
@@ -346,8 +275,9 @@ impl Connection {
             if is_first_stream {
                 checkpoint = client.download_checkpoint(("last", u64::MAX), options.silence_timeout).await?.checkpoint;
             }
+            checkpoint.narrow_filter(&options.filter)?;
             // The node may prune its oldest segment between the two requests.
-            let stream = resume_stream(&client, &checkpoint, &options, accept_gap || is_first_stream).await?;
+            let stream = resume_stream(&client, &checkpoint, &options, is_first_stream).await?;
             Ok((index, checkpoint, stream))
         }))
     }
@@ -367,9 +297,10 @@ async fn resume_stream(
 /// Accepts a gap at the first of `clients` that is reachable, in ascending order of the unseen messages that they have pruned.
 async fn open_with_smallest_gap(
     clients: Vec<(usize, Client)>,
-    checkpoint: Checkpoint,
+    mut checkpoint: Checkpoint,
     options: SubscriptionOptions,
 ) -> Result<(usize, Checkpoint, DeliveryStream)> {
+    checkpoint.narrow_filter(&options.filter)?;
     let count_unseen = |LastSeen { sender_id, seq }| match checkpoint.get_last_seq(sender_id, seq) {
         Some(seen_seq) => seq.saturating_sub(seen_seq),
         None => seq % (1 << SEQ_INDEX_BITS) + 1,

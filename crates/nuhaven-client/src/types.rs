@@ -1,9 +1,11 @@
 //! The JSON documents of the HTTP API.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+pub use crate::checkpoint::{Checkpoint, LastSeen};
 
 /// `seq >> SEQ_INDEX_BITS` identifies a sender's incarnation.
 pub const SEQ_INDEX_BITS: u32 = 18;
@@ -233,54 +235,6 @@ impl StreamLine {
             .map(Self::Delivery)
             .or_else(|_| serde_json::from_slice(line).map(|ProgressLine { heartbeat }| Self::Progress(heartbeat)))
             .or_else(|_| serde_json::from_slice(line))
-    }
-}
-
-/// The last message seen from one incarnation of a sender.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct LastSeen {
-    pub sender_id: u16,
-    #[serde(with = "decimal")]
-    #[schema(value_type = String)]
-    pub seq: u64,
-}
-
-/// A set of seen messages, from which any node of the federation can resume a stream.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Checkpoint {
-    /// If present, a node of another federation refuses the checkpoint.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub federation: Option<String>,
-    /// Of several entries for one incarnation, the highest counts.
-    #[serde(with = "last_seen_list")]
-    #[schema(value_type = Vec<LastSeen>)]
-    last_seen: LastSeenMap,
-}
-
-/// The highest `seq` by sender id and incarnation.
-type LastSeenMap = BTreeMap<(u16, u64), u64>;
-
-impl Checkpoint {
-    /// Records the `seq` of a delivery or the `last_seq` of a gap.
-    pub fn advance(&mut self, sender_id: u16, seq: u64) {
-        let last = self.last_seen.entry((sender_id, seq >> SEQ_INDEX_BITS)).or_default();
-        *last = seq.max(*last);
-    }
-
-    /// Returns the highest seen sequence number in the incarnation of `seq`.
-    pub fn get_last_seq(&self, sender_id: u16, seq: u64) -> Option<u64> {
-        self.last_seen.get(&(sender_id, seq >> SEQ_INDEX_BITS)).copied()
-    }
-
-    /// One entry per incarnation, ordered by `sender_id` and `seq`.
-    pub fn entries(&self) -> impl Iterator<Item = LastSeen> {
-        self.last_seen.iter().map(|(&(sender_id, _), &seq)| LastSeen { sender_id, seq })
-    }
-
-    pub fn contains(&self, sender_id: u16, seq: u64) -> bool {
-        self.get_last_seq(sender_id, seq) >= Some(seq)
     }
 }
 
@@ -520,7 +474,7 @@ fn is_zero(value: &u64) -> bool {
 }
 
 /// A `u64` as a decimal string, because it exceeds JavaScript's integers.
-mod decimal {
+pub(crate) mod decimal {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
     pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
@@ -530,23 +484,5 @@ mod decimal {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
         let text = String::deserialize(deserializer)?;
         text.parse().map_err(|_| D::Error::custom(format!("seq {text:?} is not a 64-bit decimal number")))
-    }
-}
-
-mod last_seen_list {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    use super::{Checkpoint, LastSeen, LastSeenMap};
-
-    pub fn serialize<S: Serializer>(map: &LastSeenMap, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(map.iter().map(|(&(sender_id, _), &seq)| LastSeen { sender_id, seq }))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<LastSeenMap, D::Error> {
-        let mut checkpoint = Checkpoint::default();
-        for entry in Vec::<LastSeen>::deserialize(deserializer)? {
-            checkpoint.advance(entry.sender_id, entry.seq);
-        }
-        Ok(checkpoint.last_seen)
     }
 }

@@ -1,11 +1,10 @@
 //! Retries and failover against scripted servers, which produce failures at exact byte positions.
 
-use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nuhaven_client::types::{Checkpoint, Delivery, Gap, Problem};
-use nuhaven_client::{Client, Error, Event, Publication, Subscription, SubscriptionOptions};
+use nuhaven_client::{Client, Error, Event, Filter, Publication, Subscription, SubscriptionOptions};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -354,175 +353,26 @@ fn format_gap(first_seq: u64, last_seq: u64) -> String {
 }
 
 #[tokio::test]
-async fn recorded_gap_is_not_accepted_after_one_failure_of_a_healthy_node() {
-    for failure in [Reply::Disconnect, create_refusal(429), create_node_unavailable()] {
-        let first = MockNode::start(vec![Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]))]).await;
-        let replies = vec![create_healthy_status(), failure, Reply::Stall(format_deliveries(&[1, 2, 3]))];
-        let second = MockNode::start(replies).await;
-        let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
-        assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [1]);
-    }
-}
-
-#[tokio::test]
-async fn recorded_gap_is_accepted_if_the_node_that_serves_it_refuses_the_checkpoint() {
-    let create_stream = || Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]));
-    let first = MockNode::start(vec![create_stream(), create_stream()]).await;
-    let replies = vec![create_healthy_status(), Reply::Close(200, format_deliveries(&[1])), create_refusal(410)];
-    let second = MockNode::start(replies).await;
-    assert_eq!(collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 1).await.unwrap(), [3]);
-    assert_eq!(second.get_requests().len(), 3);
-}
-
-#[tokio::test]
-async fn silent_node_does_not_delay_each_recorded_gap() {
-    let lines = (0..1000).map(|index| format_gap(2 * index + 1, 2 * index + 1) + &format_deliveries(&[2 * index + 2]));
-    let first = MockNode::start(vec![Reply::Stall(lines.collect())]).await;
-    let silent = MockNode::start(vec![]).await;
-    let mut subscription = create_subscription(&[&first, &silent], Duration::from_secs(2));
-    assert_eq!(collect_seqs(&mut subscription, 1000).await.unwrap().last(), Some(&2000));
-}
-
-/// Neither node can continue the checkpoint without a gap, and only a node's own log is in causal order.
-#[tokio::test]
-#[should_panic(expected = "known issue Q38")]
-async fn known_issue_q38_each_node_has_a_gap_before_the_messages_of_the_other_gap() {
-    let seq = 1 << 18;
-    let create_stream = || Reply::Stall(format_gap(1, 1) + &format_deliveries(&[seq, 2]));
-    let replies = vec![create_stream(), create_healthy_status(), Reply::Close(200, format_deliveries(&[seq]))];
-    let first = MockNode::start(replies).await;
-    let stream = Reply::Stall(format_gap(seq, seq) + &format_deliveries(&[1, 2]));
-    let second =
-        MockNode::start(vec![create_healthy_status(), Reply::Close(200, format_deliveries(&[1])), stream]).await;
-    let seqs = collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 2).await.unwrap();
-    assert!(!seqs.contains(&2), "known issue Q38: the subscription returned {seqs:?}");
-}
-
-#[tokio::test]
-async fn node_that_has_pruned_the_start_of_a_recorded_gap_serves_its_remainder() {
-    let stream = Reply::Stall(format_deliveries(&[2, 3]));
-    let search = Reply::Close(200, format_pruned_range(1, 1) + &format_deliveries(&[2, 3]));
-    let pruned = MockNode::start(vec![create_refusal(410), create_healthy_status(), search, stream]).await;
-    let second = MockNode::start(vec![Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]))]).await;
-    assert_eq!(collect_seqs(&mut create_subscription(&[&pruned, &second], TEST_TIMEOUT), 1).await.unwrap(), [2]);
-}
-
-/// Returns the first `seq` of a subscription whose first node has a gap for `seq` 1 and 2, and whose second node is
-/// healthy, answers the search with `search_bodies`, and then streams `stream_body`.
-async fn get_first_seq_after_search(search_bodies: &[String], stream_body: String) -> u64 {
+async fn recorded_gap_is_returned_without_a_request_to_another_node() {
     let first = MockNode::start(vec![Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]))]).await;
-    let mut replies = vec![create_healthy_status()];
-    replies.extend(search_bodies.iter().map(|body| Reply::Close(200, body.clone())));
-    replies.push(Reply::Stall(stream_body));
-    let second = MockNode::start(replies).await;
-    collect_seqs(&mut create_subscription(&[&first, &second], TEST_TIMEOUT), 1).await.unwrap()[0]
+    let second = MockNode::start(vec![create_healthy_status()]).await;
+    let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
+    assert!(matches!(subscription.next_event().await, Ok(Event::Connected { .. })));
+    assert!(matches!(subscription.next_event().await, Ok(Event::Gap(Gap { first_seq: 1, last_seq: 2, .. }))));
+    assert!(subscription.checkpoint().contains(0, 2));
+    assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [3]);
+    assert_eq!(second.get_requests(), [""; 0]);
 }
 
 #[tokio::test]
-async fn recorded_gap_is_not_accepted_if_another_node_has_an_alias_in_it() {
-    let record_seq = 1 << 18;
-    let alias = json!({"alias": {
-        "cursor": "", "id": "", "sender": "sender", "sender_id": 0, "seq": "1", "prev": null, "duplicate_of": "",
-    }});
-    let body = format!("{}{alias}\n", format_deliveries(&[record_seq]));
-    assert_eq!(get_first_seq_after_search(std::slice::from_ref(&body), body.clone()).await, record_seq);
-}
-
-#[tokio::test]
-async fn only_a_permanent_error_line_ends_the_search_for_a_gap() {
-    let format_error = |status, code: &str| {
-        json!({"error": Problem { status, code: code.into(), ..Problem::default() }}).to_string() + "\n"
-    };
-    for (search_bodies, expected_seq) in [
-        (vec![format_error(503, "recovering")], 1),
-        (vec![format_error(410, "pruned"), format_deliveries(&[2])], 2),
-        (vec![format_error(503, "damaged")], 3),
-    ] {
-        assert_eq!(get_first_seq_after_search(&search_bodies, format_deliveries(&[expected_seq])).await, expected_seq);
-    }
-}
-
-fn format_pruned_range(first_seq: u64, last_seq: u64) -> String {
-    format_gap(first_seq, last_seq).replace(r#":"cursor""#, r#":"start""#)
-}
-
-/// The second node serves the first node's gap, and has pruned a message of another incarnation.
-#[tokio::test]
-async fn pruned_range_of_a_gap_source_is_accepted_only_if_another_node_has_recorded_it() {
-    let seq = 1 << 18;
-    for (search_body, expected_seq) in [
-        (format_gap(seq, seq + 1), 1),
-        (format_deliveries(&[seq]), 3),
-        (format_pruned_range(seq, seq), 3),
-        (String::new(), 3),
-    ] {
-        let create_stream = || Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]));
-        let replies = vec![create_stream(), create_healthy_status(), Reply::Close(200, search_body), create_stream()];
-        let first = MockNode::start(replies).await;
-        let stream = Reply::Stall(format_pruned_range(seq, seq) + &format_deliveries(&[1]));
-        let search = Reply::Close(200, format_deliveries(&[1]));
-        let second = MockNode::start(vec![create_healthy_status(), search, stream, create_refusal(410)]).await;
-        let mut subscription = create_subscription(&[&first, &second], TEST_TIMEOUT);
-        assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [expected_seq]);
-        assert_eq!(subscription.checkpoint().contains(0, seq), expected_seq == 1);
-        assert!(second.get_requests()[2].contains("accept_gap=true"));
-    }
-}
-
-#[tokio::test]
-async fn gap_source_is_asked_again_if_the_first_node_fails_during_the_search() {
-    let seq = 1 << 18;
-    let Reply::Close(_, status) = create_healthy_status() else { unreachable!() };
-    for failures in [
-        vec![Reply::Disconnect],
-        vec![Reply::Close(200, status.replace("ready", "recovering"))],
-        vec![create_healthy_status(), Reply::Disconnect, Reply::Disconnect],
-    ] {
-        let create_stream = || Reply::Stall(format_gap(1, 2) + &format_deliveries(&[3]));
-        let refusal_count = failures.len().div_ceil(2);
-        let confirmation = [create_stream(), create_healthy_status(), Reply::Close(200, format_gap(seq, seq + 1))];
-        let first = MockNode::start([create_stream()].into_iter().chain(failures).chain(confirmation).collect()).await;
-        let create_replies = || {
-            let stream = Reply::Stall(format_pruned_range(seq, seq) + &format_deliveries(&[1]));
-            [create_healthy_status(), Reply::Close(200, format_deliveries(&[1])), stream]
-        };
-        let refusals = (0..refusal_count).map(|_| create_refusal(410));
-        let second = MockNode::start(create_replies().into_iter().chain(refusals).chain(create_replies()).collect());
-        let mut subscription = create_subscription(&[&first, &second.await], TEST_TIMEOUT);
-        assert_eq!(collect_seqs(&mut subscription, 1).await.unwrap(), [1]);
-    }
-}
-
-#[tokio::test]
-async fn python_example_asks_a_gap_source_again_if_the_first_node_is_unhealthy_during_the_search() {
-    let (seq, Reply::Close(_, status)) = (1 << 18, create_healthy_status()) else { unreachable!() };
-    let create_stream = || Reply::Stall(format_gap(1, 2));
-    let create_unhealthy_status = || Reply::Close(200, status.replace("ready", "recovering"));
-    let first = MockNode::start(vec![
-        create_healthy_status(),
-        create_stream(),
-        create_unhealthy_status(),
-        create_unhealthy_status(),
-        create_stream(),
-        create_healthy_status(),
-        create_healthy_status(),
-        Reply::Close(200, format_gap(seq, seq + 1)),
-    ])
-    .await;
-    let create_replies = |_| {
-        [
-            create_healthy_status(),
-            Reply::Close(200, format_deliveries(&[1])),
-            Reply::Stall(format_pruned_range(seq, seq)),
-        ]
-    };
-    let second = MockNode::start((0..2).flat_map(create_replies).collect()).await;
-    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/subscribe.py"));
-    command.args([first.client.url(), "/dev/null", second.client.url(), "/dev/null"]);
-    let mut example = command.stdout(Stdio::piped()).spawn().unwrap();
-    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(example.stdout.take().unwrap()));
-    let line = timeout(TEST_TIMEOUT, tokio::task::spawn_blocking(move || lines.next())).await;
-    example.kill().unwrap();
-    example.wait().unwrap();
-    assert_eq!(line.unwrap().unwrap().unwrap().unwrap(), format!("'sender': seq {seq} to {seq} is pruned"));
+async fn checkpoint_of_a_filtered_subscription_refuses_a_wider_filter() {
+    let node = MockNode::start(vec![Reply::Stall(format_deliveries(&[1]))]).await;
+    let checkpoint = create_subscription(&[&node], TEST_TIMEOUT).checkpoint().clone();
+    let filter = Filter { senders: vec!["roads".into()], ..Filter::default() };
+    let options = SubscriptionOptions { filter, ..Default::default() };
+    let mut filtered = Subscription::new(vec![node.client.clone()], checkpoint, options);
+    assert_eq!(collect_seqs(&mut filtered, 1).await.unwrap(), [1]);
+    let mut unfiltered =
+        Subscription::new(vec![node.client.clone()], filtered.checkpoint().clone(), Default::default());
+    assert!(matches!(unfiltered.next_event().await, Err(Error::InvalidArgument(_))));
 }

@@ -32,7 +32,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(after_help = "Repeat --config, or --api with a token, to fail over among several nodes.")]
 pub struct Arguments {
-    /// Resume from this file if it exists, and keep it up to date. It is valid at every node of the federation.
+    /// Resume from this file if it exists, and keep it up to date. It is valid at every node of the federation,
+    /// with the same filter or a narrower one.
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
     /// Run this shell command for each record, with its JSON on standard input. The checkpoint advances on exit
@@ -61,12 +62,12 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let Arguments { checkpoint, command, last, no_follow, limit, accept_gap, filter, fields, node } = arguments;
+    let file = checkpoint.map(CheckpointFile::open).transpose()?;
     ensure!(
-        checkpoint.is_none() || !filter.has_age(),
+        file.is_none() || !filter.has_age(),
         "with --checkpoint, --since and --until need an RFC 3339 time; an age would skip messages between two runs"
     );
     let (clients, filter) = (node.connect_all()?, filter.into_filter());
-    let file = checkpoint.map(CheckpointFile::open).transpose()?;
     let mut counted_log = None;
     let mut checkpoint = match (file.as_ref().map(CheckpointFile::load_checkpoint).transpose()?.flatten(), last) {
         // Without `federation`, a subscription would skip the pruned messages silently.
@@ -83,6 +84,9 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         }
         (None, None) => Checkpoint::default(),
     };
+    if checkpoint != Checkpoint::default() {
+        checkpoint.narrow_filter(&filter)?;
+    }
     let end = match &counted_log {
         _ if !no_follow => None,
         Some(log) => Some(log.get_end()),
@@ -135,6 +139,12 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
                 }
                 event => event.map_err(|error| anyhow!("{error}"))?,
             };
+            // A subscription leaves a node only for a healthy one, but the node of `end` may be the only one with its records.
+            if let (Event::Heartbeat(Heartbeat { state, lag_ms }), Some(end)) = (&event, &end)
+                && !reporter.options.is_healthy(*state, *lag_ms)
+            {
+                subscription.switch_node(&end.url);
+            }
             let Some(record) = reporter.handle_event(event) else {
                 if position.checkpoint() != subscription.checkpoint() {
                     position.update_checkpoint(|checkpoint| checkpoint.clone_from(subscription.checkpoint()));

@@ -14,6 +14,7 @@ const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The checkpoint of the whole log of one node.
 pub struct LogEnd {
+    pub url: String,
     pub state: NodeState,
     pub checkpoint: Checkpoint,
 }
@@ -32,7 +33,7 @@ impl CountedLog {
     pub fn get_end(&self) -> LogEnd {
         let mut checkpoint = self.end.clone();
         self.records.entries().for_each(|LastSeen { sender_id, seq }| checkpoint.advance(sender_id, seq));
-        LogEnd { state: self.state, checkpoint }
+        LogEnd { url: self.client.url().to_owned(), state: self.state, checkpoint }
     }
 
     /// Returns `checkpoint` with the records before `end` that the node has pruned since, or `None` if it lacks none.
@@ -109,7 +110,7 @@ pub async fn get_end_checkpoint(clients: &[Client]) -> Result<LogEnd> {
             }
             result => result,
         };
-        let end = LogEnd { state: status.state, checkpoint: end?.checkpoint };
+        let end = LogEnd { url: client.url().to_owned(), state: status.state, checkpoint: end?.checkpoint };
         Ok((status, end))
     };
     let responses: FuturesOrdered<_> = clients.iter().map(&read_node).collect();

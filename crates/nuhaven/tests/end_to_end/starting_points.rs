@@ -71,6 +71,24 @@ fn age_is_refused_with_a_checkpoint() {
 }
 
 #[test]
+fn checkpoint_refuses_a_filter_that_selects_skipped_messages() {
+    let testnet = Testnet::start(1);
+    let id = testnet.publish_message(0, b"order");
+    for (file, start) in [("whole", ""), ("last", "--last 5")] {
+        let subscribe = |filter| {
+            testnet.spawn_client(0, &format!("subscribe --json --no-follow --checkpoint {file} {start} {filter}"))
+        };
+        assert_eq!(subscribe("--content-type image/*").expect_success().read_stdout(), "");
+        subscribe("--content-type text/plain").expect_failure("outside its filter");
+        subscribe("").expect_failure("outside its filter");
+        subscribe("--content-type image/png").expect_success();
+        subscribe("--content-type image/*").expect_failure("outside its filter");
+        fs::remove_file(testnet.resolve_path(file)).unwrap();
+        assert_eq!(subscribe("").expect_success().read_fields("id"), std::slice::from_ref(&id));
+    }
+}
+
+#[test]
 fn starting_point_does_not_wait_for_a_node_that_hangs() {
     let testnet = Testnet::start(1);
     testnet.publish_message(0, b"old order");
@@ -237,14 +255,10 @@ fn select_cut_off_nodes(testnet: &Testnet) -> String {
 }
 
 #[test]
-#[should_panic(expected = "known issue Q46")]
-fn known_issue_q46_no_follow_waits_if_all_nodes_are_cut_off() {
+fn no_follow_reaches_the_end_if_all_nodes_are_cut_off() {
     let testnet = Testnet::start(1);
     let expected_id = testnet.publish_message(0, b"order");
     let selection = select_cut_off_nodes(&testnet);
-    let mut subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow {selection}"));
-    wait_until("the end is read", || subscriber.read_stderr().contains("may be incomplete"));
-    thread::sleep(Duration::from_secs(5));
-    assert!(!subscriber.is_running(), "known issue Q46: the command still waits");
+    let subscriber = testnet.spawn_command(&format!("subscribe --json --no-follow {selection}"));
     assert_eq!(subscriber.expect_success().read_fields("id"), [expected_id]);
 }
