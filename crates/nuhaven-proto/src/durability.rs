@@ -66,6 +66,9 @@ impl Log {
             self.message_bytes += message.bytes().len();
             self.is_sync_requested |= self.message_bytes >= MAX_BATCH_BYTES;
         }
+        if let Record::Blob(_, Some(value)) = record {
+            self.message_bytes += value.len();
+        }
         self.storage.append(record);
     }
 
@@ -189,6 +192,15 @@ mod tests {
         }
         fn read_message(&mut self, _: MessageRef) -> Option<Message> {
             None
+        }
+        fn read_blob(&mut self, _: crate::storage::EntryKey) -> Option<bytes::Bytes> {
+            None
+        }
+        fn find_update(&mut self, _: MessageId) -> Option<MessageRef> {
+            None
+        }
+        fn get_key_horizon_micros(&mut self) -> u64 {
+            0
         }
         fn get_delivered_id(&mut self, _: Slot) -> Option<MessageId> {
             None

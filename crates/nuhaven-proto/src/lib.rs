@@ -18,6 +18,7 @@ pub mod params;
 mod payloads;
 pub mod prefetch;
 mod publisher;
+pub mod recorded;
 mod relay;
 mod repair;
 pub mod roster;

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frontier::Frontier;
-use crate::message::{Evidence, Header, MAX_COPY_OFFSET_MICROS, Message, UpdateDigest};
+use crate::message::{Evidence, Header, MAX_COPY_OFFSET_MICROS, Message, RequestDigest, UpdateDigest};
+use crate::recorded::RecordedUpdates;
 use crate::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 
 /// The engine's view of the log.
@@ -20,8 +21,17 @@ pub trait Storage: Send {
     /// process. The driver reports completion through `Engine::handle_durable`.
     fn start_sync(&mut self) -> u64;
 
-    /// Reads an open or delivered message. `None` if it is unknown, pruned or damaged.
+    /// Reads an open or delivered message, or the original of a retained record. `None` if it is unknown, pruned or damaged.
     fn read_message(&mut self, reference: MessageRef) -> Option<Message>;
+
+    /// Reads the value of a [`Record::Blob`]. `None` if it is absent or damaged.
+    fn read_blob(&mut self, key: EntryKey) -> Option<Bytes>;
+
+    /// Returns the reference of the retained record whose original has `id`.
+    fn find_update(&mut self, id: MessageId) -> Option<MessageRef>;
+
+    /// Returns the wall-clock time since which [`Self::find_saved_key`] finds every key, or 0 if none has expired.
+    fn get_key_horizon_micros(&mut self) -> u64;
 
     /// After a failed [`Self::read_message`] of a delivery, returns whether the disk may recover or a peer may repair it.
     fn may_become_readable(&mut self, _reference: MessageRef) -> bool {
@@ -129,7 +139,10 @@ pub enum Lookup {
     Key(MemberId, KeyHash, u64),
     /// For a delivered alias, its slot with the id of the first copy.
     DuplicateOf(MessageRef),
-    /// An open or delivered message.
+    /// The original of a retained record at this `origin_seq`: the given one, or else any other. [`Found::Nothing`] if the
+    /// index is in a gap, or at or below the highest pruned one of its chain.
+    Update(MessageRef),
+    /// An open or delivered message, or the original of a retained record.
     Message(MessageRef),
     /// The message of the retained delivery in a slot.
     Delivery(Slot),
@@ -228,6 +241,17 @@ pub enum Record<'a> {
     Delivery(&'a Header, &'a DeliveryNotes),
     /// Skips history that no peer retains and closes the slots in it.
     Gap(Gap),
+    /// Skips updates, and closes no slot. See [`RecordedUpdates::record_update_gap`].
+    UpdateGap(Gap),
+    /// See [`RecordedUpdates::raise_echo_floor`].
+    EchoFloor(Slot),
+    /// Sets or removes a value of at most [`MAX_ENTRY_SIZE`] bytes. It is exempt from retention, and survives the loss of
+    /// any one sector.
+    Entry(EntryKey, Option<&'a [u8]>),
+    /// Sets or removes a value of at most a payload's size. It is exempt from retention, and is read on demand.
+    Blob(EntryKey, Option<&'a [u8]>),
+    /// Releases the displaced messages, origins, unsaved updates and other sender state of log formats 1 to 5.
+    LegacyOutboxImported,
     /// An intact copy of a damaged delivered message.
     Repair(&'a Message),
     /// Kept forever.
@@ -248,6 +272,15 @@ pub enum Record<'a> {
     Outdated(OutdatedUpdates),
     /// The last one is kept forever.
     SavedTip(SavedTip),
+}
+
+pub const MAX_ENTRY_SIZE: usize = 8192;
+
+/// Names a value that is opaque to the log. Entries and blobs have separate key spaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EntryKey {
+    pub kind: u8,
+    pub number: u64,
 }
 
 /// The message that carries this node's last saved update. The log has a record if that is not its highest delivered one.
@@ -299,6 +332,8 @@ pub struct SavedKey {
     pub is_from_client: bool,
     /// That of the message. `None` in log formats 3 and 4, and if a fetched message claims to be from the future.
     pub timestamp_micros: Option<u64>,
+    /// `None` before log format 6.
+    pub request_digest: Option<RequestDigest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -316,6 +351,7 @@ enum StoredKeySource {
     Client,
     FetchedWithTimestamp(u64),
     ClientWithTimestamp(u64),
+    WithRequest { is_from_client: bool, timestamp_micros: Option<u64>, request_digest: RequestDigest },
 }
 
 impl From<StoredKey> for SavedKey {
@@ -325,14 +361,21 @@ impl From<StoredKey> for SavedKey {
             StoredKeySource::Client => (true, None),
             StoredKeySource::FetchedWithTimestamp(micros) => (false, Some(micros)),
             StoredKeySource::ClientWithTimestamp(micros) => (true, Some(micros)),
+            StoredKeySource::WithRequest { is_from_client, timestamp_micros, .. } => (is_from_client, timestamp_micros),
         };
-        Self { key_hash, reference, content_key, is_from_client, timestamp_micros }
+        let request_digest =
+            if let StoredKeySource::WithRequest { request_digest, .. } = source { Some(request_digest) } else { None };
+        Self { key_hash, reference, content_key, is_from_client, timestamp_micros, request_digest }
     }
 }
 
 impl From<SavedKey> for StoredKey {
-    fn from(SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros }: SavedKey) -> Self {
+    fn from(key: SavedKey) -> Self {
+        let SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros, request_digest } = key;
         let source = match (is_from_client, timestamp_micros) {
+            _ if let Some(request_digest) = request_digest => {
+                StoredKeySource::WithRequest { is_from_client, timestamp_micros, request_digest }
+            }
             (false, None) => StoredKeySource::Fetched,
             (true, None) => StoredKeySource::Client,
             (false, Some(micros)) => StoredKeySource::FetchedWithTimestamp(micros),
@@ -364,7 +407,14 @@ impl SavedKey {
 
     /// Returns an entry whose `key_hash` is derived from a message id, and is no idempotency key.
     pub fn from_reference(key_hash: KeyHash, reference: MessageRef) -> Self {
-        Self { key_hash, reference, content_key: KeyHash::default(), is_from_client: true, timestamp_micros: None }
+        Self {
+            key_hash,
+            reference,
+            content_key: KeyHash::default(),
+            is_from_client: true,
+            timestamp_micros: None,
+            request_digest: None,
+        }
     }
 }
 
@@ -396,6 +446,8 @@ pub enum Origin {
 pub struct DeliveryNotes {
     pub delivered_at_micros: u64,
     pub is_late: bool,
+    /// The update was recorded already, so this slot yields no record. It is stored, served and reported all the same.
+    pub is_repeat: bool,
     pub duplicate_of: Option<MessageId>,
     /// Bit `i` is set if the id of link `i` could not be matched to a delivered message.
     pub unverified_links: u64,
@@ -439,23 +491,27 @@ enum StoredKeyUse {
     First,
     Alias(MessageId),
     Reused(KeyHash),
+    Repeat,
 }
 
 impl From<StoredNotes> for DeliveryNotes {
     fn from(StoredNotes { delivered_at_micros, is_late, key_use, unverified_links }: StoredNotes) -> Self {
         let (duplicate_of, content_key) = match key_use {
-            StoredKeyUse::First => (None, None),
+            StoredKeyUse::First | StoredKeyUse::Repeat => (None, None),
             StoredKeyUse::Alias(id) => (Some(id), None),
             StoredKeyUse::Reused(content_key) => (None, Some(content_key)),
         };
-        Self { delivered_at_micros, is_late, duplicate_of, unverified_links, content_key }
+        let is_repeat = matches!(key_use, StoredKeyUse::Repeat);
+        Self { delivered_at_micros, is_late, is_repeat, duplicate_of, unverified_links, content_key }
     }
 }
 
 impl From<DeliveryNotes> for StoredNotes {
     fn from(notes: DeliveryNotes) -> Self {
-        let DeliveryNotes { delivered_at_micros, is_late, duplicate_of, unverified_links, content_key } = notes;
+        let DeliveryNotes { delivered_at_micros, is_late, is_repeat, duplicate_of, unverified_links, content_key } =
+            notes;
         let key_use = duplicate_of.map(StoredKeyUse::Alias).or(content_key.map(StoredKeyUse::Reused));
+        let key_use = is_repeat.then_some(StoredKeyUse::Repeat).or(key_use);
         Self { delivered_at_micros, is_late, key_use: key_use.unwrap_or(StoredKeyUse::First), unverified_links }
     }
 }
@@ -472,6 +528,10 @@ pub struct Gap {
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
     pub frontier: Frontier,
+    pub recorded: RecordedUpdates,
+    pub entries: BTreeMap<EntryKey, Bytes>,
+    /// Includes those of damaged blobs.
+    pub blob_keys: Vec<EntryKey>,
     /// Headers of the open messages, sorted by reference. A log with many omits those that have a vote.
     pub messages: Vec<Header>,
     /// Headers of the messages of [`Record::Displaced`].

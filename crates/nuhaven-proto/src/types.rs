@@ -60,6 +60,8 @@ impl Seq {
     pub const INDEX_BITS: u32 = 18;
     pub const MAX_INDEX: u32 = (1 << Self::INDEX_BITS) - 1;
     pub const MAX_ROSTER_VERSION: u16 = (1 << 14) - 1;
+    /// The lowest term. The incarnations of message format 1 counted a clock that reaches this value in 2043.
+    pub const MIN_TERM: u32 = 1 << 31;
 
     pub fn new(roster_version: u16, incarnation: u32, index: u32) -> Self {
         Self((u64::from(roster_version) << 32 | u64::from(incarnation)) << Self::INDEX_BITS).with_index(index)
@@ -71,6 +73,15 @@ impl Seq {
 
     pub fn incarnation(self) -> u32 {
         (self.0 >> Self::INDEX_BITS) as u32
+    }
+
+    /// A sender's carriers use an even *term* as their incarnation, and its originals the next number.
+    pub fn term(self) -> u32 {
+        self.incarnation() & !1
+    }
+
+    pub fn is_carrier(self) -> bool {
+        self.incarnation() >= Self::MIN_TERM && self.incarnation() == self.term()
     }
 
     /// Index within the incarnation, dense from 0.

@@ -182,7 +182,14 @@ impl Engine {
     fn append_delivery(&mut self, Delivery { header, is_late, key_use, own_digest, unverified_links }: Delivery) {
         let KeyUse { original, content_key } = key_use;
         let (delivered_at_micros, duplicate_of) = (self.now.unix_micros, original.map(|reference| reference.id));
-        let notes = DeliveryNotes { delivered_at_micros, is_late, duplicate_of, unverified_links, content_key };
+        let notes = DeliveryNotes {
+            delivered_at_micros,
+            is_late,
+            is_repeat: false,
+            duplicate_of,
+            unverified_links,
+            content_key,
+        };
         let log = self.durability.log();
         if let Some(digest) = own_digest {
             self.publisher.append_delivery(self.now.monotonic, &self.limits, log, &header, &notes, (original, digest));

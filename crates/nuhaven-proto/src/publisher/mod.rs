@@ -386,7 +386,9 @@ impl Publisher {
             None => self.open_incarnation(context)?,
         };
         let timestamp_micros = (context.adjust_timestamp)(timestamp_micros, context.rng);
-        let message = Draft { federation: roster.federation, slot, prev, timestamp_micros, content }.sign(&self.key)?;
+        let message =
+            Draft { federation: roster.federation, slot, prev, timestamp_micros, content, ..Draft::default() }
+                .sign(&self.key)?;
         if !is_from_client {
             context.log.append(Record::Origin(message.header().reference(), Origin::Peer));
         }

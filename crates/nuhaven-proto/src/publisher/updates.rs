@@ -274,7 +274,7 @@ impl Publisher {
         // The holder of a stolen signing key must not expire a client's key with a timestamp in the future.
         let timestamp_micros =
             Some(header.timestamp_micros()).filter(|&micros| is_from_client || micros <= unix_micros);
-        let key = SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros };
+        let key = SavedKey { key_hash, reference, content_key, is_from_client, timestamp_micros, request_digest: None };
         let queued_micros =
             self.queued_keys.get(&key_hash).map_or(u64::MAX, |&(micros, _)| micros).min(self.min_queued_micros);
         // Expired keys of fetched messages would fill the share. A pending copy needs the key however old it is, and a

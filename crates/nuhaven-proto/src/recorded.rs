@@ -1,0 +1,134 @@
+//! Which updates a log has recorded, kept forever. A chain of originals is recorded as a prefix, so one index is exact.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::frontier::Frontier;
+use crate::message::Header;
+use crate::storage::Gap;
+use crate::types::{MemberId, MessageId, Seq, Slot};
+
+/// The recorded prefix of one chain of originals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateChain {
+    /// The highest original that is recorded or inside a gap.
+    pub last: Slot,
+    /// `None` if `last` is inside a gap and its id is unknown.
+    pub last_id: Option<MessageId>,
+    pub first_prior: FirstPrior,
+}
+
+/// The `prior` of a chain's first update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FirstPrior {
+    /// That update is inside a gap, or was recorded before log format 6.
+    Unknown,
+    Absent,
+    Update(Seq),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Sender {
+    /// In ascending order.
+    chains: Vec<UpdateChain>,
+    /// The start of the highest chain of carriers that has a gap.
+    carrier_floor: Seq,
+    echo_floor: Option<Seq>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedUpdates {
+    senders: BTreeMap<MemberId, Sender>,
+}
+
+impl RecordedUpdates {
+    /// Before log format 6, every slot was an original.
+    pub fn from_frontier(frontier: &Frontier) -> Self {
+        let mut recorded = Self::default();
+        frontier.chains().for_each(|chain| recorded.raise_end(chain.last, chain.last_id, FirstPrior::Unknown));
+        recorded
+    }
+
+    /// Applies a delivery of an original or a carrier.
+    pub fn record_delivery(&mut self, header: &Header) {
+        let origin = header.origin();
+        let first_prior = match header.prior() {
+            _ if origin.slot.index() > 0 => FirstPrior::Unknown,
+            None => FirstPrior::Absent,
+            Some(prior) => FirstPrior::Update(prior.slot.seq),
+        };
+        self.raise_end(origin.slot, Some(origin.id), first_prior);
+    }
+
+    /// Applies a gap over slots.
+    pub fn record_gap(&mut self, gap: Gap) {
+        if gap.last.seq.is_carrier() {
+            let sender = self.senders.entry(gap.last.sender).or_default();
+            sender.carrier_floor = sender.carrier_floor.max(gap.last.chain().seq);
+        } else {
+            self.record_update_gap(gap);
+        }
+    }
+
+    /// Applies a gap over updates, which a gap over their carriers has skipped.
+    pub fn record_update_gap(&mut self, gap: Gap) {
+        self.raise_end(gap.last, gap.last_id, FirstPrior::Unknown);
+    }
+
+    /// Records that this node has discarded its echo for the unrecorded original in `slot`.
+    pub fn raise_echo_floor(&mut self, slot: Slot) {
+        let sender = self.senders.entry(slot.sender).or_default();
+        sender.echo_floor = sender.echo_floor.max(Some(slot.seq));
+    }
+
+    fn raise_end(&mut self, last: Slot, last_id: Option<MessageId>, first_prior: FirstPrior) {
+        let chains = &mut self.senders.entry(last.sender).or_default().chains;
+        match search_chains(chains, last) {
+            Ok(index) if chains[index].last < last => chains[index] = UpdateChain { last, last_id, ..chains[index] },
+            Ok(_) => {}
+            Err(index) => {
+                chains.reserve_exact(1);
+                chains.insert(index, UpdateChain { last, last_id, first_prior });
+            }
+        }
+    }
+
+    /// The chains of `sender` in ascending order.
+    pub fn get_chains(&self, sender: MemberId) -> &[UpdateChain] {
+        self.senders.get(&sender).map_or(&[], |sender| &sender.chains)
+    }
+
+    pub fn get_chain(&self, slot: Slot) -> Option<&UpdateChain> {
+        let chains = self.get_chains(slot.sender);
+        chains.get(search_chains(chains, slot).ok()?)
+    }
+
+    /// Returns one more than the highest recorded index in the chain of `slot`.
+    pub fn get_end(&self, slot: Slot) -> u32 {
+        self.get_chain(slot).map_or(0, |chain| chain.last.end())
+    }
+
+    pub fn is_below_end(&self, slot: Slot) -> bool {
+        slot.index() < self.get_end(slot)
+    }
+
+    /// Returns whether a gap over carriers may have skipped the original in `slot`.
+    pub fn is_below_carrier_gap(&self, slot: Slot) -> bool {
+        self.senders.get(&slot.sender).is_some_and(|sender| slot.seq < sender.carrier_floor)
+    }
+
+    /// Returns whether this node may have discarded an echo for the original in `slot`.
+    pub fn is_below_echo_floor(&self, slot: Slot) -> bool {
+        self.senders.get(&slot.sender).is_some_and(|sender| Some(slot.seq) <= sender.echo_floor)
+    }
+
+    /// All chains in ascending order.
+    pub fn chains(&self) -> impl Iterator<Item = &UpdateChain> {
+        self.senders.values().flat_map(|sender| &sender.chains)
+    }
+}
+
+fn search_chains(chains: &[UpdateChain], slot: Slot) -> Result<usize, usize> {
+    chains.binary_search_by_key(&slot.chain(), |chain| chain.last.chain())
+}
