@@ -1,6 +1,7 @@
 //! Where a delivery stream starts and ends: at a cursor, near the end, or after a portable checkpoint.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, sync::Arc};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -178,26 +179,55 @@ pub async fn resume_deliveries(
 #[utoipa::path(get, path = "/v1/checkpoint",
     params(
         ("last" = Option<u64>, Query, description = "Leave out this many of the newest records; default 0"),
+        ("after" = Option<String>, Query, description = "Entries that are unchanged since this cursor may be left out"),
         ("provisional" = Option<bool>, Query, description = "Answer even while the node is recovering; default false"),
     ),
     responses(
         (status = 200, body = LogEnd, description = "A cursor and the equivalent checkpoint"),
+        (status = 409, description = "The cursor is from another node or from lost history"),
+        (status = 410, description = "Records after the cursor are pruned"),
         (status = 503, description = "The node is recovering, so its log may end in the past"),
     ),
 )]
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, mut query: Query) -> ApiResult<Json<LogEnd>> {
     let record_count = query.take_one("last")?.unwrap_or(0);
     let is_provisional = query.take_one("provisional")?.unwrap_or(false);
+    let after = query.take_one::<String>("after")?;
     query.reject_unknown()?;
     // `u64::MAX` names the oldest position however long the log becomes.
     if !is_provisional && record_count < u64::MAX {
         check_end_is_present(&api)?;
     }
-    let (cursor, slots) = compute_frontier(&api, record_count).await?;
+    let after = after.map(|text| api.reader.parse_cursor(&text)).transpose()?;
+    let (cursor, mut slots) = compute_frontier(&api, record_count).await?;
+    if let Some(after) = after {
+        retain_changed_slots(&api, after..cursor, &mut slots).await?;
+    }
     let mut checkpoint = Checkpoint::default();
     checkpoint.federation = Some(const_hex::encode(api.handle.get_roster().federation.0));
     slots.iter().for_each(|slot| checkpoint.advance(slot.sender.0, slot.seq.0));
     Ok(Json(LogEnd { cursor: cursor.to_string(), checkpoint }))
+}
+
+/// Removes the slots of incarnations that have no entry in `range`. It reads nothing if `range` has more entries than
+/// there are slots, which bounds its cost by the size of the checkpoint.
+async fn retain_changed_slots(api: &Api, mut range: Range<Cursor>, slots: &mut Vec<Slot>) -> Result<(), ReadError> {
+    let count_entries = |range: &Range<Cursor>| range.end.position().saturating_sub(range.start.position());
+    if count_entries(&range) > slots.len() as u64 {
+        return Ok(());
+    }
+    let mut changed_chains = BTreeSet::new();
+    while count_entries(&range) > 0 {
+        let (reader, start) = (api.reader.clone(), range.start);
+        let options =
+            ReadOptions { with_payload: false, max_count: count_entries(&range) as usize, ..Default::default() };
+        for entry in api.handle.read_log(move || reader.read_entries(start, options)).await? {
+            changed_chains.insert(SlotRange::from(&entry.body).last.chain());
+            range.start = entry.cursor;
+        }
+    }
+    slots.retain(|slot| changed_chains.contains(&slot.chain()));
+    Ok(())
 }
 
 /// A client that starts at the end of a recovering node's log would get old messages as new ones.

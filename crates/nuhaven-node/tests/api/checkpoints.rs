@@ -30,6 +30,26 @@ fn node_accepts_its_own_checkpoint_above_8_mib() {
 }
 
 #[test]
+fn checkpoint_after_a_cursor_has_only_the_changed_entries() {
+    let mut network = Network::create(4, |_| {});
+    let create_slot = |number| Slot { sender: MemberId(2), seq: Seq::new(1, number, 0) };
+    let gaps = (1..=10).map(|number| Gap { first_index: 0, last: create_slot(number), last_id: None });
+    append_records(&network.nodes[0], gaps.map(Record::Gap));
+    let node = &mut network.nodes[0];
+    node.start();
+    let request_checkpoint = |query: &str| node.get(&format!("/v1/checkpoint?provisional=true&{query}"));
+    for changed_count in [0, 2] {
+        let LogEnd { cursor, .. } = request_checkpoint(&format!("last={changed_count}")).expect_json(200);
+        let LogEnd { checkpoint, .. } = request_checkpoint(&format!("after={cursor}")).expect_json(200);
+        let mut expected = Checkpoint::default();
+        expected.federation.clone_from(&checkpoint.federation);
+        (11 - changed_count..=10).for_each(|number| expected.advance(2, create_slot(number).seq.0));
+        assert_eq!(checkpoint, expected);
+    }
+    request_checkpoint("after=x").expect_problem(400, "malformed_cursor");
+}
+
+#[test]
 #[should_panic(expected = "known issue Q4")]
 fn known_issue_q4_checkpoint_size_does_not_depend_on_past_incarnations() {
     let [young_size, old_size] = [100, 1000].map(|incarnation_count| {
