@@ -96,6 +96,15 @@ export function ignoreNotFound(error) {
 }
 
 /**
+ * Rethrows every error except that of a lost or pruned cursor.
+ * @param {unknown} error
+ * @returns {undefined}
+ */
+export function ignoreCursorError(error) {
+  if (!isCursorError(error)) throw error;
+}
+
+/**
  * @param {unknown} error
  * @returns {error is ApiError}
  */

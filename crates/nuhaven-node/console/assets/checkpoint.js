@@ -2,22 +2,20 @@
 
 /** @import { LastSeen, StreamLine } from "./types.js" */
 
-import { ApiError, getJson } from "./api.js";
-import { oldestCursor } from "./health.js";
+import { ApiError, getJson, isCursorError } from "./api.js";
 
 /** The low bits of `seq` are the index within an incarnation. */
 const INDEX_BIT_COUNT = 18n;
-/** The node's checkpoint has an entry per incarnation in the federation, so it is requested rarely. */
-const REFRESH_INTERVAL_MS = 300_000;
 
 export class Checkpoint {
   /** @type {Map<string, LastSeen>} By sender and incarnation. */
   #entries = new Map();
   /** @type {string | undefined} */
   #federation;
-  #refreshTime = -Infinity;
-  /** The `oldestCursor` before the last refresh. */
-  #logStart = "";
+  /** @type {string | undefined} The checkpoint covers the node's log up to this cursor. */
+  #cursor;
+  /** @type {string | undefined} The end of the last read. */
+  #endCursor;
 
   /** Whether the checkpoint also covers the records that precede the feed's first page. */
   get isInitialized() {
@@ -25,24 +23,32 @@ export class Checkpoint {
   }
 
   /**
-   * Calls `readToEnd`, and advances past its lines. Periodically, and whenever the node has pruned, it also advances
-   * past the records that were skipped, so that retention does not overtake it.
-   * @template {{ lines: StreamLine[] }} Page
+   * Calls `readToEnd`, and advances past its lines. It also advances past the records that earlier reads have skipped,
+   * because any node may prune those at any time.
+   * @template {{ lines: StreamLine[], endCursor?: string }} Page
    * @param {() => Promise<Page>} readToEnd Accounts for every record up to the end of the log.
    */
   async trackRead(readToEnd) {
-    const logStart = oldestCursor;
-    const isRefreshDue = logStart !== this.#logStart || performance.now() - this.#refreshTime >= REFRESH_INTERVAL_MS;
-    const logEnd = isRefreshDue && (await getJson("v1/checkpoint?provisional=true").catch(ignoreUnavailable));
+    const logEnd = this.#cursor && this.#cursor === this.#endCursor ? undefined : await this.#fetchChanges();
     const page = await readToEnd();
     if (logEnd) {
       this.#federation = logEnd.checkpoint.federation;
-      this.#refreshTime = performance.now();
-      this.#logStart = logStart;
+      this.#cursor = logEnd.cursor;
       this.#addEntries(logEnd.checkpoint.last_seen);
     }
+    this.#endCursor = page.endCursor;
     this.addLines(page.lines);
     return page;
+  }
+
+  /** Returns undefined if the node cannot give a checkpoint. It may still serve its log. */
+  #fetchChanges() {
+    const query = new URLSearchParams({ provisional: "true", ...(this.#cursor && { after: this.#cursor }) });
+    return getJson(`v1/checkpoint?${query}`).catch((error) => {
+      const isUnavailable = error instanceof ApiError && error.status === 503;
+      if (isCursorError(error)) this.#cursor = undefined;
+      else if (!isUnavailable) throw error;
+    });
   }
 
   /** @param {StreamLine[]} lines */
@@ -66,13 +72,4 @@ export class Checkpoint {
       if (BigInt(seq) > BigInt(this.#entries.get(key)?.seq ?? -1)) this.#entries.set(key, { sender_id, seq });
     }
   }
-}
-
-/**
- * Rethrows every error except a 503. A node that cannot give a checkpoint may still serve its log.
- * @param {unknown} error
- * @returns {undefined}
- */
-function ignoreUnavailable(error) {
-  if (!(error instanceof ApiError && error.status === 503)) throw error;
 }

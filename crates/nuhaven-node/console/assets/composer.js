@@ -113,6 +113,7 @@ async function publishDraft(followUpdate) {
   };
   /** @type {[text: string, className: string]} */
   let result;
+  const hadKeyboardFocus = fields.querySelector(":focus-visible") !== null;
   fields.disabled = true;
   editDraft({});
   try {
@@ -134,6 +135,8 @@ async function publishDraft(followUpdate) {
   fields.disabled = false;
   editDraft({});
   setText("publish-result", ...result);
+  // The form has the focus while its fields are disabled. After a tap, this would open the on-screen keyboard.
+  if (hadKeyboardFocus && document.activeElement === fields.form) textInput.focus();
 }
 
 /**

@@ -1,34 +1,47 @@
 // The list of deliveries, newest first. New rows are buffered while the user may be reading or pointing at it.
 
-/** @import { Omission, Row } from "./history.js" */
-/** @import { Status } from "./types.js" */
+/** @import { Omission, Page, Row } from "./history.js" */
+/** @import { Delivery, Status } from "./types.js" */
 
 import { describeError, getJson, hasErrorCode, isCursorError, sleep } from "./api.js";
 import { Checkpoint } from "./checkpoint.js";
 import { createButton, createElement, getElement, setText, updateChildren } from "./dom.js";
-import { countRecords, isOmission, mergeOmissions, omitRows, readPage, readUnseenPage } from "./history.js";
+import { enableRowNavigation, focusElement } from "./focus.js";
+import { formatTime } from "./format.js";
+import {
+  BATCH_RECORD_COUNT,
+  PAGE_RECORD_COUNT,
+  countRecords,
+  isOmission,
+  mergeOmissions,
+  omitRows,
+  readPage,
+  readUnseenPage,
+} from "./history.js";
+import { readLatestRows } from "./latest.js";
 import { renderGap, renderMessage } from "./message.js";
 import { updateTitle } from "./title.js";
 
 /** Bounds the displayed rows, and separately the buffered rows. */
 const MAX_ROW_COUNT = 1000;
-const PAGE_RECORD_COUNT = 100;
-/** Records per request when polling. */
-const BATCH_RECORD_COUNT = 500;
-/** A search asks before it continues beyond this many response characters. */
-const MAX_SEARCH_LENGTH = 16 * 1024 * 1024;
-/** The characters of a record with the largest payload and the most links. */
-const MAX_RECORD_LENGTH = 100_000;
 const MAX_QUOTE_COUNT = 3;
 /** The feed polls, because a stream per tab would exhaust the browser's six connections per host. */
 const POLL_INTERVAL_MS = 250;
 const LOST_LOG_TEXT = "The list cannot continue here: this node lost its history, and gets it back in another order.";
+const ARRIVAL_ORDER_TEXT = "From here on, messages are in order of arrival, because many were delayed.";
+
+/**
+ * @typedef {object} Latest The latest messages of the history. They are displayed before its other rows.
+ * @property {Delivery[]} rows
+ * @property {Row} anchor The first row of the history.
+ */
 
 const scroller = getElement("feed-scroller", HTMLElement);
 const list = getElement("feed", HTMLOListElement);
 const newButton = getElement("show-new", HTMLButtonElement);
 /** A touch screen reports no pointer before a tap, so its list moves only on request. */
 let isPaused = matchMedia("(any-pointer: coarse)").matches;
+enableRowNavigation(list);
 
 export class Feed {
   /** @type {Row[]} */
@@ -48,14 +61,24 @@ export class Feed {
   #errorText = "";
   /** Displayed until the user next asks for new rows. */
   #lossText = "";
-  #isStopped = false;
+  /** @type {Latest | undefined} */
+  #latest;
+  /** @type {Latest | undefined} Replaces `#latest` when the buffered rows replace the displayed ones. */
+  #bufferedLatest;
+  /** Whether the history was read from a recovering node, which may have lacked its latest messages. */
+  #isProvisional = false;
+  #orderNote = createElement("li", { className: "note muted" }, ARRIVAL_ORDER_TEXT);
+  #abortController = new AbortController();
 
   /** @param {URLSearchParams} filter */
   constructor(filter) {
     this.filter = filter;
     list.replaceChildren();
-    setText("feed-end", "Loading…");
-    newButton.onclick = () => this.#showNewRows();
+    setText("feed-end", this.#getProgressText());
+    newButton.onclick = () => {
+      this.#showNewRows();
+      focusElement(list.firstElementChild);
+    };
     getElement("pause", HTMLButtonElement).onclick = () => {
       isPaused = !isPaused;
       if (isPaused) this.#renderToolbar();
@@ -65,7 +88,11 @@ export class Feed {
   }
 
   stopPolling() {
-    this.#isStopped = true;
+    this.#abortController.abort();
+  }
+
+  get #isStopped() {
+    return this.#abortController.signal.aborted;
   }
 
   async #runPolling() {
@@ -83,9 +110,7 @@ export class Feed {
         } else if (isCursorError(error) && !this.#lostCursor) {
           this.#lossText =
             error.code === "pruned" ? "Some messages expired unread" : "Unread messages may be further down";
-          this.#displayedCursor = this.#bufferedCursor = undefined;
-          this.#bufferedRows = [];
-          this.#newCount = 0;
+          this.#restartList();
         }
       }
       this.#renderToolbar();
@@ -93,11 +118,42 @@ export class Feed {
     }
   }
 
+  /** The next page replaces all rows. */
+  #restartList() {
+    this.#displayedCursor = this.#bufferedCursor = undefined;
+    this.#bufferedRows = [];
+    this.#newCount = 0;
+  }
+
   #readAfterCursor() {
-    const after = this.#bufferedCursor;
-    return this.#checkpoint.trackRead(() =>
-      readPage(this.filter, { after }, after ? BATCH_RECORD_COUNT : PAGE_RECORD_COUNT),
-    );
+    return this.#checkpoint.trackRead(async () => {
+      const after = this.#bufferedCursor;
+      const isRecovering = (!after || this.#isProvisional) && (await getJson("v1/status")).state === "recovering";
+      const history = !after || (this.#isProvisional && !isRecovering) ? await this.#readHistory() : undefined;
+      this.#isProvisional = isRecovering;
+      if (!history || (after && !history.latest)) return this.#readPage({ after }, BATCH_RECORD_COUNT);
+      this.#restartList();
+      this.#bufferedLatest = history.latest;
+      return history.page;
+    });
+  }
+
+  async #readHistory() {
+    const page = await this.#readPage({}, PAGE_RECORD_COUNT);
+    const [rows, anchor] = [await readLatestRows(this.filter, page), page.rows[0]];
+    return { page, latest: anchor && rows.length > 0 ? { rows, anchor } : undefined };
+  }
+
+  /**
+   * @param {Omission} range
+   * @param {number} recordCount
+   */
+  #readPage(range, recordCount) {
+    return readPage(this.filter, range, recordCount, (rows) => {
+      this.#abortController.signal.throwIfAborted();
+      // A long first search displays its matches as it finds them.
+      if (this.#rows.length === 0) updateChildren(list, rows.map(this.#getItem, this));
+    });
   }
 
   /**
@@ -123,7 +179,7 @@ export class Feed {
     return this.#displayedCursor ? rows.filter((row) => !("id" in row && ids.has(row.id))) : rows;
   }
 
-  /** @param {Awaited<ReturnType<typeof readPage>>} page */
+  /** @param {Pick<Page, "rows" | "endCursor">} page */
   #addPage(page) {
     const [wasEmpty, wasHeld] = [this.#rows.length === 0, this.#newCount > 0];
     const newRows = this.#removeDuplicates(page.rows);
@@ -134,9 +190,6 @@ export class Feed {
     if (isHeld() && !wasEmpty) return;
     if (wasHeld) markNewRows();
     this.#flushBuffer();
-    const oldestRow = this.#rows.at(-1);
-    if (wasEmpty && this.filter.has("search") && oldestRow && isOmission(oldestRow))
-      this.#loadOmission(oldestRow, 0, page.responseLength);
   }
 
   #showNewRows() {
@@ -150,7 +203,8 @@ export class Feed {
   #flushBuffer() {
     if (this.#bufferedRows.length > 0 || !this.#displayedCursor) {
       const rows = mergeOmissions([...this.#bufferedRows, ...(this.#displayedCursor ? this.#rows : [])]);
-      this.#renderRows(omitRows(rows, MAX_ROW_COUNT, rows.length));
+      if (!this.#displayedCursor) this.#latest = this.#bufferedLatest;
+      this.#renderRows(rows, MAX_ROW_COUNT);
     }
     this.#displayedCursor = this.#bufferedCursor;
     this.#bufferedRows = [];
@@ -161,37 +215,26 @@ export class Feed {
    * Replaces the newest part of `omission` by a page of matching records.
    * @param {Omission} omission
    */
-  async #loadOmission(omission, matchCount = 0, searchedLength = 0) {
-    const isSearch = this.filter.has("search");
-    const recordCount = isSearch
-      ? Math.floor((MAX_SEARCH_LENGTH - searchedLength) / MAX_RECORD_LENGTH)
-      : PAGE_RECORD_COUNT;
-    if (recordCount < PAGE_RECORD_COUNT) return;
+  async #loadOmission(omission) {
     const item = this.#getItem(omission);
-    item.replaceChildren(isSearch ? "Searching…" : "Loading…");
+    item.replaceChildren(this.#getProgressText());
     try {
-      const page = await readPage(this.filter, omission, recordCount).catch((error) => {
+      const page = await this.#readPage(omission, PAGE_RECORD_COUNT).catch((error) => {
         if (!hasErrorCode(error, "pruned") || !omission.after) throw error;
         // The rest of the range starts at the oldest retained record.
         this.#lossText = "Some messages may have expired unread";
-        return readPage(this.filter, { before: omission.before }, recordCount);
+        return this.#readPage({ before: omission.before }, PAGE_RECORD_COUNT);
       });
       const index = this.#rows.indexOf(omission);
       if (this.#isStopped || index < 0) return;
-      const loadedRows = this.#removeDuplicates(page.rows);
-      const rows = this.#rows.toSpliced(index, 1, ...loadedRows);
+      const rows = this.#rows.toSpliced(index, 1, ...this.#removeDuplicates(page.rows));
+      if (this.#latest?.anchor === omission) this.#latest.anchor = rows[index] ?? omission;
       // Retains the rows around `index`, and the scroll position of the row above it.
       const start = Math.max(1, Math.min(index - MAX_ROW_COUNT / 4, rows.length - MAX_ROW_COUNT));
       const anchor = item.previousElementSibling ?? list;
       const anchorTop = anchor.getBoundingClientRect().top;
-      this.#renderRows(omitRows(omitRows(rows, start + MAX_ROW_COUNT, rows.length), 1, start));
+      this.#renderRows(rows, start + MAX_ROW_COUNT, start);
       scroller.scrollTop += anchor.getBoundingClientRect().top - anchorTop;
-      matchCount += countRecords(loadedRows);
-      searchedLength += page.responseLength;
-      const remainder = page.rows.find(isOmission);
-      if (remainder && matchCount < PAGE_RECORD_COUNT) {
-        this.#loadOmission(remainder, matchCount, searchedLength);
-      }
     } catch (error) {
       const isLost = hasErrorCode(error, "unknown_history");
       const text = isLost ? LOST_LOG_TEXT : `Not loaded: ${describeError(error)}`;
@@ -206,30 +249,50 @@ export class Feed {
    * Replaces the displayed rows by the node's rebuilt log. The buffered rows are unread, so they come first.
    * @param {HTMLLIElement} item The omission that could not be loaded.
    */
-  #reloadRows(item) {
+  async #reloadRows(item) {
     if (this.#lostCursor) {
       item.lastElementChild?.replaceChildren("This node is still fetching its history. Try again when it is ready.");
       return;
     }
-    /** @type {Omission} */
-    const wholeLog = {};
-    this.#renderRows([wholeLog]);
-    this.#showNewRows();
-    this.#loadOmission(wholeLog);
+    try {
+      const { page, latest } = await this.#readHistory();
+      if (this.#isStopped) return;
+      const unreadIds = new Set(this.#bufferedRows.map((row) => "id" in row && row.id));
+      const isRead = (/** @type {Row} */ row) => !("id" in row && unreadIds.has(row.id));
+      const rows = page.rows.filter(isRead);
+      this.#latest = latest && { rows: latest.rows.filter(isRead), anchor: rows[0] ?? latest.anchor };
+      this.#renderRows(rows, MAX_ROW_COUNT);
+      this.#showNewRows();
+    } catch (error) {
+      item.lastElementChild?.replaceChildren(`Not loaded: ${describeError(error)}`);
+    }
   }
 
-  /** @param {Row[]} rows */
-  #renderRows(rows) {
-    this.#rows = rows;
+  /**
+   * Displays the first row, and those from index `start` up to index `end`.
+   * @param {Row[]} rows
+   * @param {number} end
+   */
+  #renderRows(rows, end, start = 1) {
+    // The cursors of an omission bound rows only in order of arrival.
+    if (rows.length > MAX_ROW_COUNT) this.#latest = undefined;
+    this.#rows = omitRows(omitRows(rows, end, rows.length), 1, start);
+    const latestRows = this.#latest?.rows ?? [];
+    const latestIds = new Set(latestRows.map(({ id }) => id));
+    const anchorIndex = this.#latest ? this.#rows.indexOf(this.#latest.anchor) : -1;
+    const index = anchorIndex < 0 ? this.#rows.length : anchorIndex;
+    const isUnlisted = (/** @type {Row} */ row) => !("id" in row && latestIds.has(row.id));
+    const olderRows = this.#rows.slice(index).filter(isUnlisted);
+    const orderedRows = [...this.#rows.slice(0, index).filter(isUnlisted), ...latestRows, ...olderRows];
     // Oldest first, so that a reply finds its quote in the cache.
-    updateChildren(
-      list,
-      rows
-        .toReversed()
-        .map((row) => this.#getItem(row))
-        .reverse(),
-    );
+    const items = orderedRows.reverse().map((row) => this.#getItem(row));
+    if (olderRows.length > 0) items.splice(olderRows.length, 0, this.#orderNote);
+    updateChildren(list, items.reverse());
     this.#renderEnd();
+  }
+
+  #getProgressText() {
+    return this.filter.has("search") ? "Searching…" : "Loading…";
   }
 
   #renderEnd() {
@@ -252,15 +315,19 @@ export class Feed {
 
   /** @param {Omission} omission */
   #renderOmission(omission) {
-    const label = `${this.filter.has("search") ? "Search" : "Load"} ${omission.after ? "skipped" : "older"} messages`;
+    const { after, readUntil } = omission;
+    const isSearch = this.filter.has("search");
+    const label = `${isSearch ? "Search" : "Load"} ${after ? "skipped" : "older"} messages`;
+    const warnings = [
+      after && `Messages are skipped here: too many to ${isSearch ? "search" : "show"} at once.`,
+      isSearch &&
+        readUntil &&
+        `Searched back to messages that arrived at ${formatTime(readUntil)}. Older ones may match.`,
+    ];
     return createElement(
       "div",
       {},
-      createElement(
-        "p",
-        { className: "warning" },
-        omission.after ? "Messages are skipped here: too many to show at once." : "",
-      ),
+      createElement("p", { className: "warning" }, warnings.filter(Boolean).join(" ")),
       createButton(label, () => this.#loadOmission(omission)),
     );
   }
@@ -272,7 +339,7 @@ export class Feed {
     const warning = this.#errorText || this.#lossText || (this.#lostCursor && "Catching up after a disk loss");
     setText("feed-summary", warning || mode, warning ? "error fill" : "muted fill");
     setText("pause", isPaused ? "Resume" : "Pause");
-    setText("show-new", `Show ${count.toLocaleString()}${isLowerBound ? "+" : ""} new`);
+    setText("show-new", count > 0 ? `Show ${count.toLocaleString()}${isLowerBound ? "+" : ""} new` : "Show skipped");
     newButton.hidden = this.#bufferedRows.length === 0;
     setText("updates-count", count > 999 ? "999+" : String(count || ""));
     this.#renderEnd();

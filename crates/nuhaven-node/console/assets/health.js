@@ -12,11 +12,11 @@ import { updateTitle } from "./title.js";
 const POLL_INTERVAL_MS = 1000;
 /** The federation's latency requirement. */
 const MAX_LAG_MS = 2000;
+/** With these problems, the node refuses or fails its updates instead of sending them later. */
+const KEY_PROBLEMS = ["revoked", "equivocated", "fenced"];
 
 let reportedEvidenceCount = -1;
 let renderedEvidenceCount = -1;
-/** The start of the node's log at the last status. It changes whenever the node prunes. */
-export let oldestCursor = "";
 
 /** A blocked engine thread delays the evidence and the peers but not the status, so they are polled separately. */
 export function runHealthMonitor() {
@@ -35,7 +35,6 @@ async function refreshStatus() {
     /** @type {Status} */
     const status = await getJson("v1/status");
     reportedEvidenceCount = status.evidence_count;
-    oldestCursor = status.storage.oldest_cursor;
     renderStatus(status);
   } catch (error) {
     const explanation = `This page is out of date: ${describeError(error)}.`;
@@ -72,18 +71,17 @@ function getCondition({ state, problems, is_throttled, lag_ms, backlog_messages,
     const explanation = "Nothing is received or sent. Call this node's operator.";
     return { label: "Storage failure", severity: "error", explanation };
   }
-  const details = problems.map(({ detail }) => detail).join("; ");
-  const advice = details && ` Tell this node's operator: ${details}`;
+  const outboxText = problems.some(({ kind }) => KEY_PROBLEMS.includes(kind))
+    ? "Yours are not sent. Call this node's operator."
+    : "Yours wait in the outbox.";
   // A node that starts without a quorum stays in state `recovering`.
   if (state === "cut_off" || (state === "recovering" && sample.responsive < sample.required)) {
-    const explanation = `You are not receiving updates, and yours are not sent.${advice || " They wait in the outbox."}`;
-    return { label: "Cut off", severity: "error", explanation };
+    return { label: "Cut off", severity: "error", explanation: `You are not receiving updates. ${outboxText}` };
   }
   if (state === "recovering") {
-    const explanation = `Updates may be missing until this node has caught up with the others. Yours wait in the outbox.${advice}`;
-    return { label: "Recovering", severity: "warning", explanation };
+    return { label: "Recovering", severity: "warning", explanation: `Updates may be missing. ${outboxText}` };
   }
-  if (advice) return { label: "Fault", severity: "error", explanation: advice.trim() };
+  if (problems.length > 0) return { label: "Fault", severity: "error", explanation: "Call this node's operator." };
   if (lag_ms > MAX_LAG_MS) {
     const backlog = backlog_messages > 0 ? formatCount(backlog_messages, "update") : "updates";
     const explanation = `This node has lagged for ${formatDuration(lag_ms)} and is still fetching ${backlog}. What you see may be out of date.`;
@@ -96,17 +94,24 @@ function getCondition({ state, problems, is_throttled, lag_ms, backlog_messages,
   return { label: "Ready", severity: "success" };
 }
 
-/** @param {Condition} condition */
-function renderCondition({ label, severity, explanation }) {
+/**
+ * @param {Condition} condition
+ * @param {Status["problems"]} problems
+ */
+function renderCondition({ label, severity, explanation }, problems = []) {
+  const details = problems.map(({ detail }) => detail).join("; ");
   setText("state", label, `badge ${severity}`);
-  setText("banner", explanation ? `${label}. ${explanation}` : "", severity);
+  Object.assign(getElement("banner", HTMLElement), { className: severity, hidden: !explanation });
+  setText("banner-text", explanation ? `${label}. ${explanation}` : "");
+  getElement("banner-details", HTMLElement).hidden = !details;
+  setText("problems", details && `For this node's operator: ${details}`);
   updateTitle({ warning: explanation ? label : "" });
 }
 
 /** @param {Status} status */
 function renderStatus(status) {
   const { size, responsive, required } = status.sample;
-  renderCondition(getCondition(status));
+  renderCondition(getCondition(status), status.problems);
   setText("node-name", status.name);
   setText("storage-error", status.storage.error ?? "");
   setText(

@@ -6,8 +6,10 @@ import { getElement, selectPanel, setText } from "./dom.js";
 import { draft } from "./draft.js";
 import { Feed } from "./feed.js";
 import { parseFilter, renderFilter } from "./filter.js";
+import { focusElement, preserveFocus } from "./focus.js";
+import { formatCount } from "./format.js";
 import { runHealthMonitor } from "./health.js";
-import { followUpdate, runOutboxMonitor } from "./outbox.js";
+import { countUnconfirmedCopies, followUpdate, hasOnlyCopy, runOutboxMonitor } from "./outbox.js";
 import { Thread } from "./thread.js";
 
 const signInForm = getElement("sign-in", HTMLFormElement);
@@ -15,6 +17,8 @@ const signInForm = getElement("sign-in", HTMLFormElement);
 let feed;
 /** @type {Thread | undefined} */
 let thread;
+/** @type {Element | null} Had the focus when the thread opened. */
+let threadOpener = null;
 /** @type {string[]} */
 let scopes = [];
 
@@ -26,6 +30,8 @@ function parseFragment() {
 function renderRoute() {
   const parameters = parseFragment();
   const [id, filter] = [parameters.get("message"), parseFilter(parameters)];
+  const hadThread = thread !== undefined;
+  if (!hadThread) threadOpener = document.activeElement;
   thread?.stopPolling();
   thread = id ? new Thread(id) : undefined;
   getElement("thread-view", HTMLElement).hidden = !thread;
@@ -36,6 +42,44 @@ function renderRoute() {
   renderFilter(feed.filter);
   getElement("close-thread", HTMLAnchorElement).href = `#${feed.filter}`;
   selectPanel("updates");
+  if (thread) focusElement(getElement("close-thread", HTMLAnchorElement));
+  else if (hadThread) {
+    const feedView = getElement("feed-view", HTMLElement);
+    focusElement(feedView.contains(threadOpener) ? threadOpener : feedView);
+  }
+}
+
+/** Signing out deletes the tab's storage. */
+function signOut() {
+  const copyCount = countUnconfirmedCopies();
+  const warnings = [
+    hasDraft() && "Your draft will be discarded.",
+    copyCount > 0 &&
+      `This tab will discard its copy of ${formatCount(copyCount, "unconfirmed update")}, which may be the only one. You can download each from the outbox first.`,
+  ].filter(Boolean);
+  if (warnings.length > 0 && !confirm(["Sign out?", ...warnings].join("\n\n"))) return;
+  window.onbeforeunload = null;
+  sessionStorage.clear();
+  location.reload();
+}
+
+function hasDraft() {
+  return Boolean(draft.text.trim() || draft.file);
+}
+
+function enableSkipLinks() {
+  for (const name of /** @type {const} */ (["updates", "write", "node"])) {
+    getElement(`skip-to-${name}`, HTMLAnchorElement).onclick = (event) => {
+      // The URL fragment holds the filter.
+      event.preventDefault();
+      selectPanel(name);
+      const panel = getElement(`${name}-panel`, HTMLElement);
+      const candidates = [...panel.querySelectorAll('textarea, .messages > [tabindex="0"]')];
+      const target = candidates.find((element) => element.checkVisibility({ visibilityProperty: true })) ?? panel;
+      focusElement(target);
+      target.scrollIntoView({ block: "nearest" });
+    };
+  }
 }
 
 /** `nuhaven testnet` prints a link with the token in its fragment, which is removed from the address bar here. */
@@ -89,12 +133,13 @@ while (!token || !(await verifyToken(token))) token = await promptForToken();
 
 signInForm.reset();
 signInForm.hidden = true;
-for (const id of ["workspace", "tabs", "state", "sign-out"]) getElement(id, HTMLElement).hidden = false;
-getElement("sign-out", HTMLButtonElement).onclick = () => {
-  if ((draft.text.trim() || draft.file) && !confirm("Sign out and discard your draft?")) return;
-  sessionStorage.clear();
-  location.reload();
+for (const id of ["skip-links", "workspace", "tabs", "state", "sign-out"]) getElement(id, HTMLElement).hidden = false;
+getElement("sign-out", HTMLButtonElement).onclick = signOut;
+window.onbeforeunload = (event) => {
+  if (hasOnlyCopy() || hasDraft()) event.preventDefault();
 };
+enableSkipLinks();
+preserveFocus();
 if (scopes.includes("publish")) initializeComposer(followUpdate);
 else {
   setText("write-label", "Outbox");

@@ -75,10 +75,20 @@ export function renderGap(gap) {
 }
 
 /** @param {Delivery} delivery */
-function listWarnings({ timestamp, delivered_at, late }) {
-  const delay = Date.parse(delivered_at) - Date.parse(timestamp);
+export function isDelayed(delivery) {
+  return computeDelay(delivery) > MAX_DELAY_MS;
+}
+
+/** @param {Delivery} delivery */
+function computeDelay({ timestamp, delivered_at }) {
+  return Date.parse(delivered_at) - Date.parse(timestamp);
+}
+
+/** @param {Delivery} delivery */
+function listWarnings(delivery) {
+  const [{ delivered_at, late }, delay] = [delivery, computeDelay(delivery)];
   const warnings = [];
-  if (delay > MAX_DELAY_MS) warnings.push(`Delayed by ${formatDuration(delay)}: may be outdated`);
+  if (isDelayed(delivery)) warnings.push(`Delayed by ${formatDuration(delay)}: may be outdated`);
   if (delay < -MAX_DELAY_MS) warnings.push(`Clock error: arrived ${formatTime(delivered_at)}`);
   if (late) warnings.push("Out of order: this sender has newer messages");
   return warnings;

@@ -11,6 +11,7 @@
 import { ApiError, describeError, getJson, hasErrorCode, sendRequest, sleep } from "./api.js";
 import { createReplyButton } from "./composer.js";
 import { createBadge, createButton, createElement, getElement, setText, updateChildren } from "./dom.js";
+import { enableRowNavigation } from "./focus.js";
 import { formatCount, formatTime } from "./format.js";
 import { createExcerpt, downloadPayload, renderPayload } from "./payload.js";
 import { cacheQuote, renderCitation } from "./quote.js";
@@ -71,12 +72,24 @@ export async function runOutboxMonitor() {
     entryLimit += PAGE_ENTRY_COUNT;
     requestPoll();
   };
+  enableRowNavigation(getElement("outbox", HTMLOListElement));
   commitUpdates();
   for (;;) {
     const request = new Promise((resolve) => (requestPoll = () => resolve(undefined)));
     await refreshOutbox().catch((error) => setText("outbox-summary", `Not updating: ${describeError(error)}`, "error"));
     await Promise.race([request, sleep(POLL_INTERVAL_MS)]);
   }
+}
+
+/** Returns the number of updates whose only copy is in this tab, or would be if the node lost its disk. */
+export function countUnconfirmedCopies() {
+  const ownUpdates = [...followed.values()].filter(({ state, isDiscarded }) => state !== "saved" && !isDiscarded);
+  return ownUpdates.length + [...otherUpdates.values()].filter(({ absence }) => absence).length;
+}
+
+/** Returns whether this tab displays an update that the node does not hold. */
+export function hasOnlyCopy() {
+  return listUpdates().some(({ absence, isDiscarded }) => absence && !isDiscarded);
 }
 
 /** Oldest first. */

@@ -50,9 +50,14 @@ export function downloadFile(name, data) {
 
 /** @param {Content} content */
 function describeFile(content) {
+  return `${describeFormat(content)}, ${formatSize(content.size)}`;
+}
+
+/** @param {Content} content */
+export function describeFormat(content) {
   const extension = getFileExtension(content);
   const format = extension === "bin" ? "Binary" : extension.toUpperCase();
-  return `${format} ${isImage(content) ? "image" : "file"}, ${formatSize(content.size)}`;
+  return `${format} ${isImage(content) ? "image" : "file"}`;
 }
 
 /**

@@ -4,6 +4,7 @@
 
 import { describeError, getMessage, getRecords, ignoreNotFound, isCursorError, sleep } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
+import { enableRowNavigation } from "./focus.js";
 import { formatCount } from "./format.js";
 import { renderMessage } from "./message.js";
 
@@ -15,6 +16,7 @@ const POLL_INTERVAL_PER_MESSAGE_MS = 50;
 
 const list = getElement("thread", HTMLOListElement);
 const moreButton = getElement("thread-more", HTMLButtonElement);
+enableRowNavigation(list);
 
 export class Thread {
   /** @type {Map<string, { delivery: Delivery, item?: HTMLLIElement }>} By message id. */

@@ -16,6 +16,7 @@ export interface Delivery extends Content, LastSeen {
   cursor: string;
   id: string;
   sender: string;
+  prev: string | null;
   links: string[];
   delivered_at: string;
   timestamp: string;
@@ -75,7 +76,7 @@ export interface Status {
   evidence_count: number;
   sample: { size: number; responsive: number; required: number };
   buffers: { outbox_messages: number; cache_bytes: number };
-  storage: { disk_bytes: number; oldest_cursor: string; error: string | null };
+  storage: { disk_bytes: number; error: string | null };
 }
 
 export interface Peer {

@@ -61,7 +61,8 @@ testPage("shows the node's mode, throttling and problems", async (page) => {
   for (const state of ["ready", "cut_off", "recovering"]) {
     status.state = state;
     await page.reload();
-    await page.locator("#banner", { hasText: "peers have another roster with version 2" }).waitFor();
+    await page.locator("#banner summary").click();
+    await page.locator("#banner").getByText("peers have another roster with version 2").waitFor();
   }
   await checkLayout(page, "problem");
 });
@@ -97,7 +98,7 @@ testPage("warns while the node's disk hangs, and continues afterwards", async (p
   const message = page.locator("#feed li", { hasText: "Route 5 is closed." });
   await localNode.blockSystemCalls("fdatasync", async () => {
     // Each message causes a sync, whenever the tracer attaches.
-    const banner = page.locator("#banner.error", { hasText: /Cut off.*disk thread has made no progress/ });
+    const banner = page.locator("#banner.error", { hasText: /Cut off.*disk thread has made no progress/s });
     await waitUntil(() => remoteNode.publishMessage("Gauge report").then(() => banner.isVisible()));
     await remoteNode.publishMessage("Route 5 is closed.");
     assert.equal(await message.count(), 0);
@@ -110,7 +111,7 @@ testPage("names a blocked engine thread although the list of peers does not load
   await page.getByText("Members whose votes").click();
   await localNode.blockSystemCalls("recvmsg,recvmmsg", async () => {
     await page.locator("#peers dt", { hasText: "Not updating" }).waitFor();
-    await page.locator("#banner.error", { hasText: /Cut off.*engine thread has made no progress/ }).waitFor();
+    await page.locator("#banner.error", { hasText: /Cut off.*engine thread has made no progress/s }).waitFor();
   });
   await page.locator("#peers dt", { hasText: remoteNode.name }).waitFor();
   await page.locator("#banner").waitFor({ state: "hidden" });

@@ -60,6 +60,32 @@ testPage("keeps every lost update in view until the user removes it", async (pag
   assert.deepEqual(await listLostTexts(), texts.slice(1).reverse());
 });
 
+testPage("asks before signing out or leaving the page discards the only copy of an update", async (page) => {
+  const text = "Ward 4 needs blood.";
+  maxDatagramSizes.set(localNode, 0);
+  await submitText(page, text);
+  await page.getByText("Added to the outbox").waitFor();
+  await restartCutOff({ deleteData: true });
+  await repairTestnet();
+  const row = getOutboxRow(page, "Unknown", text);
+  await row.waitFor();
+  page.removeAllListeners("dialog");
+  const dismissDialog = async (/** @type {() => Promise<unknown>} */ runAction) => {
+    const dismissal = page.waitForEvent("dialog").then((dialog) => dialog.dismiss().then(() => dialog));
+    await runAction();
+    return dismissal;
+  };
+  const confirmation = await dismissDialog(() => page.locator("#sign-out").click());
+  assert.match(confirmation.message(), /copy of 1 unconfirmed update/);
+  const leavePage = () => page.evaluate(() => location.assign("/livez"));
+  assert.equal((await dismissDialog(leavePage)).type(), "beforeunload");
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.reload();
+  await row.waitFor();
+  await page.locator("#sign-out").click();
+  await page.getByLabel("API token").waitFor();
+});
+
 testPage("does not call a queued update published when its edit is refused", async (page) => {
   await restartCutOff();
   await submitWithoutResponse(page, "Send 2 pumps");

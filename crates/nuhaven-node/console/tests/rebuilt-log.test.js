@@ -3,10 +3,14 @@
 /** @import { Page } from "playwright-core" */
 
 import assert from "node:assert/strict";
+import { isDeepStrictEqual } from "node:util";
 import {
+  checkLayout,
   getButton,
   listFeedIds,
   localNode,
+  maxDatagramSizes,
+  nodes,
   openConsole,
   remoteNode,
   repairTestnet,
@@ -27,10 +31,20 @@ async function openLongHistory(page) {
   return listFeedIds(page);
 }
 
-/** Returns the ids in the log of `localNode`, newest first. */
-async function listLogIds(filter = "") {
-  const lines = (await localNode.fetchText(`/v1/deliveries?payload=false${filter}`)).trim().split("\n");
-  return lines.map((line) => JSON.parse(line).id).reverse();
+/** Returns the records in the log of `localNode`, in reverse order of arrival. */
+async function listLogRecords() {
+  const lines = (await localNode.fetchText("/v1/deliveries?payload=false")).trim().split("\n");
+  return lines.map((line) => JSON.parse(line)).reverse();
+}
+
+async function listLogIds() {
+  return (await listLogRecords()).map(({ id }) => id);
+}
+
+/** Returns the ids of the 100 messages that were written last, newest first. */
+async function listLatestIds() {
+  const records = (await listLogRecords()).sort((left, right) => right.timestamp.localeCompare(left.timestamp));
+  return records.slice(0, 100).map(({ id }) => id);
 }
 
 testPage("shows a message that arrives amid the rebuilt history, and no old message as new", async (page) => {
@@ -97,7 +111,55 @@ testPage("reaches all older messages after the rebuild", async (page) => {
     if (await end.isVisible()) break;
     await olderButton.click();
   }
-  assert.deepEqual([...seenIds], [...new Set([unreadId, ...(await listLogIds())])]);
+  assert.deepEqual([...seenIds], [...new Set([unreadId, ...(await listLatestIds()), ...(await listLogIds())])]);
+});
+
+/** Publishes at three nodes in turn, and returns the ids, newest first. */
+async function publishInTurn() {
+  const ids = [];
+  for (let index = 0; index < 600; index++) {
+    ids.unshift(await nodes[1 + (index % 3)]?.publishMessage(`Crew ${index % 3}, report ${index}`));
+  }
+  return /** @type {string[]} */ (ids);
+}
+
+testPage(
+  "lists the latest messages first after a rebuild, also in a search and in a page opened meanwhile",
+  async (page) => {
+    const ids = await publishInTurn();
+    const waitForLatestIds = (/** @type {string[]} */ expectedIds) =>
+      waitUntil(async () => isDeepStrictEqual((await listFeedIds(page)).slice(0, expectedIds.length), expectedIds));
+    await restartCutOff({ deleteData: true });
+    await page.reload();
+    await page.getByText("No messages yet").waitFor();
+    await repairTestnet();
+    assert.notDeepEqual(
+      (await listLogIds()).slice(0, 100),
+      ids.slice(0, 100),
+      "the rebuilt log is in order of writing",
+    );
+    await waitForLatestIds(ids.slice(0, 100));
+    await openConsole(page);
+    assert.deepEqual((await listFeedIds(page)).slice(0, 100), ids.slice(0, 100));
+    await page.getByText("in order of arrival").scrollIntoViewIfNeeded();
+    await checkLayout(page, "rebuilt");
+    await openConsole(page);
+    ids.unshift(await remoteNode.publishMessage("Crew 0, final report"));
+    await waitForLatestIds(ids.slice(0, 101));
+    await page.goto(`${localNode.api}/#search=report`);
+    await page.locator(".chip").waitFor();
+    await waitForLatestIds(ids.slice(0, 100));
+  },
+);
+
+testPage("keeps one sender's delayed message on top after a reload", async (page) => {
+  maxDatagramSizes.set(thirdNode, 0);
+  const delayedId = await thirdNode.publishMessage("Crew 7 found 4 people.", { timeoutMs: 0 });
+  await localNode.publishMessages(150, { messagesPerSecond: 25 });
+  maxDatagramSizes.clear();
+  await page.locator(`#message-${delayedId}`, { hasText: "Delayed" }).waitFor();
+  await openConsole(page);
+  assert.equal((await listFeedIds(page))[0], delayedId);
 });
 
 testPage("shows one copy of a reply in an open thread if the rebuilt log has the other as its record", async (page) => {

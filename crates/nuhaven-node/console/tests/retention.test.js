@@ -120,14 +120,15 @@ testPage("loads skipped messages after the row below them is pruned", async (pag
 });
 
 /**
- * Returns the marks of a filtered page after `pruningNodes` have pruned what it skipped, and its node has lost its disk.
+ * Returns the new marks of a filtered page after `pruningNodes` have pruned what it skipped, and its node has lost its disk.
  * @param {Page} page
  * @param {NodeProcess[]} pruningNodes
  */
 async function listMarksAfterDiskLoss(page, pruningNodes) {
   for (const node of pruningNodes) await restartWithSmallRetention(node);
   await page.goto(`${localNode.api}/#content_type=text/csv`);
-  await page.locator(`#message-${await thirdNode.publishMessage("a,b", { contentType: "text/csv" })}`).waitFor();
+  const firstId = await thirdNode.publishMessage("a,b", { contentType: "text/csv" });
+  await page.locator(`#message-${firstId}`).waitFor();
   await publishUntilPruned(pruningNodes);
   // The page has read the status after the pruning, and has then read the log to its end.
   for (const path of ["status", "status", "deliveries", "deliveries"]) await page.waitForResponse(`**/v1/${path}*`);
@@ -136,15 +137,18 @@ async function listMarksAfterDiskLoss(page, pruningNodes) {
   localNode.deleteData();
   await localNode.startProcess();
   await page.locator(`#message-${await thirdNode.publishMessage("e,f", { contentType: "text/csv" })}`).waitFor();
-  return page.locator("#feed .error").allTextContents();
+  // The rows below hold the gaps that earlier tests have left in the log.
+  return page.locator(`#feed li:has(~ #message-${firstId}) .error`).allTextContents();
 }
 
 testPage("marks nothing as missing after a disk loss if its filter has skipped the pruned messages", async (page) => {
   assert.deepEqual(await listMarksAfterDiskLoss(page, [...nodes]), []);
 });
 
-testPage("known_issue_v12 marks skipped messages as missing if only the peers have pruned them", async (page) => {
-  await restartWithRetention(localNode, 20480);
-  const marks = await listMarksAfterDiskLoss(page, nodes.slice(1));
-  assert.match(marks.join(), /^Missing: \d+ message/, "known issue V12 is fixed: expect no mark");
-});
+testPage(
+  "marks nothing as missing after a disk loss if only the peers have pruned the skipped messages",
+  async (page) => {
+    await restartWithRetention(localNode, 20480);
+    assert.deepEqual(await listMarksAfterDiskLoss(page, nodes.slice(1)), []);
+  },
+);

@@ -3,7 +3,16 @@
 /** @import { Page } from "playwright-core" */
 
 import assert from "node:assert/strict";
-import { getButton, getOutboxRow, listFeedIds, localNode, remoteNode, testPage } from "./browser.js";
+import {
+  checkLayout,
+  getButton,
+  getOutboxRow,
+  listFeedIds,
+  localNode,
+  remoteNode,
+  testPage,
+  thirdNode,
+} from "./browser.js";
 
 const CAP_TYPE = "application/cap+xml";
 
@@ -36,6 +45,7 @@ const SEARCH_CASES = [
     "The north bridge is closed",
     ['"north bridge"', "“north bridge”", "« north bridge »"],
   ],
+  ["punctuation around the words", "text/plain", "Route 9 is closed", ["Route 9,", "(route 9)", "¿Route 9 closed ?"]],
   ["a dash", "text/plain", "I‑95 exits 4–7", ["I-95 4-7"]],
   [
     "XML references",
@@ -84,6 +94,22 @@ testPage("finds a message by the short id or the sender in its row", async (page
   assert.equal(metadata, `text/plain · ${id.slice(0, 12)}`);
 });
 
+testPage("finds messages by the names of their format", async (page) => {
+  /** @type {[contentType: string, payload: string | Buffer<ArrayBuffer>, queries: string[]][]} */
+  const cases = [
+    ["image/png", Buffer.alloc(9), ["png", ".PNG", "PNG image", "image/png"]],
+    ["image/jpeg", Buffer.alloc(9), ["jpg", "jpeg"]],
+    ["application/geo+json", '{"type":"Point"}', ["geojson", "geo+json", "GeoJSON point"]],
+    ["application/x-survey", Buffer.alloc(9), ["binary file", "survey"]],
+    ["text/plain", "The flood plain is dry", ["plain"]],
+  ];
+  const ids = [];
+  for (const [contentType, payload] of cases) ids.push(await localNode.publishMessage(payload, { contentType }));
+  for (const [index, [, , queries]] of cases.entries()) {
+    for (const query of queries) assert.deepEqual(await searchText(page, query), [ids[index]], query);
+  }
+});
+
 testPage("searches hostile markup without loading or running it", async (page) => {
   const id = await localNode.publishMessage(`<style>*{}</style><img src=x onerror="throw 1"><!-- avalanch&#101;`);
   assert.deepEqual(await searchText(page, "avalanche"), [id]);
@@ -128,4 +154,43 @@ testPage("asks before a search downloads more than 16 MiB", async (page) => {
   await getButton(page, "Search older messages").or(page.getByText("no matching messages")).first().waitFor();
   await page.unrouteAll({ behavior: "wait" });
   assert.ok(totalSize > 65536 && totalSize <= 16 * 1024 * 1024, `total size ${totalSize}`);
+  assert.match(await page.locator(".omission").innerText(), /^Searched back to messages that arrived at \d/);
+  await checkLayout(page, "search-stopped");
+});
+
+/**
+ * Searches the maps of the previous test for `word`, and stops `localNode` while a match and more than a batch of
+ * later messages are published. Returns the id of the match.
+ * @param {Page} page
+ * @param {string} word
+ * @param {() => Promise<unknown>} publishLaterMessages
+ */
+async function publishMatchDuringOutage(page, word, publishLaterMessages) {
+  await page.goto(`${localNode.api}/#search=${word}`);
+  await getButton(page, "Search older messages").waitFor();
+  await localNode.killProcess();
+  await page.context().setOffline(true);
+  const id = await thirdNode.publishMessage(`The ${word} has failed.`);
+  await publishLaterMessages();
+  await localNode.startProcess();
+  await page.context().setOffline(false);
+  return id;
+}
+
+testPage("finds a match amid the messages that arrived during an outage", async (page) => {
+  const id = await publishMatchDuringOutage(page, "dam", () => thirdNode.publishMessages(1200));
+  await page.locator(`#message-${id}`).waitFor();
+  assert.equal(await getButton(page, "Search skipped messages").count(), 0);
+});
+
+testPage("warns of new messages that exceed the limit of a search", async (page) => {
+  const id = await publishMatchDuringOutage(page, "levee", async () => {
+    const publishMap = () => thirdNode.publishMessage(Buffer.alloc(65536, "a"));
+    for (let batchCount = 0; batchCount < 20; batchCount++) await Promise.all(Array.from({ length: 10 }, publishMap));
+    await thirdNode.publishMessages(500);
+  });
+  await page.getByText("Messages are skipped here").waitFor();
+  await checkLayout(page, "search-skipped");
+  await getButton(page, "Search skipped messages").click();
+  await page.locator(`#message-${id}`).waitFor();
 });
