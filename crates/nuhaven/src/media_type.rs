@@ -4,15 +4,29 @@ use std::{borrow::Cow, ffi::OsStr, path::Path};
 
 use encoding_rs::{Encoding, UTF_8};
 use mime_guess::mime::{CHARSET, Mime};
+use quick_xml::{NsReader, Reader, events::Event, name::ResolveResult};
+
+const CAP_MEDIA_TYPE: &str = "application/cap+xml";
+/// A version number follows each.
+const CAP_NAMESPACE_PREFIXES: [&str; 2] = ["urn:oasis:names:tc:emergency:cap:", "http://www.incident.com/cap/"];
 
 /// Returns the type for the extension of `path`, or a generic one if that is unknown or ambiguous.
+///
+/// A CAP alert is recognized by its root element, as in the console, because its file usually ends in `.xml`.
 pub fn guess_content_type(path: Option<&Path>, payload: &[u8]) -> &'static str {
-    let generic = if str::from_utf8(payload).is_ok() { "text/plain" } else { "application/octet-stream" };
+    if is_cap_alert(&find_encoding(payload, "").decode(payload).0) {
+        return CAP_MEDIA_TYPE;
+    }
+    let generic = if str::from_utf8(payload).is_ok() || decode_text(payload, "").is_some() {
+        "text/plain"
+    } else {
+        "application/octet-stream"
+    };
     let extension = path.and_then(Path::extension).and_then(OsStr::to_str).unwrap_or_default().to_lowercase();
     // Formats of emergency management, mapping and weather, and others that `mime_guess` lacks or misnames.
     match extension.as_str() {
-        "cap" => "application/cap+xml",
-        "edxl" | "cot" | "sld" | "qml" => "application/xml",
+        "cap" => CAP_MEDIA_TYPE,
+        "xml" | "edxl" | "cot" | "sld" | "qml" => "application/xml",
         "osm" => "application/vnd.openstreetmap.data+xml",
         "topojson" => "application/json",
         "jsonl" | "ndjson" | "geojsonl" => "application/x-ndjson",
@@ -38,9 +52,100 @@ pub fn guess_content_type(path: Option<&Path>, payload: &[u8]) -> &'static str {
     }
 }
 
-/// Decodes `payload` with the charset of `content_type`, by default UTF-8. Returns `None` if it is not such text.
+/// Decodes `payload` in its declared charset, by default UTF-8. Returns `None` if it is not such text.
 pub fn decode_text<'a>(payload: &'a [u8], content_type: &str) -> Option<Cow<'a, str>> {
-    let find_encoding = |media_type: Mime| Encoding::for_label(media_type.get_param(CHARSET)?.as_str().as_bytes());
-    let (text, _, is_malformed) = content_type.parse().ok().and_then(find_encoding).unwrap_or(UTF_8).decode(payload);
+    let (text, _, is_malformed) = find_encoding(payload, content_type).decode(payload);
     (!is_malformed && !text.contains('\0')).then_some(text)
+}
+
+/// The `charset` parameter overrides an XML declaration (RFC 7303). In `decode`, a byte order mark overrides both.
+fn find_encoding(payload: &[u8], content_type: &str) -> &'static Encoding {
+    let find_charset = |media_type: Mime| Encoding::for_label(media_type.get_param(CHARSET)?.as_str().as_bytes());
+    content_type.parse().ok().and_then(find_charset).or_else(|| find_xml_encoding(payload)).unwrap_or(UTF_8)
+}
+
+fn find_xml_encoding(payload: &[u8]) -> Option<&'static Encoding> {
+    let prefix = payload.utf8_chunks().next()?.valid();
+    let Event::Decl(declaration) = Reader::from_str(prefix).read_event().ok()? else { return None };
+    // A declaration that is readable as ASCII is not in UTF-16, whatever it says.
+    Encoding::for_label(declaration.encoding()?.ok()?.as_bytes()).filter(|encoding| encoding.is_ascii_compatible())
+}
+
+fn is_cap_alert(text: &str) -> bool {
+    let mut reader = NsReader::from_str(text);
+    loop {
+        match reader.read_resolved_event() {
+            Ok((ResolveResult::Bound(namespace), Event::Start(root) | Event::Empty(root))) => {
+                let namespace = namespace.into_inner();
+                let mut versions = CAP_NAMESPACE_PREFIXES.iter().filter_map(|prefix| namespace.strip_prefix(prefix));
+                return root.local_name().into_inner() == "alert"
+                    && versions.any(|version| version.starts_with(|character: char| character.is_ascii_digit()));
+            }
+            Ok((_, Event::Decl(_) | Event::Comment(_) | Event::PI(_) | Event::DocType(_))) => {}
+            Ok((_, Event::Text(text))) if text.trim().is_empty() => {}
+            _ => return false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALERT: &str = r#"<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><note>Zürich</note></alert>"#;
+
+    fn declare_encoding(label: &str) -> String {
+        format!("<?xml version='1.0' encoding='{label}'?>\r\n{ALERT}")
+    }
+
+    fn list_encoded_alerts() -> [Vec<u8>; 5] {
+        [
+            ALERT.into(),
+            format!("\u{feff}{}", declare_encoding("ISO-8859-1")).into(),
+            encoding_rs::WINDOWS_1252.encode(&declare_encoding("ISO-8859-1")).0.into(),
+            declare_encoding("UTF-16").into(),
+            format!("\u{feff}{}", declare_encoding("UTF-16")).encode_utf16().flat_map(u16::to_be_bytes).collect(),
+        ]
+    }
+
+    #[test]
+    fn cap_alert_is_recognized_under_any_name_and_in_any_encoding() {
+        let other_alerts = [
+            format!("\n<?xml-stylesheet href='a.xsl'?><!-- <feed> --><!DOCTYPE alert>\n{ALERT}"),
+            "<cap:alert xmlns:cap='urn:oasis:names:tc:emergency:cap:1.1'/>".to_owned(),
+            "<alert xmlns='http://www.incident.com/cap/1.0'/>".to_owned(),
+        ];
+        for payload in list_encoded_alerts().into_iter().chain(other_alerts.map(String::into_bytes)) {
+            for name in [Some("alert.xml"), Some("alert.txt"), Some("alert"), None] {
+                assert_eq!(guess_content_type(name.map(Path::new), &payload), CAP_MEDIA_TYPE, "{name:?} {payload:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn document_that_only_mentions_cap_is_plain_xml() {
+        for payload in [
+            &format!("<feed>{ALERT}</feed>"),
+            &format!("quoted: {ALERT}"),
+            "<alert/>",
+            "<alert xmlns:cap='urn:oasis:names:tc:emergency:cap:1.2'/>",
+            "<info xmlns='urn:oasis:names:tc:emergency:cap:1.2'/>",
+            "",
+        ] {
+            assert_eq!(
+                guess_content_type(Some(Path::new("a.xml")), payload.as_bytes()),
+                "application/xml",
+                "{payload}"
+            );
+        }
+    }
+
+    #[test]
+    fn charset_parameter_overrides_the_xml_declaration() {
+        for payload in list_encoded_alerts() {
+            assert!(decode_text(&payload, CAP_MEDIA_TYPE).unwrap().ends_with(ALERT), "{payload:?}");
+        }
+        let payload = declare_encoding("ISO-8859-1");
+        assert_eq!(decode_text(payload.as_bytes(), "text/xml; charset=utf-8").unwrap(), payload);
+    }
 }

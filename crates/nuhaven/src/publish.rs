@@ -20,7 +20,7 @@ pub struct Arguments {
     /// Id of a delivered message, or of an update in this node's outbox, that this one cites. Repeatable.
     #[arg(long = "link", value_name = "ID")]
     links: Vec<String>,
-    /// Media type [default: from the file extension, else text/plain for UTF-8, else application/octet-stream]
+    /// Media type [default: application/cap+xml for a CAP alert, else from the file extension, else text/plain for UTF-8, else application/octet-stream]
     #[arg(long, value_name = "TYPE")]
     content_type: Option<String>,
     /// Repeating the command with the same key at the same node publishes nothing new [default: random]
