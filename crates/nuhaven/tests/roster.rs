@@ -349,3 +349,23 @@ fn import_refuses_an_unclosed_quote_and_accepts_a_note_of_several_lines() {
     write_members("\"call\nfirst\"", "c");
     assert_eq!(workspace.run_json("roster import list members.csv")["active_member_count"], 3);
 }
+
+#[test]
+fn import_reads_the_rows_that_sorting_has_moved_above_the_header() {
+    let workspace = Workspace::new();
+    let mut rows: Vec<_> = (0..70)
+        .map(|index| {
+            format!("{} {index},{},h{index}:1", ["fire", "roads"][usize::from(index > 60)], create_public_key(index))
+        })
+        .collect();
+    rows.push("name,public_key,address".to_owned());
+    rows.sort();
+    let write_members =
+        |first_row| workspace.write_file("members.csv", format!("Members\n{first_row}\n{}", rows.join("\n")));
+    write_members(format!("coast,{}", create_public_key(70)));
+    workspace.assert_refused("roster import list members.csv", "line 2: address of \"coast\" is empty");
+    write_members("coast,,h70:1".to_owned());
+    let warnings = String::from_utf8(workspace.run_command("roster import list members.csv").stderr).unwrap();
+    assert!(warnings.contains("line 2 precedes the header") && !warnings.contains("line 1 "), "{warnings}");
+    assert_eq!(workspace.run_json("roster show list")["members"].as_array().unwrap().len(), 70);
+}

@@ -11,7 +11,6 @@ use super::edit::{QuotaArguments, QuotaPreset, normalize_name};
 use crate::output::print_diagnostic;
 
 const DELIMITERS: &[u8] = b",;\t|";
-const MAX_TITLE_ROW_COUNT: usize = 50;
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,15 +70,14 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     };
     let (mut row_count, mut errors) = (0, Vec::new());
     for row in rows {
-        let row = row?;
         if row.iter().any(|cell| !cell.is_empty()) && row != header.titles {
             row_count += 1;
             if let Err(error) = add_row(&row) {
-                errors.push(format!("line {}: {error:#}", row.position().map_or(0, csv::Position::line)));
+                errors.push(format!("line {}: {error:#}", get_line_number(&row)));
             }
         }
     }
-    ensure!(row_count > 0, "the file has no rows after its header");
+    ensure!(row_count > 0, "the file has no member rows");
     let reported = errors[..errors.len().min(MAX_REPORTED_ERROR_COUNT)].join("\n");
     ensure!(errors.is_empty(), "{} of {row_count} rows are invalid, so none is imported\n{reported}", errors.len());
     warnings.iter().take(MAX_REPORTED_ERROR_COUNT).for_each(|warning| print_diagnostic!("warning: {warning}"));
@@ -92,26 +90,50 @@ pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
     Ok(())
 }
 
-/// Finds the delimiter and the row that yield the required columns, and returns the rows that follow.
-fn find_header(text: &str) -> Result<(Header, impl Iterator<Item = csv::Result<StringRecord>>)> {
+/// Finds the delimiter and the row that yield the required columns, and returns the member rows.
+fn find_header(text: &str) -> Result<(Header, Vec<StringRecord>)> {
     for delimiter in DELIMITERS {
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(*delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
-        let mut rows = builder.from_reader(text.as_bytes()).into_records();
-        if let Some(header) = rows.by_ref().take(MAX_TITLE_ROW_COUNT + 1).flatten().find_map(Header::from_titles) {
+        let mut rows = builder.from_reader(text.as_bytes()).into_records().collect::<csv::Result<Vec<_>>>()?;
+        if let Some(header) = rows.iter().cloned().find_map(Header::from_titles) {
             check_quotes(&header.titles).context("in the header")?;
             header.check_columns()?;
+            rows.retain(|row| get_line_number(row) > get_line_number(&header.titles) || !is_title_row(row));
             return Ok((header, rows));
         }
     }
     bail!("no header row has the columns name, public_key and address, separated by commas, semicolons or tabs")
 }
 
+/// Sorting a whole sheet moves members above the header. A `row` there that has several cells and no public key may be
+/// a title or an incomplete member, so it gets a warning.
+fn is_title_row(row: &StringRecord) -> bool {
+    if row.iter().any(contains_public_key) {
+        return false;
+    }
+    if row.iter().filter(|cell| !cell.is_empty()).count() > 1 {
+        print_diagnostic!(
+            "warning: line {} precedes the header and has no public key, so it is skipped",
+            get_line_number(row)
+        );
+    }
+    true
+}
+
+fn contains_public_key(cell: &str) -> bool {
+    cell.to_lowercase().contains("nuhaven-node-")
+}
+
+fn get_line_number(row: &StringRecord) -> u64 {
+    row.position().map_or(0, csv::Position::line)
+}
+
 /// The CSV reader continues a cell with an unclosed quote to the next quote or the end of the file.
 fn check_quotes(row: &StringRecord) -> Result<()> {
     let mut multiline_cells = row.iter().filter(|cell| cell.trim().contains(['\n', '\r']));
     ensure!(
-        !multiline_cells.any(|cell| cell.to_lowercase().contains("nuhaven-node-")),
+        !multiline_cells.any(contains_public_key),
         "a quoted cell of several lines contains a public key; close its quote"
     );
     Ok(())
