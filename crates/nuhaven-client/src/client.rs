@@ -1,6 +1,6 @@
 //! Requests to one node.
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, CONNECTION, HeaderMap, HeaderValue};
@@ -26,6 +26,8 @@ pub struct Client {
 
 impl Client {
     /// Creates a client for a base `url` such as `http://127.0.0.1:7001`. HTTPS uses the system's root certificates.
+    ///
+    /// Plain HTTP is refused beyond loopback, because it would expose `token`.
     pub fn new(url: &str, token: &str) -> Result<Self> {
         Self::build(url, token, None)
     }
@@ -145,6 +147,12 @@ impl Client {
             .ok()
             .filter(|url| matches!(url.scheme(), "http" | "https") && url.query().or(url.fragment()).is_none())
             .ok_or_else(|| Error::InvalidArgument(format!("API URL {url:?} is not of the form http[s]://HOST:PORT")))?;
+        if url.scheme() == "http" && !url.host_str().is_some_and(is_local_host) {
+            return Err(Error::InvalidArgument(format!(
+                "API URL {:?} is not a loopback address, so the token would travel unencrypted; use https://",
+                url.as_str()
+            )));
+        }
         let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
             .map_err(|_| Error::InvalidArgument("the token contains a control character".into()))?;
         authorization.set_sensitive(true);
@@ -177,6 +185,13 @@ impl Client {
     }
 }
 
+/// Whether a connection to the normalized `host` of a URL stays on this machine. No other name is resolved, because its
+/// address can change before the connection.
+fn is_local_host(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse().map(|address: IpAddr| address.to_canonical());
+    address.map_or(host == "localhost", |address| address.is_loopback() || address.is_unspecified())
+}
+
 /// Returns `id` if it is safe as a path segment.
 pub(crate) fn check_id(id: &str) -> Result<&str> {
     if id.len() != 64 || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
@@ -202,4 +217,20 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response> {
 
 pub(crate) async fn read_json<T: DeserializeOwned>(response: Response) -> Result<T> {
     Ok(serde_json::from_slice(&response.bytes().await?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_is_accepted_only_for_this_machine() {
+        for host in ["127.0.0.1", "127.8.9.1", "LOCALHOST", "[::1]", "[::ffff:127.0.0.1]", "0.0.0.0"] {
+            Client::new(&format!("http://{host}:7001"), "token").unwrap();
+        }
+        for host in ["192.0.2.1", "[2001:db8::1]", "node.example", "localhost.example", "localhost@node.example"] {
+            let error = Client::new(&format!("http://{host}:7001"), "token").unwrap_err();
+            assert!(error.to_string().contains("unencrypted"), "{host}: {error}");
+        }
+    }
 }

@@ -6,6 +6,8 @@ use anyhow::{Result, bail, ensure};
 use nuhaven_client::Client;
 use nuhaven_node::{Config, files::read_text};
 
+pub const TOKEN_VARIABLE: &str = "NUHAVEN_TOKEN";
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Node selection")]
 pub struct NodeArguments {
@@ -70,7 +72,7 @@ impl NodeArguments {
             tokens.clone_from(&self.token);
         }
         if tokens.is_empty() {
-            tokens.extend(std::env::var("NUHAVEN_TOKEN"));
+            tokens.extend(std::env::var(TOKEN_VARIABLE));
         }
         let (token_count, url_count) = (tokens.len(), self.api.len());
         ensure!(token_count > 0, "--api needs a token; set NUHAVEN_TOKEN, or pass --token-file or --token");

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 
+use crate::connection::TOKEN_VARIABLE;
+
 /// Reads a session id, and kills that session when its standard input closes, which happens however this process ends.
 /// No system call signals a session. The fields after a process's name are its state, parent, group and session.
 const WATCHDOG_SCRIPT: &str = r#"
@@ -60,6 +62,8 @@ pub async fn run_command(command: &str, input: &[u8], cancellation: impl Future<
 
 fn spawn_shell(script: &str, configure: impl FnOnce(&mut Command) -> &mut Command) -> Result<Child> {
     let mut command = Command::new("/bin/sh");
+    // The command parses payloads of other members, so it gets no credential.
+    command.env_remove(TOKEN_VARIABLE);
     configure(command.args(["-c", script]).stdin(Stdio::piped()));
     command.spawn().context("cannot start /bin/sh for --exec")
 }
