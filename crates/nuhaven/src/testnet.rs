@@ -18,7 +18,7 @@ use nuhaven_proto::roster::{Budget, Quota};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use tokio::time::sleep;
 
-use crate::files::replace_file;
+use crate::files::{IfExists, PRIVATE_MODE, write_file};
 use crate::output::{escape_line, format_table, print_diagnostic, print_json, print_text, quote_path};
 use crate::signals::listen_for_shutdown;
 
@@ -106,8 +106,10 @@ fn create_federation(arguments: &Arguments, manifest_file: &Path) -> Result<Fede
     }
     let federation = specification.create(&arguments.directory)?;
     let authority_key = AuthorityKey::from_seed(specification.derive_authority_seed());
-    replace_file(&arguments.directory.join("testnet-authority.key"), authority_key.to_file_text().as_bytes())?;
-    replace_file(manifest_file, &serde_json::to_vec_pretty(&federation)?)?;
+    let write_secret =
+        |path: &std::path::Path, content: &[u8]| write_file(path, content, PRIVATE_MODE, IfExists::Replace);
+    write_secret(&arguments.directory.join("testnet-authority.key"), authority_key.to_file_text().as_bytes())?;
+    write_secret(manifest_file, &serde_json::to_vec_pretty(&federation)?)?;
     Ok(federation)
 }
 

@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{sync::Arc, time::SystemTime};
 
@@ -48,7 +48,10 @@ impl Directory {
         if !self.path.try_exists()? {
             return Ok(());
         }
-        fs::set_permissions(&self.path, fs::Permissions::from_mode(0o700))?;
+        let metadata = fs::metadata(&self.path)?;
+        if metadata.mode() & 0o007 != 0 && metadata.uid() == rustix::process::geteuid().as_raw() {
+            fs::set_permissions(&self.path, fs::Permissions::from_mode(0o700))?;
+        }
         self.remove_files(&[TEMPORARY_NAME.to_owned()])
     }
 
@@ -104,8 +107,10 @@ impl Directory {
         create_value: impl FnOnce(Option<SystemTime>) -> T,
     ) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        nuhaven_store::DiskFileSystem::inherit_group_access(&File::open(&self.path)?, &self.path)?;
         let temporary_path = self.path.join(TEMPORARY_NAME);
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(temporary_path)?;
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&temporary_path)?;
+        nuhaven_store::DiskFileSystem::inherit_group_access(&file, &temporary_path)?;
         let mut body = vec![FORMAT_VERSION];
         serde_json::to_writer(&mut body, &create_value(self.get_creation_time(TEMPORARY_NAME)?))?;
         body.resize((blake3::OUT_LEN + body.len()).next_multiple_of(BLOCK_SIZE) - blake3::OUT_LEN, b' ');

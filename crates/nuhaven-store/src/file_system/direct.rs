@@ -30,6 +30,7 @@ impl DirectFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         let handle =
             File::options().write(true).create(true).truncate(false).mode(0o600).custom_flags(OPEN_FLAGS).open(path)?;
+        crate::DiskFileSystem::inherit_group_access(&handle, path)?;
         Ok(Self { handle, allocated_size: 0, buffer: Vec::with_capacity(ALIGNMENT + BUFFER_SIZE) })
     }
 

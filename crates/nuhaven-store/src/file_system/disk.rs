@@ -5,7 +5,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, IoSlice};
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -44,8 +44,9 @@ impl DiskFileSystem {
         let path = std::path::absolute(directory)?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(|error| add_path(error, &path))?;
-        for parent in path.ancestors().skip(1).take(missing_count) {
-            File::open(parent)?.sync_all()?;
+        for created in path.ancestors().take(missing_count).collect::<Vec<_>>().into_iter().rev() {
+            Self::inherit_group_access(&File::open(created)?, created)?;
+            File::open(created.parent().unwrap_or(created))?.sync_all()?;
         }
         Ok(Self { is_writable: true, ..Self::open_read_only(&path)? })
     }
@@ -76,6 +77,29 @@ impl DiskFileSystem {
         Ok(Self { has_direct_writes: has_direct_writes.into(), read_ahead, ..self })
     }
 
+    /// Gives the group of a group-writable directory the owner's access to its new entry `file` at `path`, whatever the
+    /// umask. A container can then continue on its volume under another user id.
+    pub fn inherit_group_access(file: &File, path: &Path) -> io::Result<()> {
+        const GROUP_WRITE: u32 = 0o020;
+        const STICKY: u32 = 0o1000;
+        let directory = fs::metadata(std::path::absolute(path)?.parent().unwrap_or(path))?;
+        if directory.mode() & (GROUP_WRITE | STICKY) != GROUP_WRITE {
+            return Ok(());
+        }
+        let entry = file.metadata()?;
+        let mode = entry.mode() | (entry.mode() & 0o700) >> 3;
+        if entry.gid() != directory.gid() || mode == entry.mode() {
+            return Ok(());
+        }
+        match file.set_permissions(fs::Permissions::from_mode(mode)) {
+            // Another user owns the entry, or the file system has fixed modes.
+            Err(error) if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported) => {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
     fn write_direct(&self, file: FileId, offset: u64, chunks: &[Bytes]) -> io::Result<()> {
         let mut cached = self.direct_files.lock();
         let (_, direct_file) = match &mut cached[usize::from(file == FileId::Journal)] {
@@ -97,14 +121,12 @@ impl DiskFileSystem {
     ) -> io::Result<T> {
         FileProgress::record_operation();
         let open_file = || {
-            let mut options = File::options();
-            options
-                .read(true)
-                .write(self.is_writable)
-                .create(create)
-                .mode(0o600)
-                .open(self.get_path(file))
-                .map(Arc::new)
+            let path = self.get_path(file);
+            let handle = File::options().read(true).write(self.is_writable).create(create).mode(0o600).open(&path)?;
+            if create {
+                Self::inherit_group_access(&handle, &path)?;
+            }
+            Ok(Arc::new(handle))
         };
         let handle = self.open_files.lock().try_get_or_insert(file, open_file).cloned();
         handle.and_then(|handle| operation(&handle)).map_err(|error| add_path(error, &self.get_path(file)))
