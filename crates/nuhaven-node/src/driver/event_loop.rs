@@ -164,10 +164,9 @@ impl EventLoop {
     fn list_problems(&self, status: &engine::Status) -> Vec<NodeProblem> {
         let list_unreachable_peers = || self.endpoint.list_unreachable_peers(self.now.monotonic);
         let mut problems = problems::list_problems(status, &self.shared.roster.borrow(), list_unreachable_peers);
-        let backup_error = self.shared.roster_backup_error.borrow().clone();
-        problems.extend(backup_error.map(|detail| NodeProblem { kind: "roster_backup".to_owned(), detail }));
-        let read_error = self.shared.queue_read_error.lock().clone();
-        problems.extend(read_error.map(|detail| NodeProblem { kind: "outbox_stalled".to_owned(), detail }));
+        for (&kind, detail) in self.shared.external_problems.lock().iter() {
+            problems.extend(detail.clone().map(|detail| NodeProblem { kind: kind.to_owned(), detail }));
+        }
         problems
     }
 

@@ -9,6 +9,7 @@ mod problems;
 mod waiters;
 mod wake_limiter;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::sync::{Arc, OnceLock};
@@ -130,12 +131,17 @@ impl Handle {
     }
 
     pub fn set_roster_backup_error(&self, error: Option<String>) {
-        self.shared.roster_backup_error.send_replace(error);
+        self.set_problem("roster_backup", error);
+    }
+
+    /// Adds the problem `kind` to the status, the metrics and the log, or ends it if `detail` is `None`.
+    pub fn set_problem(&self, kind: &'static str, detail: Option<String>) {
+        self.shared.external_problems.lock().insert(kind, detail);
     }
 
     /// Sets the read error for which the queued updates wait.
     pub fn set_queue_read_error(&self, error: Option<String>) {
-        *self.shared.queue_read_error.lock() = error;
+        self.set_problem("outbox_stalled", error);
     }
 
     /// Sets the function that counts the failed updates of which the engine knows nothing. It must not block.
@@ -213,8 +219,7 @@ pub fn start(
         is_stopping: AtomicBool::new(false),
         storage_failure: OnceLock::new(),
         sender_status: parking_lot::Mutex::new(SenderStatus::new(protocol.engine())),
-        roster_backup_error: watch::Sender::new(None),
-        queue_read_error: parking_lot::Mutex::new(None),
+        external_problems: parking_lot::Mutex::default(),
         count_failed: OnceLock::new(),
         roster: watch::Sender::new(protocol.engine().rosters().current().roster().clone()),
         clock,
@@ -254,8 +259,8 @@ struct Shared {
     is_stopping: AtomicBool,
     storage_failure: OnceLock<StorageFailure>,
     sender_status: parking_lot::Mutex<SenderStatus>,
-    roster_backup_error: watch::Sender<Option<String>>,
-    queue_read_error: parking_lot::Mutex<Option<String>>,
+    /// The details of the problems of which the engine knows nothing, by kind.
+    external_problems: parking_lot::Mutex<BTreeMap<&'static str, Option<String>>>,
     count_failed: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     roster: watch::Sender<Arc<Roster>>,
     clock: Clock,
