@@ -56,6 +56,8 @@ impl Client {
             .query(&[("timeout_ms", publication.timeout.as_millis().to_string())])
             .query(&publication.links.iter().map(|link| ("link", link)).collect::<Vec<_>>())
             .timeout(publication.timeout.saturating_add(RESPONSE_TIMEOUT))
+            // The HTTP library omits this header for an empty body, and a node requires it.
+            .header("Content-Length", publication.payload.len())
             .body(publication.payload.clone());
         if publication.queue {
             request = request.query(&[("queue", true)]);

@@ -39,7 +39,7 @@ impl Token {
         let (scope, scope_name) = match (method, path) {
             (_, "/v1/token") => return Ok(()),
             // A publisher may follow its update.
-            (&Method::GET, _) if path.starts_with("/v1/outbox/") && !self.has_scope(Scope::Read) => {
+            (&Method::GET | &Method::HEAD, _) if path.starts_with("/v1/outbox/") && !self.has_scope(Scope::Read) => {
                 (Scope::Publish, "publish")
             }
             (&Method::POST, "/v1/messages") | (&Method::DELETE, _) => (Scope::Publish, "publish"),

@@ -10,6 +10,7 @@ use http_body_util::BodyExt;
 use nuhaven_client::types::MAX_UPLOAD_TIME_PER_BYTE;
 use tokio::time::{Instant, timeout_at};
 
+use super::headers::create_header_error;
 use super::{ApiError, ApiResult, run_blocking};
 
 pub const SUPPORTED_ENCODINGS: &str = "gzip, deflate";
@@ -34,6 +35,7 @@ enum Encoding {
 impl BodyLimit {
     /// Returns the body without its `Content-Encoding`.
     pub async fn read_body(self, headers: &HeaderMap, body: Body) -> ApiResult<Bytes> {
+        self.check_framing(headers)?;
         let encoding = parse_encoding(headers)?;
         let bytes = self.read_frames(body, encoding.map_or(0, |_| MAX_ENCODING_OVERHEAD)).await?;
         match encoding {
@@ -47,6 +49,19 @@ impl BodyLimit {
     pub fn estimate_size(self, headers: &HeaderMap, body: &Body) -> usize {
         let exact_size = body.size_hint().exact().filter(|_| !headers.contains_key(header::CONTENT_ENCODING));
         exact_size.unwrap_or(u64::MAX).min(self.max_size as u64) as usize
+    }
+
+    fn check_framing(self, headers: &HeaderMap) -> ApiResult<()> {
+        let name = self.name;
+        // Such a body counts as empty, whatever the client sends after the headers.
+        if !headers.contains_key(header::CONTENT_LENGTH) && !headers.contains_key(header::TRANSFER_ENCODING) {
+            let detail = format!("the {name} needs the header Content-Length, or Transfer-Encoding: chunked");
+            return Err(ApiError::new(411, "length_required", detail));
+        }
+        if headers.contains_key(header::CONTENT_RANGE) {
+            return Err(create_header_error(format!("Content-Range is not supported; send the whole {name}")));
+        }
+        Ok(())
     }
 
     async fn read_frames(self, mut body: Body, overhead: usize) -> ApiResult<Bytes> {
@@ -111,8 +126,9 @@ fn parse_encoding(headers: &HeaderMap) -> ApiResult<Option<Encoding>> {
         codings.filter(|coding| !coding.is_empty() && coding != ignored).collect()
     };
     let create_error = |detail| Err(ApiError::new(415, "unsupported_encoding", detail));
-    if let [coding, ..] = &list_codings(header::TRANSFER_ENCODING, "chunked")[..] {
-        return create_error(format!("Transfer-Encoding {coding:?} is not supported; use Content-Encoding"));
+    let transfer_codings = list_codings(header::TRANSFER_ENCODING, "").join(", ");
+    if !matches!(transfer_codings.as_str(), "" | "chunked") {
+        return create_error(format!("Transfer-Encoding {transfer_codings:?} is not supported; use Content-Encoding"));
     }
     match list_codings(header::CONTENT_ENCODING, "identity").join(", ").as_str() {
         "" => Ok(None),

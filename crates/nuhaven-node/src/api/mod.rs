@@ -3,6 +3,7 @@
 mod auth;
 mod body;
 mod deliveries;
+mod headers;
 mod messages;
 mod openapi;
 mod outbox;
@@ -147,6 +148,7 @@ async fn handle_request(State(api): State<Arc<Api>>, request: Request, next: Nex
 }
 
 async fn run_authorized(api: &Api, mut request: Request, next: Next) -> ApiResult<Response> {
+    headers::check_headers(&request)?;
     if !request.uri().path().starts_with("/v1") {
         return Ok(next.run(request).await);
     }

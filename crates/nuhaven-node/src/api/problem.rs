@@ -57,8 +57,17 @@ impl IntoResponse for ApiError {
         if let Some(delay_ms) = self.0.retry_after_ms {
             headers.insert(header::RETRY_AFTER, delay_ms.div_ceil(1000).into());
         }
-        if self.0.status == StatusCode::UNAUTHORIZED {
-            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        // RFC 6750, section 3.
+        let challenge = match self.0.code.as_str() {
+            "missing_token" => Some(r#"Bearer realm="nuhaven""#),
+            "invalid_token" => Some(r#"Bearer realm="nuhaven", error="invalid_token""#),
+            "wrong_scope" => Some(r#"Bearer realm="nuhaven", error="insufficient_scope""#),
+            _ => None,
+        };
+        headers.extend(challenge.map(|value| (header::WWW_AUTHENTICATE, HeaderValue::from_static(value))));
+        // The rest of the body must not be read as the next request.
+        if matches!(to_status_code(self.0.status), StatusCode::REQUEST_TIMEOUT | StatusCode::LENGTH_REQUIRED) {
+            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         if self.0.status == StatusCode::UNSUPPORTED_MEDIA_TYPE {
             headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static(SUPPORTED_ENCODINGS));

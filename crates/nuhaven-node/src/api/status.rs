@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use nuhaven_client::SubscriptionOptions;
 use nuhaven_client::types::{
     Buffers, Evidence, EvidenceList, NodeMode, NodeState, Peer, PeerList, SampleStatus, SignedHeader, Status,
     StorageStatus,
@@ -75,11 +76,11 @@ pub async fn check_liveness(State(api): State<Arc<Api>>) -> ApiResult<&'static s
     Ok(response?)
 }
 
-/// Check that the node is in state `ready`
+/// Check that the node is in state `ready` with a lag of at most 5 s
 #[utoipa::path(get, path = "/readyz",
     responses(
         (status = 200, body = String, description = "The node is ready"),
-        (status = 503, description = "`code` is `recovering`, `cut_off` or `storage_failed`"),
+        (status = 503, description = "`code` is `recovering`, `cut_off`, `lagging` or `storage_failed`"),
     ),
 )]
 pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static str> {
@@ -88,9 +89,11 @@ pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static 
     if let Some(error) = storage.error {
         return Err(ApiError::from_storage_error(&error));
     }
-    if state == NodeState::Ready {
+    // A load balancer and a subscriber then agree on which nodes to use.
+    if SubscriptionOptions::default().is_healthy(state, lag_ms) {
         return Ok("ready\n");
     }
+    let code = if state == NodeState::Ready { "lagging" } else { state.as_str() };
     let (state, SampleStatus { size, responsive, required, .. }) = (state.as_str(), sample);
     let detail = format!(
         "the node is in state {state} with a lag of {lag_ms} ms: {responsive} of {size} sample members respond \
@@ -99,7 +102,7 @@ pub async fn check_readiness(State(api): State<Arc<Api>>) -> ApiResult<&'static 
     // This route needs no token, and a problem's `detail` can contain a member's name and address.
     let kinds = problems.into_iter().map(|problem| format!("problem {}", problem.kind));
     let details: Vec<_> = [detail].into_iter().chain(kinds).collect();
-    Err(ApiError::new(503, state, details.join("; ")))
+    Err(ApiError::new(503, code, details.join("; ")))
 }
 
 /// Get Prometheus metrics

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::http::{HeaderMap, header};
+use axum::http::HeaderMap;
 use nuhaven_client::parse_unix_micros;
 use nuhaven_client::types::{END_LINE_HEADER, END_LINE_MEDIA_TYPE};
 use nuhaven_proto::roster::Roster;
@@ -10,6 +10,7 @@ use nuhaven_proto::types::MemberId;
 use nuhaven_store::Filter;
 
 use super::ApiResult;
+use super::headers::{SSE_MEDIA_TYPE, select_stream_type};
 use super::request::{Query, create_parameter_error};
 use crate::stream::{Format, StreamOptions};
 
@@ -40,12 +41,9 @@ impl FormatParameters {
 
     /// Returns the options of a stream without a filter that does not follow the log.
     pub fn into_options(self, headers: &HeaderMap) -> StreamOptions {
-        let is_accepted = |media_type: &str| {
-            let mut values = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
-            values.any(|value| value.to_ascii_lowercase().contains(media_type))
-        };
+        let media_type = select_stream_type(headers);
         let format = Format {
-            is_sse: is_accepted("text/event-stream"),
+            is_sse: media_type == SSE_MEDIA_TYPE,
             with_payload: self.payload.unwrap_or(true),
             with_header: self.header.unwrap_or(false),
             with_aliases: self.aliases.unwrap_or(false),
@@ -55,11 +53,9 @@ impl FormatParameters {
             filter: None,
             limit: self.limit.unwrap_or(u64::MAX),
             follow: false,
-            with_end_line: headers.contains_key(END_LINE_HEADER) || is_accepted(END_LINE_MEDIA_TYPE),
-            media_type: ["text/event-stream", END_LINE_MEDIA_TYPE]
-                .into_iter()
-                .find(|name| is_accepted(name))
-                .unwrap_or("application/x-ndjson"),
+            with_end_line: media_type == END_LINE_MEDIA_TYPE
+                || headers.get(END_LINE_HEADER).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"true")),
+            media_type,
             is_start_movable: false,
         }
     }

@@ -240,7 +240,8 @@ async fn serve_connection(
     {
         let mut builder = hyper::server::conn::http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_BUFFER_SIZE);
-        builder.max_header_size(MAX_BUFFER_SIZE);
+        // A client may close its half after a complete request (RFC 9112, section 9.6).
+        builder.max_header_size(MAX_BUFFER_SIZE).half_close(true);
         let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));
         tokio::select! {
             biased;

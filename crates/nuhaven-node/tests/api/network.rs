@@ -124,7 +124,9 @@ impl Node {
     }
 
     pub fn request_without_token(&self, method: Method, path: &str) -> RequestBuilder {
-        self.client.request(method, self.config.get_api_url() + path)
+        // A node requires a framed body, and the HTTP library frames an empty one only if it is a stream.
+        let body = (method == Method::POST).then(|| reqwest::blocking::Body::new(std::io::empty()));
+        body.into_iter().fold(self.client.request(method, self.config.get_api_url() + path), RequestBuilder::body)
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {

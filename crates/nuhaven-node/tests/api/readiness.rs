@@ -1,0 +1,60 @@
+//! The readiness of a node that has its quorum and is behind.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nuhaven_client::types::{NodeState, Problem, Status};
+use nuhaven_node::Hooks;
+use nuhaven_proto::engine::{Engine, Output, Protocol};
+use nuhaven_proto::types::{Class, MemberId, Now, SendQueues};
+
+use crate::network::{Network, RequestExt, wait_until};
+
+const MAX_DELAY: Duration = Duration::from_secs(10);
+
+/// Delays each packet by half of the uptime, up to [`MAX_DELAY`], as the queue of a congested downlink does.
+struct DelayedEngine {
+    engine: Engine,
+    packets: VecDeque<(Duration, MemberId, Class, Bytes)>,
+}
+
+impl Protocol for DelayedEngine {
+    fn handle_packet(&mut self, now: Now, peer: MemberId, class: Class, bytes: Bytes) {
+        self.packets.push_back((now.monotonic + MAX_DELAY.min(now.monotonic / 2), peer, class, bytes));
+    }
+
+    fn poll_output(&mut self, now: Now, queues: &dyn SendQueues, output: &mut Output) {
+        while let Some((_, peer, class, bytes)) = self.packets.pop_front_if(|(due_time, ..)| *due_time <= now.monotonic)
+        {
+            self.engine.handle_packet(now, peer, class, bytes);
+        }
+        self.engine.poll_output(now, queues, output);
+    }
+
+    fn next_deadline(&self) -> Duration {
+        self.packets.front().map_or(Duration::MAX, |(due_time, ..)| *due_time).min(self.engine.next_deadline())
+    }
+
+    fn engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+}
+
+#[test]
+fn node_in_state_ready_fails_the_readiness_check_while_it_lags() {
+    let mut network = Network::create(7, |_| {});
+    network.nodes[0].start_with_hooks(|| Hooks {
+        wrap_engine: Box::new(|engine| Box::new(DelayedEngine { engine, packets: VecDeque::new() })),
+        ..Hooks::default()
+    });
+    network.start_stopped_nodes();
+    let node = &network.nodes[0];
+    wait_until("a lag over 6 s in state ready", || {
+        network.nodes[1].publish("update");
+        let status: Status = node.get("/v1/status").expect_json(200);
+        status.state == NodeState::Ready && status.lag_ms > 6000
+    });
+    assert_eq!(node.get("/readyz").expect_json::<Problem>(503).code, "lagging");
+    network.nodes[1].get("/readyz").expect_status(200);
+}
