@@ -1,6 +1,7 @@
 //! The exact thresholds and binding rules of one engine in a roster of 3,000 members. The test plays all its voters.
 
 mod hostile_voters;
+mod memory;
 mod node;
 mod resource_limits;
 mod stalled_slots;

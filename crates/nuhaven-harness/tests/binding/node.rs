@@ -13,7 +13,7 @@ use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_proto::wire::{
     ChainVotes, Frame, FrameRequest, MergedFrame, Packet, ProbeReply, StreamKind, StreamPosition, TagKey,
 };
-use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader};
+use nuhaven_store::{Config, FileSystem, Flusher, MemoryFileSystem, Reader};
 
 pub const SENDER: MemberId = MemberId(1);
 pub const COMMITTEE_SIZE: usize = 128;
@@ -49,12 +49,15 @@ impl Node {
     }
 
     pub fn start_edited(edit: impl FnOnce(&mut Scenario)) -> (Self, Message) {
+        Self::start_on(MemoryFileSystem::default(), Config::new(1), edit)
+    }
+
+    pub fn start_on(file_system: impl FileSystem, config: Config, edit: impl FnOnce(&mut Scenario)) -> (Self, Message) {
         let arguments = ScenarioArguments { node_count: 3000, duration: 0.0, ..ScenarioArguments::default() };
         let mut scenario = Scenario::new(&arguments).unwrap();
         edit(&mut scenario);
         let roster = scenario.create_roster(|node| format!("127.0.0.1:{}", node + 1)).unwrap();
-        let (writer, flusher, reader, recovered) =
-            nuhaven_store::open(MemoryFileSystem::default(), Config::new(1)).unwrap();
+        let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config).unwrap();
         let setup = Setup {
             settings: Settings::default(),
             key: scenario.derive_key(0),
@@ -106,7 +109,7 @@ impl Node {
         let timestamp_micros = Topology::new(roster).get_home_route(self.engine.member_id()) as u64;
         let mut draft = Draft { federation: roster.federation, slot, prev, timestamp_micros, ..Draft::default() };
         edit(&mut draft);
-        draft.sign(&self.scenario.derive_key(SENDER.index())).unwrap()
+        draft.sign(&self.scenario.derive_key(draft.slot.sender.index())).unwrap()
     }
 
     /// Returns the number of deliveries so far.

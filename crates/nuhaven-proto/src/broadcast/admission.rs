@@ -20,9 +20,6 @@ const INCARNATION_RATE: Rate = Rate::new(1.0 / 60.0, 64.0);
 const INCARNATION_COUNT_SCALE: f64 = 64.0;
 /// Every tip of a sender's history is in every complete merged frame. The limit applies to each roster version.
 const MAX_TIP_COUNT: usize = 16;
-/// Above this total, stalled chains are compacted.
-const MAX_ACTIVE_VERSIONS: usize = 16_384;
-const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A message without a vote is kept this long after it has become impossible to echo.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 /// Echoed messages of superseded incarnations leave a key's window at one window per this time.
@@ -178,6 +175,7 @@ impl Broadcast {
     pub fn release_memory(&mut self) {
         let senders: Vec<_> = self.chains.values().filter_map(|chains| Some(chains.first()?.first.sender)).collect();
         self.version_count = self.chains.values().flatten().map(|chain| chain.versions.len()).sum();
+        self.compact_chains(&senders);
         for sender in senders {
             let mut chains = std::mem::take(&mut self.chains[sender]);
             let mut released_version = None;
@@ -185,15 +183,6 @@ impl Broadcast {
             let last_delivered = self.frontier.get_chains(sender).last().map(|chain| chain.last);
             let last_version = last_signed.max(last_delivered).map_or(0, |slot| slot.seq.roster_version());
             for chain in &mut chains {
-                let idle_time = self.now - chain.advanced_at;
-                if self.version_count > MAX_ACTIVE_VERSIONS
-                    && idle_time >= COMPACTION_TIMEOUT
-                    && (!chain.is_compacted || self.now < chain.changed_at + COMPACTION_TIMEOUT)
-                {
-                    chain.compact_versions();
-                } else if self.version_count > MAX_ACTIVE_VERSIONS && !chain.is_compacted {
-                    chain.release_unvoted_headers(self.now.saturating_sub(COMPACTION_TIMEOUT));
-                }
                 let discarded_count = self.changes.discarded.len();
                 let is_superseded = self.is_superseded(chain.first);
                 // The outbox needs this node's own messages until they are signed again.
@@ -233,8 +222,7 @@ impl Broadcast {
         while let Some(version) = chain.versions.back()
             && version.index >= chain.ends.committed
             && Votes::ECHO.contains(version.votes)
-            && chain.versions[chain.get_tally_position(chain.versions.len() - 1)].tally.get_counts(0).readies
-                < honest_count
+            && chain.get_tally(chain.versions.len() - 1).is_some_and(|tally| tally.get_counts(0).readies < honest_count)
         {
             let (index, position) = (version.index, chain.versions.len() - 1);
             if !version.votes.is_empty() {

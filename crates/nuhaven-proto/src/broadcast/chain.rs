@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::compaction::Compaction;
 use super::gap_order::GapWait;
 use super::links::LinkCheck;
 use super::tally::{Planes, Tally, WordMasks};
@@ -25,8 +26,8 @@ pub struct Version {
     pub prev_id: Option<MessageId>,
     /// The preceding element of [`Chain::versions`] is its `prev`.
     follows_previous: bool,
-    /// In a compacted chain, the position of its first known ancestor.
-    root_position: u32,
+    /// In a compacted chain, the number of positions to the ancestor that counts its votes.
+    pub tally_distance: u32,
     /// A verified header has been seen. Otherwise only votes or a descendant have named the id.
     pub is_signed: bool,
     /// The size of the message in the log, or 0.
@@ -61,11 +62,6 @@ impl Details {
 impl Version {
     pub fn is_stored(&self) -> bool {
         self.stored_size > 0
-    }
-
-    /// Frees a header that arrived before `received_before`, unless it shows a dependency of the chain.
-    fn release_details(&mut self, received_before: Duration) {
-        self.details.take_if(|details| self.index > 0 && !details.has_waited && details.received_at < received_before);
     }
 }
 
@@ -152,8 +148,7 @@ pub struct Chain {
     pub are_all_changed: bool,
     /// A slot has had several versions.
     pub is_forked: bool,
-    /// To save memory, only versions without a known `prev` have a tally.
-    pub is_compacted: bool,
+    pub compaction: Compaction,
     /// Tallies below this lack the votes that arrived while the chain was compacted.
     pub uncounted_end: u32,
     pub is_rate_limited: bool,
@@ -234,9 +229,13 @@ impl Chain {
 
     /// Returns the end of the run of slots from the head that have a signed version.
     pub fn get_signed_end(&self) -> u32 {
+        self.get_signed_end_up_to(u32::MAX)
+    }
+
+    pub fn get_signed_end_up_to(&self, max_end: u32) -> u32 {
         let mut end = self.next_index;
         for version in &self.versions {
-            if version.index > end {
+            if version.index > end || end == max_end {
                 break;
             }
             end += u32::from(version.is_signed && version.index == end);
@@ -252,8 +251,10 @@ impl Chain {
         let others = self.find_slot(index);
         let position = others.end;
         self.is_forked |= !others.is_empty();
-        if self.versions.is_empty() {
-            self.versions.reserve_exact(1);
+        // Doubling the capacity of every full window would take 200 MB.
+        let length = self.versions.len();
+        if length == self.versions.capacity() {
+            self.versions.reserve_exact((length / 8).max(length.clamp(1, 16)));
         }
         self.versions.insert(position, Version { index, id, ..Version::default() });
         self.link_version(position + 1);
@@ -293,15 +294,8 @@ impl Chain {
             let follows_previous = previous.index + 1 == version.index && Some(previous.id) == version.prev_id;
             self.versions[position].follows_previous = follows_previous;
         }
-        if self.is_compacted {
-            self.update_roots(position.saturating_sub(1));
-        }
-    }
-
-    fn update_roots(&mut self, first_position: usize) {
-        for position in first_position..self.versions.len() {
-            let root = self.find_prev(position).map_or(position as u32, |prev| self.versions[prev].root_position);
-            self.versions[position].root_position = root;
+        if self.is_compacted() {
+            self.update_tally_distances(position.saturating_sub(1));
         }
     }
 
@@ -316,10 +310,20 @@ impl Chain {
         }
     }
 
-    /// Returns the position of the version that holds the tally for the one at `position`.
+    /// Returns the position at which a vote for the version at `position` is counted, or records that it is not.
     #[inline]
-    pub fn get_tally_position(&self, position: usize) -> usize {
-        if self.is_compacted { self.versions[position].root_position as usize } else { position }
+    fn get_counting_position(&mut self, position: usize) -> Option<usize> {
+        let tally_position = self.get_tally_position(position);
+        if tally_position.is_none() {
+            self.uncounted_end = self.uncounted_end.max(self.versions[position].index + 1);
+        }
+        tally_position
+    }
+
+    /// Returns the tally that counts the votes for the version at `position`.
+    #[inline]
+    pub fn get_tally(&self, position: usize) -> Option<&Tally> {
+        Some(&self.versions[self.get_tally_position(position)?].tally)
     }
 
     /// Returns the version's end if it is beyond both a hole and the end that an honest member has voted for.
@@ -343,7 +347,7 @@ impl Chain {
         if let Some(end) = self.get_end_beyond_hole(position) {
             self.voter_ends.record_votes(word, bits & masks.votes, end);
         }
-        let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
+        let (mut next, mut is_new) = (self.get_counting_position(position), false);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
             bits = self.versions[position].tally.add(masks, planes, bits);
             if bits == 0 {
@@ -370,7 +374,7 @@ impl Chain {
                 self.voter_ends.record_votes(word, planes.iter().fold(0, |all_bits, bits| all_bits | bits) & mask, end);
             }
         }
-        let (mut next, mut is_new) = (Some(self.get_tally_position(position)), false);
+        let (mut next, mut is_new) = (self.get_counting_position(position), false);
         while let Some(position) = next.filter(|&position| !self.versions[position].is_decided) {
             if !self.versions[position].tally.add_slot_votes(samples, words) {
                 return is_new;
@@ -426,44 +430,17 @@ impl Chain {
 
     /// Records a delivery or a gap that ends at `last_index`.
     pub fn advance(&mut self, now: Duration, last_index: u32, last_id: Option<MessageId>) {
-        if std::mem::take(&mut self.is_compacted) {
-            self.uncounted_end = self.versions.back().map_or(0, |version| version.index + 1);
-        }
         while self.versions.front().is_some_and(|version| version.index <= last_index) {
-            self.remove_version(0);
+            self.set_stored_size(0, 0);
+            self.versions.pop_front();
         }
         if last_index + 1 >= self.awaited_end {
             (self.awaited_since, self.awaited_end) = (now, self.ends.voted);
         }
         (self.next_index, self.last_id, self.advanced_at, self.extra_lookahead) = (last_index + 1, last_id, now, 0);
         (self.is_head_unavailable, self.gap_wait) = (false, GapWait::None);
+        self.update_compaction();
         self.mark_slot_changed(self.next_index);
-    }
-
-    /// Frees the tallies and headers that the next delivery does not need.
-    pub fn compact_versions(&mut self) {
-        self.is_compacted = true;
-        self.update_roots(0);
-        let mut root_count = 0;
-        for (position, version) in self.versions.iter_mut().enumerate() {
-            let is_root = version.root_position as usize == position;
-            root_count += usize::from(is_root);
-            if !is_root || (version.index > self.next_index && root_count > 2) {
-                // No ancestor holds the votes of a root, and no voter repeats them unasked.
-                if is_root && version.tally.get_voter_count(0) > 0 {
-                    self.uncounted_end = self.uncounted_end.max(version.index + 1);
-                }
-                version.tally = Tally::default();
-                version.release_details(Duration::MAX);
-            }
-        }
-        self.versions.shrink_to_fit();
-    }
-
-    /// Frees the headers beyond every honest vote. A sender can prevent compaction by advancing its chain slowly.
-    pub fn release_unvoted_headers(&mut self, received_before: Duration) {
-        let first_position = self.find_slot(self.ends.voted.max(self.next_index + 1)).start;
-        self.versions.range_mut(first_position..).for_each(|version| version.release_details(received_before));
     }
 
     /// Returns this node's votes up to `max_index`, without those that a listed descendant covers.

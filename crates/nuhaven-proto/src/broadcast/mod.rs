@@ -9,6 +9,7 @@
 //! | `evaluation` | Collects the facts for the rules, and takes the steps that they allow |
 //! | `admission` | Which messages are stored and can be echoed |
 //! | `chain`, `tally`, `links`, `evidence` | State |
+//! | `compaction` | The bound on the tallies and headers of undecided versions |
 //! | `announcement` | This node's votes, as subscribers get them |
 //! | `progress` | What is missing or stalled |
 //! | `backlog_size` | The bytes that a catch-up may store |
@@ -20,6 +21,7 @@ mod admission;
 mod announcement;
 mod backlog_size;
 mod chain;
+mod compaction;
 mod evaluation;
 mod evidence;
 mod gap_order;
@@ -188,10 +190,14 @@ impl Broadcast {
         }
     }
 
-    /// Frees a header that the log has. It is read again when it is needed.
+    /// Frees a header that the log has, and compacts its chain. The header is read again when it is needed.
     pub fn release_header(&mut self, reference: MessageRef) {
         let (index, position) = self.find_or_insert_version(reference);
-        self.chains[reference.slot.sender][index].versions[position].details.take_if(|_| reference.slot.index() > 0);
+        let chain = &mut self.chains[reference.slot.sender][index];
+        chain.versions[position].details.take_if(|_| reference.slot.index() > 0);
+        if !chain.is_compacted() {
+            chain.compact_to_head();
+        }
     }
 
     /// Adds a version of which only the id is known, and that an honest member has voted for.
@@ -475,7 +481,7 @@ impl VersionTable for Broadcast {
     #[inline]
     fn get_branch_bits(&self, handle: VersionHandle, word: usize) -> u64 {
         let chain = &self.chains[handle.sender][handle.chain_index];
-        chain.versions[chain.get_tally_position(handle.position)].tally.get_branch_bits(word)
+        chain.get_tally(handle.position).map_or(0, |tally| tally.get_branch_bits(word))
     }
 
     #[inline]
@@ -486,7 +492,8 @@ impl VersionTable for Broadcast {
     fn clear_branches(&mut self, voter: Voter) {
         for chain in self.chains.values_mut().flatten() {
             let last_position = chain.versions.len().saturating_sub(1);
-            let has_one_tally = last_position > 0 && !chain.is_forked && chain.get_tally_position(last_position) == 0;
+            let has_one_tally =
+                last_position > 0 && !chain.is_forked && chain.get_tally_position(last_position) == Some(0);
             let versions = chain.versions.iter_mut().take(if has_one_tally { 1 } else { usize::MAX });
             versions.for_each(|version| version.tally.clear_branch(voter));
         }

@@ -235,13 +235,10 @@ impl Broadcast {
     }
 
     fn describe_stall(&self, chain: &Chain) -> Stall {
-        // A compacted chain counts only the votes for its head.
         let is_head_signed = chain.versions.range(chain.find_slot(chain.next_index)).any(|version| version.is_signed);
-        let (signed_end, scanned_end) = if chain.is_compacted && chain.ends.committed <= chain.next_index {
-            (chain.next_index + u32::from(is_head_signed), chain.scanned_end.min(chain.next_index + 1))
-        } else {
-            (chain.get_signed_end(), chain.scanned_end)
-        };
+        // A compacted chain counts only the votes for its first slots.
+        let max_end = if chain.ends.committed <= chain.next_index { chain.get_tally_end() } else { u32::MAX };
+        let (signed_end, scanned_end) = (chain.get_signed_end_up_to(max_end), chain.scanned_end.min(max_end));
         // The slots that a suspended chain has yet to fetch may be pruned while it waits.
         let is_tip_decided =
             || chain.versions.range(chain.find_slot(signed_end.wrapping_sub(1))).any(|version| version.is_decided);
@@ -362,7 +359,7 @@ impl Broadcast {
     pub fn has_delivery_report(&self, id: MessageId) -> bool {
         let chains = self.chains.values().flatten();
         let mut versions =
-            chains.flat_map(|chain| chain.versions.iter().take(if chain.is_compacted { 1 } else { usize::MAX }));
+            chains.flat_map(|chain| chain.versions.iter().take_while(|version| version.index < chain.get_tally_end()));
         let has_votes = |counts: super::rules::Counts| counts.reports > 0 || counts.commits > 0;
         versions.any(|version| version.id == id && (version.is_decided || has_votes(version.tally.get_counts(0))))
     }

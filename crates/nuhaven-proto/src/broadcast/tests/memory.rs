@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use super::{count_votes, list_references};
+use crate::broadcast::compaction::MAX_LAGGING_COUNT;
 use crate::broadcast::{Broadcast, Ends};
 use crate::message::Header;
 use crate::roster::{Quota, Roster};
 use crate::sample::Samples;
 use crate::test_support::{TestNode, create_chain, create_key, create_roster, create_slot};
 use crate::types::{MemberId, Votes};
+use crate::votes::Binder;
 
 /// With so many versions, a node compacts its stalled chains.
 const LONG_CHAIN_LENGTH: u32 = 16_400;
@@ -51,10 +53,10 @@ fn superseded_chain_without_stored_messages_does_not_block_the_release_of_the_ne
 
 #[test]
 fn votes_that_compaction_has_freed_are_queried_again() {
-    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 5, 0));
+    let (mut node, chain) = (TestNode::new(10), create_chain(create_slot(1, 1, 0), None, 7, 0));
     let voters = node.list_voters();
     node.store_headers(&create_chain(create_slot(2, 1, 0), None, LONG_CHAIN_LENGTH, 0));
-    [0, 2, 4].into_iter().for_each(|index| node.store_headers(&chain[index..=index]));
+    [0, 2, 4, 6].into_iter().for_each(|index| node.store_headers(&chain[index..=index]));
     count_votes(&mut node, &voters, &chain[4], Votes::ECHO);
     release_memory_at(&mut node, 6);
     [1, 3].into_iter().for_each(|index| node.store_headers(&chain[index..=index]));
@@ -70,7 +72,7 @@ fn compact_echoed_chain() -> (TestNode, Vec<Header>) {
     node.store_headers(&chain);
     node.apply_rules();
     release_memory_at(&mut node, 6);
-    assert!(node.broadcast.get_chain(chain[0].slot()).unwrap().is_compacted, "precondition: the chain is compacted");
+    assert!(node.broadcast.get_chain(chain[0].slot()).unwrap().is_compacted(), "precondition: the chain is compacted");
     (node, chain)
 }
 
@@ -114,16 +116,89 @@ fn chain_that_advances_slowly_keeps_no_header_without_an_honest_vote() {
     assert_eq!(count_votes(&mut node, &voters, &chain[99], Votes::COMMIT), list_references(&chain[4..100]));
 }
 
+/// Returns a node with two long chains that advance slowly. Of the second, it holds what `is_stored` selects.
+fn exceed_lagging_count(is_stored: impl Fn(u32) -> bool) -> (TestNode, [Vec<Header>; 2]) {
+    let mut node = TestNode::new(10);
+    let chains = [1, 2].map(|sender| create_chain(create_slot(sender, 1, 0), None, 2 * MAX_LAGGING_COUNT as u32, 0));
+    node.store_headers(&chains[0][10..]);
+    node.store_headers(&Vec::from_iter(
+        chains[1][10..].iter().filter(|header| is_stored(header.slot().index())).cloned(),
+    ));
+    for (index, seconds) in [2, 4, 6, 8].into_iter().enumerate() {
+        chains.iter().for_each(|chain| deliver_message(&mut node, &chain[index]));
+        release_memory_at(&mut node, seconds);
+    }
+    (node, chains)
+}
+
+fn count_tallies(node: &TestNode) -> usize {
+    let versions = node.broadcast.chains.values().flatten().flat_map(|chain| &chain.versions);
+    versions.filter(|version| !version.tally.is_empty()).count()
+}
+
 #[test]
-#[should_panic(expected = "known issue M11")]
-fn known_issue_m11_one_voter_allocates_a_tally_for_every_version_of_an_advancing_chain() {
-    let (mut node, chain) = advance_long_chain_slowly();
-    let voter = node.list_voters()[0];
-    count_votes(&mut node, &[voter], chain.last().unwrap(), Votes::ECHO);
-    release_memory_at(&mut node, 9);
-    let versions = &node.broadcast.get_chain(chain[0].slot()).unwrap().versions;
-    let tally_count = versions.iter().filter(|version| !version.tally.is_empty()).count();
-    assert!(tally_count < versions.len() / 2, "known issue M11: tally_count {tally_count}");
+fn votes_for_every_version_of_advancing_chains_allocate_a_bounded_number_of_tallies() {
+    for step in [1, 2] {
+        let (mut node, chains) = exceed_lagging_count(|index| index % step == 0);
+        let voter = node.list_voters()[0];
+        for header in chains[0].iter().skip(10).chain(chains[1].iter().skip(10).step_by(step as usize)) {
+            Binder::default().bind_explicit(&mut node.broadcast, voter, header.reference(), Votes::ECHO);
+        }
+        let tally_count = count_tallies(&node);
+        assert!((MAX_LAGGING_COUNT / 2..=MAX_LAGGING_COUNT + 16).contains(&tally_count), "tally_count {tally_count}");
+    }
+}
+
+#[test]
+fn lagging_headers_with_honest_votes_are_freed_above_the_limit() {
+    let (mut node, chains) = exceed_lagging_count(|_| true);
+    node.store_headers(&chains[0][4..2000]);
+    node.broadcast.raise_ends(chains[0][0].slot(), Ends { voted: chains[0].len() as u32, ..Ends::default() });
+    for (index, seconds) in [(4, 12), (5, 14)] {
+        deliver_message(&mut node, &chains[0][index]);
+        release_memory_at(&mut node, seconds);
+    }
+    assert!(chains[0].iter().filter_map(|header| node.broadcast.get_header(header.reference())).count() <= 2);
+}
+
+#[test]
+fn chain_above_its_share_is_queried_and_doubles_its_deliveries_with_each_query() {
+    let (mut node, chains) = exceed_lagging_count(|_| true);
+    let (voters, tip) = (node.list_voters(), chains[0].last().unwrap());
+    node.store_headers(&chains[0][4..10]);
+    let mut delivery_counts = Vec::new();
+    while !node.broadcast.frontier().contains(tip.slot()) {
+        delivery_counts.push(count_votes(&mut node, &voters, tip, Votes::COMMIT).len());
+        let stall = node.broadcast.list_stalls(Duration::MAX / 2).find(|stall| stall.head.sender == MemberId(1));
+        assert!(stall.is_some_and(|stall| stall.has_uncounted_votes) != node.broadcast.frontier().contains(tip.slot()));
+    }
+    assert_eq!(delivery_counts.len(), 3, "delivery_counts {delivery_counts:?}");
+    assert!(delivery_counts[1] >= 2 * delivery_counts[0] - 8, "delivery_counts {delivery_counts:?}");
+}
+
+#[test]
+fn chain_within_its_share_counts_every_vote_while_others_exceed_theirs() {
+    let (mut node, _) = exceed_lagging_count(|_| true);
+    let (voters, chain) = (node.list_voters(), create_chain(create_slot(3, 1, 0), None, 5000, 0));
+    node.store_headers(&chain);
+    for (header, seconds) in chain.iter().zip([10, 14, 16]) {
+        assert_eq!(count_votes(&mut node, &voters, header, Votes::COMMIT), [header.reference()]);
+        release_memory_at(&mut node, seconds);
+    }
+    assert_eq!(count_votes(&mut node, &voters, chain.last().unwrap(), Votes::COMMIT), list_references(&chain[3..]));
+}
+
+#[test]
+fn vote_beyond_the_tallies_counts_for_no_version_of_another_branch() {
+    let (mut node, chains) = exceed_lagging_count(|_| true);
+    let (voters, fork_index) = (node.list_voters(), 20);
+    let prev = Some(chains[0][fork_index - 1].reference());
+    let branch = create_chain(chains[0][fork_index].slot(), prev, MAX_LAGGING_COUNT as u32, 1);
+    node.store_headers(&chains[0][4..10]);
+    node.store_headers(&branch);
+    let deliveries = count_votes(&mut node, &voters, branch.last().unwrap(), Votes::COMMIT);
+    let expected = [list_references(&chains[0][4..fork_index]), list_references(&branch)].concat();
+    assert!(deliveries.len() > fork_index && expected.starts_with(&deliveries));
 }
 
 #[test]

@@ -1,0 +1,91 @@
+//! The resident memory of an engine and its store while a fifth of the members fill their echo windows.
+//!
+//! Each test measures the whole process, so run one at a time.
+
+use std::ops::Range;
+
+use nuhaven_proto::engine::Protocol;
+use nuhaven_proto::types::{Class, MemberId, MessageRef, Votes};
+use nuhaven_proto::wire::Frame;
+use nuhaven_store::{Config, DiskFileSystem};
+
+use super::node::{FEEDBACK_THRESHOLD, Node};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MAX_RESIDENT_BYTES: u64 = 512_000_000;
+const HOSTILE_SENDERS: Range<u16> = 2400..3000;
+const HOSTILE_VOTER_COUNT: usize = 100;
+/// The echo window of a default quota is 2,166.
+const CHAIN_LENGTH: u32 = 2150;
+/// The messages of each sender that are delivered, one at a time, so that no chain is idle.
+const DELIVERED_COUNT: u32 = 64;
+
+fn send_votes(node: &mut Node, voter_count: usize, references: &[MessageRef], votes: Votes) {
+    let frame =
+        Frame { explicit: references.iter().map(|&reference| (reference, votes)).collect(), ..Frame::default() };
+    let tip = node.sign_message(None, 0);
+    node.send_frame(0..voter_count, &frame, &tip);
+    node.sent_packets.clear();
+}
+
+/// The senders push 10,000 messages/s with `link_count` links each, of which the node gets those that `is_sent` selects.
+fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut node, _) = Node::start_on(DiskFileSystem::open(directory.path()).unwrap(), Config::new(1), |_| ());
+    node.run_steps(200);
+    let (mut tips, mut prefixes) = (vec![None; HOSTILE_SENDERS.len()], Vec::<Vec<MessageRef>>::new());
+    let (mut delivered_count, mut sent_count) = (0, 0);
+    for index in 0..CHAIN_LENGTH + DELIVERED_COUNT / 2 {
+        let links = prefixes.first().map_or(Vec::new(), |first| first[..link_count].to_vec());
+        let mut references = Vec::new();
+        for (sender, tip) in HOSTILE_SENDERS.map(MemberId).zip(&mut tips) {
+            let message = node.sign_edited(tip.as_ref(), |draft| {
+                (draft.slot.sender, draft.content.links) = (sender, links.clone());
+                draft.content.links.retain(|link| link.slot.sender != sender);
+                draft.content.key_hash.0[..4].copy_from_slice(&index.to_le_bytes());
+            });
+            if index < DELIVERED_COUNT || is_sent(index) {
+                node.engine.handle_packet(node.now, sender, Class::Push, message.bytes().clone());
+                sent_count += 1;
+            }
+            if sender.0 % 200 == 0 {
+                node.run_steps(1);
+            }
+            references.push(message.header().reference());
+            *tip = Some(message);
+        }
+        prefixes.extend((index < DELIVERED_COUNT).then(|| references.clone()));
+        if index % 50 == 0 {
+            send_votes(&mut node, FEEDBACK_THRESHOLD, &prefixes[delivered_count], Votes::DELIVERED);
+            delivered_count += 1;
+        } else if index % 50 == 25 && is_sent(index) {
+            send_votes(&mut node, HOSTILE_VOTER_COUNT, &references, Votes::ECHO);
+        }
+    }
+    let (delivery_count, version_count) = (node.run_steps(100), node.engine.get_status().tracked_messages);
+    let peak_bytes = procfs::process::Process::myself().unwrap().status().unwrap().vmhwm.unwrap() << 10;
+    println!("sent_count {sent_count}, version_count {version_count}, peak_bytes {peak_bytes}");
+    assert_eq!(delivery_count, delivered_count * HOSTILE_SENDERS.len(), "precondition: every chain advances");
+    assert!(version_count + delivery_count >= sent_count * 99 / 100, "precondition: the node stores the messages");
+    assert!(peak_bytes <= MAX_RESIDENT_BYTES, "peak_bytes {peak_bytes} exceeds {MAX_RESIDENT_BYTES}");
+}
+
+#[test]
+#[ignore = "signs and verifies 1.3 million messages"]
+fn full_windows_of_advancing_chains_stay_within_512_mb() {
+    assert_memory_bound(0, |_| true);
+}
+
+#[test]
+#[ignore = "signs and verifies 1.3 million messages"]
+fn full_windows_of_messages_with_links_stay_within_512_mb() {
+    assert_memory_bound(16, |_| true);
+}
+
+#[test]
+#[ignore = "signs 1.3 million messages"]
+fn advancing_chains_with_holes_stay_within_512_mb() {
+    assert_memory_bound(0, |index| index % 2 == 1);
+}

@@ -1,0 +1,199 @@
+//! Bounds the tallies and headers of undecided versions, whatever senders and voters do.
+//!
+//! A version *lags* once it has been undecided for [`LAG_TIMEOUT`]. A chain is *compacted* if it delivers nothing for that
+//! long, or has more lagging versions than its share of [`MAX_LAGGING_COUNT`]. It then has tallies only for its first
+//! slots, and counts a vote for a later version at the nearest ancestor with a tally. Queries supply the votes that were
+//! not counted. Each delivery adds a slot with a tally, so a chain that can advance doubles its rate with each query.
+//!
+//! A node thus holds at most [`MAX_LAGGING_COUNT`] tallies, four per chain, one per recent arrival and one per delivery of
+//! the last two timeouts. The budget limits the last two terms.
+
+use std::time::Duration;
+
+use super::Broadcast;
+use super::chain::{Chain, Version};
+use super::tally::Tally;
+use crate::types::{MemberId, Votes};
+
+/// Up to this total, no chain is compacted.
+const MAX_ACTIVE_VERSIONS: usize = 16_384;
+/// The lagging versions that keep a tally and a header. They take 32 MB, or 120 MB with 64 links each.
+pub const MAX_LAGGING_COUNT: usize = 32_768;
+const LAG_TIMEOUT: Duration = Duration::from_secs(5);
+/// The [`Version::tally_distance`] of a version whose votes are not counted.
+const NO_TALLY: u32 = u32::MAX;
+
+#[derive(Default)]
+pub struct Compaction {
+    /// Present while the chain is compacted. The versions below this index have their own tallies.
+    tally_end: Option<u32>,
+    /// The chain's share of [`MAX_LAGGING_COUNT`], if it has more lagging versions than that.
+    share: Option<u32>,
+    /// The deliveries in the current and the previous period of [`LAG_TIMEOUT`].
+    delivery_counts: [u32; 2],
+    period_start: Duration,
+}
+
+impl Version {
+    fn is_lagging(&self, received_before: Duration) -> bool {
+        !self.is_decided && self.details.as_ref().is_none_or(|details| details.received_at < received_before)
+    }
+
+    /// Frees a header that arrived before `received_before`, unless it shows a dependency of the chain. The links of an
+    /// echoed message are delivered.
+    fn release_details(&mut self, received_before: Duration) {
+        self.details.take_if(|details| {
+            let is_waiting = details.has_waited && !self.votes.contains(Votes::ECHO);
+            self.index > 0 && !is_waiting && details.received_at < received_before
+        });
+    }
+}
+
+impl Chain {
+    #[inline]
+    pub fn is_compacted(&self) -> bool {
+        self.compaction.tally_end.is_some()
+    }
+
+    /// Returns the index below which every version has its own tally.
+    pub fn get_tally_end(&self) -> u32 {
+        self.compaction.tally_end.unwrap_or(u32::MAX)
+    }
+
+    /// Returns the position of the version that counts the votes for the one at `position`.
+    #[inline]
+    pub fn get_tally_position(&self, position: usize) -> Option<usize> {
+        match self.is_compacted() {
+            true => position.checked_sub(self.versions[position].tally_distance as usize),
+            false => Some(position),
+        }
+    }
+
+    /// Call it for a compacted chain after any change of the positions or links from `first_position` on.
+    pub fn update_tally_distances(&mut self, first_position: usize) {
+        for position in first_position..self.versions.len() {
+            self.versions[position].tally_distance = match self.find_prev(position) {
+                _ if self.versions[position].index < self.get_tally_end() => 0,
+                Some(prev) => self.versions[prev].tally_distance.saturating_add((position - prev) as u32),
+                None if self.versions[position].tally_distance == NO_TALLY => NO_TALLY,
+                None => 0,
+            };
+        }
+    }
+
+    /// Call it after each move of the head.
+    pub fn update_compaction(&mut self) {
+        let Compaction { tally_end, share, delivery_counts, .. } = &mut self.compaction;
+        delivery_counts[0] = delivery_counts[0].saturating_add(1);
+        match (*tally_end, *share) {
+            (Some(_), None) => self.set_tally_end(None),
+            (Some(end), Some(share)) if end <= self.next_index => self.compact_to_share(share),
+            _ => {}
+        }
+    }
+
+    /// Keeps the tallies that the next delivery needs.
+    pub fn compact_to_head(&mut self) {
+        self.set_tally_end(Some(self.next_index + 1));
+    }
+
+    fn compact_to_share(&mut self, share: u32) {
+        let tally_count = self.compaction.delivery_counts.into_iter().fold(share.max(1), u32::saturating_add);
+        self.set_tally_end(Some(self.next_index.saturating_add(tally_count)));
+    }
+
+    fn set_tally_end(&mut self, tally_end: Option<u32>) {
+        let known_end = self.versions.back().map_or(0, |version| version.index + 1);
+        if tally_end.unwrap_or(u32::MAX).min(known_end) > self.get_tally_end() {
+            self.uncounted_end = known_end;
+        }
+        self.compaction.tally_end = tally_end;
+        let Some(tally_end) = tally_end else { return };
+        // The first two runs are the next to be delivered, and the last one shows how far other members are.
+        let roots = Vec::from_iter((0..self.versions.len()).filter(|&position| self.find_prev(position).is_none()));
+        for (rank, &position) in roots.iter().enumerate() {
+            let version = &mut self.versions[position];
+            let has_tally = version.index < tally_end || rank < 2 || rank + 1 == roots.len();
+            version.tally_distance = if has_tally { 0 } else { NO_TALLY };
+            // No ancestor holds the votes of a root, and no voter repeats them unasked.
+            if !has_tally && version.tally.get_voter_count(0) > 0 {
+                self.uncounted_end = self.uncounted_end.max(version.index + 1);
+            }
+        }
+        self.update_tally_distances(0);
+        let released = self.versions.iter_mut().filter(|version| version.tally_distance > 0);
+        released.for_each(|version| version.tally = Tally::default());
+    }
+
+    fn release_versions(&mut self, now: Duration, share: Option<u32>) {
+        let received_before = now.saturating_sub(LAG_TIMEOUT);
+        self.compaction.share = share;
+        if now >= self.advanced_at + LAG_TIMEOUT {
+            if self.get_tally_end() > self.next_index + 1 || now < self.changed_at + LAG_TIMEOUT {
+                self.compact_to_head();
+                let released = self.versions.iter_mut().filter(|version| version.tally_distance > 0);
+                released.for_each(|version| version.release_details(Duration::MAX));
+                self.versions.shrink_to_fit();
+            }
+            return;
+        }
+        let mut first_released_index = self.ends.voted;
+        if let Some(share) = share {
+            self.compact_to_share(share);
+            first_released_index = 0;
+        }
+        let first_position = self.find_slot(first_released_index.max(self.next_index + 1)).start;
+        let undecided = self.versions.range_mut(first_position..).filter(|version| !version.is_decided);
+        undecided.for_each(|version| version.release_details(received_before));
+    }
+
+    fn count_lagging_versions(&self, now: Duration) -> usize {
+        match self.is_compacted() {
+            true => self.versions.iter().filter(|version| !version.is_decided).count(),
+            false => self.versions.iter().filter(|version| version.is_lagging(now.saturating_sub(LAG_TIMEOUT))).count(),
+        }
+    }
+}
+
+impl Compaction {
+    fn expire_deliveries(&mut self, now: Duration) {
+        if now >= self.period_start + LAG_TIMEOUT {
+            (self.delivery_counts, self.period_start) = ([0, self.delivery_counts[0]], now);
+        }
+    }
+}
+
+impl Broadcast {
+    /// Divides [`MAX_LAGGING_COUNT`] among the senders, and each sender's part among its chains, by max-min fairness.
+    pub(super) fn compact_chains(&mut self, senders: &[MemberId]) {
+        let now = self.now;
+        self.chains.values_mut().flatten().for_each(|chain| chain.compaction.expire_deliveries(now));
+        if self.version_count <= MAX_ACTIVE_VERSIONS {
+            return self.chains.values_mut().flatten().for_each(|chain| chain.compaction.share = None);
+        }
+        let list_counts =
+            |&sender| Vec::from_iter(self.chains[sender].iter().map(|chain| chain.count_lagging_versions(now)));
+        let counts: Vec<_> = senders.iter().map(list_counts).collect();
+        let sender_share = compute_fair_share(MAX_LAGGING_COUNT, counts.iter().map(|counts| counts.iter().sum()));
+        for (&sender, counts) in senders.iter().zip(counts) {
+            let share = compute_fair_share(sender_share, counts.iter().copied());
+            for (chain, count) in self.chains[sender].iter_mut().zip(counts) {
+                chain.release_versions(now, (count > share).then_some(share as u32));
+            }
+        }
+    }
+}
+
+/// Returns the highest limit on each of the `demands` that keeps their sum within `capacity`.
+fn compute_fair_share(mut capacity: usize, demands: impl Iterator<Item = usize>) -> usize {
+    let mut demands = Vec::from_iter(demands);
+    demands.sort_unstable();
+    for (rank, &demand) in demands.iter().enumerate() {
+        let share = capacity / (demands.len() - rank);
+        if demand > share {
+            return share;
+        }
+        capacity -= demand;
+    }
+    usize::MAX
+}
