@@ -13,13 +13,17 @@ use crate::{Cursor, FileId};
 pub const MIN_SEGMENT_SIZE: u64 = 4096;
 /// Lower bound of [`Config::max_bytes`].
 pub const MIN_MAX_BYTES: u64 = 64 * 1024;
+/// The default of [`Config::working_bytes`]. It holds two full segments, which is what the oldest entry can need.
+pub const WORKING_SPACE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// A random value that differs at every start. It binds cursors to the history that this process writes.
     pub nonce: u64,
-    /// Limit of the total size of all files. Only data that is exempt from retention can exceed it.
+    /// Limit of the delivered history, with its indexes and the saved keys.
     pub max_bytes: u64,
+    /// Space beside `max_bytes` for open messages and unread entries. Only open messages can exceed it.
+    pub working_bytes: u64,
     /// Deliveries are pruned, one segment at a time, once the store has been open for this long after them.
     pub max_age: Duration,
     /// Size at which a segment is closed. The store lowers it to 1/16 of `max_bytes`.
@@ -36,6 +40,7 @@ impl Config {
         Self {
             nonce,
             max_bytes: 20 << 30,
+            working_bytes: WORKING_SPACE_BYTES,
             max_age: Duration::from_secs(30 * 24 * 3600),
             segment_size: 128 << 20,
             scrub_bytes_per_second: 256 << 10,
@@ -133,6 +138,7 @@ pub enum EntryBody {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivery {
+    /// That of the slot, which may be a carrier of the original.
     pub header: Header,
     /// `None` if the read did not request payloads.
     pub payload: Option<bytes::Bytes>,
@@ -174,7 +180,7 @@ pub struct Page {
 pub struct Statistics {
     pub disk_bytes: u64,
     pub segment_count: u64,
-    /// Retained durable deliveries and gaps.
+    /// Retained durable deliveries, including repeats, and gaps.
     pub entry_count: u64,
     pub open_message_count: u64,
     /// Delivered messages that wait for a repair.

@@ -21,7 +21,7 @@
 //! | 45 | 4 + 1 | CRC-32 of the preceding fields and of [`BlockFile::tag`]; `0xff` |
 //!
 //! Format 1 has no sample hashes and no tag, and its field at offset 33 counts the zero units of the whole block.
-//! Formats 3 and 4 have the layout of format 2, and more kinds of metadata.
+//! Formats 3 to 6 have the layout of format 2, and other metadata.
 
 use std::ops::Range;
 
@@ -34,7 +34,7 @@ use crate::{FileId, FileSystem, StoreError};
 
 pub const FRAME_SIZE: u64 = 50;
 const FORMAT_1_FRAME_SIZE: u64 = 42;
-pub const FORMAT_VERSION: u8 = 5;
+pub const FORMAT_VERSION: u8 = 6;
 pub const MAGIC: &[u8; 4] = b"NUHL";
 /// Lets one system call read both copies of a block's metadata and the next block's frame.
 const READ_AHEAD_SIZE: u64 = 16 << 10;
@@ -179,11 +179,6 @@ impl<'a> BlockReader<'a> {
         }
         let frame = self.find_next_frame()?.ok_or_else(|| self.to_error())?;
         self.finish_block(frame)?.ok_or_else(|| self.to_error()).map(Some)
-    }
-
-    /// Returns the format of the first block that has an intact frame.
-    pub fn find_version(&mut self) -> Result<u8, StoreError> {
-        Ok(self.find_frame(self.remaining.start)?.ok_or_else(|| self.to_error())?.version)
     }
 
     /// Reads the next block of a range whose last block may be torn. `None` at that block or at the end.

@@ -19,11 +19,12 @@ use crate::{FileId, StoreError};
 
 const BLOCK_SIZE: u64 = 2 * MAX_SECTOR_SIZE;
 const METADATA_SIZE: usize = (MAX_SECTOR_SIZE - FRAME_SIZE) as usize;
-const MAX_ENCODED_ENTRY_SIZE: usize = 98;
-/// A block with this many entries is full. One of log format 3 or 4 can have more.
-const MAX_BLOCK_ENTRY_COUNT: usize = (METADATA_SIZE - 1) / MAX_ENCODED_ENTRY_SIZE;
-/// Blocks are 95% full.
-const ENTRIES_PER_BLOCK: u64 = 39;
+const MAX_ENCODED_ENTRY_SIZE: u64 = 116;
+/// A block is full once it has this many more entries than [`KeyFile::entries_per_block`].
+const SPARE_ENTRY_COUNT: u64 = 2;
+pub const ENTRIES_PER_BLOCK: u64 = (METADATA_SIZE as u64 - 1) / MAX_ENCODED_ENTRY_SIZE - SPARE_ENTRY_COUNT;
+/// That of log formats 3 to 5.
+pub const LEGACY_ENTRIES_PER_BLOCK: u64 = 39;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct KeyEntry {
@@ -33,28 +34,9 @@ pub struct KeyEntry {
 }
 
 impl KeyEntry {
-    /// Returns whether [`SavedKey::from_reference`] has created `key`.
-    pub fn is_reference(&self) -> bool {
-        self.key == SavedKey::from_reference(self.key.key_hash, self.key.reference)
-    }
-
-    /// Orders the entries of a file. One entry with each value is kept; see [`SavedKey::supersedes`].
+    /// Orders the entries of a file. The last entry with each value is kept.
     pub fn compute_sort_key(&self, salt: u64) -> (u64, KeyHash, bool) {
         (compute_hash(salt, self.key.key_hash), self.key.key_hash, self.key.is_from_client)
-    }
-}
-
-/// The lowest [`KeyEntry::saved_at_micros`] of an unexpired entry.
-#[derive(Clone, Copy, Default)]
-pub struct KeyExpiry {
-    pub min_key_micros: u64,
-    /// At most `min_key_micros`. See [`crate::reference_retention`].
-    pub min_reference_micros: u64,
-}
-
-impl KeyExpiry {
-    pub fn is_expired(&self, entry: &KeyEntry) -> bool {
-        entry.saved_at_micros < if entry.is_reference() { self.min_reference_micros } else { self.min_key_micros }
     }
 }
 
@@ -72,15 +54,13 @@ pub struct KeyFile {
     pub first_micros: u64,
     pub last_micros: u64,
     pub size: u64,
+    /// The mean number of entries that have one home block.
+    pub entries_per_block: u64,
 }
 
 impl KeyFile {
     pub fn estimate_size(entry_count: u64) -> u64 {
         (entry_count.div_ceil(ENTRIES_PER_BLOCK) + entry_count.min(1)) * BLOCK_SIZE
-    }
-
-    pub fn estimate_entry_count(size: u64) -> u64 {
-        size / BLOCK_SIZE * ENTRIES_PER_BLOCK
     }
 
     pub fn file(&self) -> FileId {
@@ -101,7 +81,7 @@ impl KeyFile {
         for number in self.get_home_block(hash)..self.block_count() {
             let entries = self.read_block(shared, number)?;
             matches.extend(entries.iter().filter(|entry| entry.key.key_hash == key_hash));
-            let last = entries.last().filter(|_| entries.len() >= MAX_BLOCK_ENTRY_COUNT);
+            let last = entries.last().filter(|_| self.is_full(&entries));
             if last.is_none_or(|last| last.compute_sort_key(shared.salt).0 > hash) {
                 break;
             }
@@ -109,8 +89,12 @@ impl KeyFile {
         Ok(matches)
     }
 
+    fn is_full(&self, entries: &[KeyEntry]) -> bool {
+        entries.len() as u64 >= self.entries_per_block.saturating_add(SPARE_ENTRY_COUNT)
+    }
+
     fn get_home_block(&self, hash: u64) -> u64 {
-        ((u128::from(hash) * u128::from(self.entry_count.div_ceil(ENTRIES_PER_BLOCK))) >> 64) as u64
+        ((u128::from(hash) * u128::from(self.entry_count.div_ceil(self.entries_per_block.max(1)))) >> 64) as u64
     }
 }
 
@@ -131,7 +115,7 @@ impl KeyFileWriter {
     pub fn push_entry(&mut self, shared: &Shared, entry: KeyEntry) {
         self.advance_to_home_block(shared, compute_hash(shared.salt, entry.key.key_hash));
         self.entries.push(entry);
-        if self.entries.len() == MAX_BLOCK_ENTRY_COUNT {
+        if self.output.is_full(&self.entries) {
             self.finish_block(shared);
         }
     }
@@ -160,7 +144,7 @@ impl KeyFileWriter {
 
     fn finish_block(&mut self, shared: &Shared) {
         let mut metadata = vec![0; METADATA_SIZE];
-        postcard::to_slice(&self.entries, &mut metadata).expect("MAX_BLOCK_ENTRY_COUNT entries fit in a block");
+        postcard::to_slice(&self.entries, &mut metadata).expect("the entries of a full block fit in it");
         let (target, sector_size) = (BlockFile::from(self.output.file()), shared.file_system.get_sector_size());
         let (chunks, end_offset) = target.encode_block(sector_size, self.output.size, shared.salt, metadata.into(), []);
         self.chunks.push(chunks.concat().into());
@@ -169,55 +153,23 @@ impl KeyFileWriter {
     }
 }
 
-/// Selects one of `keys`, which are in the order of their records. See [`nuhaven_proto::storage::Storage::find_saved_key`].
-pub fn select_key(keys: impl IntoIterator<Item = SavedKey>, max_age_micros: u64) -> Option<SavedKey> {
-    let mut selected = [None; 2];
-    for key in keys {
-        let older = selected[usize::from(key.is_from_client)].get_or_insert(key);
-        if key.supersedes(older) {
-            *older = key;
-        }
-    }
-    // A restored backup has the client's key of an earlier use. The holder of a stolen signing key can use any key.
-    let [fetched, from_client] = selected;
-    let fetched_micros = fetched.and_then(|key| key.timestamp_micros).unwrap_or(0);
-    from_client.filter(|key| !key.is_expired_at(fetched_micros, max_age_micros)).or(fetched)
+/// Selects the last of `keys` that a client has saved, or else the last one.
+pub fn select_key(keys: impl Iterator<Item = SavedKey>) -> Option<SavedKey> {
+    keys.max_by_key(|key| key.is_from_client)
 }
 
-/// Searches the durable, unexpired keys. Without `may_be_retained`, it skips the files of retained segments.
-pub fn find_saved_key(
-    shared: &Shared,
-    key_hash: KeyHash,
-    may_be_retained: bool,
-) -> Result<Option<SavedKey>, StoreError> {
+/// Searches the durable, unexpired keys.
+pub fn find_saved_key(shared: &Shared, key_hash: KeyHash) -> Result<Option<SavedKey>, StoreError> {
     let state = shared.state.read();
     let active = [false, true].map(|is_from_client| state.active_keys.get(&(key_hash, is_from_client)).copied());
-    let (files, expiry, mut entries) = (state.log.updates.key_files.clone(), state.key_expiry, Vec::new());
-    // The record of a key can start the segment after that of its delivery.
-    let pruned_end = Some(state.retained_segments()[0].offset).filter(|&offset| offset > 0);
-    let max_age_micros = state.max_age_micros;
+    let (files, min_micros, mut entries) = (state.log.key_files.clone(), state.get_min_key_micros(), Vec::new());
     drop(state);
-    for file in files.iter().filter(|file| may_be_retained || Some(file.offsets.start) <= pruned_end) {
+    for file in files {
         match file.find_entries(shared, key_hash) {
-            Err(_) if !shared.state.read().log.updates.key_files.contains(file) => {
-                return find_saved_key(shared, key_hash, may_be_retained);
-            }
+            Err(_) if !shared.state.read().log.key_files.contains(&file) => return find_saved_key(shared, key_hash),
             matches => entries.extend(matches?),
         }
     }
     entries.extend(active.into_iter().flatten());
-    let unexpired = entries.iter().filter(|entry| !expiry.is_expired(entry));
-    let keys = unexpired.map(|entry| read_missing_timestamp(shared, entry));
-    Ok(select_key(keys.collect::<Result<Vec<_>, _>>()?, max_age_micros))
-}
-
-/// A client's key of log format 3 or 4 has no timestamp, so it gets that of its message while the log retains it.
-fn read_missing_timestamp(shared: &Shared, entry: &KeyEntry) -> Result<SavedKey, StoreError> {
-    let key = entry.key;
-    if key.timestamp_micros.is_some() || !key.is_from_client || entry.is_reference() {
-        return Ok(key);
-    }
-    let delivery = shared.find_delivery(Key::Slot(key.reference.slot))?;
-    let header = shared.read_delivered_message(delivery, Some(key.reference.id))?.into_header();
-    Ok(SavedKey { timestamp_micros: header.map(|header| header.timestamp_micros()), ..key })
+    Ok(select_key(entries.iter().filter(|entry| entry.saved_at_micros >= min_micros).map(|entry| entry.key)))
 }

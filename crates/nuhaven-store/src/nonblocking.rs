@@ -85,6 +85,10 @@ impl<F: FileSystem> FileSystem for CheckedFileSystem<F> {
         self.check_access()?.allocate_file(file, size)
     }
 
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.check_access()?.get_available_bytes()
+    }
+
     fn evict_cached_pages(&self, file: FileId) -> io::Result<()> {
         self.check_access()?.evict_cached_pages(file)
     }

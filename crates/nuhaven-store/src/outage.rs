@@ -1,13 +1,12 @@
 //! Reads whose callers cannot report a read error. A failed read shows neither damage nor absence, so they wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use nuhaven_proto::message::Header;
-use nuhaven_proto::types::{MessageRef, Slot};
+use nuhaven_proto::types::MessageRef;
 
 use crate::StoreError;
-use crate::index::terms::find_timestamp_micros;
-use crate::record::{Location, LogRecord, decode_records};
+use crate::record::Location;
 use crate::shared::{Loaded, MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::Segment;
 
@@ -41,14 +40,20 @@ impl Shared {
     ) -> Result<Vec<Option<Loaded>>, StoreError> {
         let mut results = self.load_messages(requests, with_payload);
         for (&request, result) in requests.iter().zip(&mut results).filter(|(_, result)| result.is_none()) {
-            // An outage can end before the first check, or start after it.
-            self.check_file_readable(request.1.offset)?;
-            *result = self.load_messages(&[request], with_payload).pop().flatten();
-            if result.is_none() {
-                self.check_file_readable(request.1.offset)?;
-            }
+            *result = self.reload_unless_outage(request.1, || self.load_messages(&[request], with_payload).pop()?)?;
         }
         Ok(results)
+    }
+
+    /// Repeats a `load` of `location` that has returned `None`, but fails while the whole log is unreadable.
+    pub fn reload_unless_outage<T>(
+        &self,
+        location: Location,
+        load: impl FnOnce() -> Option<T>,
+    ) -> Result<Option<T>, StoreError> {
+        // An outage can end before the first check, or start after it.
+        self.check_file_readable(location.offset)?;
+        load().map_or_else(|| self.check_file_readable(location.offset).map(|()| None), |loaded| Ok(Some(loaded)))
     }
 
     /// Returns the headers that [`Self::load_messages_unless_outage`] finds.
@@ -59,36 +64,6 @@ impl Shared {
             headers.extend(loaded.iter().flatten().map(|loaded| loaded.header().to_detached()));
         }
         Ok(headers)
-    }
-
-    /// Returns `None` if every block of `segment` is damaged or unreadable, but fails while the whole log is.
-    pub fn read_format_version_unless_outage(&self, segment: &Segment) -> Result<Option<u8>, StoreError> {
-        // An outage can end before the first check.
-        for _ in 0..2 {
-            match self.open_blocks(segment.file(), 0..segment.size).find_version() {
-                Err(StoreError::Unreadable { .. }) => self.check_file_readable(segment.offset)?,
-                result => return Ok(result.ok()),
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns the timestamps of the deliveries in `segment`, as far as its delivery records are readable. Those are
-    /// stored twice, unlike the headers. Fails while the whole log is unreadable.
-    pub fn scan_timestamps(&self, segment: &Segment) -> Result<BTreeMap<Slot, u64>, StoreError> {
-        let (mut timestamps, mut reader) = (BTreeMap::new(), self.open_blocks(segment.file(), 0..segment.size));
-        // A search for a block in an unreadable file would try every sector.
-        if self.read_either_end(segment).is_ok() && reader.read_block().is_ok() {
-            while let Ok(Some(block)) = reader.read_block() {
-                for record in decode_records(block.version(), &block.metadata).into_iter().flatten() {
-                    if let LogRecord::Delivery(delivery, _, terms) = record {
-                        timestamps
-                            .extend(find_timestamp_micros(&terms).map(|micros| (delivery.reference.slot, micros)));
-                    }
-                }
-            }
-        }
-        self.check_file_readable(segment.offset).map(|()| timestamps)
     }
 
     /// Fails if the first and last sectors of the segment of `log_offset`, and of the newest other one, are unreadable.

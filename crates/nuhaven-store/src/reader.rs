@@ -2,16 +2,21 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use nuhaven_proto::frontier::Frontier;
+use nuhaven_proto::recorded::UpdateChain;
 use nuhaven_proto::storage::{FinishedLookup, Found, Lookup};
-use nuhaven_proto::types::{MessageId, MessageRef, Slot};
+use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Slot};
 
+use crate::block::FORMAT_VERSION;
+use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::Key;
-use crate::record::{StoredDelivery, StoredEntry};
 use crate::shared::{Loaded, Shared};
 use crate::state::{Floors, Segment, State};
-use crate::{Cursor, Delivery, ReadError, Statistics, StoreError};
+use crate::updates::get_duplicate_of;
+use crate::{Cursor, Delivery, Follower, ReadError, Statistics, StoreError, legacy};
 
+/// It shows records and gaps, and omits repeats. A record is *visible* under the slot of its original, and a gap under its
+/// own slots.
+///
 /// Its methods may block on a disk read, except in [`crate::run_without_files`], but never on a write or an fsync.
 #[derive(Clone)]
 pub struct Reader {
@@ -48,16 +53,31 @@ impl Reader {
         state.get_cursor(position.clamp(positions.start, positions.end))
     }
 
-    /// The oldest cursor, and the last slot of each incarnation before it.
+    /// The oldest cursor, and the last visible slot of each chain before it.
     pub fn get_pruned_frontier(&self) -> (Cursor, Vec<Slot>) {
         let state = self.shared.state.read();
-        (state.get_oldest_cursor(), state.log.pruned_floors.last_slots().collect())
+        (state.get_oldest_cursor(), state.log.pruned_visible_floors.last_slots().collect())
     }
 
-    /// The end cursor, and the last slot of each incarnation before it.
+    /// The end cursor, and the last visible slot of each chain before it.
     pub fn get_end_frontier(&self) -> (Cursor, Vec<Slot>) {
         let state = self.shared.state.read();
-        (state.get_cursor(state.positions().end), state.log.frontier.chains().map(|chain| chain.last).collect())
+        (state.get_cursor(state.positions().end), state.log.visible_floors.last_slots().collect())
+    }
+
+    /// The durable chains of the originals of `sender`, in ascending order. It reads no file.
+    pub fn list_update_chains(&self, sender: MemberId) -> Vec<UpdateChain> {
+        self.shared.state.read().log.recorded.get_chains(sender).to_vec()
+    }
+
+    /// Returns the slot of the original in a delivered carrier, also if that is a repeat. `None` if the carrier is in a gap,
+    /// or is pruned and not the last delivered one of its chain.
+    pub fn find_origin(&self, carrier: Slot) -> Result<Option<Slot>, ReadError> {
+        let last = self.shared.state.read().log.last_carriers.get(&carrier.chain()).copied();
+        Ok(match last {
+            Some((slot, origin)) if slot == carrier => Some(origin),
+            _ => self.shared.find_delivery(Key::Slot(carrier))?.and_then(|(_, delivery)| Some(delivery.carried?.slot)),
+        })
     }
 
     /// The positions that retention prunes together with `position`. `None` if it has done so.
@@ -65,7 +85,7 @@ impl Reader {
         Some(self.shared.state.read().find_retained_segment(position)?.positions())
     }
 
-    /// The last slot of each incarnation before the segment of `position`, in ascending order. If the checkpoint of that
+    /// The last visible slot of each chain before the segment of `position`, in ascending order. If the checkpoint of that
     /// segment is damaged or unreadable, it adds the entries since the last readable one.
     pub fn read_segment_frontier(&self, position: u64) -> Result<Vec<Slot>, ReadError> {
         let (mut floors, mut position) = (Floors::default(), position);
@@ -74,28 +94,29 @@ impl Reader {
             let segment = state.find_retained_segment(position);
             let segment = segment.ok_or_else(|| ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() })?;
             if segment.first_position == state.positions().start {
-                floors.extend(state.log.pruned_floors.last_slots());
+                floors.extend(state.log.pruned_visible_floors.last_slots());
                 break;
             }
             position = segment.first_position - 1;
             let previous = state.find_retained_segment(position).expect("position is retained");
             drop(state);
-            if let Some(frontier) = self.read_start_frontier(&segment) {
-                floors.extend(frontier.chains().map(|chain| chain.last));
+            if let Some(start_floors) = self.read_start_floors(&segment) {
+                floors.extend(start_floors.last_slots());
                 break;
             }
             let Some(entries) = self.shared.read_stored_entries(previous.positions())? else {
                 position = segment.first_position;
                 continue;
             };
-            floors.extend(entries.iter().map(StoredEntry::last_slot));
+            floors.extend(entries.iter().filter_map(StoredEntry::get_visible_slot));
         }
         Ok(floors.last_slots().collect())
     }
 
-    /// Records that a client waits at `cursor`, so that a commit larger than the log is not pruned before it can read.
-    pub fn register_follower(&self, cursor: Cursor) {
-        self.shared.max_read_position.fetch_max(cursor.position.max(1), Ordering::Relaxed);
+    /// Keeps the size limit from pruning the entries after `cursor` while the working space holds them.
+    #[must_use]
+    pub fn register_follower(&self, cursor: Cursor) -> Follower {
+        self.shared.followers.lock().add_follower(cursor)
     }
 
     /// Returns a retained delivery and the cursor after it.
@@ -123,12 +144,12 @@ impl Reader {
 
     /// Succeeds for a damaged message too.
     pub fn find_by_id(&self, id: MessageId) -> Result<Option<MessageRef>, ReadError> {
-        Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.reference))
+        Ok(self.shared.find_delivery(Key::Id(id))?.map(|(_, delivery)| delivery.get_origin()))
     }
 
     /// Returns the retained delivery `id` if it is recent enough to be found without a file read.
     pub fn find_recent_by_id(&self, id: MessageId) -> Option<MessageRef> {
-        Some(self.shared.try_find_delivery(Key::Id(id), 0).ok()??.1.reference)
+        Some(self.shared.try_find_delivery(Key::Id(id), 0).ok()??.1.get_origin())
     }
 
     /// Returns the log format in which the delivery `id` was recorded, or `None` if it is pruned.
@@ -136,29 +157,12 @@ impl Reader {
         Ok(self.shared.find_format_version(Key::Id(id))?)
     }
 
-    /// Returns the `duplicate_of` note of a pruned alias that a retained delivery cites.
-    pub fn find_pruned_duplicate_of(&self, alias: MessageRef) -> Option<MessageId> {
-        self.shared.state.read().log.updates.pruned_copies.find_duplicate_of(alias)
-    }
-
-    /// Returns the original of the copy `id`, and its pruned aliases that a retained delivery may cite.
-    pub fn list_pruned_copies(&self, id: MessageId) -> (MessageId, Vec<MessageId>) {
-        self.shared.state.read().log.updates.pruned_copies.list_copies(id)
-    }
-
-    /// Lists the ids that [`Self::find_pruned_duplicate_of`] knows.
-    pub fn list_pruned_alias_ids(&self) -> Vec<MessageId> {
-        self.shared.state.read().log.updates.pruned_copies.list_alias_ids().collect()
-    }
-
-    /// Given a slot of [`Self::get_pruned_frontier`], returns the last slot up to it that is not an alias.
-    pub fn skip_trailing_aliases(&self, last: Slot) -> Option<Slot> {
-        self.shared.state.read().log.updates.pruned_copies.skip_trailing_aliases(last)
-    }
-
-    /// Returns the number of entries before the retained delivery in `slot`.
+    /// Returns the number of entries before the retained record that is visible under `slot`, or else before the delivery in it.
     pub fn find_position(&self, slot: Slot) -> Result<Option<u64>, ReadError> {
-        Ok(self.shared.find_delivery(Key::Slot(slot))?.map(|(position, _)| position))
+        let carrier =
+            if self.shared.may_have_carrier(slot) { self.shared.find_delivery(Key::Carried(slot))? } else { None };
+        let found = if carrier.is_none() { self.shared.find_delivery(Key::Slot(slot))? } else { carrier };
+        Ok(found.map(|(position, _)| position))
     }
 
     /// Returns whether `slot` is durably delivered or inside a gap. It reads no file.
@@ -167,16 +171,13 @@ impl Reader {
     }
 
     /// The cursor before the first entry that a client lacks, given its last seen slot of each incarnation. Later
-    /// entries may include some that it has seen. Fails with [`ReadError::Pruned`] if it lacks a pruned entry
-    /// other than an alias.
+    /// entries may include some that it has seen. Fails with [`ReadError::Pruned`] if it lacks a pruned entry.
     pub fn find_resume_cursor(&self, last_seen: &[Slot]) -> Result<Cursor, ReadError> {
-        let mut seen = Floors::default();
-        seen.extend(last_seen.iter().copied());
+        let seen = Floors::from_iter(last_seen.iter().copied());
         let position = self.find_first_unseen_position(&seen);
         // This check follows the search, because retention may prune entries during it.
         let state = self.shared.state.read();
-        let skip_aliases = |last| state.log.updates.pruned_copies.skip_trailing_aliases(last);
-        if !state.log.pruned_floors.last_slots().filter_map(skip_aliases).all(|slot| seen.contains(slot)) {
+        if !state.log.pruned_visible_floors.last_slots().all(|slot| seen.contains(slot)) {
             return Err(ReadError::Pruned { oldest_cursor: state.get_oldest_cursor() });
         }
         Ok(state.get_cursor(position?.max(state.positions().start)))
@@ -205,23 +206,22 @@ impl Reader {
     }
 
     fn read_lookup(&self, lookup: Lookup) -> Result<Found, StoreError> {
-        let shared = &*self.shared;
+        let (shared, find) = (&*self.shared, |key| self.shared.find_and_load_index(key));
         Ok(match lookup {
-            Lookup::Id(slot) => shared.find_and_load_index(slot)?.map(|(_, delivery)| delivery.reference).into(),
+            Lookup::Id(slot) => find(Key::Slot(slot))?.map(|(_, delivery)| delivery.reference).into(),
             Lookup::Key(sender, key_hash, _) => {
                 let end_position = shared.state.read().positions().end;
                 let found = shared.find_delivery(Key::Idempotency(sender, key_hash))?;
-                found.map_or(Found::NothingBefore(end_position), |(_, delivery)| Found::Reference(delivery.reference))
+                found
+                    .map_or(Found::NothingBefore(end_position), |(_, delivery)| Found::Reference(delivery.get_origin()))
             }
-            Lookup::DuplicateOf(alias) => shared
-                .get_duplicate_of(alias, shared.find_and_load_index(alias.slot)?)
-                .map(|id| MessageRef { id, ..alias })
-                .into(),
-            Lookup::Message(reference @ MessageRef { slot, id }) => match shared.read_open_message(reference)? {
-                None => shared.read_delivered_message(shared.find_and_load_index(slot)?, Some(id))?,
+            Lookup::DuplicateOf(alias) => get_duplicate_of(alias, shared.find_message(alias, find)?).into(),
+            Lookup::Update(origin) => shared.find_record(origin, find)?.into(),
+            Lookup::Message(reference) => match shared.read_open_message(reference)? {
+                None => shared.read_retained_message(reference)?,
                 message => message.into(),
             },
-            Lookup::Delivery(slot) => shared.read_delivered_message(shared.find_and_load_index(slot)?, None)?,
+            Lookup::Delivery(slot) => shared.read_delivered_message(find(Key::Slot(slot))?)?,
         })
     }
 
@@ -261,8 +261,10 @@ impl Reader {
         ReadError::Pruned { oldest_cursor: self.get_oldest_cursor() }
     }
 
-    fn read_start_frontier(&self, segment: &Segment) -> Option<Frontier> {
-        self.shared.open_blocks(segment.file(), 0..segment.size).read_block().ok()??.decode_metadata().ok()
+    fn read_start_floors(&self, segment: &Segment) -> Option<Floors> {
+        let block = self.shared.open_blocks(segment.file(), 0..segment.size).read_block().ok()??;
+        if block.version() < FORMAT_VERSION { legacy::decode_visible_floors(&block) } else { block.decode_metadata() }
+            .ok()
     }
 
     /// Finds the last segment whose checkpoint frontier is in `seen` by binary search, and scans from there.
@@ -270,12 +272,13 @@ impl Reader {
         let segments = self.shared.state.read().retained_segments().to_vec();
         // An unreadable checkpoint only makes the scan start earlier.
         let has_seen_all_before = |segment: &Segment| {
-            let frontier = self.read_start_frontier(segment);
-            frontier.is_some_and(|frontier| frontier.chains().all(|chain| seen.contains(chain.last)))
+            self.read_start_floors(segment).is_some_and(|floors| floors.last_slots().all(|slot| seen.contains(slot)))
         };
         let start = segments[segments[1..].partition_point(has_seen_all_before)].first_position;
         let end = segments[segments.len() - 1].positions().end;
-        let unseen = self.shared.find_entry(start..end, |entry| !seen.contains(entry.last_slot()))?;
+        let unseen = self
+            .shared
+            .find_entry(start..end, |entry| entry.get_visible_slot().is_some_and(|slot| !seen.contains(slot)))?;
         Ok(unseen.map_or(end, |(position, _)| position))
     }
 }

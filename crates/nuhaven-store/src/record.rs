@@ -1,6 +1,6 @@
 //! The contents of blocks. Metadata is encoded with `postcard`, so the order of fields and variants is the format.
 //!
-//! The metadata of a segment's block is a sequence of [`LogRecord`]s, which format 1 precedes with their number.
+//! The metadata of a segment's block is a sequence of [`LogRecord`]s. [`crate::legacy`] decodes formats 1 to 5.
 //!
 //! The data of a block is a sequence of stored messages: CRC-32 of the signed header, CRC-32 of the payload, and the
 //! encoded message. The checksums are next to the message, and not in the metadata, because a repair may bring another
@@ -9,15 +9,16 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message, UpdateDigest};
-use nuhaven_proto::storage::{DeliveryNotes, Gap, OutdatedUpdates, SavedKey, SavedTip, UnsavedUpdate};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Seq, Slot, Votes};
-use serde::{Deserialize, Serialize};
+use nuhaven_proto::message::{Header, MAX_PAYLOAD_SIZE, Message};
+use nuhaven_proto::storage::{EntryKey, SavedKey};
+use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::block::FORMAT_VERSION;
+use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::terms::HeaderTerms;
 use crate::key_file::KeyFile;
-use crate::pruned_copies::PrunedCopies;
-use crate::pruned_updates::PrunedUpdateChanges;
+use crate::legacy::{self, OutboxRecord};
 use crate::version_map::StoredVersion;
 
 /// The checksums and the encoding of a message.
@@ -35,39 +36,33 @@ pub enum LogRecord {
     Message(#[serde(with = "packed_reference")] MessageRef, Location),
     Discard(#[serde(with = "packed_reference")] MessageRef),
     Votes(#[serde(with = "packed_reference")] MessageRef, Votes),
-    /// A gap, or a delivery of format 1.
+    /// A gap, or a delivery of log format 1.
     Entry(StoredEntry, Option<Slot>),
     Permanent(PermanentRecord),
-    Incarnation(Seq),
     /// The cursor tag of the entries that follow.
     Epoch(u64),
-    /// Prunes the entries of the oldest retained segment, which end at these slots.
-    Prune(Vec<Slot>),
+    /// Prunes the entries of the oldest retained segment, with their last closed and their last visible slots.
+    Prune(Vec<Slot>, Vec<Slot>),
     /// A new message, and the votes for it in the same sync.
     Version(StoredVersion),
     /// With the slot of `prev` for the first delivery of an incarnation.
-    Delivery(StoredDelivery, Option<Slot>, HeaderTerms),
+    Delivery(StoredDelivery, Option<Slot>, Option<Bytes>, HeaderTerms),
     /// The encoded [`CompactVote`]s of one sync.
     CompactVotes(Bytes),
     /// A reading of the log's clock.
     Clock(u64),
     /// Releases the file of the pruned segment at this log offset.
     Delete(u64),
-    /// Identifies each sender's last delivery, if the next [`Self::Prune`] removes it. A later copy of it is an alias.
-    PrunedTips(Vec<(MemberId, UpdateDigest)>),
-    /// Format 2 lacks this variant and the following ones.
-    Unsaved(#[serde(with = "packed_reference")] MessageRef, Option<UnsavedUpdate>),
     SavedKey(SavedKey),
     /// Removes key files, and adds the result of their merge.
     KeyFiles(Vec<KeyFile>, Option<KeyFile>),
-    /// The new value, if the next [`Self::Prune`] changes it.
-    PrunedCopies(PrunedCopies),
-    /// Format 3 lacks this variant and the following ones.
-    Outdated(OutdatedUpdates),
-    /// The changes that the next [`Self::Prune`] requires.
-    PrunedUpdates(PrunedUpdateChanges),
-    /// Format 4 lacks this variant.
-    SavedTip(SavedTip),
+    /// The keys that were saved before this reading of the log's clock may be missing.
+    KeyHorizon(u64),
+    EchoFloor(Slot),
+    Value(EntryKey, Option<Bytes>),
+    /// Replaces or removes both copies of a blob.
+    Blob(EntryKey, Option<Location>),
+    LegacyOutbox(OutboxRecord),
 }
 
 /// Votes for a version that is already open: sender, `seq`, the first two bytes of the id, and the votes.
@@ -121,38 +116,6 @@ impl PermanentRecord {
     }
 }
 
-/// An entry of the delivery log. Its position is the number of entries before it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum StoredEntry {
-    Delivery(StoredDelivery),
-    Gap(Gap),
-}
-
-impl StoredEntry {
-    pub fn last_slot(&self) -> Slot {
-        match self {
-            Self::Delivery(delivery) => delivery.reference.slot,
-            Self::Gap(gap) => gap.last,
-        }
-    }
-
-    pub fn as_delivery(&self) -> Option<&StoredDelivery> {
-        match self {
-            Self::Delivery(delivery) => Some(delivery),
-            Self::Gap(_) => None,
-        }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoredDelivery {
-    #[serde(with = "packed_reference")]
-    pub reference: MessageRef,
-    pub key_hash: KeyHash,
-    pub location: Location,
-    pub notes: DeliveryNotes,
-}
-
 /// The address of a stored message. It has no padding, because every open message has one in memory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(C, packed(2))]
@@ -167,6 +130,11 @@ pub struct Location {
 impl Location {
     pub fn new(offset: u64, header: &Header) -> Self {
         Self { offset, header_size: header.bytes().len() as u16, payload_size: header.payload_size() as u32 }
+    }
+
+    pub fn for_blob(value: &[u8]) -> Self {
+        assert!(value.len() <= MAX_PAYLOAD_SIZE, "blob size {} exceeds {MAX_PAYLOAD_SIZE}", value.len());
+        Self { offset: 0, header_size: 0, payload_size: value.len() as u32 }
     }
 
     /// Size of the checksums and the header, and of the payload if `with_payload` is set.
@@ -199,7 +167,7 @@ pub fn compute_checksums(message: &Message) -> [u8; CHECKSUMS_SIZE] {
     compute_part_checksums(message.bytes(), message.header().bytes().len())
 }
 
-fn compute_part_checksums(bytes: &[u8], header_size: usize) -> [u8; CHECKSUMS_SIZE] {
+pub fn compute_part_checksums(bytes: &[u8], header_size: usize) -> [u8; CHECKSUMS_SIZE] {
     let (header, payload) = bytes.split_at(header_size);
     (u64::from(crc32fast::hash(header)) | u64::from(crc32fast::hash(payload)) << 32).to_le_bytes()
 }
@@ -217,10 +185,11 @@ pub fn encode_records<'a>(records: impl Iterator<Item = &'a LogRecord>) -> Bytes
     buffer.into()
 }
 
-pub fn decode_records(format_version: u8, mut bytes: &[u8]) -> Option<Vec<LogRecord>> {
-    if format_version == 1 {
-        return postcard::from_bytes(bytes).ok();
-    }
+pub fn decode_records(format_version: u8, bytes: &[u8]) -> Option<Vec<LogRecord>> {
+    if format_version < FORMAT_VERSION { legacy::decode_records(format_version, bytes) } else { decode_sequence(bytes) }
+}
+
+pub fn decode_sequence<T: DeserializeOwned>(mut bytes: &[u8]) -> Option<Vec<T>> {
     let mut records = Vec::new();
     while !bytes.is_empty() {
         let record;

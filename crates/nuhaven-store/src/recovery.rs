@@ -7,6 +7,7 @@ use nuhaven_proto::message::{Evidence, Header};
 use nuhaven_proto::storage::{Origin, Recovered, derive_substitute_key, to_displaced_reference};
 use nuhaven_proto::types::MessageRef;
 
+use crate::blob::{is_blob, to_blob_key};
 use crate::block::{Block, BlockFile, BlockReader, MAGIC};
 use crate::checkpoint::{read_checkpoint, write_checkpoint};
 use crate::file_system::sectors::Patch;
@@ -67,7 +68,7 @@ pub fn replay_log(file_system: &dyn FileSystem, files: &FileSizes) -> Result<Opt
         if let Some(damaged_file) = torn_file.filter(|torn_file| *torn_file != next_file || is_upgraded) {
             return Err(StoreError::from_damage(damaged_file, 0));
         }
-        let key_files = replay.state.log.updates.key_files.iter().map(|key_file| key_file.file());
+        let key_files = replay.state.log.key_files.iter().map(|key_file| key_file.file());
         replay.missing_key_files = key_files.filter(|file| !files.contains_key(file)).collect();
         match_files(&mut replay.state, files)?;
         return Ok(Some(replay));
@@ -98,7 +99,7 @@ pub fn recover_log(
     };
     let is_damage = replay.create_damage_filter();
     let (Replay { mut state, mut patches, .. }, mut has_format_1) = (replay, false);
-    let (mut archive, archive_range) = (Vec::new(), state.log.updates.archive_start..state.log.archive_size);
+    let (mut archive, archive_range) = (Vec::new(), state.log.archive_start..state.log.archive_size);
     let mut reader = BlockReader::new(file_system, FileId::Archive.into(), archive_range, Some(state.salt));
     while let Some(block) = reader.read_block()? {
         has_format_1 |= block.version() == 1;
@@ -120,7 +121,7 @@ pub fn recover_log(
             (FileId::Patches(_), _) if expected_sizes.keys().any(|patched| patched.get_patch_file() == file) => {}
             // A date is a valid snapshot number. The next snapshot is always removed, because a crash can tear its frame.
             (FileId::Snapshot(number), None)
-                if number > u64::from(state.log.extension.snapshot.number) + 1
+                if number > u64::from(state.log.snapshot.number) + 1
                     && file_system
                         .read_range(file, 0..MAGIC.len() as u64)
                         .is_ok_and(|prefix| prefix[..] != MAGIC[..] && prefix[..] != [0; MAGIC.len()]) =>
@@ -134,7 +135,7 @@ pub fn recover_log(
     // The archive is never pruned, and format 1 can have both copies of a block in one sector.
     if has_format_1 {
         state.unarchived.splice(..0, archive.drain(..));
-        state.log.updates.archive_start = state.log.archive_size;
+        state.log.archive_start = state.log.archive_size;
     }
     Ok((state, archive, patches.iter().filter(|patch| is_damage(patch)).count() as u64))
 }
@@ -197,6 +198,10 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
     let totals = state.log.open_versions.totals();
     recovered.votes.reserve_exact(totals.version_count as usize);
     for StoredVersion(reference, location, bits) in state.log.open_versions.versions() {
+        if is_blob(reference.slot.seq) {
+            recovered.blob_keys.extend(to_blob_key(reference));
+            continue;
+        }
         let votes = bits.without(ORIGIN_BITS);
         recovered.votes.extend((!votes.is_empty()).then_some((reference, votes)));
         if votes.is_empty() || totals.message_count <= MAX_RECOVERED_HEADER_COUNT {
@@ -213,11 +218,14 @@ pub fn build_recovered(shared: &Shared, archive: Vec<PermanentRecord>) -> Result
         }
     }
     recovered.votes.sort_unstable_by_key(|(reference, _)| *reference);
+    recovered.blob_keys.sort_unstable();
+    recovered.entries = state.log.values.clone();
+    recovered.recorded = state.log.recorded.clone();
     recovered.frontier = state.log.frontier.clone();
-    recovered.unsaved_updates = state.log.updates.unsaved.clone();
-    recovered.saved_tip = state.log.saved_tip;
-    recovered.outdated_updates = state.log.outdated_updates;
-    recovered.last_incarnation = state.log.last_incarnation;
+    recovered.unsaved_updates = state.log.legacy_outbox.unsaved.clone();
+    recovered.saved_tip = state.log.legacy_outbox.saved_tip;
+    recovered.outdated_updates = state.log.legacy_outbox.outdated_updates;
+    recovered.last_incarnation = state.log.legacy_outbox.last_incarnation;
     for record in archive.into_iter().chain(state.unarchived.iter().cloned()) {
         match record {
             PermanentRecord::Roster(bytes) => recovered.rosters.push(bytes),
@@ -295,8 +303,9 @@ fn replay_segment(
 fn match_files(state: &mut State, files: &FileSizes) -> Result<(), StoreError> {
     let is_present = |segment: &Segment| files.contains_key(&segment.file()) || state.is_needed(segment);
     state.log.segments = state.log.segments.iter().copied().filter(is_present).collect();
-    for missing in state.log.updates.key_files.extract_if(.., |key_file| !files.contains_key(&key_file.file())) {
-        tracing::error!(file = %missing.file(), "a key file is missing; its idempotency keys expire with their messages");
+    for missing in state.log.key_files.extract_if(.., |key_file| !files.contains_key(&key_file.file())) {
+        tracing::error!(file = %missing.file(), "a key file is missing; the key horizon moves past its keys");
+        state.log.key_horizon_micros = state.log.key_horizon_micros.max(missing.last_micros + 1);
     }
     for (file, expected) in state.iter_files().filter(|(file, _)| !file.is_index()) {
         if get_size(files, file) < expected {

@@ -6,8 +6,8 @@ use std::ops::Range;
 use nuhaven_proto::storage::Gap;
 use nuhaven_proto::types::Slot;
 
+use crate::entry::StoredEntry;
 use crate::index::terms::Clause;
-use crate::record::StoredEntry;
 use crate::search::MAX_STEP_ENTRY_COUNT;
 use crate::{Direction, Reader};
 

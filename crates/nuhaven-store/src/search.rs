@@ -1,14 +1,13 @@
 //! Reads of consecutive or filtered entries, in either direction.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 use nuhaven_proto::storage::Gap;
-use nuhaven_proto::types::MessageId;
+use nuhaven_proto::types::{MessageId, MessageRef};
 
+use crate::entry::StoredEntry;
 use crate::index::{Key, postings::read_candidates, terms::Clause};
 use crate::reader::check_cursor;
-use crate::record::StoredEntry;
 use crate::{Cursor, Direction, Entry, EntryBody, Filter, Page, ReadError, ReadOptions, Reader};
 
 /// One read of a table covers at most this many entries.
@@ -44,9 +43,16 @@ impl Direction {
 }
 
 impl Reader {
-    /// Empty at the end of the log. Stops before a damaged message, or fails if that is the first entry.
+    /// Empty if only repeats follow `after`. Stops before a damaged message, or fails if that is the first entry.
     pub fn read_entries(&self, after: Cursor, options: ReadOptions) -> Result<Vec<Entry>, ReadError> {
-        Ok(self.search_entries(after..self.get_end_cursor(), &Filter::default(), Direction::Forward, options)?.entries)
+        let mut range = after..self.get_end_cursor();
+        loop {
+            let page = self.search_entries(range.clone(), &Filter::default(), Direction::Forward, options)?;
+            if page.is_complete || !page.entries.is_empty() {
+                return Ok(page.entries);
+            }
+            range.start = page.next;
+        }
     }
 
     /// Returns the first entries in `range` that match `filter`, after a bounded amount of work. A forward search fails
@@ -74,9 +80,6 @@ impl Reader {
             }
             result => result?,
         };
-        if is_forward {
-            self.shared.max_read_position.fetch_max(positions.start, Ordering::Relaxed);
-        }
         let state = self.shared.state.read();
         let entries = bodies.into_iter().map(|(position, body)| Entry { cursor: state.get_cursor(position + 1), body });
         Ok(Page {
@@ -121,8 +124,9 @@ impl Reader {
         for position in self.find_candidates(positions, clauses, Direction::Forward, MAX_STEP_ENTRY_COUNT) {
             let entries = self.shared.read_stored_entries(position..position + 1)?;
             let deliveries = entries.iter().flatten().filter_map(StoredEntry::as_delivery);
-            aliases
-                .extend(deliveries.filter_map(|delivery| Some((delivery.reference.id, delivery.notes.duplicate_of?))));
+            aliases.extend(
+                deliveries.filter_map(|delivery| Some((delivery.get_record()?.id, delivery.notes.duplicate_of?))),
+            );
         }
         Ok(aliases)
     }
@@ -159,7 +163,8 @@ impl Reader {
         }
         // The index has matched the links of a lost message, which its gap lacks.
         let unlinked_filter = Filter { cited_ids: Vec::new(), ..filter.clone() };
-        let matches = candidates.into_iter().zip(bodies).filter_map(|(position, (body, is_lost))| {
+        let matches = candidates.into_iter().zip(bodies).filter_map(|(position, body)| {
+            let (body, is_lost) = body?;
             if is_lost { &unlinked_filter } else { filter }.matches(&body).then_some((position, body))
         });
         Ok(matches.collect())
@@ -227,41 +232,47 @@ impl Reader {
         Some(candidates)
     }
 
-    /// Loads the entries of a nonempty prefix of `positions`, each with whether it is the gap of a lost message.
-    fn load_bodies(&self, positions: &[u64], options: ReadOptions) -> Result<Vec<(EntryBody, bool)>, ReadError> {
+    /// Loads the entries of a nonempty prefix of `positions`, each with whether it is the gap of a lost message. A
+    /// repeat gives `None`.
+    fn load_bodies(
+        &self,
+        positions: &[u64],
+        options: ReadOptions,
+    ) -> Result<Vec<Option<(EntryBody, bool)>>, ReadError> {
         let stored_entries = self.select_entries(positions, options)?;
-        let mut messages = self.shared.load_entry_messages(&stored_entries, options.with_payload).into_iter();
-        let mut bodies = Vec::with_capacity(stored_entries.len());
-        let mut first_error = None;
-        // The loop continues after an error, so that all damage in the range is repaired in one round trip.
-        for (&position, stored_entry) in positions.iter().zip(stored_entries) {
-            let location = stored_entry.as_delivery().map(|stored| stored.location);
-            let is_lost = |reference| {
-                location.is_some_and(|location| self.shared.is_lost(reference, location, options.with_payload))
-            };
-            let body = match stored_entry {
-                StoredEntry::Gap(gap) => Ok(EntryBody::Gap(gap)),
-                StoredEntry::Delivery(stored) => self
-                    .build_delivery(position, stored, messages.next().flatten(), options.with_payload)
-                    .map(EntryBody::Delivery),
-            };
-            match body {
-                _ if first_error.is_some() => {}
-                Ok(body) => bodies.push((body, false)),
-                Err(ReadError::Damaged(reference)) if is_lost(reference) => {
-                    let (last, last_id) = (reference.slot, Some(reference.id));
-                    bodies.push((EntryBody::Gap(Gap { first_index: last.index(), last, last_id }), true));
-                }
-                Err(error) => first_error = Some(error),
-            }
-        }
+        let records =
+            stored_entries.iter().filter_map(StoredEntry::as_delivery).filter(|stored| !stored.notes.is_repeat);
+        let requests = Vec::from_iter(records.map(|stored| (stored.reference, stored.location)));
+        let mut messages = self.shared.load_messages(&requests, options.with_payload).into_iter();
+        let (mut bodies, mut first_error) = (Vec::with_capacity(stored_entries.len()), None);
         let mut damage = self.shared.damage.lock();
         if options.with_payload && !damage.messages.is_empty() {
             // A read error has ended.
-            for (body, _) in &bodies {
-                if let EntryBody::Delivery(delivery) = body {
-                    damage.remove_message(delivery.header.reference());
+            let loaded = requests.iter().zip(messages.as_slice()).filter(|(_, message)| message.is_some());
+            loaded.for_each(|((reference, _), _)| damage.remove_message(*reference));
+        }
+        drop(damage);
+        // The loop continues after an error, so that all damage in the range is repaired in one round trip.
+        for (&position, stored_entry) in positions.iter().zip(stored_entries) {
+            let body = match stored_entry {
+                StoredEntry::Gap(gap) | StoredEntry::UpdateGap(gap) => Ok(Some((EntryBody::Gap(gap), false))),
+                StoredEntry::Delivery(stored) if stored.notes.is_repeat => Ok(None),
+                StoredEntry::Delivery(stored) => {
+                    let (MessageRef { slot: last, id }, location) = (stored.get_origin(), stored.location);
+                    match self.build_delivery(position, stored, messages.next().flatten(), options.with_payload) {
+                        Err(ReadError::Damaged(reference))
+                            if self.shared.is_lost(reference, location, options.with_payload) =>
+                        {
+                            Ok(Some((EntryBody::Gap(Gap { first_index: last.index(), last, last_id: Some(id) }), true)))
+                        }
+                        result => result.map(|delivery| Some((EntryBody::Delivery(delivery), false))),
+                    }
                 }
+            };
+            match body {
+                _ if first_error.is_some() => {}
+                Ok(body) => bodies.push(body),
+                Err(error) => first_error = Some(error),
             }
         }
         first_error.filter(|_| bodies.is_empty()).map_or(Ok(bodies), Err)

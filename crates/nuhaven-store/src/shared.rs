@@ -10,17 +10,17 @@ use std::sync::{OnceLock, atomic::AtomicU64};
 use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
 use nuhaven_proto::storage::{Found, NotInMemory, to_displaced_reference};
-use nuhaven_proto::types::{MessageId, MessageRef, Slot};
+use nuhaven_proto::types::MessageRef;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::block::{BlockFile, BlockReader};
+use crate::entry::{StoredDelivery, StoredEntry};
 use crate::file_system::sectors::read_patched_range;
+use crate::follower::Followers;
 use crate::index::{Key, MemoryIndex, page::PageFile, recent::LoadedIndexes, table};
 use crate::lookup_queue::LookupQueue;
 use crate::nonblocking::{TrackedLock, is_file_access_allowed};
-use crate::record::{
-    Location, LogRecord, StoredDelivery, StoredEntry, StoredMessage, decode_records, to_mirror_reference,
-};
+use crate::record::{Location, LogRecord, StoredMessage, decode_records, to_mirror_reference};
 use crate::state::{Segment, State};
 use crate::writer::Queue;
 use crate::{FileId, FileSystem, StoreError};
@@ -48,8 +48,7 @@ pub struct Shared {
     pub repair_count: AtomicU64,
     pub sync_count: AtomicU64,
     pub written_bytes: AtomicU64,
-    /// The highest position up to which any client has read.
-    pub max_read_position: AtomicU64,
+    pub followers: TrackedLock<Mutex<Followers>>,
 }
 
 fn check_stored_message(
@@ -147,7 +146,7 @@ impl Shared {
             repair_count: 0.into(),
             sync_count: 0.into(),
             written_bytes: 0.into(),
-            max_read_position: 0.into(),
+            followers: TrackedLock::default(),
         }
     }
 
@@ -168,10 +167,10 @@ impl Shared {
         retained.find_map(|(position, index)| index.find_delivery(key, hash, *position)).map(Some).ok_or(NotInMemory)
     }
 
-    /// Finds the delivery in `slot`, and loads the index of its segment once many lookups there have read files.
-    pub fn find_and_load_index(&self, slot: Slot) -> Result<Option<(u64, StoredDelivery)>, StoreError> {
-        self.try_find_delivery(Key::Slot(slot), 0).or_else(|NotInMemory| {
-            let Some((position, delivery)) = self.find_delivery(Key::Slot(slot))? else { return Ok(None) };
+    /// Like [`Self::find_delivery`], and loads the index of a segment once many lookups there have read files.
+    pub fn find_and_load_index(&self, key: Key) -> Result<Option<(u64, StoredDelivery)>, StoreError> {
+        self.try_find_delivery(key, 0).or_else(|NotInMemory| {
+            let Some((position, delivery)) = self.find_delivery(key)? else { return Ok(None) };
             let segment =
                 self.state.read().indexed_segments().copied().find(|segment| segment.positions().contains(&position));
             if let Some(segment) = segment.filter(|segment| self.loaded_indexes.lock().record_lookup(segment))
@@ -236,19 +235,6 @@ impl Shared {
         })
     }
 
-    /// Returns the `duplicate_of` note of a delivery that is retained, or that a retained one may cite.
-    pub fn find_duplicate_of(&self, alias: MessageRef) -> Result<Option<MessageId>, StoreError> {
-        Ok(self.get_duplicate_of(alias, self.find_delivery(Key::Slot(alias.slot))?))
-    }
-
-    /// Like [`Self::find_duplicate_of`], given the delivery that a search has `found` in the slot of `alias`.
-    pub fn get_duplicate_of(&self, alias: MessageRef, found: Option<(u64, StoredDelivery)>) -> Option<MessageId> {
-        match found {
-            Some((_, delivery)) => delivery.notes.duplicate_of.filter(|_| delivery.reference == alias),
-            None => self.state.read().log.updates.pruned_copies.find_duplicate_of(alias),
-        }
-    }
-
     /// Returns the format of the segment that has the retained delivery with `key`.
     pub fn find_format_version(&self, key: Key) -> Result<Option<u8>, StoreError> {
         let Some((position, _)) = self.find_delivery(key)? else { return Ok(None) };
@@ -263,26 +249,36 @@ impl Shared {
     }
 
     pub fn read_open_message(&self, reference: MessageRef) -> Result<Option<Message>, StoreError> {
+        self.read_open_version(reference, |location| self.load_message(reference, location))
+    }
+
+    /// Calls `load` with the location of an open message or blob, which retention may move during the read.
+    pub fn read_open_version<T>(
+        &self,
+        reference: MessageRef,
+        load: impl Fn(Location) -> Result<Option<T>, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
         let mut failed_location = None;
-        // Retention may move the message during the read.
         loop {
             let location = self.find_open_location(reference);
             let Some(untried) = location.filter(|_| location != failed_location) else { return Ok(None) };
-            let message = self.load_message(reference, untried)?;
-            if message.is_some() {
-                return Ok(message);
+            if let Some(loaded) = load(untried)? {
+                return Ok(Some(loaded));
             }
             failed_location = location;
         }
     }
 
-    /// Reads the message of a delivery that a search has `found`, unless it has another id than `expected_id`.
-    pub fn read_delivered_message(
-        &self,
-        found: Option<(u64, StoredDelivery)>,
-        expected_id: Option<MessageId>,
-    ) -> Result<Found, StoreError> {
-        let found = found.filter(|(_, delivery)| expected_id.is_none_or(|id| id == delivery.reference.id));
+    /// Reads the message of the slot `reference`, or the original `reference` from the carrier that has recorded it.
+    pub fn read_retained_message(&self, reference: MessageRef) -> Result<Found, StoreError> {
+        Ok(match self.read_delivered_message(self.find_message(reference, |key| self.find_and_load_index(key))?)? {
+            Found::Message(message) => Some(extract_message(*message, reference)).into(),
+            found => found,
+        })
+    }
+
+    /// Reads the message of a delivery that a search has `found`.
+    pub fn read_delivered_message(&self, found: Option<(u64, StoredDelivery)>) -> Result<Found, StoreError> {
         let Some((position, StoredDelivery { reference, location, .. })) = found else { return Ok(Found::Nothing) };
         let result = self.load_message(reference, location);
         let is_unreadable = !matches!(result, Ok(Some(_)))
@@ -336,7 +332,7 @@ impl Shared {
         }
         drop(state);
         let table = self.get_table(&segment);
-        let result = table::read_entries(&*self.file_system, table, start..end);
+        let result = table::read_entries(&*self.file_system, table, &segment, start..end);
         let is_pruned = || positions.start < self.state.read().positions().start;
         match result {
             Ok(entries) => Ok(Some(entries)),
@@ -496,6 +492,11 @@ impl Shared {
     pub fn open_blocks(&self, source: impl Into<BlockFile>, range: Range<u64>) -> BlockReader<'_> {
         BlockReader::new(&*self.file_system, source.into(), range, Some(self.salt))
     }
+}
+
+/// `message` must be `reference` or its carrier.
+pub fn extract_message(message: Message, reference: MessageRef) -> Message {
+    if message.header().id() == reference.id { message } else { message.to_original() }
 }
 
 fn decode_message(bytes: Bytes, with_payload: bool) -> Option<Loaded> {

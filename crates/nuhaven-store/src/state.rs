@@ -6,27 +6,26 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use nuhaven_proto::frontier::Frontier;
-use nuhaven_proto::message::{Message, UpdateDigest};
-use nuhaven_proto::storage::{OutdatedUpdates, SavedTip, UnsavedUpdate};
-use nuhaven_proto::types::{KeyHash, MemberId, MessageRef, Seq, Slot, Votes};
+use nuhaven_proto::message::{Header, Message};
+use nuhaven_proto::recorded::RecordedUpdates;
+use nuhaven_proto::storage::{EntryKey, Gap};
+use nuhaven_proto::types::{KeyHash, MessageRef, Slot, Votes};
 use serde::{Deserialize, Serialize};
 
+use crate::blob::to_blob_reference;
 use crate::block::{BlockFile, FORMAT_VERSION, FRAME_SIZE};
 use crate::checkpoint::Snapshot;
+use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::recent::RecentIndexes;
 use crate::index::terms::{Term, list_header_terms};
 use crate::index::{Key, MAX_POSITION, MAX_SEGMENT_ENTRY_COUNT, MemoryIndex, postings::Postings, run::Run, table};
-use crate::key_file::{KeyEntry, KeyExpiry, KeyFile};
-use crate::pruned_copies::PrunedCopies;
-use crate::pruned_updates::PrunedUpdates;
-use crate::record::{
-    CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, StoredDelivery, StoredEntry, to_mirror_reference,
-};
-use crate::reference_retention::ReferenceRetention;
+use crate::key_file::{KeyEntry, KeyFile};
+use crate::record::{CompactVote, LogRecord, ORIGIN_BITS, PermanentRecord, to_mirror_reference};
 use crate::tail::Tail;
 use crate::version_map::{StoredVersion, VersionMap};
-use crate::{Cursor, FileId};
+use crate::{Cursor, FileId, legacy};
 
 /// The cache holds twice the size of the open messages, so that a message is still in it when it is delivered.
 const CACHE_BYTES: RangeInclusive<u64> = 12 << 20..=20 << 20;
@@ -36,53 +35,41 @@ const UNDATED_BIT: u64 = 1 << 63;
 /// The metadata of a segment's first block: the state at the end of the previous segment.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// These eight are encoded separately. See [`crate::checkpoint`].
-    #[serde(skip)]
+    /// Of [`StoredEntry::get_visible_slot`]. It is first, so that a reader can decode it alone.
+    pub visible_floors: Floors,
     pub frontier: Frontier,
+    pub recorded: RecordedUpdates,
+    /// Of the originals that carriers have recorded.
+    pub carried_floors: Floors,
+    /// The last delivered carrier of each chain and its original, by [`Slot::chain`].
+    pub last_carriers: BTreeMap<Slot, (Slot, Slot)>,
+    /// No entry from this position on has an original of message format 1.
+    pub format_1_end: u64,
+    /// Those of [`nuhaven_proto::storage::Record::Entry`].
+    pub values: BTreeMap<EntryKey, Bytes>,
+    pub legacy_outbox: legacy::Outbox,
+    /// Encoded separately. See [`crate::checkpoint`].
     #[serde(skip)]
     pub open_versions: VersionMap,
-    #[serde(skip)]
-    pub extension: Extension,
-    #[serde(skip)]
-    pub updates: Updates,
-    #[serde(skip)]
-    pub pruned_updates: PrunedUpdates,
-    #[serde(skip)]
-    pub outdated_updates: Option<OutdatedUpdates>,
-    #[serde(skip)]
-    pub saved_tip: Option<SavedTip>,
-    #[serde(skip)]
-    pub reference_retention: ReferenceRetention,
     /// Ascending, and contiguous unless pruned. In a [`State`], the last one is the active segment and the others are closed.
     pub segments: Vec<Segment>,
+    /// Of the closed and of the visible slots of the pruned entries.
     pub pruned_floors: Floors,
+    pub pruned_visible_floors: Floors,
     pub gap_floors: Floors,
     /// The first cursor of the log, and of each process that wrote an entry.
     pub epochs: Vec<Epoch>,
-    pub last_incarnation: Option<Seq>,
     pub archive_size: u64,
-}
-
-/// The fields of a [`Checkpoint`] that format 1 lacks.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Extension {
     /// The total time for which the store has been open.
     pub clock_micros: u64,
     /// The last complete one.
     pub snapshot: Snapshot,
     /// The position of the last delivery that needs a segment beyond [`Segment::min_needed_offset`], by its log offset.
     pub pinned_segments: BTreeMap<u64, u64>,
-    /// See [`LogRecord::PrunedTips`].
-    pub pruned_tips: BTreeMap<MemberId, UpdateDigest>,
-}
-
-/// The fields of a [`Checkpoint`] that formats 1 and 2 lack.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Updates {
-    pub unsaved: BTreeMap<MessageRef, UnsavedUpdate>,
     /// Ascending. They cover the closed segments, including pruned ones.
     pub key_files: Vec<KeyFile>,
-    pub pruned_copies: PrunedCopies,
+    /// See [`LogRecord::KeyHorizon`].
+    pub key_horizon_micros: u64,
     /// The archive's blocks before this offset include some of format 1, and a later block repeats their records.
     pub archive_start: u64,
 }
@@ -121,12 +108,14 @@ pub struct Segment {
     pub size: u64,
     pub first_position: u64,
     pub entry_count: u64,
-    /// The lowest log offset that this segment's entries need, apart from [`Extension::pinned_segments`].
+    /// The lowest log offset that this segment's entries need, apart from [`Checkpoint::pinned_segments`].
     pub min_needed_offset: u64,
     /// On the log's clock. Until that next advances, it is the wall clock time plus [`UNDATED_BIT`].
     pub last_delivery_micros: Option<u64>,
     /// The file of a pruned segment stays until no retained entry needs a message in it.
     pub is_pruned: bool,
+    /// Its table then has fewer entries in each page.
+    pub has_carriers: bool,
 }
 
 impl Segment {
@@ -144,7 +133,7 @@ impl Segment {
 }
 
 /// One more than the highest recorded index of each incarnation.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Floors(BTreeMap<Slot, u32>);
 
 impl Floors {
@@ -158,6 +147,14 @@ impl Floors {
 
     pub fn last_slots(&self) -> impl Iterator<Item = Slot> {
         self.0.iter().map(|(chain, floor)| chain.with_index(floor.saturating_sub(1)))
+    }
+}
+
+impl FromIterator<Slot> for Floors {
+    fn from_iter<Slots: IntoIterator<Item = Slot>>(slots: Slots) -> Self {
+        let mut floors = Self::default();
+        floors.extend(slots);
+        floors
     }
 }
 
@@ -196,9 +193,8 @@ pub struct State {
     pub unarchived: Vec<PermanentRecord>,
     /// The saved keys of the active segment, by `key_hash` and `is_from_client`.
     pub active_keys: BTreeMap<(KeyHash, bool), KeyEntry>,
-    pub key_expiry: KeyExpiry,
-    /// The number of saved keys that the size limit has room for.
-    pub max_key_count: u64,
+    /// The wall clock at the last advance of the log's clock in this process.
+    pub unix_micros: Option<u64>,
     /// See [`crate::Config::max_age`].
     pub max_age_micros: u64,
     /// Disjoint and ascending. They cover the retained entries of the closed segments.
@@ -241,7 +237,7 @@ impl State {
             Some(_) if !key.is_unique() && !key_filter.may_contain(hash) => key_filter.first_position,
             Some((position, _)) => *position,
         };
-        (found, oldest_position..end)
+        (found, oldest_position..if key.is_unique() { end } else { end.min(self.log.format_1_end) })
     }
 
     fn start_segment(&mut self, checkpoint_size: u64) {
@@ -254,7 +250,7 @@ impl State {
             ..Segment::default()
         });
         self.checkpoint_size = checkpoint_size;
-        (self.format_version, self.required_snapshot) = (FORMAT_VERSION, self.log.extension.snapshot);
+        (self.format_version, self.required_snapshot) = (FORMAT_VERSION, self.log.snapshot);
         (self.first_delivery_micros, self.active_postings) = Default::default();
         self.active_index.reset(self.salt);
         self.unarchived.clear();
@@ -279,17 +275,17 @@ impl State {
 
     /// Sets the log's clock, and gives its reading to the undated deliveries.
     pub fn set_clock(&mut self, micros: u64) {
-        self.log.extension.clock_micros = micros;
+        self.log.clock_micros = micros;
         self.iter_delivery_times().for_each(|time| *time = micros.min(*time));
     }
 
     /// Advances the log's clock. The wall clock `unix_micros` only places the undated deliveries within this step.
     pub fn advance_clock(&mut self, step_micros: u64, unix_micros: u64) {
-        let micros = self.log.extension.clock_micros.saturating_add(step_micros);
+        let micros = self.log.clock_micros.saturating_add(step_micros);
         for time in self.iter_delivery_times().filter(|time| **time >= UNDATED_BIT) {
             *time = micros - unix_micros.saturating_sub(*time - UNDATED_BIT).min(step_micros);
         }
-        self.log.extension.clock_micros = micros;
+        (self.log.clock_micros, self.unix_micros) = (micros, Some(unix_micros));
     }
 
     fn iter_delivery_times(&mut self) -> impl Iterator<Item = &mut u64> {
@@ -342,7 +338,7 @@ impl State {
     /// Returns whether `segment` may have a retained entry or the message of one.
     pub fn is_needed(&self, segment: &Segment) -> bool {
         !segment.is_pruned
-            || self.log.extension.pinned_segments.contains_key(&segment.offset)
+            || self.log.pinned_segments.contains_key(&segment.offset)
             || self.retained_segments().iter().any(|retained| retained.min_needed_offset < segment.end_offset())
     }
 
@@ -360,13 +356,44 @@ impl State {
         self.get_cursor(self.positions().start)
     }
 
+    /// Covers each closed segment that has no run with an empty one. A lookup then scans that segment.
+    pub fn add_missing_runs(&mut self) {
+        let is_missing =
+            |segment: &&Segment| !self.runs.iter().any(|run| run.positions.contains(&segment.first_position));
+        let missing =
+            self.indexed_segments().filter(is_missing).map(|segment| Run { positions: segment.positions(), size: 0 });
+        let mut runs = Vec::from_iter(missing.chain(self.runs.iter().cloned()));
+        runs.sort_by_key(|run| run.positions.start);
+        self.runs = runs.into();
+    }
+
+    /// Returns the lowest [`KeyEntry::saved_at_micros`] that is within the age limit.
+    pub fn get_min_key_micros(&self) -> u64 {
+        self.log.clock_micros.saturating_sub(self.max_age_micros)
+    }
+
+    /// Returns a wall clock time since which no saved key has expired, or 0. It counts back by the log's clock, which
+    /// omits the time between processes, so no earlier reading of a wrong wall clock can make it too early.
+    pub fn get_key_horizon_micros(&self) -> u64 {
+        match self.log.key_horizon_micros.max(self.get_min_key_micros()) {
+            0 => 0,
+            micros => self
+                .unix_micros
+                .map_or(u64::MAX, |now| now.saturating_add(micros).saturating_sub(self.log.clock_micros)),
+        }
+    }
+
+    pub fn get_key_bytes(&self) -> u64 {
+        self.log.key_files.iter().map(|file| file.size).sum()
+    }
+
     pub fn get_disk_bytes(&self) -> u64 {
         self.iter_files().map(|(_, size)| size).sum()
     }
 
     /// Returns each file in use with its size.
     pub fn iter_files(&self) -> impl Iterator<Item = (FileId, u64)> {
-        let new_snapshot = Some(self.log.extension.snapshot).filter(|snapshot| *snapshot != self.required_snapshot);
+        let new_snapshot = Some(self.log.snapshot).filter(|snapshot| *snapshot != self.required_snapshot);
         let snapshots = new_snapshot.into_iter().chain([self.required_snapshot]);
         [
             (FileId::Archive, self.log.archive_size),
@@ -377,14 +404,14 @@ impl State {
         .chain(snapshots.map(|snapshot| (snapshot.file(), snapshot.size)))
         .filter(|(_, size)| *size > 0)
         .chain(self.log.segments.iter().map(|segment| (segment.file(), segment.size)))
-        .chain(self.log.updates.key_files.iter().map(|file| (file.file(), file.size)))
+        .chain(self.log.key_files.iter().map(|file| (file.file(), file.size)))
         .chain(self.indexed_segments().map(|segment| (FileId::Table(segment.offset), table::get_size(segment))))
         .chain(self.postings_sizes.iter().map(|(offset, size)| (FileId::Postings(*offset), *size)))
         .chain(self.runs.iter().map(|run| (run.file(), run.size)))
     }
 
     fn apply_record(&mut self, record: LogRecord) -> bool {
-        let Checkpoint { frontier, open_versions, pruned_updates, .. } = &mut self.log;
+        let Checkpoint { frontier, open_versions, .. } = &mut self.log;
         match record {
             LogRecord::Message(reference, location) => {
                 open_versions.update_version(frontier, StoredVersion(reference, Some(location), Votes::NONE))
@@ -396,10 +423,11 @@ impl State {
             LogRecord::CompactVotes(bytes) => {
                 return bytes.as_chunks().0.iter().all(|vote| open_versions.add_votes(CompactVote::decode(vote)));
             }
-            LogRecord::Discard(reference) => {
-                pruned_updates.record_discard(frontier, reference.slot);
-                open_versions.discard_message(reference, Votes::ECHO | ORIGIN_BITS);
-                open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
+            LogRecord::Discard(reference) => self.discard_copies(reference),
+            LogRecord::Blob(key, location) => {
+                let reference = to_blob_reference(key);
+                self.discard_copies(reference);
+                return location.is_none_or(|location| self.apply_record(LogRecord::Message(reference, location)));
             }
             LogRecord::Entry(..) | LogRecord::Delivery(..)
                 if self.active_segment().entry_count == MAX_SEGMENT_ENTRY_COUNT =>
@@ -408,88 +436,96 @@ impl State {
             }
             LogRecord::Entry(entry, prev) => {
                 let terms = entry.as_delivery().map(|delivery| list_header_terms(None, &delivery.notes));
-                self.apply_entry(entry, prev, &terms.unwrap_or_default());
+                self.apply_entry(entry, prev, None, &terms.unwrap_or_default());
             }
-            LogRecord::Delivery(delivery, prev, terms) => {
-                self.apply_entry(StoredEntry::Delivery(delivery), prev, &terms)
+            LogRecord::Delivery(delivery, prev, first_header, terms) => {
+                self.apply_entry(StoredEntry::Delivery(delivery), prev, first_header, &terms)
             }
             LogRecord::Clock(micros) => self.set_clock(micros),
             LogRecord::Delete(offset) => {
                 self.log.segments.retain(|segment| !segment.is_pruned || segment.offset != offset)
             }
             LogRecord::Permanent(record) => self.unarchived.push(record),
-            LogRecord::Incarnation(seq) => self.log.last_incarnation = Some(seq),
-            LogRecord::Outdated(updates) => self.log.outdated_updates = Some(updates),
-            LogRecord::SavedTip(tip) => self.log.saved_tip = Some(tip),
+            LogRecord::LegacyOutbox(record) => record.apply_to(&mut self.log),
+            LogRecord::EchoFloor(slot) => self.log.recorded.raise_echo_floor(slot),
+            LogRecord::Value(key, Some(value)) => _ = self.log.values.insert(key, value),
+            LogRecord::Value(key, None) => _ = self.log.values.remove(&key),
             LogRecord::Epoch(tag) => self.log.epochs.push(Epoch { first_position: self.positions().end + 1, tag }),
-            LogRecord::PrunedTips(tips) => self.log.extension.pruned_tips.extend(tips),
-            LogRecord::PrunedCopies(mut copies) => {
-                copies.move_format_3_updates(&mut self.log.pruned_updates);
-                self.log.updates.pruned_copies = copies;
-            }
-            LogRecord::PrunedUpdates(changes) => self.log.pruned_updates.apply_changes(changes),
-            LogRecord::Unsaved(reference, update) => self.set_unsaved(reference, update),
             LogRecord::SavedKey(key) => {
-                let entry = KeyEntry { key, saved_at_micros: self.log.extension.clock_micros };
-                if entry.is_reference()
-                    && let Some(UnsavedUpdate { key_hash, failure: None }) =
-                        self.log.updates.unsaved.get(&key.reference)
-                {
-                    self.log.reference_retention.add_reference(*key_hash, key.reference, entry.saved_at_micros);
-                }
-                let older = self.active_keys.entry((key.key_hash, key.is_from_client)).or_insert(entry);
-                if key.supersedes(&older.key) {
-                    *older = entry;
-                }
+                self.active_keys.insert(
+                    (key.key_hash, key.is_from_client),
+                    KeyEntry { key, saved_at_micros: self.log.clock_micros },
+                );
             }
+            LogRecord::KeyHorizon(micros) => self.log.key_horizon_micros = micros.max(self.log.key_horizon_micros),
             LogRecord::KeyFiles(removed, added) => {
-                let files = &mut self.log.updates.key_files;
+                let files = &mut self.log.key_files;
                 files.retain(|file| !removed.contains(file));
                 files.extend(added);
                 files.sort_by_key(|file| file.offsets.start);
             }
-            LogRecord::Prune(_) if self.retained_segments().len() == 1 => return false,
-            LogRecord::Prune(last_slots) => {
+            LogRecord::Prune(..) if self.retained_segments().len() == 1 => return false,
+            LogRecord::Prune(closed_slots, visible_slots) => {
                 let index = self.log.segments.len() - self.retained_segments().len();
                 self.log.segments[index].is_pruned = true;
-                self.log.pruned_floors.extend(last_slots);
+                self.log.pruned_floors.extend(closed_slots);
+                self.log.pruned_visible_floors.extend(visible_slots);
                 let segment = self.log.segments[index];
                 self.postings_sizes.remove(&segment.offset);
-                self.log.extension.pinned_segments.retain(|_, position| *position >= segment.positions().end);
+                self.log.pinned_segments.retain(|_, position| *position >= segment.positions().end);
             }
         }
         true
     }
 
-    fn set_unsaved(&mut self, reference: MessageRef, update: Option<UnsavedUpdate>) {
-        let previous = match update {
-            Some(update) => self.log.updates.unsaved.insert(reference, update),
-            None => self.log.updates.unsaved.remove(&reference),
-        };
-        if let Some(previous) = previous.filter(|_| update.is_none_or(|update| update.failure.is_some())) {
-            self.log.reference_retention.remove_copy(previous.key_hash, reference, self.log.extension.clock_micros);
+    fn discard_copies(&mut self, reference: MessageRef) {
+        self.log.open_versions.discard_message(reference, Votes::ECHO | ORIGIN_BITS);
+        self.log.open_versions.discard_message(to_mirror_reference(reference), Votes::NONE);
+    }
+
+    fn apply_delivery(&mut self, delivery: &StoredDelivery, prev: Option<Slot>, first_header: Option<Bytes>) {
+        let (MessageRef { slot, id }, origin) = (delivery.reference, delivery.get_origin());
+        self.retain_offset(delivery.location.offset);
+        let time = delivery.notes.delivered_at_micros | UNDATED_BIT;
+        self.active_segment_mut().last_delivery_micros = Some(time);
+        self.first_delivery_micros.get_or_insert(time);
+        self.log.open_versions.close_slots(slot.index(), slot);
+        self.log.legacy_outbox.unsaved.remove(&delivery.reference);
+        self.log.frontier.advance(slot, Some(id), prev);
+        match first_header.and_then(|bytes| Header::decode(bytes).ok()) {
+            Some(header) => self.log.recorded.record_delivery(&header),
+            None => {
+                self.log.recorded.record_update_gap(Gap { first_index: 0, last: origin.slot, last_id: Some(origin.id) })
+            }
+        }
+        if delivery.carried.is_some() {
+            self.active_segment_mut().has_carriers = true;
+            self.log.carried_floors.extend(delivery.get_record().map(|record| record.slot));
+            self.log.last_carriers.insert(slot.chain(), (slot, origin.slot));
+        }
+        if delivery.key_hash.is_some() {
+            self.log.format_1_end = self.active_segment().positions().end + 1;
         }
     }
 
-    fn apply_entry(&mut self, entry: StoredEntry, prev: Option<Slot>, header_terms: &[Term]) {
-        let last = entry.last_slot();
-        match &entry {
-            StoredEntry::Delivery(delivery) => {
-                self.retain_offset(delivery.location.offset);
-                let time = delivery.notes.delivered_at_micros | UNDATED_BIT;
-                self.active_segment_mut().last_delivery_micros = Some(time);
-                self.first_delivery_micros.get_or_insert(time);
-                self.log.open_versions.close_slots(last.index(), last);
-                self.set_unsaved(delivery.reference, None);
-                self.log.frontier.advance(last, Some(delivery.reference.id), prev);
-                prev.into_iter().for_each(|prev| self.log.pruned_updates.record_fork(last, prev));
-            }
+    fn apply_entry(
+        &mut self,
+        entry: StoredEntry,
+        prev: Option<Slot>,
+        first_header: Option<Bytes>,
+        header_terms: &[Term],
+    ) {
+        match entry {
+            StoredEntry::Delivery(ref delivery) => self.apply_delivery(delivery, prev, first_header),
             StoredEntry::Gap(gap) => {
-                self.log.gap_floors.extend([last]);
-                self.log.open_versions.close_slots(self.log.frontier.get_next_index(last), last);
-                self.log.frontier.advance(last, gap.last_id, None);
+                self.log.gap_floors.extend([gap.last]);
+                self.log.open_versions.close_slots(self.log.frontier.get_next_index(gap.last), gap.last);
+                self.log.frontier.advance(gap.last, gap.last_id, None);
+                self.log.recorded.record_gap(gap);
             }
+            StoredEntry::UpdateGap(gap) => self.log.recorded.record_update_gap(gap),
         }
+        self.log.visible_floors.extend(entry.get_visible_slot());
         self.active_segment_mut().entry_count += 1;
         self.active_postings.push(&entry, header_terms);
         self.active_index.push(entry);
@@ -504,7 +540,7 @@ impl State {
             if segment.end_offset() == active.offset {
                 self.active_segment_mut().min_needed_offset = offset;
             } else {
-                self.log.extension.pinned_segments.insert(segment.offset, active.positions().end);
+                self.log.pinned_segments.insert(segment.offset, active.positions().end);
             }
         }
     }

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use nuhaven_proto::types::MessageRef;
 
+use crate::blob::is_blob;
 use crate::block::BlockFile;
 use crate::file_system::sectors::Patch;
 use crate::index::page::{PAGE_SIZE, PageFile};
-use crate::record::Location;
+use crate::record::{Location, to_mirror_reference};
 use crate::recovery::replay_log;
 use crate::shared::{MAX_READ_MESSAGE_COUNT, Shared};
 use crate::state::State;
@@ -57,15 +58,17 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
     let (mut scan, mut findings) = (Scan::new(&shared.state.read()), Vec::new());
     while scan.run_step(&shared, &mut findings).is_some() {}
     (report.delivery_count, report.gap_count) = (scan.delivery_count, scan.gap_count);
-    let describe_message = |kind: &str, reference: MessageRef, location: Location| {
+    let locate_offset = |location: Location| {
         let segment = shared.state.read().find_segment(location.offset);
-        let (file, offset) =
-            segment.map_or((FileId::Journal, 0), |segment| (segment.file(), location.offset - segment.offset));
+        segment.map_or((FileId::Journal, 0), |segment| (segment.file(), location.offset - segment.offset))
+    };
+    let describe_message = |kind: &str, reference: MessageRef, location: Location| {
+        let (file, offset) = locate_offset(location);
         let description =
             format!("{kind} message {} is damaged; the node fetches it from a peer that has it", reference.id);
         (file, offset, description, true)
     };
-    let description = "the file is missing; a retry after its message is pruned is a new update";
+    let description = "the file is missing; the node no longer recognizes the retries of its updates";
     let mut problems: Vec<_> =
         replay.missing_key_files.iter().map(|&file| (file, 0, description.into(), false)).collect();
     for finding in findings {
@@ -81,7 +84,15 @@ fn fill_report(file_system: Box<dyn FileSystem>, report: &mut VerifyReport) -> R
             Finding::Unreadable(file, offset, error) => (file, offset, error.to_string(), false),
         });
     }
-    let mut open_messages: Vec<_> = shared.state.read().log.open_versions.messages().collect();
+    let (blobs, mut open_messages): (Vec<_>, Vec<_>) =
+        shared.state.read().log.open_versions.messages().partition(|(reference, _)| is_blob(reference.slot.seq));
+    for (reference, location) in blobs.into_iter().filter(|(_, location)| shared.load_blob(*location).is_none()) {
+        let other_copy = shared.find_open_location(to_mirror_reference(reference));
+        let is_repairable = other_copy.is_some_and(|location| shared.load_blob(location).is_some());
+        let consequence = if is_repairable { "the node uses the second copy" } else { "the update may fail" };
+        let (file, offset) = locate_offset(location);
+        problems.push((file, offset, format!("a payload in the outbox is damaged; {consequence}"), is_repairable));
+    }
     open_messages.sort_unstable_by_key(|(_, location)| location.offset);
     report.open_message_count = open_messages.len() as u64;
     for requests in open_messages.chunks(MAX_READ_MESSAGE_COUNT) {
@@ -117,7 +128,7 @@ pub(crate) struct Scan {
 impl Scan {
     pub fn new(state: &State) -> Self {
         let files = state.iter_files().filter(|(file, _)| *file != FileId::Reserve);
-        let get_start = |file| if file == FileId::Archive { state.log.updates.archive_start } else { 0 };
+        let get_start = |file| if file == FileId::Archive { state.log.archive_start } else { 0 };
         let mut files: Vec<_> = files.map(|(file, size)| (file, get_start(file)..size)).collect();
         files.reverse();
         Self { files, positions: state.positions(), delivery_count: 0, gap_count: 0 }

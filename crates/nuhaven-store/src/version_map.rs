@@ -9,6 +9,7 @@ use nuhaven_proto::types::{MemberId, MessageId, MessageRef, Seq, Slot, Votes};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::blob::is_blob;
 use crate::checkpoint::Snapshot;
 use crate::record::{CompactVote, Location, packed_reference};
 
@@ -30,6 +31,7 @@ pub struct VersionMap {
 pub struct Totals {
     pub version_count: u64,
     pub message_count: u64,
+    /// Includes the blobs.
     pub message_bytes: u64,
     /// The number of versions that equal their copy in a snapshot, by [`get_parity`].
     saved_counts: [u64; 2],
@@ -41,7 +43,7 @@ impl Totals {
         let add_amount = |total: &mut u64, amount: u64| *total = total.wrapping_add_signed(sign * amount as i64);
         add_amount(&mut self.version_count, 1);
         if let Some(location) = version.get_location() {
-            add_amount(&mut self.message_count, 1);
+            add_amount(&mut self.message_count, (!is_blob(version.seq)).into());
             add_amount(&mut self.message_bytes, location.get_size(true));
         }
         for (parity, count) in self.saved_counts.iter_mut().enumerate() {
@@ -170,6 +172,7 @@ impl VersionMap {
         self.iter_with_senders().map(|(sender, version)| version.to_stored(sender))
     }
 
+    /// Includes the blobs.
     pub fn messages(&self) -> impl Iterator<Item = (MessageRef, Location)> {
         self.versions().filter_map(|StoredVersion(reference, location, _)| Some((reference, location?)))
     }

@@ -4,23 +4,28 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering};
 
+use bytes::Bytes;
 use foldhash::HashMap;
-use nuhaven_proto::message::{Header, Message, UpdateDigest};
+use nuhaven_proto::message::{Message, UpdateDigest};
 use nuhaven_proto::storage::{
-    Found, Gap, Lookup, LookupOwner, NotInMemory, Origin, Record, SavedKey, Storage, to_displaced_reference,
+    EntryKey, Found, Gap, Lookup, LookupOwner, MAX_ENTRY_SIZE, NotInMemory, Origin, Record, SavedKey, Storage,
+    to_displaced_reference,
 };
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use smallvec::SmallVec;
 
 use crate::StoreError;
+use crate::entry::{StoredDelivery, StoredEntry};
 use crate::index::{Key, terms::list_header_terms};
 use crate::key_file::{find_saved_key, select_key};
+use crate::legacy::OutboxRecord;
 use crate::record::{
-    CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, RETIRED_ORIGIN_BIT, StoredDelivery,
-    StoredEntry, StoredMessage, to_mirror_reference,
+    CLIENT_ORIGIN_BIT, Location, LogRecord, PEER_ORIGIN_BIT, PermanentRecord, RETIRED_ORIGIN_BIT, StoredMessage,
+    to_mirror_reference,
 };
 use crate::retained_gaps::RetainedGaps;
-use crate::shared::Shared;
+use crate::shared::{Shared, extract_message};
+use crate::updates::get_duplicate_of;
 
 /// Queues and maps that a burst has grown shrink back to this capacity.
 pub(crate) const RETAINED_CAPACITY: usize = 2048;
@@ -31,6 +36,7 @@ pub(crate) enum Operation {
     /// A copy of the open message at this location.
     Relocation(MessageRef, Location, StoredMessage),
     Repair(Message),
+    Blob(EntryKey, Bytes),
     /// The flusher sets the log offset in a delivery.
     Record(LogRecord),
 }
@@ -62,12 +68,14 @@ struct Overlay {
     /// `None` for a discarded message.
     messages: HashMap<MessageRef, (u64, Option<Message>)>,
     deliveries: HashMap<Slot, (u64, MessageId)>,
-    /// The id of the first copy of each alias.
-    aliases: HashMap<MessageRef, (u64, MessageId)>,
-    /// The deliveries with each idempotency key or secondary key, in order.
-    keys: HashMap<(MemberId, KeyHash), SmallVec<[Slot; 1]>>,
+    /// The deliveries that are no repeats, by the id of their original.
+    records: HashMap<MessageId, (u64, StoredDelivery)>,
+    /// The ids of the originals with each idempotency key or secondary key, in order.
+    keys: HashMap<(MemberId, KeyHash), SmallVec<[MessageId; 1]>>,
     /// By `key_hash` and `is_from_client`.
     saved_keys: HashMap<(KeyHash, bool), (u64, SavedKey)>,
+    /// `None` for a removed blob.
+    blobs: HashMap<EntryKey, (u64, Option<Bytes>)>,
     gaps: Vec<(u64, Gap)>,
 }
 
@@ -93,11 +101,12 @@ impl Writer {
         if std::mem::replace(&mut self.overlay.durable_batch, durable_batch) != durable_batch {
             evict_values(&mut self.overlay.messages, durable_batch);
             evict_values(&mut self.overlay.deliveries, durable_batch);
-            evict_values(&mut self.overlay.aliases, durable_batch);
+            evict_values(&mut self.overlay.records, durable_batch);
+            evict_values(&mut self.overlay.blobs, durable_batch);
             evict_values(&mut self.overlay.saved_keys, durable_batch);
-            self.overlay.keys.retain(|_, slots| {
-                slots.retain(|slot| self.overlay.deliveries.contains_key(slot));
-                !slots.is_empty()
+            self.overlay.keys.retain(|_, ids| {
+                ids.retain(|id| self.overlay.records.contains_key(id));
+                !ids.is_empty()
             });
             self.overlay.keys.shrink_to(self.overlay.deliveries.capacity());
             self.overlay.gaps.retain(|(batch, _)| *batch > durable_batch);
@@ -119,8 +128,8 @@ impl Writer {
         }
     }
 
-    fn find_reference(&mut self, key: Key) -> Option<MessageRef> {
-        self.run_read(|shared| shared.find_delivery(key)).map(|(_, delivery)| delivery.reference)
+    fn find_delivery(&mut self, key: Key) -> Option<StoredDelivery> {
+        self.run_read(|shared| shared.find_delivery(key)).map(|(_, delivery)| delivery)
     }
 
     fn try_find_by_slot(&self, slot: Slot) -> Result<Option<MessageRef>, NotInMemory> {
@@ -130,14 +139,39 @@ impl Writer {
         }
     }
 
-    fn try_find_duplicate_of(&self, alias: MessageRef) -> Result<Option<MessageId>, NotInMemory> {
-        match self.overlay.aliases.get(&alias) {
-            Some(&(_, id)) => Ok(Some(id)),
-            None => Ok(self.shared.get_duplicate_of(alias, self.shared.try_find_delivery(Key::Slot(alias.slot), 0)?)),
+    fn try_find_duplicate_of(&self, alias: MessageRef) -> Result<Option<MessageRef>, NotInMemory> {
+        let found = match self.find_pending_record(alias) {
+            Some(delivery) => Some((0, delivery.clone())),
+            None => self.shared.find_message(alias, |key| self.shared.try_find_delivery(key, 0))?,
+        };
+        Ok(get_duplicate_of(alias, found))
+    }
+
+    fn try_find_record(&self, origin: MessageRef) -> Result<Option<MessageRef>, NotInMemory> {
+        if self.find_pending_record(origin).is_some() {
+            return Ok(Some(origin));
         }
+        let durable = self.shared.find_record(origin, |key| self.shared.try_find_delivery(key, 0))?;
+        if durable.is_some() || self.shared.state.read().log.pruned_visible_floors.contains(origin.slot) {
+            return Ok(durable);
+        }
+        let pending = self.overlay.records.values().map(|(_, delivery)| delivery.get_origin());
+        Ok(pending.filter(|other| other.slot == origin.slot).min())
+    }
+
+    fn find_pending_record(&self, origin: MessageRef) -> Option<&StoredDelivery> {
+        Some(&self.overlay.records.get(&origin.id)?.1).filter(|delivery| delivery.get_origin() == origin)
+    }
+
+    /// Returns the carrier that has recorded `origin` in the overlay.
+    fn find_pending_carrier(&self, origin: MessageRef) -> Option<MessageRef> {
+        Some(self.find_pending_record(origin)?.reference).filter(|reference| *reference != origin)
     }
 
     fn try_read_message(&self, reference: MessageRef) -> Result<Option<Message>, NotInMemory> {
+        if let Some(carrier) = self.find_pending_carrier(reference) {
+            return Ok(self.try_read_message(carrier)?.map(|message| message.to_original()));
+        }
         let open_location = match self.find_pending_message(reference) {
             Some(Some(message)) => return Ok(Some(message)),
             Some(None) => None,
@@ -145,12 +179,13 @@ impl Writer {
         };
         let location = match open_location {
             Some(location) => location,
-            None => match self.shared.try_find_delivery(Key::Slot(reference.slot), 0)? {
-                Some((_, delivery)) if delivery.reference == reference => delivery.location,
-                _ => return Ok(None),
+            None => match self.shared.find_message(reference, |key| self.shared.try_find_delivery(key, 0))? {
+                Some((_, delivery)) => delivery.location,
+                None => return Ok(None),
             },
         };
-        self.shared.state.read().cache.get(location.offset).cloned().map(Some).ok_or(NotInMemory)
+        let message = self.shared.state.read().cache.get(location.offset).cloned().ok_or(NotInMemory)?;
+        Ok(Some(extract_message(message, reference)))
     }
 
     fn find_pending_delivery(&self, slot: Slot) -> Option<MessageRef> {
@@ -158,7 +193,7 @@ impl Writer {
     }
 
     fn find_pending_key(&self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {
-        self.find_pending_delivery(*self.overlay.keys.get(&(sender, key_hash))?.first()?)
+        Some(self.overlay.records.get(self.overlay.keys.get(&(sender, key_hash))?.first()?)?.1.get_origin())
     }
 
     /// Returns `Some(None)` if the overlay discards or closes the message, and `None` if it has no effect on it.
@@ -188,9 +223,6 @@ impl Writer {
 
 impl Storage for Writer {
     fn append(&mut self, record: Record<'_>) {
-        if matches!(record, Record::SavedKey(key) if !key.is_from_client) && self.count_free_keys() == 0 {
-            return;
-        }
         let (overlay, batch) = (&mut self.overlay, self.batch);
         let operation = match record {
             Record::Message(message) => return self.append_message(message.header().reference(), message),
@@ -221,17 +253,38 @@ impl Storage for Writer {
                 Operation::Record(LogRecord::Votes(reference, bit))
             }
             Record::Delivery(header, notes) => {
-                let (reference, key_hash) = (header.reference(), header.key_hash());
+                let (reference, delivery) = (header.reference(), StoredDelivery::new(header, notes));
                 overlay.deliveries.insert(reference.slot, (batch, reference.id));
-                overlay.aliases.extend(notes.duplicate_of.map(|id| (reference, (batch, id))));
-                for key_hash in [key_hash].into_iter().chain(notes.get_secondary_key(reference.slot)) {
-                    overlay.keys.entry((reference.slot.sender, key_hash)).or_default().push(reference.slot);
+                if let Some(MessageRef { slot, id }) = delivery.get_record() {
+                    overlay.records.insert(id, (batch, delivery.clone()));
+                    for key_hash in delivery.list_key_hashes() {
+                        overlay.keys.entry((slot.sender, key_hash)).or_default().push(id);
+                    }
                 }
                 let prev = header.prev().filter(|_| reference.slot.index() == 0).map(|prev| prev.slot);
-                let location = Location::new(0, header);
-                let delivery = StoredDelivery { reference, key_hash, location, notes: notes.clone() };
-                Operation::Record(LogRecord::Delivery(delivery, prev, list_header_terms(Some(header), notes)))
+                let terms = list_header_terms(Some(header), notes);
+                Operation::Record(LogRecord::Delivery(
+                    delivery,
+                    prev,
+                    (header.origin_slot().index() == 0).then(|| header.to_detached().bytes().clone()),
+                    terms,
+                ))
             }
+            Record::UpdateGap(gap) => Operation::Record(LogRecord::Entry(StoredEntry::UpdateGap(gap), None)),
+            Record::EchoFloor(slot) => Operation::Record(LogRecord::EchoFloor(slot)),
+            Record::Entry(key, value) => {
+                assert!(
+                    value.is_none_or(|value| value.len() <= MAX_ENTRY_SIZE),
+                    "entry {key:?} exceeds {MAX_ENTRY_SIZE} bytes"
+                );
+                Operation::Record(LogRecord::Value(key, value.map(Bytes::copy_from_slice)))
+            }
+            Record::Blob(key, value) => {
+                let value = value.map(Bytes::copy_from_slice);
+                overlay.blobs.insert(key, (batch, value.clone()));
+                value.map_or(Operation::Record(LogRecord::Blob(key, None)), |value| Operation::Blob(key, value))
+            }
+            Record::LegacyOutboxImported => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Imported)),
             Record::Gap(gap) => {
                 overlay.gaps.push((batch, gap));
                 self.retained_gaps.insert(gap);
@@ -243,17 +296,16 @@ impl Storage for Writer {
                 Operation::Record(LogRecord::Permanent(PermanentRecord::Evidence(first, second)))
             }
             Record::Roster(bytes) => Operation::Record(LogRecord::Permanent(PermanentRecord::Roster(bytes.clone()))),
-            Record::Unsaved(reference, update) => Operation::Record(LogRecord::Unsaved(reference, update)),
+            Record::Unsaved(reference, update) => {
+                Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Unsaved(reference, update)))
+            }
             Record::SavedKey(key) => {
-                let older = overlay.saved_keys.entry((key.key_hash, key.is_from_client)).or_insert((batch, key));
-                if key.supersedes(&older.1) {
-                    *older = (batch, key);
-                }
+                overlay.saved_keys.insert((key.key_hash, key.is_from_client), (batch, key));
                 Operation::Record(LogRecord::SavedKey(key))
             }
-            Record::SavedTip(tip) => Operation::Record(LogRecord::SavedTip(tip)),
-            Record::Outdated(updates) => Operation::Record(LogRecord::Outdated(updates)),
-            Record::Incarnation(seq) => Operation::Record(LogRecord::Incarnation(seq)),
+            Record::SavedTip(tip) => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::SavedTip(tip))),
+            Record::Outdated(updates) => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Outdated(updates))),
+            Record::Incarnation(seq) => Operation::Record(LogRecord::LegacyOutbox(OutboxRecord::Incarnation(seq))),
         };
         self.operations.push_back(operation);
     }
@@ -277,45 +329,62 @@ impl Storage for Writer {
 
     fn read_message(&mut self, reference: MessageRef) -> Option<Message> {
         self.evict_durable_batches();
+        if let Some(carrier) = self.find_pending_carrier(reference) {
+            return self.read_message(carrier).map(|message| message.to_original());
+        }
         let message = self.find_pending_message(reference).unwrap_or_else(|| {
             self.run_read(|shared| shared.read_open_message(reference)).or_else(|| self.restore_from_mirror(reference))
         });
-        message.or_else(|| {
-            self.run_read(|shared| {
-                let found = shared.find_delivery(Key::Slot(reference.slot))?;
-                Ok(shared.read_delivered_message(found, Some(reference.id))?.into_message())
-            })
-        })
+        message.or_else(|| self.run_read(|shared| Ok(shared.read_retained_message(reference)?.into_message())))
+    }
+
+    fn read_blob(&mut self, key: EntryKey) -> Option<Bytes> {
+        self.evict_durable_batches();
+        let pending = self.overlay.blobs.get(&key).map(|(_, value)| value.clone());
+        pending.unwrap_or_else(|| self.run_read(|shared| shared.read_blob(key)))
+    }
+
+    fn find_update(&mut self, id: MessageId) -> Option<MessageRef> {
+        self.evict_durable_batches();
+        let pending = self.overlay.records.get(&id).map(|(_, delivery)| delivery.clone());
+        Some(pending.or_else(|| self.find_delivery(Key::Id(id)))?.get_origin())
+    }
+
+    fn get_key_horizon_micros(&mut self) -> u64 {
+        self.shared.state.read().get_key_horizon_micros()
     }
 
     fn may_become_readable(&mut self, reference: MessageRef) -> bool {
-        let found = self.run_read(|shared| shared.find_delivery(Key::Id(reference.id)));
+        let found = self.run_read(|shared| shared.find_delivery(Key::Slot(reference.slot)));
         found.is_some_and(|(_, delivery)| !self.shared.is_abandoned(reference, delivery.location))
     }
 
     fn get_delivered_id(&mut self, slot: Slot) -> Option<MessageId> {
         self.evict_durable_batches();
-        Some(self.find_pending_delivery(slot).or_else(|| self.find_reference(Key::Slot(slot)))?.id)
+        Some(self.find_pending_delivery(slot).or_else(|| Some(self.find_delivery(Key::Slot(slot))?.reference))?.id)
     }
 
     fn find_by_key(&mut self, sender: MemberId, key_hash: KeyHash) -> Option<MessageRef> {
         self.evict_durable_batches();
-        let durable = self.find_reference(Key::Idempotency(sender, key_hash));
+        let durable = self.find_delivery(Key::Idempotency(sender, key_hash)).map(|delivery| delivery.get_origin());
         durable.or_else(|| self.find_pending_key(sender, key_hash))
     }
 
     fn find_duplicate_of(&mut self, alias: MessageRef) -> Option<MessageId> {
         self.evict_durable_batches();
-        self.try_find_duplicate_of(alias)
-            .unwrap_or_else(|NotInMemory| self.run_read(|shared| shared.find_duplicate_of(alias)))
+        let found = self.try_find_duplicate_of(alias).unwrap_or_else(|NotInMemory| {
+            self.run_read(|shared| {
+                Ok(get_duplicate_of(alias, shared.find_message(alias, |key| shared.find_delivery(key))?))
+            })
+        });
+        Some(found?.id)
     }
 
-    fn find_saved_key(&mut self, key_hash: KeyHash, may_be_retained: bool) -> Option<SavedKey> {
+    fn find_saved_key(&mut self, key_hash: KeyHash, _may_be_retained: bool) -> Option<SavedKey> {
         self.evict_durable_batches();
-        let durable = self.run_read(|shared| find_saved_key(shared, key_hash, may_be_retained));
+        let durable = self.run_read(|shared| find_saved_key(shared, key_hash));
         let pending = [false, true].map(|is_from_client| self.overlay.saved_keys.get(&(key_hash, is_from_client)));
-        let keys = durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key));
-        select_key(keys, self.shared.state.read().max_age_micros)
+        select_key(durable.into_iter().chain(pending.into_iter().flatten().map(|&(_, key)| key)))
     }
 
     fn predates_saved_keys(&mut self, slot: Slot) -> bool {
@@ -326,15 +395,6 @@ impl Storage for Writer {
         self.shared.state.read().max_age_micros
     }
 
-    fn count_free_keys(&mut self) -> u64 {
-        self.evict_durable_batches();
-        let state = self.shared.state.read();
-        let file_count: u64 = state.log.updates.key_files.iter().map(|file| file.entry_count).sum();
-        state
-            .max_key_count
-            .saturating_sub(file_count + (state.active_keys.len() + self.overlay.saved_keys.len()) as u64)
-    }
-
     fn try_look_up(&mut self, lookup: Lookup) -> Result<Found, NotInMemory> {
         self.evict_durable_batches();
         Ok(match lookup {
@@ -342,13 +402,12 @@ impl Storage for Writer {
             Lookup::Key(sender, key_hash, first_position) => {
                 let durable = self.shared.try_find_delivery(Key::Idempotency(sender, key_hash), first_position)?;
                 durable
-                    .map(|(_, delivery)| delivery.reference)
+                    .map(|(_, delivery)| delivery.get_origin())
                     .or_else(|| self.find_pending_key(sender, key_hash))
                     .into()
             }
-            Lookup::DuplicateOf(alias) => {
-                self.try_find_duplicate_of(alias)?.map(|id| MessageRef { id, ..alias }).into()
-            }
+            Lookup::DuplicateOf(alias) => self.try_find_duplicate_of(alias)?.into(),
+            Lookup::Update(origin) => self.try_find_record(origin)?.into(),
             Lookup::Message(reference) => self.try_read_message(reference)?.into(),
             Lookup::Delivery(slot) => {
                 self.try_find_by_slot(slot)?.map_or(Ok(None), |reference| self.try_read_message(reference))?.into()
@@ -389,22 +448,18 @@ impl Storage for Writer {
         self.list_pending_gaps(slot).map(|gap| gap.last.index() + 1).fold(durable_floor, u32::max)
     }
 
-    fn find_pruned_copy(&mut self, slot: Slot, end: Slot) -> Option<(MessageId, bool)> {
-        let log = &self.shared.state.read().log;
-        log.updates.pruned_copies.find_copy(&log.pruned_updates, slot, end)
+    // These four go with the old publisher, which is their last caller.
+    fn count_free_keys(&mut self) -> u64 {
+        u64::MAX
     }
-
-    fn get_pruned_tip(&mut self, sender: MemberId) -> Option<UpdateDigest> {
-        self.shared.state.read().log.extension.pruned_tips.get(&sender).copied()
+    fn find_pruned_copy(&mut self, _: Slot, _: Slot) -> Option<(MessageId, bool)> {
+        None
     }
-
-    fn list_pruned_uses(&mut self, slot: Slot, key_hash: KeyHash, timestamp_micros: u64) -> Vec<(MessageRef, KeyHash)> {
-        self.shared.state.read().log.pruned_updates.list_candidates(slot, key_hash, timestamp_micros)
+    fn get_pruned_tip(&mut self, _: MemberId) -> Option<UpdateDigest> {
+        None
     }
-
-    fn find_unreadable_original(&mut self, header: &Header) -> Option<MessageRef> {
-        let state = self.shared.state.read();
-        state.log.pruned_updates.find_unreadable_original(&state.log.frontier, header, state.max_age_micros)
+    fn list_pruned_uses(&mut self, _: Slot, _: KeyHash, _: u64) -> Vec<(MessageRef, KeyHash)> {
+        vec![]
     }
 
     fn mark_unrepairable(&mut self, reference: MessageRef) {

@@ -35,7 +35,7 @@ pub fn generate_messages(mean_payload_size: usize) -> impl Iterator<Item = Resul
             content_type: get_content_type(index).into(),
             key_hash: KeyHash(rng.random()),
             payload: vec![rng.random(); rng.random_range(0..=2 * mean_payload_size)].into(),
-            request_digest: None,
+            ..Content::default()
         };
         let sender = if index % QUIET_INTERVAL == 1 { QUIET_SENDER } else { usual_sender };
         let message = signer.sign_next(sender, index as u64 * MICROS_PER_MESSAGE, content)?;

@@ -236,6 +236,11 @@ impl FileSystem for DiskFileSystem {
         })
     }
 
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()> {
         self.use_file(file, false, |handle| handle.set_len(size))
     }

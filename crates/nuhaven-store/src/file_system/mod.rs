@@ -38,6 +38,9 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Creates or extends `file`, so that it occupies `size` bytes of the disk.
     fn allocate_file(&self, file: FileId, size: u64) -> io::Result<()>;
 
+    /// Returns the bytes that this process can still write to the disk.
+    fn get_available_bytes(&self) -> io::Result<u64>;
+
     /// Makes later reads return what is on the disk. After a failed sync, Linux keeps the unwritten pages in its cache.
     fn evict_cached_pages(&self, _file: FileId) -> io::Result<()> {
         Ok(())

@@ -11,10 +11,11 @@ use nuhaven_proto::types::{MessageRef, Votes};
 use super::Flusher;
 use crate::StoreError;
 use crate::block::{BlockFile, compute_block_size};
+use crate::entry::StoredDelivery;
 use crate::file_system::sectors::{MAX_SECTOR_SIZE, create_filler};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
 use crate::record::{
-    CompactVote, Location, LogRecord, StoredDelivery, StoredMessage, compute_checksums, encode_metadata,
+    CompactVote, Location, LogRecord, StoredMessage, compute_checksums, compute_part_checksums, encode_metadata,
     encode_records, to_mirror_reference,
 };
 use crate::state::State;
@@ -145,8 +146,13 @@ impl Flusher {
                     plan.opened_bytes += message.bytes().len() as i64;
                     message.bytes().len() as u64
                 }
+                Operation::Blob(_, value) => {
+                    plan.opened_bytes += value.len() as i64;
+                    value.len() as u64
+                }
+                Operation::Record(LogRecord::Value(_, Some(value))) => 2 * value.len() as u64,
                 Operation::Relocation(_, location, _) => location.get_size(true),
-                Operation::Record(LogRecord::Delivery(delivery, _, terms)) => {
+                Operation::Record(LogRecord::Delivery(delivery, .., terms)) => {
                     let location = state.log.open_versions.get_location(delivery.reference);
                     plan.opened_bytes -= delivery.location.get_size(true) as i64;
                     let copied = location.filter(|location| self.is_copied_at_delivery(&state, *location));
@@ -191,7 +197,8 @@ impl Flusher {
         }
         drop(state);
 
-        let changes_outbox = builder.records.iter().any(|record| matches!(record, LogRecord::Unsaved(..)));
+        let changes_values =
+            builder.records.iter().any(|record| matches!(record, LogRecord::Value(..) | LogRecord::Blob(..)));
         // Compact votes refer to the state before this sync, so they are its first record.
         let votes = (!builder.votes.is_empty()).then(|| LogRecord::CompactVotes(builder.votes.split_off(0).into()));
         let records = encode_records(votes.iter().chain(&builder.records));
@@ -209,8 +216,8 @@ impl Flusher {
             builder.locations.clear();
             self.spare_builder = builder;
         }
-        // No peer can supply the state of an unsaved update, so its block must never be discarded as torn.
-        if changes_outbox { self.confirm_last_block() } else { Ok(()) }
+        // No peer can supply a value or a blob, so its block must never be discarded as torn.
+        if changes_values { self.confirm_last_block() } else { Ok(()) }
     }
 
     /// Moves the tail from the journal to the active segment.
@@ -275,6 +282,12 @@ impl Flusher {
             Operation::Relocation(reference, location, message) => {
                 let location = builder.push_open_message(state, reference, location, message);
                 builder.records.push(LogRecord::Message(reference, location));
+            }
+            Operation::Blob(key, value) => {
+                let checksums = Bytes::copy_from_slice(&compute_part_checksums(&value, 0));
+                let mut location = Location::for_blob(&value);
+                location.offset = builder.push_stored_message([checksums, value]);
+                builder.records.push(LogRecord::Blob(key, Some(location)));
             }
             Operation::Repair(message) => builder.repairs.push(message),
             Operation::Record(LogRecord::Votes(reference, votes)) => builder.push_votes(state, reference, votes),

@@ -26,7 +26,7 @@ pub struct Clock {
 impl Clock {
     /// Returns a record of the clock if it has advanced. The caller must write it.
     pub fn take_unwritten(&mut self, state: &State) -> Option<LogRecord> {
-        let micros = state.log.extension.clock_micros;
+        let micros = state.log.clock_micros;
         (std::mem::replace(&mut self.written_micros, micros) != micros).then_some(LogRecord::Clock(micros))
     }
 }
@@ -42,7 +42,7 @@ impl Flusher {
 
     pub(super) fn write_clock_if_due(&mut self) -> Result<(), StoreError> {
         let state = self.shared.state.read();
-        let micros = state.log.extension.clock_micros;
+        let micros = state.log.clock_micros;
         let has_entries = !state.positions().is_empty();
         drop(state);
         let write_interval = MIN_WRITE_INTERVAL.max(self.config.max_age / WRITES_PER_MAX_AGE);
@@ -51,7 +51,7 @@ impl Flusher {
     }
 
     pub(super) fn write_clock(&mut self) -> Result<(), StoreError> {
-        self.clock.written_micros = self.shared.state.read().log.extension.clock_micros;
+        self.clock.written_micros = self.shared.state.read().log.clock_micros;
         self.sync_operations([Operation::Record(LogRecord::Clock(self.clock.written_micros))])
     }
 }

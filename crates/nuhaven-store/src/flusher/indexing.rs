@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::{Flusher, Step};
+use crate::entry::StoredEntry;
 use crate::index::recent::RECENT_SEGMENT_COUNT;
 use crate::index::run::{MERGE_FILE, Merge, Run, RunWriter};
 use crate::index::{MemoryIndex, postings::Postings, table, terms::list_header_terms};
-use crate::record::StoredEntry;
 use crate::shared::Loaded;
 use crate::state::Segment;
 use crate::{FileId, StoreError};
@@ -18,7 +18,7 @@ const MERGE_STEP_ITEM_COUNT: u64 = 128 * 1024;
 /// A step for this many new entries keeps up with three items per entry that are each merged six times.
 const ENTRIES_PER_MERGE_STEP: u64 = MERGE_STEP_ITEM_COUNT / 18;
 /// Each entry may take one read, for which the next sync waits.
-pub(super) const POSTINGS_STEP_ENTRY_COUNT: u64 = 28;
+const POSTINGS_STEP_ENTRY_COUNT: u64 = 28;
 
 impl Flusher {
     pub(super) fn write_table(
@@ -26,7 +26,7 @@ impl Flusher {
         segment: &Segment,
         entries: impl IntoIterator<Item = StoredEntry>,
     ) -> Result<(), StoreError> {
-        let size = table::write_table(&*self.shared.file_system, self.shared.get_table(segment), entries)?;
+        let size = table::write_table(&*self.shared.file_system, self.shared.get_table(segment), segment, entries)?;
         self.count_written_bytes(size);
         Ok(())
     }
@@ -112,7 +112,7 @@ impl Flusher {
         drop(state);
         // The step is repeated until the scrub or a lookup has had a damaged table rebuilt.
         let table = self.shared.get_table(&segment);
-        if let Ok(entries) = table::read_entries(&*self.shared.file_system, table, 0..segment.entry_count) {
+        if let Ok(entries) = table::read_entries(&*self.shared.file_system, table, &segment, 0..segment.entry_count) {
             let filter = &mut self.shared.state.write().recent_indexes.key_filter;
             filter.insert_entries(self.shared.salt, segment.first_position, entries);
         }
@@ -143,7 +143,12 @@ impl Flusher {
         let segment =
             self.shared.state.read().indexed_segments().copied().find(|segment| FileId::Table(segment.offset) == file);
         let Some(segment) = segment else { return Ok(false) };
-        match table::read_entries(&*self.shared.file_system, self.shared.get_table(&segment), 0..segment.entry_count) {
+        match table::read_entries(
+            &*self.shared.file_system,
+            self.shared.get_table(&segment),
+            &segment,
+            0..segment.entry_count,
+        ) {
             Err(error @ StoreError::Unreadable { .. }) => Err(error),
             result => Ok(result.is_ok()),
         }

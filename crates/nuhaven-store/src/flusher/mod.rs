@@ -4,13 +4,14 @@ mod append;
 mod clock;
 mod indexing;
 mod key_files;
-mod pruning_scan;
 mod relocation;
 mod retention;
 mod scrub;
 mod segments;
+mod space;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::io::ErrorKind;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
@@ -21,13 +22,17 @@ use crate::index::{postings::Postings, run::Merge};
 use crate::shared::Shared;
 use crate::state::Segment;
 use crate::writer::{Operation, RETAINED_CAPACITY};
-use crate::{Config, FileId, StoreError};
+use crate::{Config, FileId, Follower, Reader, StoreError};
 
 const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// A message leaves the cache after one to two times this long.
 const CACHE_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_mins(1);
 const MIN_SEGMENT_COUNT: u64 = 16;
+/// The entries of a catch-up count as unread for this long after a start, in which the shipped clients reconnect.
+const RECONNECTION_TIME: Duration = Duration::from_secs(5);
+/// The open versions in a checkpoint may take the segment size divided by this.
+const CHECKPOINT_DIVISOR: u64 = 8;
 
 /// Work that reads files, and that no sync has to wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,7 +40,6 @@ enum Step {
     IndexRebuild(FileId),
     PostingsBuild,
     KeyMerge,
-    PruningScan,
     Pruning,
     Repair(MessageRef),
     MetadataRepair(FileId, u64),
@@ -66,7 +70,6 @@ pub struct Flusher {
     clock: clock::Clock,
     snapshot_writer: Option<segments::SnapshotWriter>,
     postings_build: Option<(Segment, Postings)>,
-    pruning_scan: pruning_scan::PruningScan,
     relocation: Option<relocation::Relocation>,
     /// The pruned files before this log offset were found to be worth keeping, or unreadable.
     min_deletion_offset: u64,
@@ -83,8 +86,8 @@ pub struct Flusher {
     last_maintenance: Option<Duration>,
     /// The time of the last cache eviction, and the log's end offset at that time.
     last_eviction: (Duration, u64),
-    open_peak: retention::OpenPeak,
-    burst_pin: retention::BurstPin,
+    /// Stands in for the clients that have not yet reconnected after the start, until the given time.
+    start_follower: Option<(Duration, Follower)>,
     /// The steps in which a read has failed since the last maintenance pass.
     postponed_steps: BTreeSet<Step>,
 }
@@ -92,8 +95,11 @@ pub struct Flusher {
 impl Flusher {
     pub(crate) fn new(shared: Arc<Shared>, mut config: Config) -> Result<Self, StoreError> {
         config.segment_size = config.segment_size.min(config.max_bytes / MIN_SEGMENT_COUNT);
+        config.min_snapshot_change_count = config
+            .min_snapshot_change_count
+            .min(config.max_bytes / MIN_SEGMENT_COUNT / CHECKPOINT_DIVISOR / append::RECORD_SIZE);
         let state = shared.state.read();
-        let written_micros = state.log.extension.clock_micros;
+        let written_micros = state.log.clock_micros;
         let may_pass_as_torn = state.tail.journal_offset == 0 && state.active_segment().size > state.checkpoint_size;
         drop(state);
         let mut flusher = Self {
@@ -106,7 +112,6 @@ impl Flusher {
             clock: clock::Clock { written_micros, advanced_at: None },
             snapshot_writer: None,
             postings_build: None,
-            pruning_scan: pruning_scan::PruningScan::default(),
             relocation: None,
             min_deletion_offset: 0,
             last_retry: Duration::ZERO,
@@ -119,21 +124,31 @@ impl Flusher {
             scrub: scrub::Scrub::default(),
             last_maintenance: None,
             last_eviction: (Duration::ZERO, 0),
-            open_peak: retention::OpenPeak::default(),
-            burst_pin: retention::BurstPin::default(),
+            start_follower: None,
             postponed_steps: BTreeSet::new(),
         };
-        // A lowered limit takes effect before any index is rebuilt, because the disk may be full.
-        flusher.apply_lowered_limit()?;
-        if flusher.shared.state.read().format_version < FORMAT_VERSION {
-            flusher.close_segment()?;
+        match flusher.run_unless_failed(Self::prepare_files) {
+            Err(StoreError::Io(error)) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                tracing::error!(%error, "the disk is full; the log serves reads and accepts no write");
+                flusher.shared.state.write().add_missing_runs();
+            }
+            result => result?,
         }
-        flusher.is_starting = false;
-        flusher.build_missing_indexes()?;
         flusher.load_recent_indexes();
-        flusher.update_key_limits();
-        flusher.extend_reserve(0)?;
         Ok(flusher)
+    }
+
+    /// Applies the limits, continues in the present format, and writes the missing indexes.
+    fn prepare_files(&mut self) -> Result<(), StoreError> {
+        self.shared.state.write().max_age_micros = self.get_max_age_micros();
+        // A lowered limit takes effect before any index is rebuilt, because the disk may be full.
+        self.apply_lowered_limit()?;
+        if self.shared.state.read().format_version < FORMAT_VERSION {
+            self.close_segment()?;
+        }
+        self.is_starting = false;
+        self.build_missing_indexes()?;
+        self.extend_reserve(0)
     }
 
     /// Blocks until a batch is committed or `timeout` passes, unless [`Self::run_maintenance`] has unfinished work.
@@ -142,10 +157,7 @@ impl Flusher {
         let shared = self.shared.clone();
         let is_working = shared.failure.get().is_none();
         let has_batch = |last_batch| is_working && last_batch > shared.durable_batch.load(Ordering::Relaxed);
-        let has_steps = self.snapshot_writer.is_some()
-            || self.postings_build.is_some()
-            || self.relocation.is_some()
-            || self.has_pruning_scan_step();
+        let has_steps = self.snapshot_writer.is_some() || self.postings_build.is_some() || self.relocation.is_some();
         let mut queue = shared.queue.lock();
         if !(is_working && has_steps) {
             shared.queue_changed.wait_while_for(
@@ -173,13 +185,12 @@ impl Flusher {
             let mut operations =
                 std::mem::replace(&mut queue.operations, std::mem::take(&mut flusher.spare_operations));
             drop(queue);
-            flusher.pin_next_flush();
             // A flush that spans two segments is one step.
             let mut min_budget = retention::MIN_RELOCATION_BUDGET;
             while !operations.is_empty() {
                 flusher.close_full_segment()?;
                 let (mut plan, free_space) = (flusher.plan_sync(&operations), flusher.get_free_space());
-                flusher.enforce_max_bytes(plan.size, std::mem::take(&mut min_budget))?;
+                flusher.enforce_max_bytes(plan, std::mem::take(&mut min_budget))?;
                 if flusher.get_free_space() != free_space {
                     flusher.close_full_segment()?;
                     plan = flusher.plan_sync(&operations);
@@ -206,8 +217,7 @@ impl Flusher {
             flusher.close_full_segment()?;
             flusher.advance_snapshot()?;
             flusher.try_run_step(Step::PostingsBuild, Self::advance_postings_build)?;
-            flusher.try_run_step(Step::KeyMerge, Self::maintain_key_files)?;
-            flusher.run_pruning_step()?;
+            flusher.try_run_step(Step::KeyMerge, Self::advance_key_merge)?;
             if flusher.relocation.is_some() {
                 flusher.delete_pruned_files()?;
             }
@@ -216,30 +226,28 @@ impl Flusher {
             if elapsed < MIN_MAINTENANCE_INTERVAL {
                 return Ok(());
             }
-            flusher.last_maintenance = Some(now.monotonic);
+            if flusher.last_maintenance.replace(now.monotonic).is_none() {
+                let reader = Reader::new(flusher.shared.clone());
+                let follower = reader.register_follower(reader.get_end_cursor());
+                flusher.start_follower = Some((now.monotonic + RECONNECTION_TIME, follower));
+            }
+            flusher.start_follower.take_if(|(end_time, _)| now.monotonic >= *end_time);
             if std::mem::take(&mut flusher.postponed_steps).contains(&Step::PostingsBuild) {
                 flusher.select_postings_build();
             }
             flusher.release_memory(now.monotonic);
-            flusher.open_peak.advance_time(now.monotonic);
             if now.monotonic >= flusher.last_retry + RETRY_INTERVAL {
                 (flusher.last_retry, flusher.min_deletion_offset, flusher.has_failed_allocation) =
                     (now.monotonic, 0, false);
             }
             flusher.advance_clock(now);
             flusher.write_clock_if_due()?;
-            flusher.update_key_limits();
             flusher.enforce_max_age()?;
-            flusher.enforce_max_bytes(0, retention::MIN_RELOCATION_BUDGET)?;
-            // Pruning by size cannot wait for the scan, so that starts early.
-            if flusher.is_over_limit(flusher.config.segment_size) {
-                flusher.advance_pruning_scan()?;
-            }
+            flusher.enforce_max_bytes(append::SyncPlan::default(), retention::MIN_RELOCATION_BUDGET)?;
             let durable_batch = flusher.shared.durable_batch.load(Ordering::Relaxed);
             if std::mem::replace(&mut flusher.maintained_batch, durable_batch) == durable_batch {
                 flusher.confirm_last_block()?;
             }
-            flusher.burst_pin.count_maintenance_pass();
             flusher.advance_merge()?;
             flusher.extend_key_filter();
             flusher.advance_scrub(elapsed)

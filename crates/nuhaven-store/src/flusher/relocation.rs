@@ -88,7 +88,7 @@ impl Flusher {
         state.log.open_versions.messages().for_each(|(_, location)| {
             let index = candidates.partition_point(|segment| segment.end_offset() <= location.offset);
             if candidates.get(index).is_some_and(|segment| segment.offset <= location.offset) {
-                open_sizes[index] += location.get_size(true);
+                open_sizes[index] += self.estimate_copy_size(&state, 1, location.get_size(true));
             }
         });
         let (&segment, _) = (candidates.into_iter().zip(open_sizes))

@@ -91,7 +91,8 @@ impl Flusher {
     fn repair_message(&self, message: &Message, changed_files: &mut BTreeSet<FileId>) -> Result<(), StoreError> {
         let reference = message.header().reference();
         // An intact copy is left alone: with another signature, a torn overwrite would damage it.
-        if let Some((_, delivery)) = self.shared.find_delivery(Key::Id(reference.id))?
+        if let Some((_, delivery)) = self.shared.find_delivery(Key::Slot(reference.slot))?
+            && delivery.reference == reference
             && self.shared.load_messages(&[(reference, delivery.location)], true)[0].is_none()
             && let Some(segment) = self.shared.state.read().find_segment(delivery.location.offset)
         {

@@ -7,7 +7,6 @@ use crate::block::{BlockFile, FORMAT_VERSION};
 use crate::checkpoint::{Snapshot, write_checkpoint};
 use crate::file_system::sectors::{create_filler, read_patched_range, remove_block_file};
 use crate::index::{INDEX_BYTES_PER_ENTRY, MAX_SEGMENT_ENTRY_COUNT};
-use crate::pruned_updates::{MAX_ENCODED_ENTRY_SIZE, PrunedUpdates};
 use crate::record::encode_metadata;
 use crate::version_map::BucketKey;
 use crate::{FileId, StoreError};
@@ -16,8 +15,6 @@ use crate::{FileId, StoreError};
 const SNAPSHOT_STEP_VERSION_COUNT: u64 = 4096;
 /// A snapshot is replaced once it is wrong for one in this many versions, which bounds the rewrites per change.
 const VERSIONS_PER_CHANGE: u64 = 8;
-/// The pruned updates in a checkpoint may take the segment size divided by this.
-const CHECKPOINT_UPDATES_DIVISOR: u64 = 64;
 
 pub struct SnapshotWriter {
     snapshot: Snapshot,
@@ -62,7 +59,7 @@ impl Flusher {
         }
         let key_file = self.write_key_file(&state)?;
         state.with_upgraded(|state| {
-            state.log.updates.key_files.extend(key_file);
+            state.log.key_files.extend(key_file);
             state.active_keys.clear();
         });
         let (mut run, mut postings_size) = (None, None);
@@ -73,7 +70,7 @@ impl Flusher {
         }
         let checkpoint_size = write_checkpoint(file_system, FileId::Segment(segment.end_offset()), salt, &state.log)?;
         self.count_written_bytes(checkpoint_size);
-        if state.required_snapshot != state.log.extension.snapshot {
+        if state.required_snapshot != state.log.snapshot {
             remove_block_file(file_system, state.required_snapshot.file())?;
         }
         state.with_upgraded(|state| {
@@ -104,7 +101,7 @@ impl Flusher {
     pub(super) fn start_snapshot(&mut self) {
         if self.snapshot_writer.is_none() {
             let log = &mut self.shared.state.write().log;
-            let snapshot = Snapshot { number: log.extension.snapshot.number.wrapping_add(1), ..Snapshot::default() };
+            let snapshot = Snapshot { number: log.snapshot.number.wrapping_add(1), ..Snapshot::default() };
             let unwritten_buckets = log.open_versions.start_snapshot(snapshot);
             self.snapshot_writer = Some(SnapshotWriter { snapshot, unwritten_buckets });
         }
@@ -124,54 +121,32 @@ impl Flusher {
         {
             self.shared.state.write().log.open_versions.save_bucket(snapshot, key, &mut versions);
         }
-        // They must not change between this block and the completion of the snapshot.
-        let is_last_block = unwritten_buckets.is_empty();
-        let updates =
-            if is_last_block { self.shared.state.read().log.pruned_updates.list_entries() } else { Vec::new() };
-        if !versions.is_empty() || !updates.is_empty() {
+        if !versions.is_empty() {
             let (target, offset) = (BlockFile::from(snapshot.file()), snapshot.size);
-            snapshot.size = target.write_block(
-                file_system,
-                offset,
-                self.shared.salt,
-                encode_metadata(&(&versions, updates)),
-                [],
-            )?;
+            snapshot.size =
+                target.write_block(file_system, offset, self.shared.salt, encode_metadata(&versions), [])?;
             snapshot.version_count += versions.len() as u64;
             self.count_written_bytes(snapshot.size - offset);
         }
-        if !is_last_block {
+        if !unwritten_buckets.is_empty() {
             self.snapshot_writer = Some(SnapshotWriter { snapshot, unwritten_buckets });
             return Ok(());
         }
-        let mut state = self.shared.state.write();
-        state.log.pruned_updates.clear_changes();
-        let previous = std::mem::replace(&mut state.log.extension.snapshot, snapshot);
-        drop(state);
+        let previous = std::mem::replace(&mut self.shared.state.write().log.snapshot, snapshot);
         if previous != self.shared.state.read().required_snapshot {
             file_system.remove_file(previous.file())?;
         }
         Ok(file_system.sync_directory()?)
     }
 
-    pub(super) fn get_max_checkpoint_update_count(&self) -> u64 {
-        self.config.segment_size / CHECKPOINT_UPDATES_DIVISOR / MAX_ENCODED_ENTRY_SIZE
-    }
-
-    pub(super) fn has_outdated_pruned_updates(&self, updates: &PrunedUpdates) -> bool {
-        updates.count_changes()
-            > self.get_max_checkpoint_update_count().max(updates.count_entries() / VERSIONS_PER_CHANGE)
-    }
-
     fn is_snapshot_outdated(&self) -> bool {
         let log = &self.shared.state.read().log;
-        let (snapshot, version_count) = (log.extension.snapshot, log.open_versions.totals().version_count);
+        let (snapshot, version_count) = (log.snapshot, log.open_versions.totals().version_count);
         let unsaved_count = log.open_versions.count_unsaved(snapshot);
         let obsolete_count = snapshot.version_count.saturating_sub(version_count - unsaved_count);
         let min_count = self.config.min_snapshot_change_count;
         // An obsolete version costs only space and start-up time, so more of them are tolerated.
         unsaved_count > min_count.max(version_count / VERSIONS_PER_CHANGE)
             || obsolete_count > min_count.max(version_count)
-            || self.has_outdated_pruned_updates(&log.pruned_updates)
     }
 }

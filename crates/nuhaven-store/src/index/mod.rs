@@ -21,7 +21,8 @@ use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Slot};
 use siphasher::sip::SipHasher13;
 
 use self::{item_table::ItemTable, word_filter::WordFilter};
-use crate::record::{Location, StoredDelivery, StoredEntry};
+use crate::entry::{StoredDelivery, StoredEntry};
+use crate::record::Location;
 
 /// Bounds a [`MemoryIndex`] at about 4 MB. An entry's index must fit in [`INDEX_MASK`].
 pub const MAX_SEGMENT_ENTRY_COUNT: u64 = 32_768;
@@ -39,7 +40,10 @@ const MAX_PENDING_ITEM_COUNT: usize = 96;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Key {
     Slot(Slot),
+    /// The id of a record's original.
     Id(MessageId),
+    /// The slot of an original that a carrier has recorded.
+    Carried(Slot),
     Idempotency(MemberId, KeyHash),
 }
 
@@ -61,6 +65,10 @@ impl Key {
                 unused.put_u64_le(slot.seq.0);
                 unused.put_u16_le(slot.sender.0);
             }
+            Self::Carried(slot) => {
+                unused.put_u64_le(slot.seq.0);
+                unused.put_u32_le(slot.sender.0.into());
+            }
             Self::Id(id) => unused.put_slice(&id.0),
             Self::Idempotency(sender, key_hash) => {
                 unused.put_slice(&key_hash.0);
@@ -71,21 +79,21 @@ impl Key {
         SipHasher13::new_with_keys(salt, 0).hash(&bytes[..size]) & !INDEX_MASK
     }
 
-    fn list_keys(
-        StoredDelivery { reference, key_hash, notes, .. }: &StoredDelivery,
-    ) -> impl Iterator<Item = Self> + use<> {
-        let MessageRef { slot, id } = *reference;
-        let secondary_key = notes.get_secondary_key(slot).map(|key_hash| Self::Idempotency(slot.sender, key_hash));
-        [Self::Slot(slot), Self::Id(id), Self::Idempotency(slot.sender, *key_hash)].into_iter().chain(secondary_key)
+    fn list_keys(delivery: &StoredDelivery) -> impl Iterator<Item = Self> + use<> {
+        let (slot, record) = (delivery.reference.slot, delivery.get_record());
+        let carried = record.filter(|_| delivery.carried.is_some()).map(|record| Self::Carried(record.slot));
+        let unique_keys = [Some(Self::Slot(slot)), record.map(|record| Self::Id(record.id)), carried];
+        let key_hashes = delivery.list_key_hashes().map(move |key_hash| Self::Idempotency(slot.sender, key_hash));
+        unique_keys.into_iter().flatten().chain(key_hashes)
     }
 }
 
-/// A [`StoredEntry`] in 88 bytes instead of 136.
+/// A [`StoredEntry`] in under half of its size.
 enum CompactEntry {
-    /// A delivery whose only note is `delivered_at_micros`.
+    /// A delivery of an original whose only note is `delivered_at_micros`.
     Delivery {
         reference: MessageRef,
-        key_hash: KeyHash,
+        key_hash: Option<KeyHash>,
         location: Location,
         delivered_at_micros: u64,
     },
@@ -97,12 +105,14 @@ impl CompactEntry {
         match entry {
             StoredEntry::Delivery(StoredDelivery {
                 reference,
+                carried: None,
                 key_hash,
                 location,
                 notes:
                     DeliveryNotes {
                         delivered_at_micros,
                         is_late: false,
+                        is_repeat: false,
                         duplicate_of: None,
                         unverified_links: 0,
                         content_key: None,
@@ -116,7 +126,7 @@ impl CompactEntry {
         match *self {
             Self::Delivery { reference, key_hash, location, delivered_at_micros } => {
                 let notes = DeliveryNotes { delivered_at_micros, ..DeliveryNotes::default() };
-                StoredEntry::Delivery(StoredDelivery { reference, key_hash, location, notes })
+                StoredEntry::Delivery(StoredDelivery { reference, carried: None, key_hash, location, notes })
             }
             Self::Other(ref entry) => StoredEntry::clone(entry),
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::INDEX_MASK;
 use super::page::{BODY_SIZE, PageFile, PageWriter};
 use super::terms::{Clause, Term, TermRange, iter_entry_terms};
-use crate::record::StoredEntry;
+use crate::entry::StoredEntry;
 use crate::{FileId, FileSystem, StoreError};
 
 const INDEX_BITS: u32 = INDEX_MASK.count_ones();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Key, MemoryIndex, word_filter::WordFilter};
-use crate::record::StoredEntry;
+use crate::entry::StoredEntry;
 use crate::state::Segment;
 
 /// With the active segment, this is 25 to 37 s of peak traffic.
@@ -106,14 +106,13 @@ mod tests {
     use nuhaven_proto::types::{KeyHash, MemberId};
 
     use super::*;
-    use crate::record::StoredDelivery;
+    use crate::entry::StoredDelivery;
 
     #[test]
     fn key_filter_covers_the_newest_positions_within_its_bound() {
         let mut filter = KeyFilter::default();
         for number in 0..6 {
-            let (reference, location, notes) = Default::default();
-            let delivery = StoredDelivery { reference, key_hash: KeyHash([number; 16]), location, notes };
+            let delivery = StoredDelivery { key_hash: Some(KeyHash([number; 16])), ..StoredDelivery::default() };
             filter.insert_entries(1, u64::from(number) * POSITIONS_PER_FILTER, [StoredEntry::Delivery(delivery)]);
         }
         let hashes = (0..7).map(|number| Key::Idempotency(MemberId(0), KeyHash([number; 16])).compute_hash(1));

@@ -10,8 +10,8 @@ use nuhaven_proto::types::MessageId;
 use smallvec::SmallVec;
 
 use crate::Filter;
+use crate::entry::StoredEntry;
 use crate::filter::{MediaType, iter_cited_ids};
-use crate::record::StoredEntry;
 
 const VALUE_BITS: u32 = 45;
 const MAX_VALUE: u64 = (1 << VALUE_BITS) - 1;
@@ -71,18 +71,13 @@ pub fn list_header_terms(header: Option<&Header>, notes: &DeliveryNotes) -> Head
     terms
 }
 
-/// Returns the header's timestamp, rounded down to a millisecond.
-pub fn find_timestamp_micros(terms: &[Term]) -> Option<u64> {
-    terms.iter().find(|&term| term >> VALUE_BITS == Kind::Time as u64).map(|term| (term & MAX_VALUE) * 1000)
-}
-
 /// Returns the terms that need no header.
 pub fn iter_entry_terms(entry: &StoredEntry) -> impl Iterator<Item = Term> + use<> {
     let rare_term = match entry {
         StoredEntry::Delivery(delivery) => delivery.notes.duplicate_of.map(|id| Kind::Alias.to_term(hash_id(id))),
-        StoredEntry::Gap(_) => Some(Kind::Gap.to_term(0)),
+        StoredEntry::Gap(_) | StoredEntry::UpdateGap(_) => Some(Kind::Gap.to_term(0)),
     };
-    std::iter::once(Kind::Sender.to_term(entry.last_slot().sender.0.into())).chain(rare_term)
+    entry.get_visible_slot().map(|slot| Kind::Sender.to_term(slot.sender.0.into())).into_iter().chain(rare_term)
 }
 
 /// A condition of a search: an entry must have a term in one of `ranges`, which are sorted and disjoint.

@@ -59,7 +59,14 @@ fn age_accumulates_across_restarts_of_an_idle_store() {
 
 fn create_key() -> SavedKey {
     let (key_hash, reference) = (create_key_hash(1), Default::default());
-    SavedKey { key_hash, reference, content_key: key_hash, is_from_client: true, timestamp_micros: Some(0) }
+    SavedKey {
+        key_hash,
+        reference,
+        content_key: key_hash,
+        is_from_client: true,
+        timestamp_micros: Some(0),
+        request_digest: None,
+    }
 }
 
 #[test]

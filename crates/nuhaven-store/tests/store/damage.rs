@@ -154,8 +154,8 @@ fn lost_metadata_is_an_error_and_changes_no_file() {
 #[test]
 fn a_later_format_version_is_refused() {
     let disk = MemoryFileSystem::default();
-    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x06".into(), vec![1; 100].into()]).unwrap();
-    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 6, .. })));
+    disk.write_chunks(FileId::Segment(0), 0, &["NUHL\x07".into(), vec![1; 100].into()]).unwrap();
+    assert!(matches!(TestStore::try_open(disk, create_config(1)), Err(StoreError::Version { actual: 7, .. })));
 }
 
 #[test]

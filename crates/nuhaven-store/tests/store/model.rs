@@ -72,6 +72,7 @@ fn run_schedule(seed: u64, min_snapshot_change_count: u64, coverage: &mut Covera
         max_age: Duration::from_mins(*[10, 100_000].choose(rng).unwrap()),
         scrub_bytes_per_second: 10_000,
         min_snapshot_change_count,
+        working_bytes: *[0, 100_000].choose(rng).unwrap(),
         nonce: 0,
     };
     let (mut durable, mut pending, mut now) = (Model::default(), Vec::<Event>::new(), Default::default());
@@ -117,7 +118,11 @@ fn run_process(
     pending: &mut Vec<Event>,
     rng: &mut ChaCha8Rng,
 ) -> Result<(), ()> {
-    let check_error = |error| assert!(matches!(error, StoreError::Io(_)), "{error}");
+    let check_error = |error| match error {
+        // The start has found a full disk.
+        StoreError::Failed(cause) => assert!(cause.contains("no storage space"), "{cause}"),
+        error => assert!(matches!(error, StoreError::Io(_)), "{error}"),
+    };
     let mut current = durable.clone();
     for _ in 0..rng.random_range(0..20) {
         for _ in 0..rng.random_range(0..20) {
@@ -205,6 +210,7 @@ impl Model {
                 let notes = DeliveryNotes {
                     delivered_at_micros: now_micros,
                     is_late: rng.random(),
+                    is_repeat: false,
                     duplicate_of,
                     unverified_links: rng.random(),
                     content_key: None,
@@ -305,8 +311,7 @@ impl Model {
             .filter(|(position, (slot, _))| *position < seen_count || Some(slot.chain()) != next_chain);
         let mut unseen =
             (seen_count..self.entries.len()).filter(|&position| Some(self.entries[position].0.chain()) == next_chain);
-        let is_alias = |position: usize| matches!(&self.entries[position].1, EntryBody::Delivery(delivery) if delivery.notes.duplicate_of.is_some());
-        let lacks_pruned_record = unseen.clone().any(|position| position < pruned_count && !is_alias(position));
+        let lacks_pruned_record = unseen.clone().any(|position| position < pruned_count);
         let expected = unseen.find(|&position| position >= pruned_count).unwrap_or(self.entries.len());
         match store.reader.find_resume_cursor(&seen.map(|(_, (slot, _))| *slot).collect::<Vec<_>>()) {
             Ok(cursor) => assert_eq!((cursor.position(), lacks_pruned_record), (expected as u64, false)),

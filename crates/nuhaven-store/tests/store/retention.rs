@@ -98,40 +98,6 @@ fn displaced_message_survives_the_delivery_of_its_slot_and_pruning_until_it_is_d
 }
 
 #[test]
-fn a_burst_beyond_max_bytes_is_readable_before_it_is_pruned() {
-    assert_burst_is_readable(|store| {
-        store.deliver_messages(&create_chain(1, 0..1, 0));
-        store.read_all_entries().unwrap()[0].cursor
-    });
-}
-
-#[test]
-fn a_burst_beyond_max_bytes_is_readable_by_a_follower_that_has_read_nothing() {
-    assert_burst_is_readable(|store| {
-        let cursor = store.reader.get_end_cursor();
-        store.reader.register_follower(cursor);
-        cursor
-    });
-}
-
-fn assert_burst_is_readable(connect_client: impl FnOnce(&mut TestStore) -> nuhaven_store::Cursor) {
-    let disk = MemoryFileSystem::default();
-    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes: MIN_MAX_BYTES, ..Config::new(1) }).unwrap();
-    let cursor = connect_client(&mut store);
-    for message in create_chain(0, 0..100, 3000) {
-        store.writer.append(Record::Message(&message));
-        store.writer.append(Record::Delivery(message.header(), &DeliveryNotes::default()));
-    }
-    store.commit_records(&[]);
-    store.deliver_messages(&create_chain(2, 0..1, 0));
-    store.advance_minutes(1).unwrap();
-    assert!(!store.reader.read_entries(cursor, ReadOptions::default()).unwrap().is_empty());
-
-    (0..4).for_each(|_| store.advance_minutes(1).unwrap());
-    assert!(disk.get_used_bytes() <= MIN_MAX_BYTES, "{:?}", disk.list_files());
-}
-
-#[test]
 fn max_age_counts_from_the_delivery() {
     let (disk, messages) = (MemoryFileSystem::default(), create_chain(0, 0..2, 20_000));
     let mut store =
@@ -237,21 +203,6 @@ fn lower_limit_frees_a_disk_that_a_burst_of_undelivered_messages_has_filled() {
 }
 
 #[test]
-fn pending_updates_under_a_third_of_the_limit_do_not_raise_it() {
-    let (disk, max_bytes) = (MemoryFileSystem::default().with_sector_size(4096), 16 << 20);
-    let mut store = TestStore::try_open(disk.clone(), Config { max_bytes, ..Config::new(1) }).unwrap();
-    store.deliver_messages(&create_chain(0, 0..1024, 16 << 10));
-    for message in create_chain(1, 0..320, 16 << 10) {
-        let unsaved = Record::Unsaved(
-            message.header().reference(),
-            Some(nuhaven_proto::storage::UnsavedUpdate { key_hash: create_key_hash(0), failure: None }),
-        );
-        store.commit_records(&[Record::Message(&message), Record::Mirror(&message), unsaved]);
-        assert!(disk.get_used_bytes() <= max_bytes, "{:?}", disk.list_files());
-    }
-}
-
-#[test]
 fn restart_serves_reads_at_whichever_write_the_disk_has_filled() {
     let config = Config { segment_size: 4096, ..Config::new(1) };
     let messages = create_chain(0, 0..100, 1000);
@@ -277,18 +228,23 @@ fn restart_serves_reads_at_whichever_write_the_disk_has_filled() {
 pub fn assert_start_on_full_disk(disk: &MemoryFileSystem, config: Config) {
     let control = TestStore::try_open(disk.take_snapshot(), config.clone()).expect("precondition: a start with space");
     disk.set_capacity(Some(disk.get_used_bytes()));
-    match TestStore::try_open(disk.clone(), config) {
-        Ok(store) => assert_eq!(store.read_all_entries().unwrap(), control.read_all_entries().unwrap()),
-        Err(StoreError::Io(error)) if error.kind() == std::io::ErrorKind::StorageFull => {
-            panic!("known issue N36: {error}")
-        }
-        Err(error) => panic!("the start fails for another reason: {error:?}"),
+    let mut store = TestStore::try_open(disk.clone(), config.clone()).unwrap();
+    let entries = store.read_all_entries().unwrap();
+    assert_eq!(entries, control.read_all_entries().unwrap());
+    for id in list_ids(&entries) {
+        assert_eq!(store.reader.read_by_id(id, true).unwrap(), control.reader.read_by_id(id, true).unwrap());
     }
+    assert!(matches!(store.flusher.flush_batches(), Err(StoreError::Failed(_))));
+
+    disk.set_capacity(None);
+    let mut store = TestStore::try_open(disk.clone(), config).unwrap();
+    store.deliver_messages(&create_chain(9, 0..1, 10));
+    assert_eq!(store.read_all_entries().unwrap()[..entries.len()], entries);
+    assert_eq!(verify(disk.clone()).unwrap().problems, []);
 }
 
 #[test]
-#[should_panic(expected = "known issue N36")]
-fn known_issue_n36_start_that_rebuilds_an_index_fails_on_a_full_disk() {
+fn start_that_must_rebuild_an_index_serves_reads_on_a_full_disk() {
     let (disk, config) = (MemoryFileSystem::default(), Config { segment_size: 4096, ..Config::new(1) });
     TestStore::try_open(disk.clone(), config.clone()).unwrap().deliver_messages(&create_chain(0, 0..20, 1000));
     let index_files = disk.list_files().unwrap().into_keys().filter(|file| file.is_index());

@@ -99,16 +99,11 @@ impl TestStore {
 
     /// With [`create_config`], a minute is enough for one whole pass of the scrub.
     pub fn advance_minutes(&mut self, minutes: u64) -> Result<(), StoreError> {
-        (0..minutes).try_for_each(|_| {
-            self.run_maintenance_pass()?;
-            // The disk thread does not wait between these steps.
-            while self.flusher.run_pruning_step()? {}
-            Ok(())
-        })
+        (0..minutes).try_for_each(|_| self.run_maintenance_pass())
     }
 
     /// Runs one step of each kind, a minute after the last pass.
-    pub fn run_maintenance_pass(&mut self) -> Result<(), StoreError> {
+    fn run_maintenance_pass(&mut self) -> Result<(), StoreError> {
         self.now.monotonic += Duration::from_mins(1);
         self.now.unix_micros += 60_000_000;
         self.flusher.run_maintenance(self.now)

@@ -171,7 +171,7 @@ fn delivery_keeps_the_format_version_of_its_segment() {
         store.deliver_messages(&create_chain(3, 0..1, 10));
         let ids = list_ids(&store.read_all_entries().unwrap());
         let versions = ids.last_chunk::<2>().unwrap().map(|id| store.reader.find_format_version(id).unwrap());
-        assert_eq!(versions, [Some(version), Some(5)]);
+        assert_eq!(versions, [Some(version), Some(6)]);
     }
 }
 
@@ -231,7 +231,8 @@ fn read_errors_during_the_upgrade_do_not_damage_an_archive_of_format_1() {
 }
 
 #[test]
-#[should_panic(expected = "known issue N36")]
-fn known_issue_n36_start_that_migrates_the_log_fails_on_a_full_disk() {
-    assert_start_on_full_disk(&load_fixture("format-4"), Config::new(2));
+fn start_that_must_migrate_the_log_serves_reads_on_a_full_disk() {
+    for version in 1..=5 {
+        assert_start_on_full_disk(&load_fixture(&format!("format-{version}")), Config::new(2));
+    }
 }

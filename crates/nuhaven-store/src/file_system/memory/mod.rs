@@ -255,6 +255,10 @@ impl FileSystem for MemoryFileSystem {
         )
     }
 
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(self.disk.lock().get_free_bytes())
+    }
+
     fn truncate_file(&self, file: FileId, size: u64) -> io::Result<()> {
         let mut disk = self.start_operation()?;
         let inode = disk.get_inode(file)?;
