@@ -5,7 +5,8 @@
 use std::ops::Range;
 
 use nuhaven_proto::engine::Protocol;
-use nuhaven_proto::types::{Class, MemberId, MessageRef, Votes};
+use nuhaven_proto::message::Draft;
+use nuhaven_proto::types::{Class, MemberId, MessageRef, Slot, Votes};
 use nuhaven_proto::wire::Frame;
 use nuhaven_store::{Config, DiskFileSystem};
 
@@ -35,17 +36,20 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
     let directory = tempfile::tempdir().unwrap();
     let (mut node, _) = Node::start_on(DiskFileSystem::open(directory.path()).unwrap(), Config::new(1), |_| ());
     node.run_steps(200);
-    let (mut tips, mut prefixes) = (vec![None; HOSTILE_SENDERS.len()], Vec::<Vec<MessageRef>>::new());
+    let (mut tips, mut prefixes) = (Vec::new(), Vec::<Vec<MessageRef>>::new());
+    let keys = Vec::from_iter(HOSTILE_SENDERS.map(|sender| node.scenario.derive_key(sender.into())));
+    let mut template = Draft::default();
+    node.sign_edited(None, |draft| template = draft.clone());
     let (mut delivered_count, mut sent_count) = (0, 0);
     for index in 0..CHAIN_LENGTH + DELIVERED_COUNT / 2 {
         let links = prefixes.first().map_or(Vec::new(), |first| first[..link_count].to_vec());
         let mut references = Vec::new();
-        for (sender, tip) in HOSTILE_SENDERS.map(MemberId).zip(&mut tips) {
-            let message = node.sign_edited(tip.as_ref(), |draft| {
-                (draft.slot.sender, draft.content.links) = (sender, links.clone());
-                draft.content.links.retain(|link| link.slot.sender != sender);
-                draft.content.key_hash.0[..4].copy_from_slice(&index.to_le_bytes());
-            });
+        for (rank, (sender, key)) in HOSTILE_SENDERS.map(MemberId).zip(&keys).enumerate() {
+            let slot = Slot { sender, ..template.slot.with_index(index) };
+            let mut draft = Draft { slot, prev: tips.get(rank).copied(), ..template.clone() };
+            draft.content.links.extend(links.iter().filter(|link| link.slot.sender != sender));
+            draft.content.key_hash.0[..4].copy_from_slice(&index.to_le_bytes());
+            let message = draft.sign(key).unwrap();
             if index < DELIVERED_COUNT || is_sent(index) {
                 node.engine.handle_packet(node.now, sender, Class::Push, message.bytes().clone());
                 sent_count += 1;
@@ -54,8 +58,8 @@ fn assert_memory_bound(link_count: usize, is_sent: impl Fn(u32) -> bool) {
                 node.run_steps(1);
             }
             references.push(message.header().reference());
-            *tip = Some(message);
         }
+        tips = references.clone();
         prefixes.extend((index < DELIVERED_COUNT).then(|| references.clone()));
         if index % 50 == 0 {
             send_votes(&mut node, FEEDBACK_THRESHOLD, &prefixes[delivered_count], Votes::DELIVERED);

@@ -109,7 +109,7 @@ impl Node {
         let timestamp_micros = Topology::new(roster).get_home_route(self.engine.member_id()) as u64;
         let mut draft = Draft { federation: roster.federation, slot, prev, timestamp_micros, ..Draft::default() };
         edit(&mut draft);
-        draft.sign(&self.scenario.derive_key(draft.slot.sender.index())).unwrap()
+        draft.sign(&self.scenario.derive_key(SENDER.index())).unwrap()
     }
 
     /// Returns the number of deliveries so far.
