@@ -33,8 +33,9 @@ pub enum RosterError {
     Growth { added_count: usize, holder_count: usize, max_added_count: usize },
     #[error(
         "members that were added earlier have not caught up: this node sees no quorum of ready members in version \
-         {version}; start the others and apply again. To revoke them instead, discard the refused versions, which no \
-         node holds: copy FILE.v{version} over FILE, remove later FILE.vN, and sign with --allow-conflict"
+         {version}; start the others and apply again. This check is advisory: a signed version also takes effect if a \
+         listed member starts with it. To revoke them instead, if no node has started with a later version: copy \
+         FILE.v{version} over FILE, remove later FILE.vN, and sign with --allow-conflict"
     )]
     UnreadyMembers { version: u16 },
     #[error(

@@ -48,7 +48,8 @@ impl Roster {
 impl RosterHistory {
     /// Checks `signed` if it is the successor of the current version. `ready_members` are those of this node's sample
     /// that have caught up. If they are a quorum, the others are among the tolerated faults. Otherwise the only further
-    /// members that are known to hold the history are those of version 1.
+    /// members that are known to hold the history are those of version 1. That part is advisory: a node that fetches a
+    /// version cannot tell whether any node has checked it, and must adopt it.
     pub fn check_step(&self, signed: &SignedRoster, ready_members: &[MemberId]) -> Result<(), RosterError> {
         let (roster, previous) = (signed.roster(), self.current().roster());
         if roster.previous_hash != self.current().hash() {

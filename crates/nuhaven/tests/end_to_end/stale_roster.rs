@@ -245,7 +245,9 @@ fn start_member_with_refused_version(rotates_key: bool) -> Value {
         fs::rename(testnet.resolve_path("rotated/node.key"), testnet.resolve_path("new-1/node.key")).unwrap();
     }
     sign_edit(&testnet, &format_addition(&testnet, 3));
-    testnet.spawn_client(0, "roster apply latest").expect_failure("have not caught up");
+    for expected in ["have not caught up", "takes effect if a listed member starts with it"] {
+        testnet.spawn_client(0, "roster apply latest").expect_failure(expected);
+    }
     assert_eq!(wait_for_status(&testnet, "testnet/node-0000", |_| true)["roster_version"], 3, "precondition");
     let _node = start_new_node(&testnet, 1);
     wait_for_status(&testnet, "new-1", |_| true);
@@ -254,14 +256,13 @@ fn start_member_with_refused_version(rotates_key: bool) -> Value {
     wait_for_status(&testnet, "testnet/node-0000", is_finished)["roster_version"].take()
 }
 
+/// A node cannot tell such a version from one that another node has applied, and must adopt that.
 #[test]
-#[should_panic(expected = "known issue R27")]
-fn known_issue_r27_member_with_a_rotated_key_spreads_a_refused_version() {
-    assert_eq!(start_member_with_refused_version(true), 3, "known issue R27: the refused version is in force");
+fn member_with_a_rotated_key_spreads_a_version_that_apply_has_refused_as_unready() {
+    assert_eq!(start_member_with_refused_version(true), 4);
 }
 
 #[test]
-#[should_panic(expected = "known issue R27")]
-fn known_issue_r27_member_with_an_accepted_key_spreads_a_refused_roster_file() {
-    assert_eq!(start_member_with_refused_version(false), 3, "known issue R27: the refused version is in force");
+fn member_with_an_accepted_key_spreads_a_version_that_apply_has_refused_as_unready() {
+    assert_eq!(start_member_with_refused_version(false), 4);
 }
