@@ -1,10 +1,10 @@
-//! Roster files and key text: raw bytes, and a valid file with edits.
+//! Roster files, log records, fork notices and key text: raw bytes, and a valid file with edits.
 #![no_main]
 
 use bytes::Bytes;
 use nuhaven_fuzz::ROSTERS;
 use nuhaven_proto::keys::{NodeKey, PublicKeys};
-use nuhaven_proto::roster::SignedRoster;
+use nuhaven_proto::roster::{RosterHistory, RosterSync, SignedRoster};
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
     let (edits, data) = input;
@@ -17,6 +17,11 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
             assert_ne!(ROSTERS.clone().insert(roster), Ok(true), "a roster without a valid signature was accepted");
         }
     }
+    let records = [ROSTERS.current().encode(), [b"NHDELTA1", &ROSTERS.current().hash()[..], data].concat().into()];
+    if let Ok(history) = RosterHistory::new(ROSTERS.current().clone(), &records) {
+        assert_eq!(history.current().hash(), ROSTERS.current().hash(), "a record without a valid signature was accepted");
+    }
+    assert_eq!(RosterSync::default().handle_fork_notice(Default::default(), data, &mut ROSTERS.clone()), None);
     let text = String::from_utf8_lossy(data);
     let _ = (text.parse::<PublicKeys>(), NodeKey::from_file_text(&text));
 });

@@ -11,6 +11,7 @@ use nuhaven_proto::types::{Class, MAX_PACKET_SIZE, MemberId, SendQueues, Transmi
 
 use crate::context::{Context, find_earliest};
 use crate::entropy::Entropy;
+use crate::fork_notice::{ForkNotice, ForkNotices};
 use crate::handshake::Identity;
 use crate::introduction::{Introduction, parse_invitation, send_invitation};
 use crate::peer::Peer;
@@ -69,6 +70,7 @@ impl Endpoint {
         context.set_roster(&roster);
         let table = PeerTable {
             context,
+            fork_notices: ForkNotices::new(roster.federation),
             roster,
             peers: Vec::new(),
             scheduler: Scheduler::new(config.uplink_bytes_per_second),
@@ -96,7 +98,7 @@ impl Endpoint {
             }
         }
         self.table.roster = roster.clone();
-        for (id, _) in (0..).map(MemberId).zip(&roster.members).filter(|(_, member)| member.is_revoked) {
+        for (id, _) in (0..).map(MemberId).zip(roster.members.iter()).filter(|(_, member)| member.is_revoked) {
             // Schedules `close_time`.
             self.table.update_peer(id, |_, _| ());
         }
@@ -111,6 +113,24 @@ impl Endpoint {
     /// Sets whether this node offers its roster to a member that rejects its handshake and names an older version.
     pub fn set_sends_invitations(&mut self, sends_invitations: bool) {
         self.table.sends_invitations = sends_invitations;
+    }
+
+    /// Sends this node's encoded `manifest` to one peer that has rejected a handshake since the last call, if any. Notices
+    /// are not paced, so the caller limits the rate of this function and of [`Self::take_fork_notice`].
+    pub fn send_fork_notice(&mut self, manifest: &[u8]) {
+        self.table.fork_notices.send_notice(&mut self.table.context, manifest);
+    }
+
+    /// Returns the last notice that has arrived since the last call.
+    pub fn take_fork_notice(&mut self) -> Option<ForkNotice> {
+        self.table.fork_notices.received.take()
+    }
+
+    /// Sends `manifest` to the sender of `notice`, unless that is itself a reply.
+    pub fn reply_to_fork_notice(&mut self, notice: &ForkNotice, manifest: &[u8]) {
+        if let Some(route) = notice.reply_route {
+            self.table.fork_notices.send_fragments(&mut self.table.context, route, true, manifest);
+        }
     }
 
     /// Queues a packet until the next [`Self::flush`], and opens a session if there is none.
@@ -286,6 +306,7 @@ struct PeerTable {
     sends_invitations: bool,
     /// The sender of the last accepted invitation. Any host can send one, so only one is in effect at a time.
     inviter: Option<MemberId>,
+    fork_notices: ForkNotices,
 }
 
 impl PeerTable {
@@ -392,6 +413,9 @@ impl PeerTable {
                     peer.connector.handle_rejection(now, version);
                     introduction.into_iter().for_each(|introduction| peer.handle_introduction(context, introduction));
                 });
+                if version == wire::VERSION {
+                    self.fork_notices.handle_rejection(id, route);
+                }
                 if self.sends_invitations
                     && introduction.is_some_and(|other| other.roster_version < self.roster.version)
                 {
@@ -399,6 +423,8 @@ impl PeerTable {
                 }
             } else if let Some((id, introduction)) = parse_invitation(datagram) {
                 self.handle_invitation(id, introduction);
+            } else if wire::parse_type(datagram) == Some((wire::VERSION, wire::FORK_NOTICE)) {
+                self.fork_notices.handle_datagram(route, datagram);
             } else if accepted_count.is_none() {
                 let introduction = self.accepts_invitations.then_some(self.context.own_introduction);
                 rejection::send_rejection(&mut self.context, route, datagram, introduction);

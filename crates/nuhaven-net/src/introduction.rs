@@ -3,9 +3,6 @@
 //! That member names its roster version and transport key: in a rejection if this node knows its address, and otherwise in
 //! an *invitation*, which answers this node's rejection. Nothing vouches for them, so a session with that key carries only
 //! requests for rosters and their responses, which the authorities' signatures authenticate.
-//!
-//! A rejection that names this node's own version shows a possible fork. The engine then requests the peer's manifest, and
-//! answers a validly signed one with its own.
 
 use bytes::{Buf, BufMut, Bytes};
 use nuhaven_proto::roster::RosterPacket;
@@ -51,18 +48,14 @@ pub fn parse_invitation(datagram: &[u8]) -> Option<(MemberId, Introduction)> {
 }
 
 pub fn is_roster_request(class: Class, packet: &[u8]) -> bool {
-    matches!(
-        decode_roster_packet(class, packet),
-        Some(RosterPacket::GetManifest { .. } | RosterPacket::GetChunk { .. })
-    )
-}
-
-pub fn is_fork_notice(class: Class, packet: &[u8]) -> bool {
-    matches!(decode_roster_packet(class, packet), Some(RosterPacket::Advertisement { .. } | RosterPacket::Manifest(_)))
+    decode_roster_packet(class, packet).is_some_and(|packet| packet.get_requested_version().is_some())
 }
 
 pub fn is_roster_response(class: Class, packet: &[u8]) -> bool {
-    matches!(decode_roster_packet(class, packet), Some(RosterPacket::Manifest(_) | RosterPacket::Chunk { .. }))
+    matches!(
+        decode_roster_packet(class, packet),
+        Some(RosterPacket::Manifest(_) | RosterPacket::Chunk { .. } | RosterPacket::Range(_))
+    )
 }
 
 fn decode_roster_packet(class: Class, packet: &[u8]) -> Option<RosterPacket> {

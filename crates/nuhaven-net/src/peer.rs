@@ -12,7 +12,7 @@ use crate::cipher::{CIPHER_OVERHEAD, Decrypted};
 use crate::connector::Connector;
 use crate::context::{Context, find_earliest};
 use crate::handshake::PeerKey;
-use crate::introduction::{Introduction, is_fork_notice, is_roster_request, is_roster_response};
+use crate::introduction::{Introduction, is_roster_request, is_roster_response};
 use crate::liveness::PEER_TIMEOUT;
 use crate::queue::{Lane, LaneSet, PeerQueues};
 use crate::reassembly::Reassembly;
@@ -53,7 +53,6 @@ pub struct Peer {
     /// Set once the member is revoked. Until then its existing sessions carry control packets, and no handshake runs.
     pub close_time: Option<Duration>,
     introduced_key: Option<Box<IntroducedKey>>,
-    fork_key: Option<Box<ForkKey>>,
     /// The lanes under which the scheduler lists this peer.
     pub scheduled_lanes: LaneSet,
     /// The deadline of this peer's entry in the endpoint's timers.
@@ -68,14 +67,6 @@ struct IntroducedKey {
     /// When the peer is closed unless the sessions are used.
     expiry: Duration,
     listed_key: Option<PeerKey>,
-}
-
-/// An unlisted key that a rejection has named for this node's own roster version. Another federation or member at the
-/// peer's address names one too, so it is used only once it authenticates an initiation of the peer.
-struct ForkKey {
-    introduction: Introduction,
-    /// Derived at the next handshake attempt, so that rejections cause no key exchange.
-    key: Option<PeerKey>,
 }
 
 impl Peer {
@@ -94,7 +85,6 @@ impl Peer {
             last_received: Duration::ZERO,
             close_time: None,
             introduced_key: None,
-            fork_key: None,
             scheduled_lanes: LaneSet::default(),
             scheduled_deadline: None,
             backlog_bytes: 0,
@@ -118,22 +108,14 @@ impl Peer {
 
     /// Continues the handshakes with the introduced key, if the listed one fails and the peer claims a newer roster.
     pub fn handle_introduction(&mut self, context: &mut Context, introduction: Introduction) {
-        if !self.accepts_introduction(context, introduction) {
-            return;
-        }
-        if introduction.roster_version > context.own_introduction.roster_version {
-            self.use_introduced_key(context, introduction);
-            self.extend_demand(context.now, PEER_TIMEOUT);
-        } else if self.fork_key.as_ref().is_none_or(|fork_key| fork_key.introduction != introduction) {
-            self.fork_key = Some(Box::new(ForkKey { introduction, key: None }));
-        }
-    }
-
-    fn accepts_introduction(&self, context: &Context, introduction: Introduction) -> bool {
-        introduction.roster_version >= context.own_introduction.roster_version
+        if introduction.roster_version > context.own_introduction.roster_version
             && introduction.transport_key != self.member.keys.transport
             && self.introduced_key.is_none()
             && self.connector.has_failed_repeatedly()
+        {
+            self.use_introduced_key(context, introduction);
+            self.extend_demand(context.now, PEER_TIMEOUT);
+        }
     }
 
     /// Creates a peer that the roster does not list as active. It has no address, so it waits for an initiation.
@@ -238,12 +220,11 @@ impl Peer {
             return;
         }
         if let Some(key) = &mut self.introduced_key {
-            if is_roster_request(class, &packet) {
-                key.expiry = context.now + PEER_TIMEOUT;
-            } else if !is_fork_notice(class, &packet) {
+            if !is_roster_request(class, &packet) {
                 context.counters.dropped_packets += 1;
                 return;
             }
+            key.expiry = context.now + PEER_TIMEOUT;
         }
         self.extend_demand(context.now, PEER_TIMEOUT);
         let lane = Lane::from_packet(class, packet.len());
@@ -326,12 +307,6 @@ impl Peer {
                     return None;
                 }
                 self.connector.prepare_key(context, self.id, &self.member);
-                if let Some(&ForkKey { introduction, key: Some(ref key) }) = self.fork_key.as_deref()
-                    && self.accepts_introduction(context, introduction)
-                    && key.verify_datagram(datagram).is_some()
-                {
-                    self.use_introduced_key(context, introduction);
-                }
                 let datagram = datagram.try_into().ok()?;
                 self.connector.handle_initiation(context, route, datagram)?;
             }
@@ -373,10 +348,6 @@ impl Peer {
             }
             self.connector.prepare_key(context, self.id, &self.member);
             self.connector.send_initiation(context, self.id, &self.member);
-            if let Some(ForkKey { introduction, key: key @ None }) = self.fork_key.as_deref_mut() {
-                context.key_exchange_count += 1;
-                *key = PeerKey::new(&context.identity, self.id, introduction.transport_key);
-            }
         }
     }
 

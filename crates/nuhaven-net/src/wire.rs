@@ -1,12 +1,13 @@
 //! Datagram formats. Integers are little-endian.
 //!
 //! ```text
-//! datagram   = type:u8 sender:u16 (handshake | rejection | invitation | data)      type = version << 4 | kind
+//! datagram   = type:u8 sender:u16 (handshake | rejection | invitation | notice | data)      type = version << 4 | kind
 //! handshake  = timestamp:u64 noise_message:[u8; 48] mac:[u8; 16]
 //! rejection  = mac:[u8; 16]                               the MAC of an initiation that the sender cannot accept
 //!              (roster_version:u16 key:[u8; 32])?         the sender's, if a member's MAC of this wire version is wrong,
 //!                                                         or if it accepts invitations
 //! invitation = roster_version:u16 key:[u8; 32]            the sender's; answers a rejection with a lower roster_version
+//! notice     = nonce:[u8; 12] AES-GCM(is_reply:u8 index:u8 count:u8 bytes)     one fragment of a signed manifest
 //! data       = session_tag:u8 nonce:u32 AES-GCM(plaintext), with the preceding 8 bytes as associated data
 //! plaintext  = 0 frame*                                   unsequenced
 //!            | 1 prefix frame*                            sequenced; group is 0, or 1 + index in the parity group
@@ -37,6 +38,7 @@ pub const RESPONSE: u8 = 1;
 pub const DATA: u8 = 2;
 pub const REJECTION: u8 = 3;
 pub const INVITATION: u8 = 4;
+pub const FORK_NOTICE: u8 = 5;
 
 /// Size of a datagram's type and sender.
 pub const HEADER_SIZE: usize = 3;

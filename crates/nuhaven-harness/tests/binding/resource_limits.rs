@@ -70,8 +70,7 @@ fn publishing_pauses_while_32_mib_wait_for_the_disk() {
 
 /// The log keeps every version forever, and a start reads all of them into memory.
 #[test]
-#[should_panic(expected = "known issue M11")]
-fn known_issue_m11_each_roster_version_stores_its_unchanged_members_again() {
+fn roster_version_stores_no_unchanged_member_again() {
     let (mut node, _) = Node::start();
     let roster =
         node.engine.rosters().current().create_successor(node.scenario.derive_authority_seed(), |_| ()).unwrap();
@@ -79,5 +78,5 @@ fn known_issue_m11_each_roster_version_stores_its_unchanged_members_again() {
     node.engine.apply_roster(node.now, roster).unwrap();
     node.run_steps(10);
     let added_size = node.reader.get_statistics().written_bytes - initial_size;
-    assert!(added_size < roster_size, "known issue M11: added_size {added_size}, roster_size {roster_size}");
+    assert!(added_size < roster_size / 10, "added_size {added_size}, roster_size {roster_size}");
 }

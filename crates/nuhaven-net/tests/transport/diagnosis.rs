@@ -66,7 +66,7 @@ fn other_key_federation_or_member_list_is_a_key_mismatch() {
         |network| network.edit_member(0, |member| member.keys = create_key(7).public_keys()),
         |network| network.edit_member(0, |member| member.is_revoked = true),
         |network| Arc::make_mut(&mut network.roster).federation.0[0] ^= 1,
-        |network| Arc::make_mut(&mut network.roster).members.clear(),
+        |network| Arc::make_mut(&mut network.roster).members = Default::default(),
     ];
     for edit_roster in edits {
         let mut network = Network::new(2, Config::default(), 0);

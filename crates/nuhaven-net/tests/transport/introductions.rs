@@ -44,15 +44,12 @@ fn introduced_key_carries_only_roster_requests_and_their_responses() {
 }
 
 #[test]
-fn key_of_an_equal_version_is_used_only_for_its_own_initiation_and_carries_no_message() {
+fn key_of_an_equal_version_opens_no_session() {
     let mut network = Network::new(2, Config::default(), 0);
     network.edit_member(1, |member| member.keys = create_key(9).public_keys());
     network.start_node(1, &create_key(9), get_address(1));
-    assert!(!network.try_delivery(0, 1, 2500));
-    assert_eq!(network.get_counters(0).handshakes, 0);
-    assert!(!network.try_delivery(1, 0, 2000));
-    let advertisement = Packet::Roster(RosterPacket::Advertisement { version: network.roster.version }).encode();
-    assert_eq!(network.delivered, [(1, 0, Class::Control, advertisement)]);
+    assert!(!network.try_delivery(0, 1, 2500) && !network.try_delivery(1, 0, 2000));
+    assert_eq!((network.get_counters(0).handshakes, &network.delivered), (0, &Vec::new()));
     network.edit_member(1, |member| member.keys = create_key(1).public_keys());
     network.restart_node(1);
     network.assert_delivery(1, 0, 1000);
@@ -72,7 +69,7 @@ fn listed_key_connects_again_after_a_false_introduction() {
 fn start_with_unlisted_peers(accepts_invitations: bool) -> Network {
     let mut network = Network::new(4, Config::default(), 0);
     let roster = network.roster.clone();
-    Arc::make_mut(&mut network.roster).members.truncate(2);
+    Arc::make_mut(&mut network.roster).members = roster.members.iter().take(2).cloned().collect();
     network.restart_node(0);
     network.endpoints.get_mut(&0).unwrap().set_accepts_invitations(accepts_invitations);
     network.roster = roster;

@@ -3,6 +3,7 @@
 mod addresses;
 mod congestion;
 mod diagnosis;
+mod fork_notices;
 mod introductions;
 mod link;
 mod loopback;

@@ -88,6 +88,11 @@ impl Engine {
         ready
     }
 
+    /// See [`crate::roster::RosterSync::handle_fork_notice`].
+    pub fn handle_fork_notice(&mut self, now: Now, manifest: &[u8]) -> Option<Vec<u8>> {
+        self.roster_sync.handle_fork_notice(now.monotonic, manifest, &mut self.rosters)
+    }
+
     pub(super) fn find_roster_fork(&self) -> Option<RosterFork> {
         self.roster_sync.get_fork(self.now.monotonic, &self.rosters, || {
             let sample = self.broadcast.samples().current();
@@ -189,8 +194,15 @@ impl Engine {
         }
     }
 
+    /// The log must hold the roster of every message in it, even if the configured roster file is replaced.
+    pub(super) fn store_current_roster(&mut self) {
+        if !self.roster_log.contains(self.rosters.current()) {
+            self.durability.log().append(Record::Roster(&self.roster_log.create_record(self.rosters.current())));
+        }
+    }
+
     fn handle_new_roster(&mut self, signed: &SignedRoster) {
-        self.durability.log().append(Record::Roster(&signed.encode()));
+        self.durability.log().append(Record::Roster(&self.roster_log.create_record(signed)));
         self.durability.log().request_sync();
         let (previous, roster) = (self.broadcast.roster().clone(), self.rosters.current().roster().clone());
         let removed_voters = self.broadcast.handle_rosters(&self.rosters);
@@ -243,7 +255,7 @@ impl Engine {
         if self.state() != NodeState::Ready
             && class == Class::Control
             && let Some(Packet::Roster(packet)) = Packet::decode(bytes)
-            && !matches!(packet, RosterPacket::GetManifest { .. } | RosterPacket::GetChunk { .. })
+            && packet.get_requested_version().is_none()
             && self.try_charge(peer, Allowances::PACKET_COST + bytes.len())
         {
             self.handle_roster_packet(peer, packet);
@@ -263,9 +275,11 @@ impl Engine {
             Some(Packet::Probe(probe)) if probe.roster.version < revoking.version => {
                 self.advertise_revocation(peer, revoking)
             }
-            Some(Packet::Roster(
-                request @ (RosterPacket::GetManifest { version } | RosterPacket::GetChunk { version, .. }),
-            )) if version <= revoking.version => self.handle_roster_packet(peer, request),
+            Some(Packet::Roster(request))
+                if request.get_requested_version().is_some_and(|version| version <= revoking.version) =>
+            {
+                self.handle_roster_packet(peer, request)
+            }
             _ => {}
         }
     }

@@ -51,7 +51,7 @@ use crate::payloads::Payloads;
 use crate::publisher::Publisher;
 use crate::relay::Relay;
 use crate::repair::{DamagedMessages, Extent, Queries, Requester, Responder, Searches};
-use crate::roster::{RosterHistory, RosterSync};
+use crate::roster::{RosterHistory, RosterLog, RosterSync};
 use crate::sample::Samples;
 use crate::storage::{Record, Recovered, Storage};
 use crate::sync::{Following, Liveness, Recovery, RosterConfirmation, TransitDelays};
@@ -131,6 +131,7 @@ pub struct Engine {
     frame_requests: BTreeMap<MemberId, FrameRequest>,
 
     rosters: RosterHistory,
+    roster_log: RosterLog,
     roster_sync: RosterSync,
     confirmation: RosterConfirmation,
     /// Whether a quorum, a voting member or a member with an established key has accepted this node's key since the start.
@@ -176,6 +177,7 @@ impl Engine {
             move |member| member.keys == public_keys
         });
         let member_id = MemberId(member_index.ok_or(StartError::NotAMember(roster.version))? as u16);
+        let roster_log = RosterLog::open(&recovered.rosters).map_err(StartError::OtherBranch)?;
         rosters.check_stored_branch(&recovered.rosters, &recovered.frontier).map_err(StartError::OtherBranch)?;
         let (mut rng, limits, samples) =
             (ChaCha12Rng::from_seed(seed), Limits::new(&settings, &roster), Samples::new(&key, &roster));
@@ -200,6 +202,7 @@ impl Engine {
             unconfirmed_inputs: VecDeque::new(),
             frame_requests: BTreeMap::new(),
             rosters,
+            roster_log,
             roster_sync: RosterSync::default(),
             confirmation: RosterConfirmation::new(now.monotonic),
             is_key_known: false,
@@ -291,11 +294,7 @@ impl Engine {
             self.publisher.handle_discard(self.durability.log(), reference);
             self.durability.log().append(Record::Discard(reference));
         }
-        // The log must hold the roster of every message in it, even if the configured roster file is replaced.
-        let encoded_roster = self.rosters.current().encode();
-        if !recovered.rosters.contains(&encoded_roster) {
-            self.durability.log().append(Record::Roster(&encoded_roster));
-        }
+        self.store_current_roster();
     }
 
     /// Reports that all batches up to `batch` are durable.

@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Manifest, Roster, RosterError, RosterHash, SignedRoster};
+use super::log::decode_records;
+use super::{Manifest, Roster, RosterError, RosterHash, RosterLog, SignedRoster};
 use crate::frontier::Frontier;
 
 const MAX_FORK_HASH_COUNT: usize = 16;
 
-/// The verified roster versions that a node holds. Cloning is cheap, and versions share unchanged members.
+/// The verified roster versions that a node holds. Cloning is cheap, and versions share unchanged chunks.
 #[derive(Clone, Debug)]
 pub struct RosterHistory {
     versions: Arc<BTreeMap<u16, SignedRoster>>,
@@ -28,7 +29,7 @@ pub struct RosterHistory {
 }
 
 impl RosterHistory {
-    /// Verifies the configured roster and adds the `stored` encodings from the log, which are in log order.
+    /// Verifies the configured roster and adds the `stored` records from the log, which are in log order.
     ///
     /// Both are trusted, so they need not be consecutive; [`super::RosterSync`] fetches the missing versions. Of two
     /// rosters with one version, the later one is kept. A configured roster that the log lacks counts as the latest,
@@ -45,8 +46,8 @@ impl RosterHistory {
             branch: Vec::new(),
         };
         let mut is_configured_stored = false;
-        for bytes in stored {
-            let roster = SignedRoster::decode(bytes.clone())?;
+        for roster in decode_records(stored) {
+            let roster = roster?;
             roster.manifest.check_federation(configured.roster().federation)?;
             is_configured_stored |= roster.hash() == configured.hash();
             if !history.contains(roster.roster().version, roster.hash()) {
@@ -204,9 +205,9 @@ impl RosterHistory {
     /// Checks that the configured roster has not replaced the branch of the `stored` ones with one that contradicts the
     /// deliveries in `frontier`.
     pub fn check_stored_branch(&self, stored: &[Bytes], frontier: &Frontier) -> Result<(), RosterError> {
-        let Some(last) = stored.last().filter(|_| !stored.contains(&self.current().encode())) else { return Ok(()) };
-        Self::new(SignedRoster::decode(last.clone())?, stored)?
-            .check_deliveries(std::slice::from_ref(self.current()), frontier)
+        let log = RosterLog::open(stored)?;
+        let Some(last) = log.last().filter(|_| !log.contains(self.current())) else { return Ok(()) };
+        Self::new(last.clone(), stored)?.check_deliveries(std::slice::from_ref(self.current()), frontier)
     }
 
     fn insert_verified(&mut self, roster: SignedRoster) -> Result<(), RosterError> {

@@ -1,8 +1,12 @@
 //! The signed, versioned member list.
 
+mod delta;
 mod draft;
 mod error;
 mod history;
+mod log;
+mod member_list;
+mod server;
 mod signed;
 mod step;
 mod sync;
@@ -19,10 +23,13 @@ use crate::keys::{AuthorityPublicKey, PublicKeys};
 use crate::params::{FaultModel, FollowerParameters, Thresholds};
 use crate::types::{FederationId, MemberId};
 
+pub use delta::RosterDelta;
 pub use draft::RosterDraft;
 pub use error::RosterError;
 pub use history::RosterHistory;
-pub use signed::{MAX_ROSTER_SIZE, Manifest, SignedRoster};
+pub use log::RosterLog;
+pub use member_list::MemberList;
+pub use signed::{MAX_MANIFEST_SIZE, MAX_ROSTER_SIZE, Manifest, SignedRoster};
 pub use sync::{RosterFork, RosterPacket, RosterSync};
 pub use validate::{MAX_ADDRESS_COUNT, MAX_BURST_MESSAGES, MAX_MEMBER_COUNT, MAX_NAME_SIZE};
 
@@ -101,7 +108,7 @@ pub struct Roster {
     pub thresholds: Thresholds,
     pub budget: Budget,
     /// Indexed by [`MemberId`]. Revoked members keep their index.
-    pub members: Vec<Arc<Member>>,
+    pub members: MemberList,
 }
 
 impl Roster {

@@ -9,16 +9,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::member_list::CHUNK_MEMBER_COUNT;
 use super::validate::{MAX_ADDRESS_COUNT, MAX_ADDRESS_SIZE, MAX_MEMBER_COUNT, MAX_NAME_SIZE, check_range};
-use super::{Authority, Budget, Member, Roster, RosterDigest, RosterError, RosterHash};
+use super::{Authority, Budget, MemberList, Roster, RosterDigest, RosterError, RosterHash};
 use crate::keys::{AuthorityKey, AuthorityPublicKey};
 use crate::params::Thresholds;
 use crate::types::{FederationId, MAX_PACKET_SIZE, Seq};
 
 /// Upper bound of a roster file.
 pub const MAX_ROSTER_SIZE: usize = 8 << 20;
-const MAX_MANIFEST_SIZE: usize = 32 << 10;
-const CHUNK_MEMBER_COUNT: usize = 64;
+pub const MAX_MANIFEST_SIZE: usize = 32 << 10;
 const MAGIC: &[u8] = b"NHROSTER";
 const FORMAT_VERSION: u8 = 1;
 
@@ -37,7 +37,6 @@ pub struct SignedRoster {
 impl SignedRoster {
     /// Wraps `roster` with no signature and no validation. [`super::RosterDraft`] creates valid rosters.
     pub fn new_unsigned(roster: Roster) -> Self {
-        let chunks = roster.members.chunks(CHUNK_MEMBER_COUNT);
         let header = Header {
             federation: roster.federation,
             version: roster.version,
@@ -46,7 +45,7 @@ impl SignedRoster {
             previous_authority: roster.previous_authority.clone(),
             thresholds: roster.thresholds,
             budget: roster.budget,
-            chunk_hashes: chunks.map(|chunk| hash_chunk(&encode_value(chunk))).collect(),
+            chunk_hashes: hash_chunks(&roster.members, None),
         };
         let manifest = Manifest { header, signatures: Vec::new() };
         Self { roster: Arc::new(roster), hash: manifest.compute_hash(), manifest: Arc::new(manifest) }
@@ -67,16 +66,26 @@ impl SignedRoster {
         }
     }
 
-    pub(super) fn from_parts(manifest: Manifest, members: Vec<Arc<Member>>) -> Result<Self, RosterError> {
+    pub(super) fn from_parts(manifest: Manifest, members: MemberList) -> Result<Self, RosterError> {
+        if hash_chunks(&members, None) != manifest.header.chunk_hashes {
+            return Err(RosterError::Malformed("the members do not match their hashes"));
+        }
+        Ok(Self::from_matching_parts(manifest, members))
+    }
+
+    /// Computes the chunk hashes of `manifest` from `members`, and shares the chunks that are unchanged from `base`.
+    pub(super) fn from_changed_members(mut manifest: Manifest, mut members: MemberList, base: &Self) -> Self {
+        members.share_with(&base.roster.members);
+        manifest.header.chunk_hashes = hash_chunks(&members, Some(base));
+        Self::from_matching_parts(manifest, members)
+    }
+
+    fn from_matching_parts(manifest: Manifest, members: MemberList) -> Self {
         let Header { federation, version, previous_hash, authority, previous_authority, thresholds, budget, .. } =
             manifest.header.clone();
         let roster =
             Roster { federation, version, previous_hash, authority, previous_authority, thresholds, budget, members };
-        let unsigned = Self::new_unsigned(roster);
-        if unsigned.manifest.header != manifest.header {
-            return Err(RosterError::Malformed("the members do not match their hashes"));
-        }
-        Ok(Self { manifest: Arc::new(manifest), ..unsigned })
+        Self { roster: Arc::new(roster), hash: manifest.compute_hash(), manifest: Arc::new(manifest) }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -95,6 +104,11 @@ impl SignedRoster {
     /// The content of the roster file, encoded anew by each call.
     pub fn encode(&self) -> Bytes {
         [MAGIC, &[FORMAT_VERSION], &encode_value(&(&self.manifest, &self.roster.members))].concat().into()
+    }
+
+    /// The encoded [`Manifest`], which proves this version without its members.
+    pub fn encode_manifest(&self) -> Vec<u8> {
+        encode_value(&self.manifest)
     }
 
     pub fn signers(&self) -> impl Iterator<Item = AuthorityPublicKey> + '_ {
@@ -139,17 +153,9 @@ impl SignedRoster {
         check_range("member list size in bytes", size.unwrap_or(usize::MAX) as u64, 0, max_size as u64)
     }
 
-    pub(super) fn get_chunk(&self, index: usize) -> Option<&[Arc<Member>]> {
-        self.roster.members.chunks(CHUNK_MEMBER_COUNT).nth(index)
-    }
-
-    /// Makes each member that is unchanged in `other` share that allocation.
+    /// Makes each chunk and member that is unchanged in `other` share that allocation.
     pub(super) fn share_members(&mut self, other: &Roster) {
-        for (index, shared) in other.members.iter().enumerate() {
-            if self.roster.members.get(index).is_some_and(|member| !Arc::ptr_eq(member, shared) && member == shared) {
-                Arc::make_mut(&mut self.roster).members[index] = shared.clone();
-            }
-        }
+        Arc::make_mut(&mut self.roster).members.share_with(&other.members);
     }
 }
 
@@ -248,6 +254,15 @@ impl Manifest {
     fn is_authority_key(&self, key: &AuthorityPublicKey) -> bool {
         self.iter_authorities().any(|(_, authority)| authority.keys.contains(key))
     }
+}
+
+/// Takes the hash of each chunk that equals that of `base` from its manifest.
+fn hash_chunks(members: &MemberList, base: Option<&SignedRoster>) -> Vec<[u8; 32]> {
+    let get_hash = |(index, chunk)| match base.filter(|base| base.roster.members.chunks().get(index) == Some(chunk)) {
+        Some(base) => base.manifest.header.chunk_hashes[index],
+        None => hash_chunk(&encode_value(chunk)),
+    };
+    members.chunks().iter().enumerate().map(get_hash).collect()
 }
 
 pub(super) fn hash_chunk(encoded_members: &[u8]) -> [u8; 32] {

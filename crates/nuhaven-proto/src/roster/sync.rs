@@ -3,16 +3,21 @@
 //! A node asks every peer that advertises a version it needs for that version's manifest, so false advertisements
 //! never delay the request to an honest peer. It verifies the manifest against its history, then fetches the changed
 //! chunks from the peers that sent the manifest.
+//!
+//! Each added version also requests a *range* of the following ones, each as its difference from the one before. A range is
+//! verified in that order, so no unverified data is kept. If none arrives, the manifests still give one version at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
+use rand::{SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::signed::encode_value;
+use super::server::{MAX_RANGE_VERSION_COUNT, Server};
 use super::transfer::Transfer;
-use super::{Manifest, RosterDigest, RosterHash, RosterHistory, SignedRoster};
+use super::{Manifest, RosterDelta, RosterDigest, RosterError, RosterHash, RosterHistory, SignedRoster};
 use crate::frontier::Frontier;
 use crate::types::MemberId;
 
@@ -25,15 +30,6 @@ const MAX_TRANSFER_COUNT: usize = 4;
 const MAX_REJECTED_COUNT: usize = 16;
 /// A fork is reported until no peer has advertised the other roster for this long.
 const FORK_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The period of the three limits on responses.
-const SERVE_WINDOW: Duration = Duration::from_secs(4);
-const MAX_SERVED_BYTES_PER_PEER: usize = 1 << 20;
-const MAX_SERVED_BYTES: usize = 4 << 20;
-/// Responses that a peer gets even if other peers have exhausted `MAX_SERVED_BYTES`.
-const RESERVED_RESPONSE_COUNT: usize = 2;
-/// The least that a request counts toward the byte limits.
-const MIN_RESPONSE_COST: usize = 1 << 10;
 
 /// Packets of [`RosterSync`], carried inside `wire::Packet::Roster`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,10 +47,28 @@ pub enum RosterPacket {
         index: u16,
         bytes: Bytes,
     },
-    /// The version of a peer whose key this node does not know yet, or that does not know this node's key.
+    /// The version of a peer whose key this node does not know yet.
     Advertisement {
         version: u16,
     },
+    /// Asks for the versions from the neighbor of `base_version` to `last_version`, in ascending or descending order.
+    GetRange {
+        base_version: u16,
+        last_version: u16,
+    },
+    /// As many of them as the responder's limits allow.
+    Range(Vec<RosterDelta>),
+}
+
+impl RosterPacket {
+    /// Returns the highest version that it requests, if it is a request.
+    pub fn get_requested_version(&self) -> Option<u16> {
+        match *self {
+            Self::GetManifest { version } | Self::GetChunk { version, .. } => Some(version),
+            Self::GetRange { base_version, last_version } => Some(base_version.max(last_version)),
+            _ => None,
+        }
+    }
 }
 
 /// Two validly signed rosters with one version number: one that this node holds or has held, and a peer's.
@@ -78,7 +92,7 @@ pub struct RosterSync {
     /// The last one of an older version or a retired authority. A single hostile member may show it at any time.
     outdated_fork: Option<SeenFork>,
     next_poll: Duration,
-    served: ServeWindow,
+    server: Server,
     packets: Vec<(MemberId, RosterPacket)>,
 }
 
@@ -105,18 +119,9 @@ struct Peer {
     version: u16,
     is_response_pending: bool,
     is_predecessor_requested: bool,
-    /// Whether it has advertised the current version without a digest. It then cannot request this node's manifest.
-    needs_fork_notice: bool,
+    pending_range_count: u8,
     backoff_exponent: u32,
     next_request: Duration,
-}
-
-#[derive(Default)]
-struct ServeWindow {
-    end: Duration,
-    byte_count: usize,
-    /// Response count and byte count.
-    by_peer: BTreeMap<MemberId, (usize, usize)>,
 }
 
 impl RosterSync {
@@ -147,6 +152,29 @@ impl RosterSync {
         } else {
             self.request_manifest(now, peer, version, version);
         }
+    }
+
+    /// Handles the encoded manifest of a node that has no session with this one. If it proves a fork, returns this node's
+    /// manifest with the same version.
+    pub fn handle_fork_notice(&mut self, now: Duration, bytes: &[u8], history: &mut RosterHistory) -> Option<Vec<u8>> {
+        let manifest: Manifest = postcard::from_bytes(bytes).ok()?;
+        self.verify_fork(now, &manifest, manifest.header.version, history).map(|held| held.encode_manifest())
+    }
+
+    /// Records the fork that `manifest` proves, if any, and returns the held roster with its version.
+    fn verify_fork(
+        &mut self,
+        now: Duration,
+        manifest: &Manifest,
+        peer_version: u16,
+        history: &mut RosterHistory,
+    ) -> Option<SignedRoster> {
+        let (version, other_hash) = (manifest.header.version, manifest.compute_hash());
+        let held = history.get_signed(version).filter(|held| held.hash() != other_hash)?.clone();
+        let is_current = history.record_fork(&held.manifest, manifest).ok()?;
+        let seen = if is_current { &mut self.current_fork } else { &mut self.outdated_fork };
+        record_fork(seen, now, history, RosterFork { version, held_hash: held.hash(), other_hash }, peer_version);
+        Some(held)
     }
 
     /// Returns a fork. A false digest causes none: the peer must send the signed manifest. `has_honest_witness` says
@@ -190,16 +218,11 @@ impl RosterSync {
         frontier: &Frontier,
     ) -> Vec<SignedRoster> {
         match packet {
-            RosterPacket::GetManifest { version } => self.send_manifest(now, peer, version, history),
-            RosterPacket::GetChunk { version, index } => self.send_response(now, peer, || {
-                let bytes = Bytes::from(encode_value(history.get_signed(version)?.get_chunk(index.into())?));
-                Some((bytes.len(), RosterPacket::Chunk { version, index, bytes }))
-            }),
-            // With equal versions, a key is unknown only across a fork.
-            RosterPacket::Advertisement { version } if version == history.current_version() => {
-                self.request_manifest(now, peer, version, version);
-                self.peers.entry(peer).or_default().needs_fork_notice = true;
+            RosterPacket::GetManifest { .. } | RosterPacket::GetChunk { .. } | RosterPacket::GetRange { .. } => {
+                self.packets
+                    .extend(self.server.handle_request(now, peer, &packet, history).map(|packet| (peer, packet)));
             }
+            RosterPacket::Range(deltas) => return self.handle_range(now, peer, deltas, history, frontier),
             RosterPacket::Advertisement { version } => self.handle_advertisement(now, peer, version, history),
             RosterPacket::Manifest(manifest) => self.handle_manifest(now, peer, *manifest, history),
             RosterPacket::Chunk { version, index, bytes } => {
@@ -223,35 +246,6 @@ impl RosterSync {
         std::mem::take(&mut self.packets)
     }
 
-    fn send_manifest(&mut self, now: Duration, peer: MemberId, version: u16, history: &RosterHistory) {
-        self.send_response(now, peer, || {
-            let manifest = Manifest::clone(&history.get_signed(version)?.manifest);
-            Some((encode_value(&manifest).len(), RosterPacket::Manifest(Box::new(manifest))))
-        });
-    }
-
-    /// Queues the result of `create_response`, a size and a packet, unless `peer` has reached a limit.
-    fn send_response(
-        &mut self,
-        now: Duration,
-        peer: MemberId,
-        create_response: impl FnOnce() -> Option<(usize, RosterPacket)>,
-    ) {
-        if self.served.end <= now {
-            self.served = ServeWindow { end: now + SERVE_WINDOW, ..ServeWindow::default() };
-        }
-        let (response_count, byte_count) = self.served.by_peer.entry(peer).or_default();
-        let is_within_limits = *byte_count < MAX_SERVED_BYTES_PER_PEER && self.served.byte_count < MAX_SERVED_BYTES;
-        if (is_within_limits || *response_count < RESERVED_RESPONSE_COUNT)
-            && let Some((size, packet)) = create_response()
-        {
-            *response_count += 1;
-            *byte_count += size.max(MIN_RESPONSE_COST);
-            self.served.byte_count += size.max(MIN_RESPONSE_COST);
-            self.packets.push((peer, packet));
-        }
-    }
-
     fn handle_manifest(&mut self, now: Duration, peer: MemberId, manifest: Manifest, history: &mut RosterHistory) {
         let Some(state) = self.peers.get_mut(&peer).filter(|state| state.is_response_pending) else { return };
         let (version, hash) = (manifest.header.version, manifest.compute_hash());
@@ -261,19 +255,8 @@ impl RosterSync {
         }
         state.is_response_pending = false;
         let (current, peer_version) = (history.current_version(), state.version);
-        if let Some(held) =
-            history.get_signed(version).filter(|_| history.check_insertable(&manifest).is_err()).cloned()
-        {
-            if let Ok(is_current) = history.record_fork(&held.manifest, &manifest) {
-                let seen = if is_current { &mut self.current_fork } else { &mut self.outdated_fork };
-                let fork = RosterFork { version, held_hash: held.hash(), other_hash: hash };
-                record_fork(seen, now, history, fork, peer_version);
-                if std::mem::take(&mut state.needs_fork_notice) {
-                    // The advertisement makes the peer expect the manifest.
-                    self.packets.push((peer, RosterPacket::Advertisement { version }));
-                    self.send_manifest(now, peer, version, history);
-                }
-            }
+        if history.get_signed(version).is_some() && history.check_insertable(&manifest).is_err() {
+            self.verify_fork(now, &manifest, peer_version, history);
             return;
         }
         if self.rejected.contains(&hash) {
@@ -325,24 +308,102 @@ impl RosterSync {
         let (hash, transfer) = self.transfers.remove(index).filter(|(_, transfer)| transfer.is_needed(history))?;
         let best_sources = transfer.select_best_sources();
         let version = transfer.version();
-        if let Err(error) = transfer.into_roster().and_then(|roster| history.insert_authorized(roster, frontier)) {
-            tracing::warn!(version, %error, "refused a roster with valid authority signatures");
-            self.rejected.push_front(hash);
-            self.rejected.truncate(MAX_REJECTED_COUNT);
-            return None;
-        }
-        let added = match history.is_in_branch(hash) {
-            true => history.try_switch_branch(frontier),
-            false => history.get_signed(version).cloned().into_iter().collect(),
-        };
-        // Requests the next version without waiting for another advertisement.
-        for peer in best_sources {
-            if let Some(state) = self.peers.remove(&peer) {
-                self.handle_advertisement(now, peer, state.version, history);
+        match transfer.into_roster().and_then(|roster| add_roster(roster, history, frontier)) {
+            Ok(added) => {
+                self.request_next_versions(now, best_sources, history);
+                Some(added)
+            }
+            Err(error) => {
+                tracing::warn!(version, %error, "refused a roster with valid authority signatures");
+                self.rejected.push_front(hash);
+                self.rejected.truncate(MAX_REJECTED_COUNT);
+                None
             }
         }
-        Some(added)
     }
+
+    /// Adds the versions that continue `history`, up to the first that does not. Only a manifest can start another branch.
+    fn handle_range(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        deltas: Vec<RosterDelta>,
+        history: &mut RosterHistory,
+        frontier: &Frontier,
+    ) -> Vec<SignedRoster> {
+        let Some(state) = self.peers.get_mut(&peer).filter(|state| state.pending_range_count > 0) else {
+            return Vec::new();
+        };
+        state.pending_range_count -= 1;
+        let mut added = Vec::new();
+        for delta in deltas.into_iter().take(MAX_RANGE_VERSION_COUNT) {
+            let version = delta.manifest.header.version;
+            if history.get_signed(version).is_some() && history.find_missing_version() != Some(version) {
+                continue;
+            }
+            let base = history.get_adjacent(version).into_iter().flatten().find(|base| base.hash() == delta.base_hash);
+            let roster = base.and_then(|base| delta.apply_to(base).ok()).filter(|roster| {
+                history.check_insertable(&roster.manifest).is_ok()
+                    && !history.is_next_of_other_branch(&roster.manifest)
+                    && !self.rejected.contains(&roster.hash())
+            });
+            let Some(Ok(rosters)) = roster.map(|roster| add_roster(roster, history, frontier)) else { break };
+            added.extend(rosters);
+        }
+        if !added.is_empty() {
+            self.request_next_versions(now, vec![peer], history);
+        }
+        added
+    }
+
+    /// Continues with the `sources` of the last versions, without waiting for another advertisement. One more advertiser
+    /// is drawn for the range, so that sources which answer first and serve little do not set the rate.
+    fn request_next_versions(&mut self, now: Duration, mut sources: Vec<MemberId>, history: &RosterHistory) {
+        for &peer in &sources {
+            let state = self.peers.entry(peer).or_default();
+            *state = Peer { version: state.version, pending_range_count: state.pending_range_count, ..Peer::default() };
+            let version = state.version;
+            self.handle_advertisement(now, peer, version, history);
+        }
+        let others = self
+            .peers
+            .iter()
+            .filter(|(peer, state)| !sources.contains(peer) && create_range_request(state.version, history).is_some());
+        let other = others.map(|(&peer, _)| peer).choose(&mut ChaCha8Rng::seed_from_u64(now.as_nanos() as u64));
+        sources.extend(other);
+        for peer in sources {
+            let state = self.peers.entry(peer).or_default();
+            if let Some(request) = create_range_request(state.version, history) {
+                state.pending_range_count = state.pending_range_count.saturating_add(1);
+                self.packets.push((peer, request));
+            }
+        }
+    }
+}
+
+/// Returns the request for what `history` lacks of a peer with `peer_version`: the newer versions, or else the older ones.
+fn create_range_request(peer_version: u16, history: &RosterHistory) -> Option<RosterPacket> {
+    let current_version = history.current_version();
+    if peer_version > current_version {
+        return Some(RosterPacket::GetRange { base_version: current_version, last_version: peer_version });
+    }
+    let missing_version = history.find_missing_version().filter(|&version| version < peer_version)?;
+    let held_version = history.iter().map(|signed| signed.roster().version).rfind(|&version| version < missing_version);
+    Some(RosterPacket::GetRange { base_version: missing_version + 1, last_version: held_version.unwrap_or(0) + 1 })
+}
+
+/// Verifies a roster that [`RosterHistory::check_insertable`] has accepted. Returns the versions that it adds.
+fn add_roster(
+    roster: SignedRoster,
+    history: &mut RosterHistory,
+    frontier: &Frontier,
+) -> Result<Vec<SignedRoster>, RosterError> {
+    let (version, hash) = (roster.roster().version, roster.hash());
+    history.insert_authorized(roster, frontier)?;
+    Ok(match history.is_in_branch(hash) {
+        true => history.try_switch_branch(frontier),
+        false => history.get_signed(version).cloned().into_iter().collect(),
+    })
 }
 
 fn record_fork(

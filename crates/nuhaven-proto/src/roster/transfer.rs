@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::member_list::Chunk;
 use super::signed::hash_chunk;
 use super::{Manifest, Member, RosterError, RosterHistory, RosterPacket, SignedRoster};
 use crate::types::MemberId;
@@ -49,7 +50,7 @@ impl Transfer {
         let find_chunk = |(index, hash)| {
             let mut rosters = adjacent.iter().flatten();
             let roster = rosters.find(|roster| roster.manifest.header.chunk_hashes.get(index) == Some(hash))?;
-            roster.get_chunk(index).map(<[_]>::to_vec)
+            roster.roster().members.chunks().get(index).map(|chunk: &Chunk| chunk.to_vec())
         };
         Self {
             chunks: manifest.header.chunk_hashes.iter().enumerate().map(find_chunk).collect(),

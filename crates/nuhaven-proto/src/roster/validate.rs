@@ -63,7 +63,7 @@ impl Roster {
         get_key: impl Fn(&'a Member) -> Key,
     ) -> Result<(), RosterError> {
         let mut owners = HashMap::with_capacity(self.members.len());
-        for member in &self.members {
+        for member in self.members.iter() {
             if let Some(first) = owners.insert(get_key(member), member) {
                 return Err(RosterError::Duplicate { field, first: first.name.clone(), second: member.name.clone() });
             }

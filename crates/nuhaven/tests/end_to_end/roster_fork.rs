@@ -94,32 +94,43 @@ fn both_sides_report_a_fork_that_rotates_the_key_of_its_only_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R42")]
-fn known_issue_r42_fork_that_only_its_new_member_holds_is_not_reported() {
+fn both_sides_report_a_fork_that_only_its_new_member_holds() {
     let testnet = start_testnet();
     sign_edit(&testnet, "minority", &format_addition(&testnet, 5));
     apply_edit(&testnet, 1, "majority", "budget --messages-per-second 2000");
     (0..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
     fs::copy(testnet.resolve_path("minority"), testnet.resolve_path("new-5/roster.bin")).unwrap();
     let _node = testnet.spawn_command("run --config new-5/nuhaven.toml");
-    assert!(is_fork_reported(&testnet, "new-5"), "known issue R42");
+    assert!(is_fork_reported(&testnet, "new-5") && is_fork_reported(&testnet, "testnet/node-0002"));
 }
 
 #[test]
-#[should_panic(expected = "known issue R42")]
-fn known_issue_r42_fork_that_rotates_or_revokes_one_key_is_not_reported() {
+fn new_member_reports_a_fork_that_gives_its_id_to_a_running_member() {
+    let testnet = start_testnet();
+    for (index, file) in [(5, "minority"), (6, "majority")] {
+        sign_edit(&testnet, file, &format_addition(&testnet, index));
+        fs::copy(testnet.resolve_path(file), testnet.resolve_path(&format!("new-{index}/roster.bin"))).unwrap();
+    }
+    testnet.spawn_client(1, "roster apply majority").expect_success();
+    let _member = testnet.spawn_command("run --config new-6/nuhaven.toml");
+    stale_roster::wait_for_status(&testnet, "new-6", |status| status["state"] == "ready");
+    let _node = testnet.spawn_command("run --config new-5/nuhaven.toml");
+    assert!(is_fork_reported(&testnet, "new-5") && is_fork_reported(&testnet, "testnet/node-0002"));
+}
+
+#[test]
+fn both_sides_report_a_fork_that_rotates_or_revokes_one_key() {
     let testnet = start_testnet();
     sign_rotation(&testnet, 0, "minority");
     testnet.kill_node(0);
     apply_edit(&testnet, 1, "majority", "revoke --name node-0000");
     (1..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
     let _node = start_rotated_node(&testnet, 0, "minority");
-    assert!(is_fork_reported(&testnet, "testnet/node-0000"), "known issue R42");
+    assert!(is_fork_reported(&testnet, "testnet/node-0000") && is_fork_reported(&testnet, "testnet/node-0002"));
 }
 
 #[test]
-#[should_panic(expected = "known issue R42")]
-fn known_issue_r42_rotated_node_does_not_report_a_fork_that_rotates_another_key() {
+fn rotated_node_reports_a_fork_that_rotates_another_key() {
     let testnet = start_testnet();
     for (index, file) in [(0, "minority"), (1, "majority")] {
         sign_rotation(&testnet, index, file);
@@ -129,11 +140,10 @@ fn known_issue_r42_rotated_node_does_not_report_a_fork_that_rotates_another_key(
     (2..5).for_each(|index| wait_for_status(&testnet, index, |text| text.contains("version 2,")));
     let _nodes = [start_rotated_node(&testnet, 1, "majority"), start_rotated_node(&testnet, 0, "minority")];
     [0, 2].into_iter().for_each(|index| wait_for_status(&testnet, index, |text| text.contains("roster_fork: ")));
-    assert!(is_fork_reported(&testnet, "testnet/node-0001"), "known issue R42");
+    assert!(is_fork_reported(&testnet, "testnet/node-0001"));
 }
 
-/// Returns whether the node in `directory`, which holds a version 2, reports the fork within 30 s. The fork of
-/// [`both_sides_report_a_fork_that_rotates_the_key_of_its_only_node`] takes up to 14 s.
+/// Returns whether the node in `directory`, which holds a version 2, reports the fork within 30 s.
 fn is_fork_reported(testnet: &Testnet, directory: &str) -> bool {
     stale_roster::wait_for_status(testnet, directory, |status| status["roster_version"] == 2);
     let deadline = Instant::now() + Duration::from_secs(30);

@@ -205,7 +205,7 @@ fn vote_beyond_the_tallies_counts_for_no_version_of_another_branch() {
 fn hubs_raise_the_windows_of_a_fifth_of_the_members_by_a_quarter_at_most() {
     let mut roster = Roster::clone(&create_roster(3000));
     for (hub_count, min_hub_window) in [(1, 65_536), (30, 12_000), (3000, 2700)] {
-        roster.members[..hub_count].iter_mut().for_each(|member| std::sync::Arc::make_mut(member).quota = Quota::HUB);
+        (0..hub_count).for_each(|index| std::sync::Arc::make_mut(&mut roster.members[index]).quota = Quota::HUB);
         let samples = Samples::new(&create_key(0), &roster.clone().into());
         let broadcast = Broadcast::new(MemberId(0), roster.clone().into(), samples, Default::default());
         let message_count: u64 = (0..600).map(|member| broadcast.get_window(MemberId(member)).message_count).sum();

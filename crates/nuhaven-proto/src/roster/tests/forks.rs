@@ -116,6 +116,20 @@ fn roster_without_authority_signatures_is_no_fork() {
 }
 
 #[test]
+fn notice_is_answered_and_reported_only_if_it_proves_a_fork() {
+    let (chain, branch) = (create_chain(4, 3), create_branch(2));
+    let unsigned = sign_modified(&branch[1], &[], |_| {});
+    let forged = sign_modified(&branch[1], &[9], |roster| roster.authority = create_authority(1, &[9]));
+    for roster in [&chain[0], &chain[1], &chain[2], &unsigned, &forged, &branch[1]] {
+        let Node { mut history, mut sync, .. } = create_node(&chain[..2]);
+        let is_fork = roster.encode() == branch[1].encode();
+        let reply = sync.handle_fork_notice(Duration::ZERO, &roster.encode_manifest(), &mut history);
+        assert_eq!(reply, is_fork.then(|| chain[1].encode_manifest()));
+        assert_eq!(sync.get_fork(Duration::ZERO, &history, || true).is_some(), is_fork);
+    }
+}
+
+#[test]
 fn discarded_branch_is_reported_until_a_later_version() {
     let chain = create_chain(4, 5);
     let mut nodes = [create_node(&create_branch(2)), create_node(&chain[..4])];

@@ -1,4 +1,5 @@
 mod forks;
+mod log;
 mod steps;
 mod sync;
 
@@ -98,8 +99,10 @@ fn signed_but_invalid_content_is_refused() {
         assert_refused(&history, sign_modified(&chain[1], &[0], modify), expected);
     };
     assert_invalid("unsafe roster", |roster| roster.thresholds.echo_threshold = 6);
-    assert_invalid("active member_count 0", |roster| roster.members.clear());
-    assert_invalid("keeps its id", |roster| roster.members.swap(0, 1));
+    assert_invalid("active member_count 0", |roster| roster.members = MemberList::default());
+    assert_invalid("keeps its id", |roster| {
+        (roster.members[0], roster.members[1]) = (roster.members[1].clone(), roster.members[0].clone())
+    });
     assert_invalid("same name", |roster| get_first(roster).name = "Agency-1".into());
     assert_invalid("same public key", |roster| get_first(roster).keys = create_member(1).keys);
     assert_invalid("invisible character", |roster| get_first(roster).name.push('\u{202e}'));

@@ -3,13 +3,14 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::roster::server::MAX_RANGE_VERSION_COUNT;
 use crate::roster::signed::encode_value;
 use crate::types::MAX_PACKET_SIZE;
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
 /// Peers below `faulty_count` advertise a version in every round trip, before any honest peer. Depending on
-/// its id, such a peer is silent, sends a forged manifest, withholds chunks, or corrupts them.
+/// its id, such a peer is silent, sends a forged manifest, withholds chunks and ranges, or corrupts them.
 struct Network {
     honest_history: RosterHistory,
     peer_count: u16,
@@ -56,9 +57,12 @@ impl Network {
                 outcome.fault_count += usize::from(fault.is_some());
                 let Some((_, mut response)) = server.poll_packets(now, &self.honest_history).pop() else { continue };
                 match (fault, &mut response) {
-                    (Some(0), _) | (Some(2), RosterPacket::Chunk { .. }) => continue,
+                    (Some(0), _) | (Some(2), RosterPacket::Chunk { .. } | RosterPacket::Range(_)) => continue,
                     (Some(1), RosterPacket::Manifest(manifest)) => **manifest = Manifest::clone(&forged.manifest),
                     (Some(3), RosterPacket::Chunk { bytes, .. }) => *bytes = Bytes::from_static(&[0]),
+                    (Some(1 | 3), RosterPacket::Range(deltas)) => {
+                        deltas.iter_mut().for_each(|delta| delta.manifest.header.previous_hash[0] ^= 1)
+                    }
                     (None, _) if rng.random_bool(self.loss_probability) => continue,
                     _ => {}
                 }
@@ -85,21 +89,73 @@ fn create_honest_network(chain: &[SignedRoster]) -> Network {
 }
 
 #[test]
-fn fetches_newer_and_older_versions_in_two_round_trips_each() {
+fn fetches_one_version_by_chunk_and_the_others_in_ranges() {
     let chain = create_chain(4, 7);
-    for start in [0, 3, 6] {
+    for (start, round_trip_count) in [(0, 3), (3, 4), (6, 3)] {
         let outcome = create_honest_network(&chain).synchronize_node(create_history(&chain[start..=start]), 0);
-        assert_eq!(outcome.elapsed, ROUND_TRIP * 12);
+        assert_eq!(outcome.elapsed, ROUND_TRIP * round_trip_count, "start {start}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue M65")]
-fn known_issue_m65_catch_up_of_sixty_versions_exceeds_five_seconds() {
-    let chain = create_chain(4, 61);
-    let durations = [0, 60]
-        .map(|start| create_honest_network(&chain).synchronize_node(create_history(&chain[start..=start]), 0).elapsed);
-    assert!(durations.iter().all(|&duration| duration <= Duration::from_secs(5)), "known issue M65: {durations:?}");
+fn each_round_trip_fetches_a_full_range() {
+    for version_count in [61, 201] {
+        let chain = create_chain(4, version_count);
+        let range_count = (version_count - 2).div_ceil(MAX_RANGE_VERSION_COUNT) as u32;
+        for start in [0, version_count - 1] {
+            let outcome = create_honest_network(&chain).synchronize_node(create_history(&chain[start..=start]), 0);
+            println!("{version_count} versions: {outcome:?}");
+            assert_eq!(outcome.elapsed, ROUND_TRIP * (2 + range_count));
+        }
+    }
+}
+
+#[test]
+fn two_hundred_versions_arrive_within_five_seconds_despite_faulty_peers_and_loss() {
+    let chain = create_chain(4, 201);
+    for (seed, is_version_always_false) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let honest_history = create_history(&chain);
+        let network =
+            Network { honest_history, peer_count: 20, faulty_count: 4, loss_probability: 0.1, is_version_always_false };
+        let start = 200 * (seed % 2);
+        let outcome = network.synchronize_node(create_history(&chain[start..=start]), seed as u64);
+        println!("{outcome:?}");
+        assert!(outcome.fault_count > 0 && outcome.elapsed <= Duration::from_secs(5), "seed {seed}");
+    }
+}
+
+#[test]
+fn version_that_exceeds_a_range_is_fetched_by_chunk() {
+    let mut chain = create_chain(1_000, 3);
+    let change = |draft: &mut RosterDraft| draft.members.iter_mut().for_each(|member| member.quota = Quota::HUB);
+    chain.push(chain[2].create_successor(SEED, change).unwrap());
+    chain.push(chain[3].create_successor(SEED, |_| ()).unwrap());
+    for start in [0, 4] {
+        let outcome = create_honest_network(&chain).synchronize_node(create_history(&chain[start..=start]), 0);
+        assert!(outcome.received_bytes < 2 * chain[3].encode().len(), "{outcome:?}");
+    }
+}
+
+#[test]
+fn range_adds_nothing_unless_it_is_requested_and_signed_and_continues_the_held_branch() {
+    let chain = create_chain(4, 4);
+    let unchanged = chain[0].create_successor(SEED, |_| ()).unwrap();
+    let mut held = vec![chain[0].clone(), unchanged.clone()];
+    (0..2).for_each(|index| held.push(held[index + 1].create_successor(SEED, |_| ()).unwrap()));
+    let unsigned = sign_modified(&held[3], &[], |_| ());
+    let forged = sign_modified(&held[3], &[9], |roster| roster.authority = create_authority(1, &[9]));
+    for (peer, last, expected_count) in
+        [(1, &held[3], 2), (2, &held[3], 0), (1, &unsigned, 1), (1, &forged, 1), (1, &chain[3], 1)]
+    {
+        let (mut history, mut sync, now) = (create_history(&chain[..1]), RosterSync::default(), Duration::ZERO);
+        (1..3).for_each(|peer| sync.handle_advertisement(now, MemberId(peer), 6 - 2 * peer, &history));
+        let mut send =
+            |peer, packet| sync.handle_packet(now, MemberId(peer), packet, &mut history, &Default::default());
+        assert_eq!(send(1, RosterPacket::Manifest(Box::new(Manifest::clone(&unchanged.manifest)))).len(), 1);
+        let range = RosterPacket::Range(vec![RosterDelta::new(&held[1], &held[2]), RosterDelta::new(&held[2], last)]);
+        assert_eq!(send(peer, range).len(), expected_count);
+        assert_eq!(usize::from(history.current_version()), 2 + expected_count);
+    }
 }
 
 #[test]
