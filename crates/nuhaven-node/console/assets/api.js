@@ -8,6 +8,9 @@ const IDLE_TIMEOUT_MS = 8000;
 /** A complete stream of this type ends with an empty line. */
 const END_LINE_MEDIA_TYPE = "application/x-ndjson; end-line=true";
 
+/** How far the node's clock is ahead of this browser's, by the `Date` header of the last response. */
+let clockOffsetMs = 0;
+
 export class ApiError extends Error {
   /** @param {Problem} problem */
   constructor(problem) {
@@ -31,6 +34,7 @@ export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS
   let timer = startTimer();
   try {
     const response = await fetch(path, { ...options, headers, cache: "no-store", signal: controller.signal });
+    clockOffsetMs = (Date.parse(response.headers.get("Date") ?? "") || Date.now()) - Date.now();
     const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
     let text = "";
     for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
@@ -49,13 +53,18 @@ export async function sendRequest(path, options, idleTimeoutMs = IDLE_TIMEOUT_MS
   }
 }
 
+/** Returns the time on the node's clock in RFC 3339. It may be a second and a response's transit time too early. */
+export function estimateNodeTime() {
+  return new Date(Date.now() + clockOffsetMs).toISOString();
+}
+
 /** @param {string} path */
 export async function getJson(path) {
   return JSON.parse((await sendRequest(path)).text);
 }
 
 /**
- * Resolves an alias to its original. Returns a receipt for an update that is still in the outbox.
+ * Resolves an alias in an old log to its original. Returns a receipt for an update that is still in the outbox.
  * @param {string} id
  * @returns {Promise<Delivery | Receipt>}
  */

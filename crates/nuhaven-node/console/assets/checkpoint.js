@@ -1,6 +1,6 @@
 // The messages that a feed has passed. Unlike a cursor, a checkpoint stays valid when the node loses its log.
 
-/** @import { LastSeen, StreamLine } from "./types.js" */
+/** @import { CheckpointEntry, LastSeen, StreamLine } from "./types.js" */
 
 import { ApiError, getJson, isCursorError } from "./api.js";
 
@@ -8,7 +8,7 @@ import { ApiError, getJson, isCursorError } from "./api.js";
 const INDEX_BIT_COUNT = 18n;
 
 export class Checkpoint {
-  /** @type {Map<string, LastSeen>} By sender and incarnation. */
+  /** @type {Map<string, CheckpointEntry>} By sender and incarnation. */
   #entries = new Map();
   /** @type {string | undefined} */
   #federation;
@@ -43,7 +43,8 @@ export class Checkpoint {
 
   /** Returns undefined if the node cannot give a checkpoint. It may still serve its log. */
   #fetchChanges() {
-    const query = new URLSearchParams({ provisional: "true", ...(this.#cursor && { after: this.#cursor }) });
+    const query = new URLSearchParams({ provisional: "true", ancestors: "true" });
+    if (this.#cursor) query.set("after", this.#cursor);
     return getJson(`v1/checkpoint?${query}`).catch((error) => {
       const isUnavailable = error instanceof ApiError && error.status === 503;
       if (isCursorError(error)) this.#cursor = undefined;
@@ -54,10 +55,13 @@ export class Checkpoint {
   /** @param {StreamLine[]} lines */
   addLines(lines) {
     for (const line of lines) {
-      if ("id" in line) this.#addEntries([line]);
+      if ("id" in line) this.#addEntries([{ sender_id: line.sender_id, seq: line.origin_seq ?? line.seq }]);
       else if ("alias" in line) this.#addEntries([line.alias]);
       else if ("gap" in line) this.#addEntries([{ sender_id: line.gap.sender_id, seq: line.gap.last_seq }]);
-      else if ("heartbeat" in line) this.#addEntries(line.heartbeat.last_seen ?? []);
+      else if ("heartbeat" in line) {
+        this.#addEntries(line.heartbeat.last_seen ?? []);
+        for (const mark of line.heartbeat.ancestors ?? []) this.#markAncestors(mark);
+      }
     }
   }
 
@@ -65,11 +69,31 @@ export class Checkpoint {
     return { federation: this.#federation, last_seen: [...this.#entries.values()] };
   }
 
-  /** @param {LastSeen[]} entries */
+  /** @param {CheckpointEntry[]} entries */
   #addEntries(entries) {
-    for (const { sender_id, seq } of entries) {
-      const key = `${sender_id}:${BigInt(seq) >> INDEX_BIT_COUNT}`;
-      if (BigInt(seq) > BigInt(this.#entries.get(key)?.seq ?? -1)) this.#entries.set(key, { sender_id, seq });
+    for (const { sender_id, seq, ancestors } of entries) {
+      const key = computeKey(sender_id, seq);
+      const entry = this.#entries.get(key) ?? { sender_id, seq };
+      if (BigInt(seq) > BigInt(entry.seq)) entry.seq = seq;
+      if (ancestors) entry.ancestors = true;
+      this.#entries.set(key, entry);
     }
   }
+
+  /** @param {LastSeen & { covers: string[] }} mark */
+  #markAncestors({ sender_id, seq, covers }) {
+    this.#addEntries([{ sender_id, seq, ancestors: true }]);
+    for (const coveredSeq of covers) {
+      const key = computeKey(sender_id, coveredSeq);
+      if (BigInt(this.#entries.get(key)?.seq ?? 0) <= BigInt(coveredSeq)) this.#entries.delete(key);
+    }
+  }
+}
+
+/**
+ * @param {number} senderId
+ * @param {string} seq
+ */
+function computeKey(senderId, seq) {
+  return `${senderId}:${BigInt(seq) >> INDEX_BIT_COUNT}`;
 }

@@ -3,7 +3,7 @@
 /** @import { Quote } from "./quote.js" */
 /** @import { Content, OutboxEntry, Receipt } from "./types.js" */
 
-import { ApiError, describeError, hasErrorCode, sendRequest } from "./api.js";
+import { ApiError, describeError, estimateNodeTime, hasErrorCode, sendRequest } from "./api.js";
 import { decodeBytes, encodeBase64, encodeText, getFileType } from "./content.js";
 import { createButton, createElement, getElement, selectPanel, setText } from "./dom.js";
 import { draft, replaceIdempotencyKey, saveDraft } from "./draft.js";
@@ -17,9 +17,12 @@ const SAVE_TIMEOUT_MS = 3000;
 const RESPONSE_TIMEOUT_MS = 30000;
 const UNKNOWN_OUTCOME_TEXT =
   "This update may already be published. Press Publish again to make sure: it will not be sent twice.";
+const UNRESOLVED_RETRY_TEXT =
+  "This node cannot tell whether it has published this update. Search for it. If it is missing, publish it as a new one.";
 
 const fields = getElement("composer-fields", HTMLFieldSetElement);
 const textInput = getElement("text", HTMLTextAreaElement);
+const newUpdateButton = getElement("publish-as-new", HTMLButtonElement);
 const fileInput = getElement("file", HTMLInputElement);
 
 /** @param {(entry: OutboxEntry) => void} followUpdate */
@@ -32,6 +35,10 @@ export function initializeComposer(followUpdate) {
     draft.file ? editDraft({ file: undefined }) : fileInput.click();
   getElement("composer", HTMLFormElement).onsubmit = (event) => {
     event.preventDefault();
+    publishDraft(followUpdate);
+  };
+  newUpdateButton.onclick = () => {
+    replaceIdempotencyKey();
     publishDraft(followUpdate);
   };
   editDraft({});
@@ -76,6 +83,7 @@ function editDraft(changes) {
     return createElement("div", { className: "row" }, renderQuote(quote), button);
   });
   getElement("links", HTMLElement).replaceChildren(...rows);
+  newUpdateButton.hidden = true;
   setText("outcome-warning", draft.isOutcomeUnknown && !fields.disabled ? UNKNOWN_OUTCOME_TEXT : "");
   setText("publish-result", fields.disabled ? "Publishing…" : "", "muted");
 }
@@ -113,6 +121,8 @@ async function publishDraft(followUpdate) {
   };
   /** @type {[text: string, className: string]} */
   let result;
+  let isRetryUnresolved = false;
+  const isRetry = draft.isOutcomeUnknown;
   const hadKeyboardFocus = fields.querySelector(":focus-visible") !== null;
   fields.disabled = true;
   editDraft({});
@@ -130,11 +140,15 @@ async function publishDraft(followUpdate) {
       : ["Added to the outbox below, which shows its progress.", "warning"];
   } catch (error) {
     const prefix = receipts.length > 0 ? "The file is in the outbox, but your text is still here. " : "";
+    isRetryUnresolved = isRetry && receipts.length === 0 && hasErrorCode(error, "outcome_unknown");
     result = [prefix + describeFailure(error), "error"];
   }
   fields.disabled = false;
   editDraft({});
   setText("publish-result", ...result);
+  // The node may have forgotten the key, and then answers every further retry in the same way.
+  newUpdateButton.hidden = !isRetryUnresolved;
+  if (isRetryUnresolved) setText("outcome-warning", UNRESOLVED_RETRY_TEXT);
   // The form has the focus while its fields are disabled. After a tap, this would open the on-screen keyboard.
   if (hadKeyboardFocus && document.activeElement === fields.form) textInput.focus();
 }
@@ -150,6 +164,8 @@ async function publishMessage(content, links) {
   for (const id of links) query.append("link", id);
   const headers = { "Content-Type": content.content_type, "Idempotency-Key": draft.idempotencyKey };
   const wasOutcomeUnknown = draft.isOutcomeUnknown;
+  if (!wasOutcomeUnknown) draft.firstAttemptTime = estimateNodeTime();
+  else if (draft.firstAttemptTime) query.set("first_attempt", draft.firstAttemptTime);
   draft.isOutcomeUnknown = true;
   saveDraft();
   try {

@@ -7,8 +7,9 @@
  * @property {string} text
  * @property {Content & { name: string }} [file]
  * @property {Quote[]} quotes The cited messages.
- * @property {string} idempotencyKey Changes only when the node confirms that it has a message with this key.
+ * @property {string} idempotencyKey Changes when the node confirms a message with this key, or on the user's request.
  * @property {boolean} isOutcomeUnknown Whether a request with this key may have published a message.
+ * @property {string} [firstAttemptTime] When the first such request was sent, by the node's clock.
  */
 
 import { storeValue } from "./storage.js";

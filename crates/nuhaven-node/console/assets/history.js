@@ -81,6 +81,7 @@ export async function readUnseenPage(filter, checkpoint, lostCursor, recordCount
   const query = createQuery(filter);
   query.set("limit", String(recordCount));
   query.set("aliases", "true");
+  query.set("ancestors", "true");
   query.set("accept_gap", "true");
   const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(checkpoint) };
   const { records, ...page } = await getRecords(`v1/deliveries?${query}`, options, RESUME_TIMEOUT_MS);

@@ -23,11 +23,7 @@ const PAGE_ENTRY_COUNT = 20;
 const POLL_INTERVAL_MS = 1000;
 /** @satisfies {Record<string, [label: string, severity: "success" | "warning" | "error", explanation: string]>} */
 const STATES = {
-  queued: [
-    "Queued",
-    "warning",
-    "Not confirmed yet. This node sends it once it has caught up. Do not publish it again.",
-  ],
+  queued: ["Queued", "warning", "Not confirmed yet. This node sends it as soon as it can. Do not publish it again."],
   pending: ["Pending", "warning", "Not confirmed yet. This node keeps sending it. Do not publish it again."],
   checking: [
     "Checking",
@@ -187,7 +183,7 @@ function getRowState({ state, seq, error, absence, provisional }) {
   if (absence || !error) return absence ?? state;
   if (["outcome_unknown", "unverifiable_retry"].includes(error.code)) return "outcomeUnknown";
   // Peers may hold a signed or damaged update, and a new key lets the node send those that its old key blocks.
-  if (seq || ["damaged", "revoked", "equivocated"].includes(error.code)) return "stopped";
+  if (seq || ["damaged", "revoked", "equivocated", "fenced"].includes(error.code)) return "stopped";
   return provisional ? "checking" : state;
 }
 

@@ -88,16 +88,14 @@ export class Thread {
     }
     for (const [id, cursor] of this.#replyCursors) {
       if (this.#isStopped || this.#replyCount >= this.#limit) break;
-      const query = new URLSearchParams({ limit: String(PAGE_MESSAGE_COUNT), aliases: "true" });
+      const query = new URLSearchParams({ limit: String(PAGE_MESSAGE_COUNT) });
       if (cursor) query.set("after", cursor);
       const page = await getRecords(`v1/messages/${id}/replies?${query}`).catch(ignoreNotFound);
-      for (const line of page?.lines ?? []) {
-        const record = "alias" in line ? line.alias : "gap" in line ? line.gap : line;
-        if ("cursor" in record) this.#replyCursors.set(id, record.cursor);
-        if ("alias" in line) this.#removeCopy(line.alias.id, line.alias.duplicate_of);
-        this.#hasLostReply ||= "gap" in line;
-        if (!("id" in line) || this.#entries.has(line.id)) continue;
-        this.#addEntry(line);
+      for (const record of page?.records ?? []) {
+        this.#replyCursors.set(id, record.cursor);
+        if (!("id" in record)) this.#hasLostReply = true;
+        if (!("id" in record) || this.#entries.has(record.id)) continue;
+        this.#addEntry(record);
         this.#replyCount++;
       }
     }
@@ -108,21 +106,6 @@ export class Thread {
   #addEntry(delivery) {
     this.#entries.set(delivery.id, { delivery });
     this.#replyCursors.set(delivery.id, undefined);
-  }
-
-  /**
-   * A rebuilt log may hold two copies of a displayed update in the opposite order.
-   * @param {string} aliasId
-   * @param {string} originalId
-   */
-  #removeCopy(aliasId, originalId) {
-    const original = this.#entries.get(originalId);
-    if (!original) return;
-    this.#entries.get(aliasId)?.item?.remove();
-    this.#entries.delete(aliasId);
-    if (this.#selectedId !== aliasId) return;
-    this.#selectedId = originalId;
-    if (original.item) original.item.ariaCurrent = "true";
   }
 
   /** @param {Delivery} delivery */

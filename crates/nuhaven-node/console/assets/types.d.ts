@@ -12,7 +12,14 @@ export interface LastSeen {
   seq: string;
 }
 
+export interface CheckpointEntry extends LastSeen {
+  /** The entry also covers the updates that precede its incarnation. */
+  ancestors?: boolean;
+}
+
 export interface Delivery extends Content, LastSeen {
+  /** The `seq` under which the update was signed, if that differs. */
+  origin_seq?: string;
   cursor: string;
   id: string;
   sender: string;
@@ -42,8 +49,8 @@ export interface Problem {
 export type StreamLine =
   | Delivery
   | { gap: Gap }
-  | { alias: LastSeen & { cursor: string; id: string; duplicate_of: string } }
-  | { heartbeat: { last_seen?: LastSeen[] } }
+  | { alias: LastSeen }
+  | { heartbeat: { last_seen?: LastSeen[]; ancestors?: (LastSeen & { covers: string[] })[] } }
   | { error: Problem };
 
 export interface Receipt {

@@ -99,6 +99,35 @@ testPage("does not publish twice after a lost response, a reload or an edit", as
   await getOutboxRow(page, "Saved", "Send 3 boats").waitFor();
 });
 
+testPage(
+  "states a retry's first attempt by the node's clock, and offers a new update if the key is forgotten",
+  async (page) => {
+    const text = "Send 4 generators";
+    await page.clock.setSystemTime(Date.now() + 3_600_000);
+    await page.waitForResponse("**/v1/status");
+    await page.route(/v1\/messages\?/, (route) => route.abort(), { times: 1 });
+    await submitText(page, text);
+    await page.getByText("may already be published").waitFor();
+    const failureTime = Date.now();
+    await page.reload();
+    const json = { status: 500, code: "outcome_unknown", detail: "first_attempt precedes the key horizon" };
+    await page.route(/v1\/messages\?/, (route) => route.fulfill({ status: 500, json }), { times: 1 });
+    const [retry] = await Promise.all([page.waitForRequest(/v1\/messages\?/), page.locator("#publish").click()]);
+    const ageMs = failureTime - Date.parse(new URL(retry.url()).searchParams.get("first_attempt") ?? "");
+    assert.ok(ageMs >= 0 && ageMs < 1_800_000, `first_attempt is ${ageMs} ms before the failure`);
+    await page.getByText("cannot tell whether it has published").waitFor();
+    await checkLayout(page, "forgotten-key");
+    const [request] = await Promise.all([
+      page.waitForRequest(/v1\/messages\?/),
+      getButton(page, "as a new update").click(),
+    ]);
+    assert.doesNotMatch(request.url(), /first_attempt/);
+    assert.notEqual(request.headers()["idempotency-key"], retry.headers()["idempotency-key"]);
+    await getOutboxRow(page, "Saved", text).waitFor();
+    assert.equal((await localNode.findDeliveries(text)).length, 1);
+  },
+);
+
 testPage("keeps a pending update visible across keystrokes and a reload, until it is saved", async (page) => {
   const text = "Ward 3 has lost power.";
   maxDatagramSizes.set(localNode, 0);

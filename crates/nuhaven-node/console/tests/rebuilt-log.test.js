@@ -1,6 +1,7 @@
 // The feed of a page that stays open while its node loses its disk.
 
 /** @import { Page } from "playwright-core" */
+/** @import { CheckpointEntry } from "../assets/types.js" */
 
 import assert from "node:assert/strict";
 import { isDeepStrictEqual } from "node:util";
@@ -162,23 +163,29 @@ testPage("keeps one sender's delayed message on top after a reload", async (page
   assert.equal((await listFeedIds(page))[0], delayedId);
 });
 
-testPage("shows one copy of a reply in an open thread if the rebuilt log has the other as its record", async (page) => {
-  const id = await localNode.publishMessage("Who has a pump?");
-  const replyId = await localNode.publishMessage("Crew 3 has one.", { links: [id] });
-  const reply = await localNode.fetchJson(`/v1/messages/${replyId}`);
-  await page.goto(`${localNode.api}/#message=${id}`);
-  await page.getByText("2 messages, oldest first").waitFor();
-  const copy = { ...reply, id: "1".repeat(64), cursor: "1" };
-  const later = { ...reply, id: "2".repeat(64), cursor: "3", payload: btoa("Crew 4 has two.") };
-  await page.route(`**/${id}/replies?*`, (route) => {
-    const query = new URL(route.request().url()).searchParams;
-    if (query.get("after") === reply.cursor)
-      return route.fulfill({ status: 409, json: { status: 409, code: "unknown_history", detail: "" } });
-    const aliases = query.has("aliases") ? [{ alias: { ...reply, cursor: "2", duplicate_of: copy.id } }] : [];
-    const lines = query.has("after") ? [] : [copy, ...aliases, later];
-    return route.fulfill({ body: lines.map((line) => `${JSON.stringify(line)}\n`).join("") });
-  });
-  await page.locator("#thread .payload", { hasText: "Crew 4" }).waitFor();
-  const expectedTexts = ["Who has a pump?", "Crew 3 has one.", "Crew 4 has two."];
-  assert.deepEqual(await page.locator("#thread .payload").allTextContents(), expectedTexts);
+testPage("resumes with the origin of a renumbered record, and compacts its checkpoint", async (page) => {
+  const record = await localNode.fetchJson(`/v1/messages/${await localNode.publishMessage("Route 9 is closed.")}`);
+  const sender_id = 999;
+  const createSeq = (/** @type {number} */ incarnation, /** @type {number} */ index) =>
+    String(incarnation * 2 ** 18 + index);
+  const mark = { sender_id, seq: createSeq(5, 0), covers: [createSeq(1, 7), createSeq(3, 7)] };
+  const lines = [
+    { heartbeat: { last_seen: [createSeq(1, 7), createSeq(3, 8)].map((seq) => ({ sender_id, seq })) } },
+    { heartbeat: { ancestors: [mark] } },
+    { ...record, id: "1".repeat(64), sender_id, seq: createSeq(6, 0), origin_seq: createSeq(5, 1) },
+  ];
+  const body = lines.map((line) => `${JSON.stringify(line)}\n`).join("");
+  await page.route(/v1\/deliveries.*accept_gap/, (route) => route.fulfill({ body }), { times: 1 });
+  await restartCutOff({ deleteData: true });
+  await page.locator(`#message-${"1".repeat(64)}`).waitFor();
+  const request = await page.waitForRequest(/v1\/deliveries.*accept_gap/);
+  /** @type {CheckpointEntry[]} */
+  const entries = request.postDataJSON().last_seen;
+  assert.deepEqual(
+    entries.filter((entry) => entry.sender_id === sender_id),
+    [
+      { sender_id, seq: createSeq(3, 8) },
+      { sender_id, seq: createSeq(5, 1), ancestors: true },
+    ],
+  );
 });
