@@ -1,92 +1,62 @@
-//! Checks the six promises on a client-side history and reduces it to a [`Summary`].
-//!
-//! `Report::new(scenario, vec![check_history(scenario, history)])` is the whole check of a single-host run.
+//! Has the oracle judge a history, and reduces its verdict and the clients' receipt times to a [`Summary`].
 
-mod gaps;
-mod order;
+mod digests;
 mod receipts;
-mod searches;
 #[cfg(test)]
 mod tests;
-mod timing;
-mod versions;
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use nuhaven_oracle::{History, Log, Marks, NEVER, Reachability, Schedule};
+pub use nuhaven_oracle::{Promise, TOTALITY_LIMIT, Violation, Violations};
 
-use serde::{Deserialize, Serialize};
-
-use crate::history::History;
-use crate::report::Summary;
+use crate::report::{Recovery, Summary, to_milliseconds};
 use crate::scenario::Scenario;
-
-/// Time within which a reachable node must deliver what another honest node has delivered.
-pub const TOTALITY_LIMIT: Duration = Duration::from_secs(5);
-const MAX_EXAMPLES_PER_PROMISE: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Promise {
-    Authenticity,
-    Consistency,
-    Totality,
-    CausalOrder,
-    Durability,
-    NoDuplicates,
-    NoReordering,
-    /// A node exited, refused a valid request, or never delivered a reachable sender's message.
-    Liveness,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Violation {
-    pub promise: Promise,
-    pub message: String,
-}
-
-/// The number of violations of each promise, and the first few of each.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Violations {
-    #[serde(rename = "violations")]
-    pub examples: Vec<Violation>,
-    #[serde(rename = "violation_counts")]
-    pub counts: BTreeMap<Promise, u64>,
-}
-
-impl Violations {
-    pub fn add(&mut self, promise: Promise, message: impl fmt::Display) {
-        *self.counts.entry(promise).or_default() += 1;
-        self.add_example(promise, message);
-    }
-
-    pub fn merge(&mut self, other: Self) {
-        other.counts.into_iter().for_each(|(promise, count)| *self.counts.entry(promise).or_default() += count);
-        other.examples.into_iter().for_each(|example| self.add_example(example.promise, example.message));
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.counts.is_empty()
-    }
-
-    fn add_example(&mut self, promise: Promise, message: impl fmt::Display) {
-        if self.examples.iter().filter(|example| example.promise == promise).count() < MAX_EXAMPLES_PER_PROMISE {
-            self.examples.push(Violation { promise, message: message.to_string() });
-        }
-    }
-}
+pub use receipts::Clocks;
+use receipts::subtract_time;
 
 /// Checks everything that the nodes in `history` show by themselves. The caller fills `Summary::measurements`.
-pub fn check_history(scenario: &Scenario, history: &History) -> Summary {
-    let mut summary = Summary::new(scenario);
-    summary.violations = history.violations.clone();
-    summary.nodes = history.nodes.iter().map(|node| node.node).collect();
-    versions::check_versions(scenario, history, &mut summary.violations);
-    order::check_order(scenario, history, &mut summary.violations);
-    gaps::check_gaps(scenario, history, &mut summary.violations);
-    let is_due = timing::check_timing(scenario, history, &mut summary);
-    summary.digests = versions::compute_digests(scenario, &history.catalog, &is_due);
+pub fn summarize_history(scenario: &Scenario, schedule: &Schedule, history: &History, clocks: &Clocks) -> Summary {
+    let verdict = nuhaven_oracle::check_history(schedule, history);
+    let convert_recovery = |recovery: &nuhaven_oracle::Recovery| Recovery {
+        node: recovery.node,
+        at_ms: to_milliseconds(recovery.returned_at),
+        recovery_ms: to_milliseconds(subtract_time(recovery.caught_up_at, recovery.returned_at)),
+        limit_ms: to_milliseconds(recovery.limit),
+        backlog_bytes: recovery.backlog_bytes,
+    };
+    let is_due = verdict.totality_starts.iter().map(|start| start.saturating_add(TOTALITY_LIMIT) < history.end);
+    let mut summary = Summary {
+        nodes: history.nodes.iter().map(|node| node.node).collect(),
+        recoveries: verdict.recoveries.iter().map(convert_recovery).collect(),
+        max_totality_ms: to_milliseconds(verdict.max_totality_time),
+        digests: digests::compute_digests(schedule, &history.catalog, is_due),
+        violations: verdict.violations,
+        exceeded_limits: verdict.exceeded_limits,
+        ..Summary::new(scenario)
+    };
+    receipts::record_receipts(scenario, schedule, &Reachability::new(schedule).outages, history, clocks, &mut summary);
+    let stranded = history.catalog.messages().iter().zip(&verdict.totality_starts).filter(|(_, at)| **at == NEVER);
+    let stranded = stranded.filter_map(|(message, _)| schedule.find_update(message));
+    stranded.chain(verdict.abandoned_updates).for_each(|update| summary.record_abandonment(update as usize));
+
+    for node in &history.nodes {
+        let count_marks =
+            |has_mark: fn(&Marks) -> bool| node.log.marks.values().filter(|marks| has_mark(marks)).count();
+        let counts = [
+            ("deliveries", node.log.deliveries.len()),
+            ("confirmations", node.iter_confirmations().count()),
+            ("gaps", node.log.gaps.len()),
+            ("evidence_records", node.accused.len()),
+            ("late_records", count_marks(|marks| marks.is_late)),
+            ("duplicate_of_records", count_marks(|marks| marks.is_alias)),
+            ("renumbered_records", count_marks(|marks| marks.renumbered_seq.is_some())),
+            ("byzantine_deliveries", count_byzantine_deliveries(schedule, history, &node.log)),
+        ];
+        counts.into_iter().for_each(|(name, count)| summary.history_counters.add(name, count as u64));
+    }
     summary
 }
 
-fn map_publications(scenario: &Scenario, history: &History) -> Vec<Option<u32>> {
-    history.catalog.versions().iter().map(|version| version.find_publication(scenario)).collect()
+fn count_byzantine_deliveries(schedule: &Schedule, history: &History, log: &Log) -> usize {
+    let messages = log.deliveries.iter().map(|delivery| &history.catalog.messages()[delivery.message as usize]);
+    messages.filter(|message| schedule.find_update(message).is_none()).count()
 }

@@ -19,7 +19,7 @@ pub struct Latencies {
     pub published: u64,
     /// Publications that every honest node delivered, except nodes that never return and explicit gaps.
     pub delivered_everywhere: u64,
-    /// Publications whose sender never returned or never had their links.
+    /// Publications that have failed, or whose sender never returned or never had their links.
     pub unpublished: u64,
     pub latency_ms: Percentiles,
     /// Pairs of a percentile and its `latency_ms`: each whole percent up to 99, then each tenth.

@@ -29,6 +29,8 @@ pub struct Report {
     pub latencies: Latencies,
     #[serde(flatten)]
     pub violations: Violations,
+    /// The numbers of the limits in docs/promises.md that the fault schedule exceeds. Only the weaker rules apply there.
+    pub exceeded_limits: Vec<u8>,
     /// Publications per second that reached the last reachable node, during the schedule.
     pub goodput_per_second: Option<f64>,
     /// The same for each second until the last receipt.
@@ -81,8 +83,17 @@ impl Report {
     ) -> Self {
         let mut outages = compute_outages(scenario);
         lost_nodes.iter().for_each(|node| outages[*node].push(Outage { start: Duration::MAX, end: Duration::MAX }));
-        let mut summary = merge::merge_summaries(scenario, &outages, summaries);
-        let latencies = latency::compute_latencies(scenario, &outages, &mut summary);
+        Self::with_outages(scenario, summaries, &outages)
+    }
+
+    /// Like [`Self::new`], with each node's `outages` in place of those that the scenario's faults cause.
+    pub fn with_outages(
+        scenario: &Scenario,
+        summaries: impl IntoIterator<Item = Summary>,
+        outages: &[Vec<Outage>],
+    ) -> Self {
+        let mut summary = merge::merge_summaries(scenario, outages, summaries);
+        let latencies = latency::compute_latencies(scenario, outages, &mut summary);
         let goodput_by_second = compute_goodput(scenario, &summary);
         let schedule_seconds = scenario.duration.as_secs_f64().ceil();
         let scheduled_goodput = goodput_by_second.iter().take(schedule_seconds as usize).sum::<u64>() as f64;
@@ -107,6 +118,7 @@ impl Report {
         Self {
             latencies,
             violations,
+            exceeded_limits: summary.exceeded_limits,
             goodput_per_second: compute_ratio(scheduled_goodput, schedule_seconds),
             goodput_by_second,
             slowest_nodes,

@@ -17,6 +17,7 @@ pub struct Summary {
     /// The honest nodes that this summary covers.
     pub nodes: Vec<usize>,
     pub violations: Violations,
+    pub exceeded_limits: Vec<u8>,
     /// For each [`Group`] and publication, the longest time since its scheduled time in milliseconds. Zero if the
     /// group has no sample, and infinite if a node never delivered it.
     #[serde(skip)]
@@ -158,10 +159,16 @@ impl Summary {
         delay_ms
     }
 
+    /// Makes `publication` count as unpublished unless it reached every node. The oracle has judged why it did not.
+    pub(crate) fn record_abandonment(&mut self, publication: usize) {
+        self.record_delay(Group::LinkWait, publication, Duration::MAX);
+    }
+
     /// Adds everything but the digests.
     pub(super) fn merge(&mut self, other: Self) {
         self.nodes.extend(other.nodes);
         self.violations.merge(other.violations);
+        self.exceeded_limits = other.exceeded_limits;
         for (worst, delay) in self.delays.iter_mut().flatten().zip(other.delays.iter().flatten()) {
             *worst = worst.max(*delay);
         }

@@ -29,6 +29,7 @@ pub use arguments::RunArguments;
 pub use bench_node::{BenchNodeArguments, run_node_benchmark};
 pub use child::{NodeArguments, run_node};
 pub use merge::{MergeArguments, merge_directory};
+use nuhaven_oracle::History;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
@@ -37,8 +38,7 @@ use self::deployment::Deployment;
 use self::phases::Phases;
 use self::state::Host;
 use self::summary_file::{Diagnostics, HostSummary};
-use crate::checker::{Promise, check_history};
-use crate::history::History;
+use crate::checker::{Clocks, Promise, summarize_history};
 use crate::report::{CounterMap, Summary, to_milliseconds};
 use crate::scenario::Scenario;
 
@@ -147,10 +147,13 @@ fn summarize_host(host: &Host, phases: Phases, end: Duration) -> (Summary, Diagn
         nodes: host.honest_nodes().map(|node| std::mem::take(&mut node.observation.lock().history)).collect(),
         violations: host.violations.lock().clone(),
         end,
-        start_unix_micros: host.get_start_unix_time().map(|start| start.as_micros() as u64),
-        rosters: Vec::new(),
+        subscribers: Vec::new(),
     };
-    let mut summary = check_history(&host.scenario, &history);
+    let clocks = Clocks {
+        start_unix_micros: host.get_start_unix_time().map(|start| start.as_micros() as u64),
+        stream_delays: std::mem::take(&mut host.stream_delays.lock()),
+    };
+    let mut summary = summarize_history(&host.scenario, &host.scenario.to_schedule(), &history, &clocks);
     summary.history_counters.merge(&host.client_counters.lock());
 
     let Phases { sampler, mut diagnostics, startup_time, sampled_time, .. } = phases;

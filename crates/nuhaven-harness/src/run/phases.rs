@@ -6,7 +6,6 @@ use anyhow::{Result, bail};
 use futures_util::{FutureExt, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nuhaven_client::types::NodeState;
-use nuhaven_proto::types::MemberId;
 use rustix::process::Signal;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout, timeout_at};
 
@@ -213,7 +212,7 @@ impl<'a> Phases<'a> {
         while let Some((node, response)) = responses.next().await {
             match response {
                 Ok((status, list)) => {
-                    let accused = list.evidence.iter().map(|evidence| MemberId(evidence.sender_id));
+                    let accused = list.evidence.iter().map(|evidence| usize::from(evidence.sender_id));
                     node.observation.lock().history.accused = accused.collect();
                     self.diagnostics.node_states.push(status);
                 }
@@ -268,10 +267,15 @@ impl<'a> Completion<'a> {
         if self.is_reachable.contains(&false) {
             let mut expect = |publication: u32| is_expected[publication as usize] = true;
             for node in self.host.honest_nodes() {
-                node.observation.lock().history.confirmations.iter().for_each(|saved| expect(saved.publication));
+                node.observation.lock().history.iter_confirmations().for_each(|(saved, _)| expect(saved.update));
             }
             let catalog = self.host.records.catalog.lock();
-            catalog.versions().iter().filter_map(|version| version.find_publication(scenario)).for_each(expect);
+            catalog
+                .messages()
+                .iter()
+                .filter(|message| scenario.is_honest(message.sender))
+                .filter_map(|message| message.update)
+                .for_each(expect);
         }
         for (index, publication) in scenario.publications.iter().enumerate() {
             is_expected[index] |=
@@ -283,7 +287,7 @@ impl<'a> Completion<'a> {
     /// Waits until every node has every message that any node has delivered, Byzantine senders' included.
     async fn wait_for_convergence(&self) {
         let is_disturbed = !self.host.scenario.faults.is_empty() || self.nodes.len() < self.host.nodes.len();
-        let count_versions = || self.host.records.catalog.lock().versions().len();
+        let count_versions = || self.host.records.catalog.lock().messages().len();
         loop {
             let version_count = count_versions();
             sleep(if is_disturbed { QUIET_PERIOD } else { POLL_INTERVAL }).await;

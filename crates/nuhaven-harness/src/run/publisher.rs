@@ -5,9 +5,11 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use nuhaven_client::Publication as Request;
 use nuhaven_client::types::{MessageState, Receipt};
+use nuhaven_oracle::{Exchange, Failure, Response};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use super::records::parse_id;
 use super::state::{Host, Node};
 use crate::checker::Promise;
 use crate::scenario::format_content_type;
@@ -64,7 +66,6 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     for link in &publication.links {
         versions.extend(wait_for_link(host, node, *link).await);
     }
-    let workload_links: Vec<_> = versions.iter().map(|version| host.get_id(*version).to_string()).collect();
     versions.extend(node.observation.lock().position.last_byzantine_version.filter(|_| publication.cites_byzantine));
     let mut request = Request {
         links: versions.into_iter().map(|version| host.get_id(version).to_string()).collect(),
@@ -75,17 +76,17 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     let mut throttle_permit = None;
     let count_disk_losses = || node.observation.lock().history.closed_logs.len();
     loop {
-        let omitted_count =
-            publication.links.len() - workload_links.iter().filter(|link| request.links.contains(link)).count();
-        if omitted_count > 0 {
-            node.observation.lock().history.omitted_link_counts.insert(index, omitted_count);
-        }
         let disk_loss_count = count_disk_losses();
-        match send_request(node, &request).await {
-            Ok(Receipt { state: MessageState::Saved, id, .. }) => {
-                node.observation.lock().history.record_confirmation(host.get_elapsed(), index, id.parse()?);
-                return Ok(());
-            }
+        let links = Some(request.links.iter().map(parse_id).collect::<Result<_>>()?);
+        let (start, result) = (host.get_elapsed(), send_request(node, &request).await);
+        let response = convert_response(&result)?;
+        {
+            let exchanges = &mut node.observation.lock().history.exchanges;
+            exchanges.push(Exchange { update: index, links, start, end: host.get_elapsed(), response });
+        }
+        match result {
+            Ok(Receipt { state: MessageState::Saved, .. }) => return Ok(()),
+            Err(_) if matches!(response, Response::Failed(_)) => return Ok(()),
             // A pending message must be delivered without another request, unless the node loses its disk.
             Ok(_) => {
                 throttle_permit = None;
@@ -120,6 +121,23 @@ async fn publish_message(host: &Host, node: &Node, index: u32) -> Result<()> {
     }
 }
 
+fn convert_response(result: &nuhaven_client::Result<Receipt>) -> Result<Response> {
+    Ok(match result {
+        Ok(receipt) => match receipt.state {
+            MessageState::Saved => Response::Saved(parse_id(&receipt.id)?),
+            MessageState::Pending => Response::Pending(parse_id(&receipt.id)?),
+            MessageState::Queued => Response::Queued(parse_id(&receipt.id)?),
+            _ => Response::Failed(Failure::Retired),
+        },
+        Err(error) => match error.problem() {
+            Some(problem) if matches!(problem.status, 429 | 503) => Response::Refused,
+            Some(problem) if problem.status < 500 => Response::Rejected,
+            Some(problem) if problem.code == "outcome_unknown" => Response::Failed(Failure::OutcomeUnknown),
+            _ => Response::Lost,
+        },
+    })
+}
+
 /// Returns the catalog index of publication `link` once `node` has delivered it, or `None` if a gap contains it.
 async fn wait_for_link(host: &Host, node: &Node, link: u32) -> Option<u32> {
     loop {
@@ -129,8 +147,8 @@ async fn wait_for_link(host: &Host, node: &Node, link: u32) -> Option<u32> {
             && let Some(version) =
                 host.honest_nodes().find_map(|other| other.observation.lock().position.find_version(link))
         {
-            let slot = host.records.catalog.lock().versions()[version as usize].slot;
-            if gaps.iter().any(|(_, gap)| (gap.last.with_index(gap.first_index)..=gap.last).contains(&slot)) {
+            let catalog = host.records.catalog.lock();
+            if gaps.iter().any(|gap| gap.may_contain(&catalog.messages()[version as usize])) {
                 return None;
             }
         }

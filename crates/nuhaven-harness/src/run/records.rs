@@ -7,13 +7,11 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use memchr::{memchr, memmem::Finder};
-use nuhaven_client::types::{Alias, Delivery};
-use nuhaven_proto::message::Header;
-use nuhaven_proto::types::{MemberId, MessageId, Seq, Slot};
+use nuhaven_client::types::Delivery;
+use nuhaven_oracle::{Catalog, Id, Marks, Message, Seq};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::history::{Catalog, Marks, Version};
 use crate::scenario::{Scenario, format_node_name, parse_content_type};
 
 const CURSOR_PREFIX: &[u8] = br#"{"cursor":""#;
@@ -78,61 +76,54 @@ impl RecordCache {
         if let Some(record) = self.by_fingerprint.read().get(&line.fingerprint) {
             return Ok((*record, Marks::default()));
         }
-        let (version, marks) = convert_delivery(&line.parse()?)?;
-        let record = self.intern_version(scenario, version);
+        let (message, marks) = convert_delivery(&line.parse()?)?;
+        let record = self.intern_message(scenario, message);
         if marks == Marks::default() {
             self.by_fingerprint.write().insert(line.fingerprint, record);
         }
         Ok((record, marks))
     }
 
-    /// `alias` must have its header.
-    pub fn decode_alias(&self, scenario: &Scenario, alias: &Alias) -> Result<(Record, Marks)> {
-        let encoded: String = alias.signature.iter().chain(&alias.header).map(String::as_str).collect();
-        let version = Version::from_header(&Header::decode(hex::decode(encoded)?.into())?);
-        let slot = Slot { sender: MemberId(alias.sender_id), seq: Seq(alias.seq) };
-        let prev = alias.prev.as_ref().map(parse_id).transpose()?;
-        ensure!(
-            (parse_id(&alias.id)?, slot, prev) == (version.id, version.slot, version.prev),
-            "alias {} differs from its header",
-            alias.id
-        );
-        let marks = Marks { duplicate_of: Some(parse_id(&alias.duplicate_of)?), ..Marks::default() };
-        Ok((self.intern_version(scenario, version), marks))
-    }
-
-    fn intern_version(&self, scenario: &Scenario, version: Version) -> Record {
-        let (size, publication) = (version.size, version.find_publication(scenario));
-        Record { version: self.catalog.lock().intern(version), size, publication }
+    fn intern_message(&self, scenario: &Scenario, message: Message) -> Record {
+        let is_own =
+            |index: &u32| scenario.publications.get(*index as usize).is_some_and(|item| item.node == message.sender);
+        let (size, publication) = (message.size, message.update.filter(is_own));
+        Record { version: self.catalog.lock().intern(message), size, publication }
     }
 }
 
-fn parse_id(text: impl AsRef<str>) -> Result<MessageId> {
-    text.as_ref().parse().with_context(|| format!("invalid message id {:?}", text.as_ref()))
+pub(super) fn parse_id(text: impl AsRef<str>) -> Result<Id> {
+    hex::FromHex::from_hex(text.as_ref()).map(Id).with_context(|| format!("invalid message id {:?}", text.as_ref()))
 }
 
-fn convert_delivery(delivery: &Delivery) -> Result<(Version, Marks)> {
+fn convert_delivery(delivery: &Delivery) -> Result<(Message, Marks)> {
     let Delivery { sender, sender_id, .. } = delivery;
     ensure!(*sender == format_node_name((*sender_id).into()), "sender {sender:?} is not member {sender_id}");
     let links = delivery.links.iter().chain(&delivery.unverified_links);
     let mut links = links.map(parse_id).collect::<Result<Vec<_>>>()?;
     links.sort_unstable();
     links.dedup();
-    let version = Version {
+    let message = Message {
         id: parse_id(&delivery.id)?,
-        slot: Slot { sender: MemberId(*sender_id), seq: Seq(delivery.seq) },
+        sender: (*sender_id).into(),
+        origin_seq: Seq(delivery.seq),
         prev: delivery.prev.as_ref().map(parse_id).transpose()?,
         links,
         timestamp_micros: delivery.timestamp.parse::<Timestamp>()?.as_microsecond().try_into()?,
         size: delivery.size.try_into()?,
-        publication: parse_content_type(&delivery.content_type),
+        update: parse_content_type(&delivery.content_type),
         signature: hex::FromHex::from_hex(&delivery.signature)?,
     };
-    // A client that ignores `duplicate_of` and `unverified_links` takes this record for a new message with checked links.
+    // A client that ignores `unverified_links` takes the ids under `links` for checked.
     let unverified_links = delivery.unverified_links.iter().filter(|id| !delivery.links.contains(id));
     let unverified_links = unverified_links.map(parse_id).collect::<Result<_>>()?;
-    let marks = Marks { is_late: delivery.late, duplicate_of: None, unverified_links };
-    Ok((version, marks))
+    let marks = Marks {
+        is_late: delivery.late,
+        is_alias: delivery.duplicate_of.is_some(),
+        renumbered_seq: None,
+        unverified_links,
+    };
+    Ok((message, marks))
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::{collections::HashSet, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use nuhaven_client::{Start, StreamOptions, types::StreamLine};
-use nuhaven_proto::types::MessageId;
+use nuhaven_oracle::Id;
 use procfs::{CurrentSI, KernelStats, process::Process};
 
 use super::state::{Host, Node};
@@ -104,10 +104,10 @@ pub(super) async fn observe_retention(host: &Host) {
     observations.await;
 }
 
-async fn read_oldest_id(node: &Node) -> anyhow::Result<Option<MessageId>> {
+async fn read_oldest_id(node: &Node) -> anyhow::Result<Option<Id>> {
     let options = StreamOptions { follow: false, payload: false, limit: Some(1), ..StreamOptions::default() };
     match node.client.stream_deliveries(&Start::Oldest, options).await?.next_event().await? {
-        Some(StreamLine::Delivery(delivery)) => Ok(Some(delivery.id.parse()?)),
+        Some(StreamLine::Delivery(delivery)) => Ok(Some(super::records::parse_id(delivery.id)?)),
         _ => Ok(None),
     }
 }

@@ -98,6 +98,7 @@ pub(super) fn create_host(
         has_clock_skew: max_clock_skew_ms > 0,
         records: Default::default(),
         violations: Mutex::default(),
+        stream_delays: Default::default(),
         client_counters: Mutex::default(),
         start: Default::default(),
     })

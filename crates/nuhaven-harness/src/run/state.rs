@@ -6,9 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt::Display, net::SocketAddr};
 
 use nuhaven_client::Client;
+use nuhaven_oracle::{Id, Log, Marks, NodeHistory, Seq};
 use nuhaven_proto::roster::SignedRoster;
-use nuhaven_proto::storage::Gap;
-use nuhaven_proto::types::MessageId;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -18,7 +17,6 @@ use super::publisher::ConnectionLimits;
 use super::records::{Record, RecordCache};
 use super::sampler::NodeSamples;
 use crate::checker::{Promise, Violations};
-use crate::history::{Marks, NodeHistory};
 use crate::report::CounterMap;
 use crate::scenario::Scenario;
 
@@ -32,6 +30,8 @@ pub(super) struct Host {
     pub violations: Mutex<Violations>,
     /// Retries, errors and verified payloads.
     pub client_counters: Mutex<CounterMap>,
+    /// See [`crate::checker::Clocks::stream_delays`].
+    pub stream_delays: Mutex<HashMap<(usize, u32), Duration>>,
     /// Start of the schedule.
     pub start: OnceLock<Instant>,
 }
@@ -57,7 +57,7 @@ pub(super) struct Observation {
     /// Totals over all of the node's logs.
     pub delivered_messages: u64,
     pub delivered_payload_bytes: u64,
-    snapshot: LogPosition,
+    snapshot: (Log, LogPosition),
     /// Replies that wait for a publication.
     waiters: HashMap<u32, Vec<oneshot::Sender<u32>>>,
 }
@@ -104,8 +104,8 @@ impl Host {
         self.honest_nodes().filter(|node| *node.is_running.borrow() && node.process.get_pid().is_some())
     }
 
-    pub fn get_id(&self, version: u32) -> MessageId {
-        self.records.catalog.lock().versions()[version as usize].id
+    pub fn get_id(&self, version: u32) -> Id {
+        self.records.catalog.lock().messages()[version as usize].id
     }
 
     pub fn add_violation(&self, promise: Promise, message: impl Display) {
@@ -124,7 +124,7 @@ impl Observation {
     }
 
     pub fn record_delivery(&mut self, at: Duration, record: Record, marks: Marks) {
-        self.history.record_delivery(at, record.version, marks);
+        self.history.log.record_delivery(at, record.version, marks);
         self.delivered_messages += 1;
         self.delivered_payload_bytes += u64::from(record.size);
         let position = &mut self.position;
@@ -154,23 +154,22 @@ impl Observation {
     }
 
     /// Closes the receivers of [`Self::watch_publication`], because the gap may contain their publications.
-    pub fn record_gap(&mut self, gap: Gap) {
-        self.history.record_gap(gap);
+    pub fn record_gap(&mut self, at: Duration, sender: usize, first_seq: Seq, last_seq: Seq) {
+        self.history.log.record_gap(at, sender, first_seq, last_seq);
         self.waiters.clear();
     }
 
     pub fn record_snapshot(&mut self) {
-        self.history.record_snapshot();
-        self.snapshot = self.position.clone();
+        self.snapshot = (self.history.log.clone(), self.position.clone());
     }
 
     pub fn record_rollback(&mut self, at: Duration) {
-        self.history.record_rollback(at);
-        self.position = self.snapshot.clone();
+        self.history.replace_log(at, self.snapshot.0.clone());
+        self.position = self.snapshot.1.clone();
     }
 
     pub fn record_wipe(&mut self, at: Duration) {
-        self.history.record_wipe(at);
+        self.history.replace_log(at, Log::default());
         self.position = LogPosition::default();
     }
 }

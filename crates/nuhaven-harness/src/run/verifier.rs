@@ -7,16 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use nuhaven_client::types::{Alias, Delivery, StreamLine};
+use nuhaven_client::types::{Delivery, StreamLine};
 use nuhaven_client::{Error, Start, StreamOptions};
-use nuhaven_proto::types::MessageId;
+use nuhaven_oracle::Id;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::records::{Record, RecordLine};
+use super::records::{Record, RecordLine, parse_id};
 use super::state::{Host, Node};
 use super::subscriber::{SILENCE_TIMEOUT, resume_stream};
 use crate::checker::Promise;
-use crate::history::Confirmation;
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -32,7 +31,7 @@ struct Verifier {
 pub(super) async fn verify_logs(host: &Arc<Host>, nodes: impl IntoIterator<Item = &Node>, timeout: Duration) {
     let nodes = Vec::from_iter(nodes);
     join_all(nodes.iter().map(|node| search_confirmed_messages(host, node))).await;
-    let payload_hashes = vec![OnceLock::new(); host.records.catalog.lock().versions().len()];
+    let payload_hashes = vec![OnceLock::new(); host.records.catalog.lock().messages().len()];
     let verifier = Arc::new(Verifier { host: host.clone(), payload_hashes, verified_count: AtomicU64::new(0) });
     let mut tasks = tokio::task::JoinSet::new();
     for index in nodes.into_iter().map(|node| node.index) {
@@ -50,9 +49,10 @@ async fn search_confirmed_messages(host: &Host, node: &Node) {
     let (unstreamed, opened_at) = {
         let history = &node.observation.lock().history;
         let catalog = host.records.catalog.lock();
-        let streamed: HashSet<_> = history.log.deliveries.iter().map(|delivery| Some(delivery.version)).collect();
-        let is_unstreamed = |confirmation: &Confirmation| !streamed.contains(&catalog.find_index(&confirmation.id));
-        (Vec::from_iter(history.confirmations.iter().copied().filter(is_unstreamed)), history.log.opened_at)
+        let streamed: HashSet<_> = history.log.deliveries.iter().map(|delivery| Some(delivery.message)).collect();
+        let confirmations = history.iter_confirmations().map(|(exchange, id)| (exchange.end, id));
+        let unstreamed = confirmations.filter(|(_, id)| !streamed.contains(&catalog.find_index(id)));
+        (Vec::from_iter(unstreamed), history.log.opened_at)
     };
     if unstreamed.is_empty() {
         return;
@@ -68,14 +68,14 @@ async fn search_confirmed_messages(host: &Host, node: &Node) {
             return host.add_violation(Promise::Liveness, message);
         }
     };
-    for Confirmation { id, at, .. } in unstreamed {
+    for (at, id) in unstreamed {
         if stored_ids.contains(&id) {
             host.client_counters.lock().add("stored_unstreamed_confirmations", 1);
         } else if at >= opened_at {
             let message = format_args!("node {} confirmed {id} as saved, but its stored log lacks it", node.index);
             host.add_violation(Promise::Durability, message);
         } else {
-            // The node has lost its disk since then, and the checker applies the time limit of its catch-up.
+            // The node has lost its disk since then, and the oracle applies the time limit of its catch-up.
             continue;
         }
         node.observation.lock().history.searched_ids.insert(id);
@@ -83,14 +83,13 @@ async fn search_confirmed_messages(host: &Host, node: &Node) {
 }
 
 /// Returns the ids of the messages of `node` in its stored log, after the last streamed record.
-async fn list_unstreamed_own_ids(node: &Node) -> Result<HashSet<MessageId>> {
-    let (mut stream, mut ids) = (resume_stream(node, false, false).await?, HashSet::new());
+async fn list_unstreamed_own_ids(node: &Node) -> Result<HashSet<Id>> {
+    let (mut stream, mut ids) = (resume_stream(node, false).await?, HashSet::new());
     while let Some(event) = stream.next_event().await? {
-        if let StreamLine::Delivery(Delivery { id, sender_id, .. }) | StreamLine::Alias(Alias { id, sender_id, .. }) =
-            event
+        if let StreamLine::Delivery(Delivery { id, sender_id, .. }) = event
             && usize::from(sender_id) == node.index
         {
-            ids.insert(id.parse()?);
+            ids.insert(parse_id(id)?);
         }
     }
     Ok(ids)
@@ -127,16 +126,15 @@ impl Verifier {
             let (record, marks) = match &line {
                 Some(line) => records.decode_record(scenario, line)?,
                 None => match StreamLine::parse(text)? {
-                    StreamLine::Alias(alias) => records.decode_alias(scenario, &alias)?,
                     StreamLine::Error(problem) => return Err(Error::Refused(Box::new(problem)).into()),
                     _ => continue,
                 },
             };
-            let find_position = || streamed.deliveries.iter().position(|delivery| delivery.version == record.version);
+            let find_position = || streamed.deliveries.iter().position(|delivery| delivery.message == record.version);
             // Everything that was streamed may be pruned by now.
             let Some(position) = next_position.or_else(find_position) else { break };
             anyhow::ensure!(
-                streamed.deliveries[position].version == record.version
+                streamed.deliveries[position].message == record.version
                     && streamed.marks.get(&position).cloned().unwrap_or_default() == marks,
                 "its record {position} differs from the streamed one"
             );
@@ -181,6 +179,7 @@ mod tests {
     use std::net::TcpListener;
 
     use nuhaven_client::Client;
+    use nuhaven_oracle::{Exchange, Response};
     use nuhaven_proto::message::{Content, Draft};
 
     use super::*;
@@ -211,11 +210,9 @@ mod tests {
                 size: payload.len(),
                 ..Delivery::default()
             };
-            host.nodes[0].observation.lock().history.record_confirmation(
-                Duration::ZERO,
-                index,
-                record.id.parse().unwrap(),
-            );
+            let (start, response) = (Duration::ZERO, Response::Saved(Id(message.header().id().0)));
+            let exchange = Exchange { update: index, links: Some(Vec::new()), start, end: start, response };
+            host.nodes[0].observation.lock().history.exchanges.push(exchange);
             if index < streamed_count {
                 record_line(&host, &host.nodes[0], &serde_json::to_vec(&record).unwrap()).unwrap();
             }

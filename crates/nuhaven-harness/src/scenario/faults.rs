@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::reachability::get_min_voter_count;
+use super::get_min_voter_count;
 use super::{Fault, FaultKind, Operation, Role, ScenarioArguments, shuffle_nodes};
 
 pub(super) fn generate_faults(arguments: &ScenarioArguments, roles: &[Role]) -> anyhow::Result<Vec<Fault>> {

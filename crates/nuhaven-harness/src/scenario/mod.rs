@@ -4,7 +4,7 @@ mod arguments;
 mod faults;
 mod placement;
 mod quotas;
-mod reachability;
+mod schedule;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -16,12 +16,13 @@ use anyhow::Context;
 pub use arguments::*;
 use bytes::Bytes;
 use nuhaven_node::federation::FederationSpec;
+pub use nuhaven_oracle::{Outage, get_quorum as get_min_voter_count};
 use nuhaven_proto::engine::Settings;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::{Budget, Member, Quota, RosterError, SignedRoster};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-pub use reachability::{Outage, compute_outages, get_min_voter_count};
+pub use schedule::compute_outages;
 
 use crate::emulation::SITE_COUNT;
 

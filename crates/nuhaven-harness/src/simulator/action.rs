@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nuhaven_oracle::Event;
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::RosterDraft;
 use rand::RngExt;
@@ -10,6 +11,7 @@ use super::Simulation;
 use super::environment::create_member;
 use super::throttle::Throttle;
 use crate::checker::Promise;
+use crate::history::convert_roster;
 use crate::scenario::{Fault, Operation, derive_seed};
 
 /// Above this loss probability, no time limit applies to any node.
@@ -65,18 +67,32 @@ pub enum Action {
     },
     /// Applies the latest roster at one available member. New and rekeyed members count as available from then on.
     SpreadRoster,
+    /// Tells the oracle that the script signs with the node's key from now on.
+    StealKey {
+        node: usize,
+    },
+    /// Tells the oracle that the script's packet filter keeps these nodes from progressing, in place of the last list.
+    SuspendTimeLimits(Vec<usize>),
 }
 
-/// Which nodes the checker holds to its time limits, according to the actions alone.
+/// Which nodes the oracle holds to its time limits, according to the actions alone.
 pub struct Availability {
     is_available: Vec<bool>,
     /// Whether the other members may lack the roster that admits the node's key.
     is_awaiting_roster: Vec<bool>,
+    /// Whether the oracle's schedule has the node running.
+    is_running: Vec<bool>,
+    suspended_nodes: Vec<usize>,
 }
 
 impl Availability {
     pub fn new(node_count: usize) -> Self {
-        Self { is_available: vec![true; node_count], is_awaiting_roster: vec![false; node_count] }
+        Self {
+            is_available: vec![true; node_count],
+            is_awaiting_roster: vec![false; node_count],
+            is_running: vec![true; node_count],
+            suspended_nodes: Vec::new(),
+        }
     }
 
     pub fn is_available(&self, node: usize) -> bool {
@@ -90,6 +106,11 @@ impl Simulation {
         match *action {
             Action::Trace(operation @ (Operation::Partition | Operation::Heal), ref nodes) => {
                 self.record_fault(operation, nodes.clone());
+                self.record_event(if operation == Operation::Heal {
+                    Event::Heal
+                } else {
+                    Event::Partition(nodes.clone())
+                });
                 let (hosts, side) = (&mut self.environment.network.hosts, self.environment.scenario.faults.len());
                 match operation {
                     Operation::Heal => hosts.iter_mut().for_each(|host| host.side = 0),
@@ -120,6 +141,7 @@ impl Simulation {
                 let location = node.file_system.flip_random_bit(node.rng.random());
                 tracing::info!(?location);
                 node.client.iter_mut().for_each(|client| client.handle_disk_damage());
+                self.record_event(Event::DamageDisk(index));
             }
             Action::SetClock { node, offset_micros } => self.nodes[node].clock_offset_micros = offset_micros,
             Action::SetLoss(probability) => self.environment.network.set_loss(probability),
@@ -140,7 +162,7 @@ impl Simulation {
                     self.rosters.len() as u64,
                 ));
                 self.sign_roster(|draft| draft.members[node].keys = key.public_keys());
-                self.nodes[node].kill_process();
+                self.apply_action(&Action::Trace(Operation::Kill, vec![node]));
                 self.nodes[node].key = key;
                 self.start_with_latest_roster(node);
             }
@@ -150,29 +172,35 @@ impl Simulation {
                 available.into_iter().for_each(|node| self.apply_rosters(node));
                 self.availability.is_awaiting_roster.fill(false);
             }
+            Action::StealKey { node } => self.record_event(Event::StealKey(node)),
+            Action::SuspendTimeLimits(ref nodes) => self.availability.suspended_nodes.clone_from(nodes),
         }
         self.update_availability();
     }
 
-    /// Records each change of availability as a pause or a resume, from which the checker derives outages.
+    /// Records which nodes have started or stopped to run at a speed for which the time limits hold.
     pub(super) fn update_availability(&mut self) {
-        let (mut resumed, mut paused) = (Vec::new(), Vec::new());
+        let (mut resumed, mut suspended) = (Vec::new(), Vec::new());
         for (index, node) in self.nodes.iter().enumerate() {
-            let is_responsive = node.process.as_ref().is_some_and(|process| !process.is_paused);
-            let is_available = is_responsive
+            let is_running = node.process.as_ref().is_some_and(|process| !process.is_paused)
                 && !node.is_disk_full
                 && !self.throttles.is_throttled(index)
-                && !self.availability.is_awaiting_roster[index]
-                && self.roster().roster().get_active(node.member).is_some()
+                && !self.availability.suspended_nodes.contains(&index)
                 && self.environment.network.loss_probability <= MAX_TOLERATED_LOSS;
-            if std::mem::replace(&mut self.availability.is_available[index], is_available) != is_available {
-                if is_available { &mut resumed } else { &mut paused }.push(index);
+            let is_member = self.roster().roster().get_active(node.member).is_some();
+            let availability = &mut self.availability;
+            availability.is_available[index] = is_running && is_member && !availability.is_awaiting_roster[index];
+            if std::mem::replace(&mut availability.is_running[index], is_running) != is_running {
+                if is_running { &mut resumed } else { &mut suspended }.push(index);
             }
         }
-        for (operation, nodes) in [(Operation::Pause, paused), (Operation::Resume, resumed)] {
-            if !nodes.is_empty() {
-                self.record_fault(operation, nodes);
-            }
+        if !suspended.is_empty() {
+            self.record_fault(Operation::Pause, suspended.clone());
+            self.record_event(Event::Suspend(suspended));
+        }
+        if !resumed.is_empty() {
+            self.record_fault(Operation::Resume, resumed.clone());
+            self.record_event(Event::Resume(resumed));
         }
     }
 
@@ -209,6 +237,7 @@ impl Simulation {
             _ => return,
         }
         node.monitor.iter().for_each(|monitor| monitor.lock().handle_disk_loss());
+        self.record_event(Event::LoseDisk(index));
     }
 
     fn start_node(&mut self, index: usize) {
@@ -243,21 +272,23 @@ impl Simulation {
     fn sign_roster(&mut self, edit: impl FnOnce(&mut RosterDraft)) {
         let roster = self.roster().create_successor(self.scenario().derive_authority_seed(), edit);
         self.rosters.push(roster.expect("actions make only valid roster changes"));
+        self.record_event(Event::SignRoster(convert_roster(self.roster().roster())));
     }
 
     fn apply_rosters(&mut self, node: usize) {
         if self.nodes[node].process.as_ref().is_some_and(|process| !process.is_paused) {
             self.nodes[node].apply_rosters(self.time, &self.rosters);
+            self.record_event(Event::ApplyRoster(node));
         }
     }
 
     /// Runs until some client reads a new message of `sender`, or until [`REVOCATION_TIMEOUT`].
     fn wait_for_delivery(&mut self, sender: usize) {
         let (known_count, deadline) =
-            (self.environment.catalog.read().versions().len(), self.now() + REVOCATION_TIMEOUT);
+            (self.environment.catalog.read().messages().len(), self.now() + REVOCATION_TIMEOUT);
         let is_delivered = |simulation: &Self| {
             let catalog = simulation.environment.catalog.read();
-            catalog.versions()[known_count..].iter().any(|version| version.slot.sender.index() == sender)
+            catalog.messages()[known_count..].iter().any(|message| message.sender == sender)
         };
         while self.now() < deadline && !is_delivered(self) {
             self.run_for(Duration::from_millis(1));

@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use nuhaven_oracle::{Exchange, Failure, Id, Log, NEVER, NodeHistory, Response, SignedMessage};
 use nuhaven_proto::engine::{Engine, Event, FailedUpdate, PublishError, PublishState, Published};
 use nuhaven_proto::message::{Content, Header};
 use nuhaven_proto::storage::{FailureCause, Gap};
-use nuhaven_proto::types::{KeyHash, MessageId, MessageRef, Slot};
+use nuhaven_proto::types::{Class, KeyHash, MessageId, MessageRef, Slot, Transmit};
 use nuhaven_store::{Cursor, Delivery, EntryBody, ReadError, ReadOptions, Reader};
 
 use super::environment::Environment;
 use super::time::{MILLISECOND, Nanos, to_nanos};
 use crate::checker::{Promise, Violations};
-use crate::history::{Marks, NodeHistory, Version};
+use crate::history::{convert_header, convert_notes, get_reference, record_gap};
 use crate::scenario::{format_content_type, parse_content_type};
 
 const RETRY_INTERVAL: Nanos = 100 * MILLISECOND;
@@ -23,7 +24,8 @@ struct Request {
     publication: u32,
     /// Fixed at the first attempt, so that a retry has the same content.
     content: Option<Content>,
-    first_accepted_at: Option<Nanos>,
+    /// The index of the last attempt in the history.
+    exchange_index: usize,
 }
 
 #[derive(Default)]
@@ -40,11 +42,12 @@ pub struct Client {
     cursor: Option<Cursor>,
     /// The cursor at the time of the data directory's snapshot.
     snapshot_cursor: Option<Cursor>,
+    snapshot_log: Log,
+    has_damaged_disk: bool,
+    signed_ids: BTreeSet<MessageId>,
     /// The unconfirmed publications at that time, and those of them that a rollback has restored and that have not failed.
     snapshot_publications: BTreeSet<u32>,
     restored_publications: BTreeSet<u32>,
-    /// The restored publications that have failed with a pruned outcome. Some node must have delivered each.
-    pub unknown_outcomes: BTreeSet<u32>,
     /// For each publication, the catalog index of the first copy that this client received.
     versions: Vec<Option<u32>>,
     last_byzantine: Option<MessageRef>,
@@ -70,14 +73,14 @@ impl Client {
     pub fn handle_disconnect(&mut self, durable_batch: u64) {
         for (request, published) in std::mem::take(&mut self.pending).into_values() {
             let is_accepted =
-                published.batch <= durable_batch && request.publication % 2 == 1 && !self.history.has_damaged_disk;
+                published.batch <= durable_batch && request.publication % 2 == 1 && !self.has_damaged_disk;
             if is_accepted { &mut self.accepted } else { &mut self.waiting }.push(request);
         }
         self.waiting.sort_by_key(|request| request.publication);
     }
 
     pub fn handle_disk_damage(&mut self) {
-        self.history.has_damaged_disk = true;
+        self.has_damaged_disk = true;
         self.waiting.append(&mut self.accepted);
     }
 
@@ -85,21 +88,21 @@ impl Client {
         self.snapshot_cursor = self.cursor;
         let accepted = self.accepted.iter().map(|request| request.publication);
         self.snapshot_publications = self.iter_unconfirmed().chain(accepted).collect();
-        self.history.record_snapshot();
+        self.snapshot_log = self.history.log.clone();
     }
 
     pub fn restore_snapshot(&mut self, at: Duration) {
         self.cursor = self.snapshot_cursor;
         self.restored_publications = self.snapshot_publications.clone();
         self.waiting.append(&mut self.accepted);
-        self.history.record_rollback(at);
+        self.history.replace_log(at, self.snapshot_log.clone());
     }
 
     pub fn handle_wipe(&mut self, at: Duration) {
         self.cursor = None;
         self.restored_publications.clear();
         self.waiting.append(&mut self.accepted);
-        self.history.record_wipe(at);
+        self.history.replace_log(at, Log::default());
     }
 
     pub fn publish_due(
@@ -110,7 +113,7 @@ impl Client {
         mut publish: impl FnMut(Content) -> Result<Published, PublishError>,
     ) {
         while let Some(index) = self.scheduled.pop_front_if(|index| Self::get_due_time(environment, *index) <= now) {
-            self.waiting.push(Request { publication: index, content: None, first_accepted_at: None });
+            self.waiting.push(Request { publication: index, content: None, exchange_index: 0 });
         }
         if self.retry_at.is_some_and(|retry_at| now < retry_at) {
             return;
@@ -118,12 +121,17 @@ impl Client {
         self.retry_at = None;
         for mut request in std::mem::take(&mut self.waiting) {
             request.content = request.content.or_else(|| self.create_content(environment, request.publication));
-            match request.content.clone().map(&mut publish) {
+            let result = request.content.clone().map(&mut publish);
+            if let (Some(result), Some(content)) = (&result, &request.content) {
+                // The engine has ordered the request by now. Its response follows once that is durable.
+                let (at, update) = (environment.to_schedule_time(now), request.publication);
+                let links = Some(content.links.iter().map(|link| Id(link.id.0)).collect());
+                let response = if result.is_ok() { Response::Lost } else { Response::Refused };
+                request.exchange_index = self.history.exchanges.len();
+                self.history.exchanges.push(Exchange { update, links, start: at, end: at, response });
+            }
+            match result {
                 Some(Ok(published)) if published.state != PublishState::Restored => {
-                    let age = now - *request.first_accepted_at.get_or_insert(now);
-                    if self.history.max_age.is_some_and(|max_age| age > to_nanos(max_age)) {
-                        self.history.expired_retries.insert(request.publication);
-                    }
                     self.pending.insert(published.reference.id, (request, published));
                 }
                 None => self.waiting.push(request),
@@ -148,23 +156,22 @@ impl Client {
         match event {
             Event::Delivered(header) => {
                 if let Some((request, _)) = self.pending.remove(&header.id()) {
-                    self.history.record_confirmation(at, request.publication, header.id());
+                    self.record_lookup(at, request.publication, Response::Saved(Id(header.id().0)));
                 }
             }
             Event::Replaced { old, new } => {
-                self.history.resign_times.push(at);
                 if let Some((request, _)) = self.pending.remove(old) {
                     self.pending.insert(new.reference.id, (request, *new));
                 }
             }
-            Event::Failed(update) => self.handle_failure(update),
+            Event::Failed(update) => self.handle_failure(at, update),
             Event::RosterChanged(_) => {}
         }
     }
 
     /// A restored pending update may fail once, because the node's other data directory may have sent it or newer ones.
     /// The client publishes it again, unless its outcome is pruned. Every other failure leaves its request unconfirmed.
-    fn handle_failure(&mut self, update: &FailedUpdate) {
+    fn handle_failure(&mut self, at: Duration, update: &FailedUpdate) {
         let has_key =
             |request: &Request| request.content.as_ref().is_some_and(|content| content.key_hash == update.key_hash);
         let is_expected = matches!(update.cause, FailureCause::Overtaken | FailureCause::UnknownOutcome);
@@ -174,21 +181,46 @@ impl Client {
         let mut requests = Vec::from_iter(self.accepted.extract_if(.., |request| is_restored(request)));
         let pending = self.pending.extract_if(.., |_, (request, _)| is_restored(request));
         requests.extend(pending.map(|(_, (request, _))| request));
+        for request in &requests {
+            self.record_lookup(at, request.publication, Response::Failed(Failure::OutcomeUnknown));
+        }
         if update.cause == FailureCause::Overtaken {
             self.waiting.append(&mut requests);
             self.waiting.sort_by_key(|request| request.publication);
-        } else {
-            self.unknown_outcomes.extend(requests.iter().map(|request| request.publication));
         }
     }
 
-    /// Confirms the retries whose idempotency key named a delivered message, once that delivery is durable.
-    pub fn confirm_retries(&mut self, at: Duration, engine: &Engine) {
-        let is_saved =
-            |published: &Published| published.state == PublishState::Saved && published.batch <= engine.durable_batch();
-        for (id, (request, _)) in self.pending.extract_if(.., |_, (_, published)| is_saved(published)) {
-            self.history.record_confirmation(at, request.publication, id);
+    /// Records the responses to the requests whose state is durable.
+    pub fn confirm_requests(&mut self, at: Duration, engine: &Engine) {
+        let is_durable = |published: &Published| published.batch <= engine.durable_batch();
+        for (id, (request, _)) in self.pending.iter().filter(|(_, (_, published))| is_durable(published)) {
+            let response = &mut self.history.exchanges[request.exchange_index].response;
+            if *response == Response::Lost {
+                *response = Response::Pending(Id(id.0));
+            }
         }
+        let is_saved = |published: &Published| published.state == PublishState::Saved && is_durable(published);
+        for (id, (request, _)) in Vec::from_iter(self.pending.extract_if(.., |_, (_, published)| is_saved(published))) {
+            self.history.exchanges[request.exchange_index].response = Response::Lost;
+            self.record_lookup(at, request.publication, Response::Saved(Id(id.0)));
+        }
+    }
+
+    /// Records each own message the first time that the node sends it.
+    pub fn observe_transmit(&mut self, at: Duration, transmit: &Transmit) {
+        if transmit.class == Class::Inject
+            && let Ok(header) = Header::decode(transmit.bytes.clone())
+            && header.slot().sender.index() == self.history.node
+            && self.signed_ids.insert(header.id())
+        {
+            let message = convert_header(&header);
+            let signed = SignedMessage { at, seq: message.origin_seq, id: message.id, update: message.update };
+            self.history.signed_messages.push(signed);
+        }
+    }
+
+    fn record_lookup(&mut self, at: Duration, update: u32, response: Response) {
+        self.history.exchanges.push(Exchange { update, links: None, start: at, end: at, response });
     }
 
     pub fn is_cursor_pruned(&self, reader: &Reader) -> bool {
@@ -220,7 +252,7 @@ impl Client {
                     EntryBody::Gap(gap) => {
                         // The network has delivered and pruned these. Their requests end as pending.
                         self.pending.retain(|_, (_, published)| !contains_slot(&gap, published.reference.slot));
-                        self.history.record_gap(gap);
+                        record_gap(&mut self.history.log, at, &gap);
                     }
                 }
             }
@@ -232,7 +264,7 @@ impl Client {
         let options = ReadOptions { max_count: 16, with_payload: false, ..ReadOptions::default() };
         let entries = reader.read_entries(reader.get_oldest_cursor(), options).unwrap_or_default();
         self.history.oldest_retained.extend(entries.iter().find_map(|entry| match &entry.body {
-            EntryBody::Delivery(delivery) => Some((at, delivery.header.id())),
+            EntryBody::Delivery(delivery) => Some((at, Id(delivery.header.id().0))),
             _ => None,
         }));
     }
@@ -250,11 +282,9 @@ impl Client {
     /// Whether the log holds every message of the catalog, as a delivery or inside a gap.
     fn has_all_messages(&self, environment: &Environment) -> bool {
         let catalog = environment.catalog.read();
-        let count_skipped = |(_, gap): &(usize, Gap)| {
-            catalog.versions().iter().filter(|version| contains_slot(gap, version.slot)).count()
-        };
-        let skipped_count: usize = self.history.log.gaps.iter().map(count_skipped).sum();
-        self.history.log.deliveries.len() + skipped_count >= catalog.versions().len()
+        let log = &self.history.log;
+        log.deliveries.len() >= catalog.messages().len()
+            || (!log.gaps.is_empty() && !log.list_receipt_times(&catalog).contains(&NEVER))
     }
 
     fn record_delivery(
@@ -269,12 +299,8 @@ impl Client {
             let (node, id) = (self.history.node, header.id());
             violations.add(Promise::Authenticity, format_args!("node {node} served {id} with another payload"));
         }
-        if notes.duplicate_of.is_some() && self.pending.contains_key(&header.id()) {
-            let (node, id) = (self.history.node, header.id());
-            violations.add(Promise::NoDuplicates, format_args!("node {node} confirms {id} instead of its first copy"));
-        }
         let version = Self::intern_header(environment, &header);
-        self.history.record_delivery(at, version, Marks::from_notes(&header, &notes));
+        self.history.log.record_delivery(at, version, convert_notes(&header, &notes));
         if !environment.scenario.is_honest(header.slot().sender.index()) {
             self.last_byzantine = Some(header.reference());
         } else if let Some(index) = parse_content_type(header.content_type()) {
@@ -286,15 +312,10 @@ impl Client {
     fn intern_header(environment: &Environment, header: &Header) -> u32 {
         // The store computes the id from the header's bytes, so a known id has known fields, except for the signature.
         let catalog = environment.catalog.read();
-        let has_same_signature = |index: &u32| catalog.versions()[*index as usize].signature == header.signature();
-        let known_index = catalog.find_index(&header.id()).filter(has_same_signature);
+        let has_same_signature = |index: &u32| catalog.messages()[*index as usize].signature == header.signature();
+        let known_index = catalog.find_index(&Id(header.id().0)).filter(has_same_signature);
         drop(catalog);
-        known_index.unwrap_or_else(|| {
-            let mut catalog = environment.catalog.write();
-            let index = catalog.intern(Version::from_header(header));
-            catalog.set_link_slots(index, header.links().map(|link| link.slot).collect());
-            index
-        })
+        known_index.unwrap_or_else(|| environment.catalog.write().intern(convert_header(header)))
     }
 
     /// Returns `None` until this client has received every link of publication `index`.
@@ -303,8 +324,8 @@ impl Client {
         let versions = publication.links.iter().map(|link| *self.versions.get(*link as usize)?);
         let versions = versions.collect::<Option<Vec<_>>>()?;
         let catalog = environment.catalog.read();
-        let links = versions.iter().map(|version| &catalog.versions()[*version as usize]);
-        let links = links.map(|version| MessageRef { slot: version.slot, id: version.id });
+        let links = versions.iter().map(|version| &catalog.messages()[*version as usize]);
+        let links = links.map(get_reference);
         let content_type = format_content_type(index);
         Some(Content {
             links: links.chain(self.last_byzantine.filter(|_| publication.cites_byzantine)).collect(),

@@ -10,8 +10,8 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{Options, Schedule, Simulation};
-use crate::checker::Violations;
-use crate::report::CounterMap;
+use crate::checker::{Promise, Violations};
+use crate::report::{CounterMap, Report};
 use crate::scenario::{Scenario, ScenarioArguments};
 
 const PROGRESS_STEP_COUNT: u32 = 100;
@@ -35,6 +35,11 @@ pub struct Arguments {
 struct ScheduleTotals {
     schedules: u64,
     failed_seeds: Vec<u64>,
+    failed_seeds_by_promise: BTreeMap<Promise, Vec<u64>>,
+    /// The seeds whose simulation panicked or could not start.
+    aborted_seeds: Vec<u64>,
+    /// The number of schedules that exceed each limit of docs/promises.md.
+    exceeded_limits: BTreeMap<u8, u64>,
     max_totality_ms: f64,
     /// The `max_totality_ms` of each seed above [`SLOW_TOTALITY_MS`].
     slow_seeds: BTreeMap<u64, f64>,
@@ -74,28 +79,31 @@ fn run_schedules(first_seed: u64, count: u32, read_micros: u32, is_json: bool) -
         let mut schedule = Schedule::from_seed(seed);
         schedule.options.read_micros = read_micros;
         let features = schedule.features.clone();
-        // The thread's name puts the seed into a panic message.
-        let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(|| schedule.run())?;
-        let report = thread.join().map_err(|_| anyhow::anyhow!("the schedule with seed {seed} panicked"))??;
+        // The thread's name puts the seed into a panic message. The oracle needs a pool whose threads are not all blocked.
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| format!("seed {seed}")).build()?;
+        let result = std::thread::spawn(move || pool.install(|| schedule.run()))
+            .join()
+            .unwrap_or_else(|_| Err(anyhow::anyhow!("the simulation panicked")));
+        progress_bar.suspend(|| print_failure(seed, &features, &result));
         progress_bar.inc(1);
-        Ok((seed, features, report))
+        Ok((seed, features, result))
     };
     let results = (0..count).into_par_iter().with_max_len(1).map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
     progress_bar.finish_and_clear();
 
     let (mut totals, mut stdout) = (ScheduleTotals::default(), std::io::stdout());
-    for (seed, features, report) in results {
-        if let Some(violation) = report.violations.examples.first() {
-            eprintln!(
-                "--schedules 1 --seed {seed} ({} nodes; {}): {:?}: {}",
-                report.nodes,
-                features.join(", "),
-                violation.promise,
-                violation.message
-            );
-            totals.failed_seeds.push(seed);
-        }
+    for (seed, features, result) in results {
         totals.schedules += 1;
+        totals.failed_seeds.extend((!result.as_ref().is_ok_and(|report| report.violations.is_empty())).then_some(seed));
+        let Ok(report) = result else {
+            totals.aborted_seeds.push(seed);
+            continue;
+        };
+        for promise in report.violations.counts.keys() {
+            totals.failed_seeds_by_promise.entry(*promise).or_default().push(seed);
+        }
+        report.exceeded_limits.iter().for_each(|limit| *totals.exceeded_limits.entry(*limit).or_default() += 1);
         totals.max_totality_ms = totals.max_totality_ms.max(report.max_totality_ms);
         totals.slow_seeds.extend((report.max_totality_ms > SLOW_TOTALITY_MS).then_some((seed, report.max_totality_ms)));
         totals.violations.merge(report.violations);
@@ -115,6 +123,32 @@ fn run_schedules(first_seed: u64, count: u32, read_micros: u32, is_json: bool) -
              {} schedules with a violation",
             failed_seeds.len()
         )?;
+        for (limit, count) in &totals.exceeded_limits {
+            writeln!(stdout, "outside limit {limit}: {count} schedules")?;
+        }
+        let failures = totals.failed_seeds_by_promise.iter().map(|(promise, seeds)| (format!("{promise:?}"), seeds));
+        for (cause, seeds) in failures.chain([("Aborted".into(), &totals.aborted_seeds)]) {
+            if !seeds.is_empty() {
+                writeln!(stdout, "{cause}: {} seeds {seeds:?}", seeds.len())?;
+            }
+        }
     }
     Ok(if totals.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Prints the first violation of each promise on stderr.
+fn print_failure(seed: u64, features: &[String], result: &anyhow::Result<Report>) {
+    let options = format!("--schedules 1 --seed {seed}");
+    match result {
+        Err(error) => eprintln!("{options}: {error:#}"),
+        Ok(report) if report.violations.is_empty() => {}
+        Ok(report) => {
+            let Report { nodes, exceeded_limits, violations, .. } = report;
+            eprintln!("{options} ({nodes} nodes, outside limits {exceeded_limits:?}; {})", features.join(", "));
+            for (promise, count) in &violations.counts {
+                let example = violations.examples.iter().find(|example| example.promise == *promise);
+                example.iter().for_each(|example| eprintln!("    {promise:?} x{count}: {}", example.message));
+            }
+        }
+    }
 }

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nuhaven_proto::message::{Header, Message};
-use nuhaven_proto::storage::{FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage};
+use nuhaven_proto::storage::{
+    EntryKey, FinishedLookup, Found, Lookup, LookupOwner, NotInMemory, Record, Recovered, Storage,
+};
 use nuhaven_proto::types::{KeyHash, MemberId, MessageId, MessageRef, Now, Slot};
 use nuhaven_store::{Config, Flusher, MemoryFileSystem, Reader, StoreError, StringPool, Writer};
 use parking_lot::Mutex;
@@ -155,6 +158,7 @@ impl Storage for ObservedStorage {
         }
         let size = match record {
             Record::Message(message) | Record::Repair(message) => RECORD_SIZE + message.bytes().len(),
+            Record::Entry(_, Some(value)) | Record::Blob(_, Some(value)) => RECORD_SIZE + value.len(),
             _ => RECORD_SIZE,
         };
         self.uncommitted_bytes += size as u64;
@@ -179,6 +183,18 @@ impl Storage for ObservedStorage {
 
     fn read_message(&mut self, reference: MessageRef) -> Option<Message> {
         self.writer.read_message(reference)
+    }
+
+    fn read_blob(&mut self, key: EntryKey) -> Option<Bytes> {
+        self.writer.read_blob(key)
+    }
+
+    fn find_update(&mut self, id: MessageId) -> Option<MessageRef> {
+        self.writer.find_update(id)
+    }
+
+    fn get_key_horizon_micros(&mut self) -> u64 {
+        self.writer.get_key_horizon_micros()
     }
 
     fn may_become_readable(&mut self, reference: MessageRef) -> bool {

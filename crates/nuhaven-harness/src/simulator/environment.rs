@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use nuhaven_oracle::Catalog;
 use nuhaven_proto::roster::{Member, RosterHistory, SignedRoster};
 use nuhaven_proto::types::MemberId;
 use nuhaven_store::StringPool;
@@ -16,7 +17,6 @@ use super::socket::to_address;
 use super::time::{MILLISECOND, Nanos, to_unix_micros};
 use super::verifier::VerificationResults;
 use crate::adversary::{Coalition, list_coalitions};
-use crate::history::Catalog;
 use crate::scenario::{Scenario, format_node_name};
 
 pub struct Environment {

@@ -162,7 +162,10 @@ impl Node {
         if let Some(mut monitor) = self.monitor.as_ref().map(|monitor| monitor.lock()) {
             state.output.transmits.iter().for_each(|transmit| monitor.check_transmit(transmit));
         }
-        self.client.iter_mut().for_each(|client| client.confirm_retries(at, protocol.engine()));
+        if let Some(client) = &mut self.client {
+            client.confirm_requests(at, protocol.engine());
+            state.output.transmits.iter().for_each(|transmit| client.observe_transmit(at, transmit));
+        }
         if self.first_ready_at.is_none() && protocol.engine().state() == NodeState::Ready {
             self.first_ready_at = Some(time);
         }

@@ -32,6 +32,7 @@ pub use action::Action;
 pub use command::{Arguments, run_command};
 pub use disk::DiskSpeed;
 pub use network::{Packet, PacketFilter};
+use nuhaven_oracle::{Event, Id};
 use nuhaven_proto::engine::Engine;
 use nuhaven_proto::roster::SignedRoster;
 use nuhaven_proto::types::{MessageId, Transmit};
@@ -42,7 +43,7 @@ use rayon::prelude::*;
 pub use schedule::Schedule;
 pub use throttle::Throttle;
 
-use crate::history::Version;
+use crate::history::{DeliveredMessage, convert_roster};
 use crate::report::Report;
 use crate::scenario::Scenario;
 use client::Client;
@@ -57,8 +58,6 @@ const START_SPREAD: Nanos = 500 * MILLISECOND;
 const CONVERGENCE_CHECK_INTERVAL: Nanos = 100 * MILLISECOND;
 /// The convergence phase ends after this time without a delivery or gap at any client.
 const CONVERGENCE_TIMEOUT: Nanos = 15 * SECOND;
-/// Added if logs are pruned: a node records a gap only after this time without progress.
-const GAP_TIMEOUT: Nanos = 60 * SECOND;
 
 /// Runs `scenario` with its faults, waits for convergence and checks the history.
 pub fn simulate_scenario(scenario: Scenario, options: Options) -> anyhow::Result<Report> {
@@ -71,8 +70,10 @@ fn get_value_name(value: &impl clap::ValueEnum) -> String {
 
 /// A running network. All times in its interface are relative to the start of the scenario's schedule.
 pub struct Simulation {
-    /// Its `scenario.faults` lists the outages so far, for the checker.
+    /// Its `scenario.faults` lists the outages so far, for the report.
     environment: Environment,
+    /// The actions so far, for the oracle.
+    schedule: nuhaven_oracle::Schedule,
     nodes: Vec<Node>,
     time: Nanos,
     /// Future actions in time order.
@@ -109,6 +110,11 @@ impl Simulation {
         };
         let nodes = publications.into_iter().enumerate().map(create_node).collect::<anyhow::Result<Vec<_>>>()?;
         let mut simulation = Self {
+            schedule: nuhaven_oracle::Schedule {
+                is_pruning: environment.is_pruning(),
+                first_roster: convert_roster(roster.roster()),
+                ..environment.scenario.to_schedule()
+            },
             availability: action::Availability::new(nodes.len()),
             throttles: throttle::Throttles::new(&environment),
             environment,
@@ -157,17 +163,17 @@ impl Simulation {
     }
 
     /// Returns the messages in the delivery log that the client of `node` has read.
-    pub fn list_deliveries(&self, node: usize) -> Vec<Version> {
+    pub fn list_deliveries(&self, node: usize) -> Vec<DeliveredMessage> {
         let catalog = self.environment.catalog.read();
         let deliveries = self.nodes[node].client.iter().flat_map(|client| &client.history.log.deliveries);
-        deliveries.map(|delivery| catalog.versions()[delivery.version as usize].clone()).collect()
+        deliveries.map(|delivery| (&catalog.messages()[delivery.message as usize]).into()).collect()
     }
 
     /// Returns the number of clients that have read the message `id`.
     pub fn count_deliveries(&self, id: MessageId) -> usize {
-        let index = self.environment.catalog.read().find_index(&id);
+        let index = self.environment.catalog.read().find_index(&Id(id.0));
         let deliveries = self.iter_clients().flat_map(|client| &client.history.log.deliveries);
-        deliveries.filter(|delivery| Some(delivery.version) == index).count()
+        deliveries.filter(|delivery| Some(delivery.message) == index).count()
     }
 
     /// Sends a packet that the sender's engine did not create.
@@ -179,9 +185,25 @@ impl Simulation {
         );
     }
 
-    /// The checker does not count the packets that `filter` drops as an outage.
+    /// The oracle's time limits still apply to every node, unless [`Action::SuspendTimeLimits`] lifts them.
     pub fn set_packet_filter(&mut self, filter: Option<PacketFilter>) {
         self.environment.network.filter = filter;
+        self.record_event(Event::CutLinks(Vec::new()));
+    }
+
+    /// Replaces the packet filter by one that drops every packet for which `is_reachable(sender, receiver)` is false.
+    /// The oracle counts two nodes as connected if both directions work.
+    pub fn set_reachability(&mut self, is_reachable: impl Fn(usize, usize) -> bool + Send + Sync + 'static) {
+        let nodes = 0..self.nodes.len();
+        let links = nodes.clone().flat_map(|sender| nodes.clone().map(move |receiver| (sender, receiver)));
+        let cut_links = links.filter(|&(sender, receiver)| sender != receiver && !is_reachable(sender, receiver));
+        self.record_event(Event::CutLinks(cut_links.collect()));
+        let filter = move |packet: &Packet| is_reachable(packet.sender.index(), packet.receiver.index());
+        self.environment.network.filter = Some(Box::new(filter));
+    }
+
+    fn record_event(&mut self, event: Event) {
+        self.schedule.events.push((self.now(), event));
     }
 
     /// Advances to `end` and applies the scenario's faults up to then.
@@ -201,7 +223,8 @@ impl Simulation {
     pub fn wait_for_convergence(&mut self) {
         self.run_until(self.scenario().duration);
         let (mut entry_count, mut progress_at) = (0, self.time);
-        let timeout = CONVERGENCE_TIMEOUT + if self.environment.is_pruning() { GAP_TIMEOUT } else { 0 };
+        let timeout =
+            CONVERGENCE_TIMEOUT + to_nanos(nuhaven_oracle::GAP_DEADLINE) * Nanos::from(self.schedule.is_pruning);
         while self.time < progress_at + timeout {
             self.run_steps(self.time + CONVERGENCE_CHECK_INTERVAL);
             let mut clients = self.iter_clients().filter(|client| self.availability.is_available(client.history.node));

@@ -112,7 +112,6 @@ impl Node {
         let Environment { scenario, options, .. } = environment;
         let defaults = Config::new(self.rng.random());
         let max_age = options.max_age_by_node.get(&self.member.index()).copied().or(options.max_age);
-        self.client.iter_mut().for_each(|client| client.history.max_age = max_age);
         let retention_bytes =
             options.retention_bytes_by_node.get(&self.member.index()).copied().or(scenario.arguments.retention_bytes);
         let config = Config {
@@ -206,7 +205,7 @@ impl Node {
         self.engine_counters.add_fields(&engine.get_status().counters);
         if let Some(client) = &mut self.client {
             let accused = &mut client.history.accused;
-            accused.extend(engine.list_evidence().iter().map(|evidence| evidence.first.slot().sender));
+            accused.extend(engine.list_evidence().iter().map(|evidence| evidence.first.slot().sender.index()));
             accused.sort_unstable();
             accused.dedup();
         }

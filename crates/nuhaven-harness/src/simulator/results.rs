@@ -2,15 +2,14 @@
 
 use std::hash::Hasher;
 
+use nuhaven_oracle::{History, Reachability};
 use rayon::prelude::*;
 
 use super::Simulation;
 use super::monitor::Monitor;
 use super::time::{MILLISECOND, to_unix_micros};
-use crate::checker::{Promise, check_history};
-use crate::history::History;
+use crate::checker::{Clocks, Promise, summarize_history};
 use crate::report::{Measurements, NodeUsage, Report};
-use crate::scenario::compute_outages;
 
 fn iter_increments(totals: &[f64]) -> impl Iterator<Item = f64> {
     totals.iter().zip([0.0].iter().chain(totals)).map(|(total, previous)| (total - previous).round())
@@ -49,17 +48,18 @@ impl Simulation {
         self.wait_for_convergence();
         self.record_retention();
         let start_unix_micros = Some(to_unix_micros(self.environment.origin));
-        let mut history = History { end: self.now(), start_unix_micros, ..History::default() };
+        let mut history = History { end: self.now(), ..History::default() };
         let mut measurements = Measurements::default();
         let mut state_hasher = blake3::Hasher::new();
         let honest = self.nodes.iter().filter(|node| node.client.is_some());
         let ready_times = honest.map(|node| node.first_ready_at).collect::<Option<Vec<_>>>();
         measurements.startup_ms = ready_times.and_then(|times| Some((times.iter().max()? / MILLISECOND) as f64));
-        let outages = compute_outages(self.scenario());
+        let reachability = Reachability::new(&self.schedule);
+        let may_lose_updates = nuhaven_oracle::Limits::new(&self.schedule, &reachability).may_lose_updates();
         let mut monitors = Vec::from_iter(self.nodes.iter().filter_map(|node| Some(node.monitor.as_ref()?.lock())));
         Monitor::check_vote_grounds(&mut Vec::from_iter(monitors.iter_mut().map(|monitor| &mut **monitor)));
         drop(monitors);
-        for (node, outages) in self.nodes.iter_mut().zip(outages) {
+        for node in &mut self.nodes {
             node.check_sample();
             node.collect_results();
             state_hasher.update(&node.interface.hasher.finish().to_le_bytes());
@@ -73,17 +73,8 @@ impl Simulation {
                 history.violations.merge(monitor.violations.clone());
                 measurements.transport_counters.add("monitored_votes", monitor.checked_vote_count);
             }
-            if outages.last().is_none_or(|outage| outage.end <= history.end) {
-                let catalog = self.environment.catalog.read();
-                let is_undelivered = |index: &u32| {
-                    !catalog
-                        .versions()
-                        .iter()
-                        .any(|version| version.find_publication(&self.environment.scenario) == Some(*index))
-                };
-                for index in
-                    client.iter_unconfirmed().chain(client.unknown_outcomes.iter().copied().filter(is_undelivered))
-                {
+            if reachability.has_returned(node.member.index()) && !may_lose_updates {
+                for index in client.iter_unconfirmed() {
                     let message = format_args!("node {} never confirmed publication {index}", node.member);
                     history.violations.add(Promise::Liveness, message);
                 }
@@ -109,12 +100,12 @@ impl Simulation {
             self.nodes.into_par_iter().for_each(drop);
         }
         history.catalog = self.environment.catalog.into_inner();
-        history.rosters = self.rosters[1..].iter().map(|roster| roster.roster().clone()).collect();
 
         let scenario = &self.environment.scenario;
-        let mut summary = check_history(scenario, &history);
+        let mut summary =
+            summarize_history(scenario, &self.schedule, &history, &Clocks { start_unix_micros, ..Clocks::default() });
         summary.measurements = measurements;
-        let mut report = Report::new(scenario, [summary]);
+        let mut report = Report::with_outages(scenario, [summary], &reachability.outages);
         report.add_detail("peak_packets_per_second", iter_increments(&self.datagram_totals).reduce(f64::max));
         if !self.slow_delivery_totals.is_empty() {
             report.add_detail(

@@ -1,0 +1,188 @@
+//! The four limits of docs/promises.md, as preconditions on a schedule.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::reachability::State;
+use crate::{Event, GAP_DEADLINE, NEVER, Reachability, Roster, Schedule, TOTALITY_LIMIT};
+
+/// A sender whose updates no quorum reports abandons them after this time.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// It fences again, and renumbers its carriers, after this time.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Which promises a schedule leaves in force.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// By node.
+    pub senders: Vec<SenderLimits>,
+    /// Limit 2: the periods in which a delivered update may be left with too few holders to spread.
+    pub stranding_periods: Vec<Period>,
+    /// Whether the echo majorities of two roster versions need not overlap.
+    pub has_steep_step: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SenderLimits {
+    /// Limit 1: the fence after a disk loss may miss an update.
+    pub may_fork: bool,
+    /// Limit 3: the member is Byzantine, or its key is stolen.
+    pub is_untrusted: bool,
+    /// Limit 3, together with a steep step, a new key or pruning.
+    pub may_reuse_origin_seq: bool,
+    /// Limit 4: one gap may cover carriers of two chains.
+    pub may_be_late_after_gap: bool,
+    /// The schedule erases, restores, clones or damages the data directory.
+    pub loses_data: bool,
+    /// The schedule revokes or replaces the key.
+    pub loses_key: bool,
+}
+
+/// The time between two moments at which all nodes have caught up.
+#[derive(Clone, Debug)]
+pub struct Period {
+    /// The updates that were first delivered in this interval may have been in flight during its events.
+    pub delivery_times: RangeInclusive<Duration>,
+    pub last_event_at: Duration,
+    /// The senders that cannot send those updates again.
+    pub lost_senders: Vec<usize>,
+    versions: RangeInclusive<usize>,
+    /// The nodes that lose their disk.
+    disk_losses: BTreeSet<usize>,
+}
+
+impl Limits {
+    pub fn new(schedule: &Schedule, reachability: &Reachability) -> Self {
+        let rosters = schedule.list_rosters();
+        let has_steep_step =
+            iter_pairs(&rosters).any(|(old, new)| old != new && !have_overlapping_majorities(old, new));
+        let mut senders = vec![SenderLimits::default(); schedule.node_count()];
+        let mut start_counts = vec![0; senders.len()];
+        for (_, event) in &schedule.events {
+            match event {
+                Event::LoseDisk(node) | Event::DamageDisk(node) => senders[*node].loses_data = true,
+                Event::StealKey(node) => senders[*node].is_untrusted = true,
+                Event::Resume(nodes) => nodes.iter().for_each(|node| start_counts[*node] += 1),
+                _ => {}
+            }
+        }
+        for (node, sender) in senders.iter_mut().enumerate() {
+            sender.loses_key = has_lost_key(&rosters, node);
+            sender.is_untrusted |= !schedule.is_honest(node);
+            sender.may_reuse_origin_seq =
+                sender.is_untrusted && (has_steep_step || schedule.is_pruning || sender.loses_key);
+            // Each start and roster version opens a chain, and only a step or a disk loss makes a sender carry.
+            let chain_count = rosters.len() + start_counts[node];
+            sender.may_be_late_after_gap =
+                schedule.is_pruning && chain_count > 2 && (rosters.len() > 1 || sender.loses_data);
+        }
+
+        let mut stranding_periods = Vec::new();
+        for mut period in list_periods(schedule, reachability, &rosters) {
+            let (rosters, loss_count) = (&rosters[period.versions.clone()], period.disk_losses.len());
+            let have_common_witness = iter_pairs(rosters).all(|(old, new)| {
+                old.get_quorum() + new.get_quorum()
+                    > new.count_members() + old.count_byzantine() + old.count_removed_keys(new) + loss_count
+            });
+            for &node in &period.disk_losses {
+                senders[node].may_fork |= !have_common_witness || has_lost_key(rosters, node);
+            }
+
+            // A decision proves `q - b` honest holders, and `b + 1` of them make every node ready.
+            let last_roster = rosters[rosters.len() - 1];
+            let is_absent = |node: &usize| schedule.is_honest(*node) && !reachability.has_returned(*node);
+            let absent = (0..senders.len()).filter(|node| last_roster.get_key(*node).is_some()).filter(is_absent);
+            let absent_count = if *period.delivery_times.end() == NEVER { absent.count() } else { 0 };
+            let have_enough_holders = iter_pairs(rosters).all(|(old, new)| {
+                let lost_count = old.count_removed_keys(new) + loss_count + absent_count;
+                old.get_quorum() > old.count_byzantine() + lost_count + new.count_byzantine()
+            });
+            if !have_enough_holders && (rosters.len() > 1 || loss_count > 0) {
+                let is_lost =
+                    |node: &usize| senders[*node].is_untrusted || is_absent(node) || period.disk_losses.contains(node);
+                period.lost_senders = (0..senders.len()).filter(is_lost).collect();
+                stranding_periods.push(period);
+            }
+        }
+        Self { senders, stranding_periods, has_steep_step }
+    }
+
+    /// Returns the numbers of the limits that the schedule exceeds for an honest sender.
+    pub fn list_exceeded(&self, schedule: &Schedule) -> Vec<u8> {
+        let honest = || self.senders.iter().zip(&schedule.is_honest).filter(|(_, is_honest)| **is_honest);
+        let is_exceeded = [
+            honest().any(|(sender, _)| sender.may_fork),
+            self.may_lose_updates(),
+            honest().any(|(sender, _)| sender.is_untrusted),
+            honest().any(|(sender, _)| sender.may_be_late_after_gap),
+        ];
+        (1..).zip(is_exceeded).filter_map(|(number, is_exceeded)| is_exceeded.then_some(number)).collect()
+    }
+
+    /// Whether the schedule exceeds limit 2.
+    pub fn may_lose_updates(&self) -> bool {
+        self.stranding_periods.iter().any(|period| !period.lost_senders.is_empty())
+    }
+
+    /// Whether a sender may have renumbered its carriers by `end` because no quorum reported its updates.
+    pub(crate) fn may_stall_until(&self, end: Duration) -> bool {
+        self.has_stranding_before(end.saturating_sub(STALL_TIMEOUT))
+    }
+
+    /// Whether the delivered updates of `sender` must form one chain in a run that lasts until `end`.
+    pub(crate) fn has_one_chain(&self, sender: usize, end: Duration) -> bool {
+        self.senders.get(sender).is_some_and(|sender| !sender.may_fork && !sender.is_untrusted)
+            && !self.has_stranding_before(end.saturating_sub(ABANDONMENT_TIMEOUT))
+    }
+
+    fn has_stranding_before(&self, time: Duration) -> bool {
+        self.stranding_periods.iter().any(|period| *period.delivery_times.start() < time)
+    }
+}
+
+/// Returns each roster with itself and with every later one.
+fn iter_pairs<'a>(rosters: &'a [&'a Roster]) -> impl Iterator<Item = (&'a Roster, &'a Roster)> {
+    (0..rosters.len()).flat_map(move |index| rosters[index..].iter().map(move |new| (rosters[index], *new)))
+}
+
+fn have_overlapping_majorities(old: &Roster, new: &Roster) -> bool {
+    old.count_minority_echoes() + new.count_minority_echoes() + 2
+        > new.count_honest() + old.count_removed_keys(new) + old.count_forgetful().min(new.count_forgetful())
+}
+
+fn has_lost_key(rosters: &[&Roster], node: usize) -> bool {
+    rosters.windows(2).any(|pair| pair[0].get_key(node).is_some_and(|key| Some(key) != pair[1].get_key(node)))
+}
+
+/// All nodes have caught up once every honest member has been reachable, with the latest roster, for the time limit.
+fn list_periods(schedule: &Schedule, reachability: &Reachability, rosters: &[&Roster]) -> Vec<Period> {
+    let catch_up_time = TOTALITY_LIMIT + GAP_DEADLINE * u32::from(schedule.is_pruning);
+    let is_settling = |state: &State| {
+        let is_member =
+            |node: &usize| schedule.is_honest(*node) && rosters[state.latest_version].get_key(*node).is_some();
+        let mut members = (0..schedule.node_count()).filter(is_member);
+        members.all(|node| state.is_reachable[node] && state.versions[node] == state.latest_version)
+    };
+    let mut periods = Vec::<Period>::new();
+    for ((at, event), states) in schedule.events.iter().zip(reachability.states.windows(2)) {
+        if periods.last().is_none_or(|period| period.delivery_times.end() <= at) {
+            periods.push(Period {
+                delivery_times: at.saturating_sub(TOTALITY_LIMIT)..=NEVER,
+                last_event_at: *at,
+                lost_senders: Vec::new(),
+                versions: states[0].latest_version..=states[0].latest_version,
+                disk_losses: BTreeSet::new(),
+            });
+        }
+        let period = periods.last_mut().expect("the event has a period");
+        let end = if is_settling(&states[1]) { *at + catch_up_time } else { NEVER };
+        period.delivery_times = *period.delivery_times.start()..=end;
+        period.versions = *period.versions.start()..=states[1].latest_version;
+        period.last_event_at = *at;
+        if let Event::LoseDisk(node) = event {
+            period.disk_losses.insert(*node);
+        }
+    }
+    periods
+}

@@ -1,0 +1,196 @@
+//! Every reachable node delivers what one honest node has delivered, within a time limit.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use super::{Context, Verdict};
+use crate::{GAP_DEADLINE, Log, NEVER, NodeHistory, Outage, Promise, TOTALITY_LIMIT};
+
+/// Bytes that live traffic takes on a link per payload byte.
+const INGRESS_RATIO: f64 = 1.75;
+/// Share of the spare link speed that catch-up must reach.
+const CATCH_UP_EFFICIENCY: f64 = 0.7;
+/// Totality of an equivocator's message has a time limit only while at most this share of the members is offline.
+const MAX_OFFLINE_FRACTION: f64 = 0.02;
+
+/// One node's catch-up after an outage.
+#[derive(Clone, Copy, Debug)]
+pub struct Recovery {
+    pub node: usize,
+    pub returned_at: Duration,
+    /// [`NEVER`] if it did not finish.
+    pub caught_up_at: Duration,
+    pub limit: Duration,
+    pub backlog_bytes: u64,
+}
+
+pub(super) struct Totality<'a> {
+    context: &'a Context<'a>,
+    /// For each message, the time from which its limit runs.
+    pub starts: Vec<Duration>,
+    has_stranded_message: bool,
+}
+
+/// Returns when a node must hold a message that exists since `since`. Each outage comes with its catch-up limit.
+fn compute_deadline(since: Duration, outages: &[(Outage, Duration)]) -> Duration {
+    let mut deadline = since.saturating_add(TOTALITY_LIMIT);
+    for (outage, limit) in outages {
+        if outage.start <= deadline {
+            deadline = deadline.max(outage.end.saturating_add(*limit));
+        }
+    }
+    deadline
+}
+
+/// Returns the end of the last interval with more than [`MAX_OFFLINE_FRACTION`] of the members offline.
+fn find_last_mass_outage_end(context: &Context) -> Duration {
+    let is_mass_outage_before = |time: &Duration| {
+        let outages = context.reachability.outages.iter().flatten();
+        let offline = outages.filter(|outage| outage.start < *time && *time <= outage.end);
+        offline.count() as f64 > MAX_OFFLINE_FRACTION * context.schedule.node_count() as f64
+    };
+    let mut times = context.schedule.events.iter().map(|(at, _)| *at).chain([NEVER]);
+    times.rfind(is_mass_outage_before).unwrap_or_default()
+}
+
+/// Returns, for each message, when the last of the finally reachable nodes had it.
+fn list_spread_times(context: &Context) -> Vec<Duration> {
+    let mut spread_times = context.first_times.clone();
+    for node in context.history.nodes.iter().filter(|node| context.reachability.has_returned(node.node)) {
+        let times = node.log.list_receipt_times(&context.history.catalog);
+        spread_times.iter_mut().zip(times).for_each(|(spread_time, time)| *spread_time = time.max(*spread_time));
+    }
+    spread_times
+}
+
+impl<'a> Totality<'a> {
+    pub fn new(context: &'a Context<'a>) -> Self {
+        let accused = HashSet::<&usize>::from_iter(context.history.nodes.iter().flat_map(|node| &node.accused));
+        let last_mass_outage_end = find_last_mass_outage_end(context);
+        let spread_times = std::cell::LazyCell::new(|| list_spread_times(context));
+        let mut id_counts = HashMap::<_, usize>::new();
+        for message in
+            context.messages.iter().filter(|item| context.get_sender_limits(item.sender).may_reuse_origin_seq)
+        {
+            *id_counts.entry((message.sender, message.origin_seq)).or_default() += 1;
+        }
+
+        // A message outside the limits has no deadline. Those of its descendants run from the time when it has spread.
+        let (mut blocked_until, mut has_stranded_message) = (vec![Duration::ZERO; context.messages.len()], false);
+        let mut starts = Vec::new();
+        for (index, message) in context.messages.iter().enumerate() {
+            let (first_time, dependencies) = (context.first_times[index], context.dependencies[index].iter().flatten());
+            let mut time = dependencies.map(|other| blocked_until[*other as usize]).max().unwrap_or_default();
+            for period in
+                context.limits.stranding_periods.iter().filter(|item| item.delivery_times.contains(&first_time))
+            {
+                let is_lost = period.lost_senders.contains(&message.sender);
+                time = time.max(if is_lost { spread_times[index] } else { period.last_event_at });
+                has_stranded_message |= time == NEVER;
+            }
+            if id_counts.get(&(message.sender, message.origin_seq)).is_some_and(|count| *count > 1) {
+                time = time.max(spread_times[index]);
+            }
+            blocked_until[index] = time;
+            let equivocation_end =
+                if accused.contains(&message.sender) { last_mass_outage_end } else { Duration::ZERO };
+            starts.push(first_time.max(time).max(equivocation_end));
+        }
+        Self { context, starts, has_stranded_message }
+    }
+
+    /// Whether a message outside limit 2 has not reached every node.
+    pub fn has_stranded_message(&self) -> bool {
+        self.has_stranded_message
+    }
+
+    pub fn check_node(&self, node: &NodeHistory, verdict: &mut Verdict) {
+        let close_times = node.logs().skip(1).map(|log| log.opened_at).chain([self.context.history.end]);
+        node.logs().zip(close_times).for_each(|(log, closed_at)| self.check_log(node, log, closed_at, verdict));
+    }
+
+    fn check_log(&self, observed: &NodeHistory, log: &Log, closed_at: Duration, verdict: &mut Verdict) {
+        let (context, node) = (self.context, observed.node);
+        let times = log.list_receipt_times(&context.history.catalog);
+        let outages = &context.reachability.outages[node];
+        let search_time = GAP_DEADLINE * u32::from(context.schedule.is_pruning);
+        let mut limits = Vec::new();
+        for (outage_index, outage) in outages.iter().enumerate() {
+            let mut limit = TOTALITY_LIMIT + search_time;
+            if (log.opened_at..closed_at).contains(&outage.end) {
+                let (backlog_bytes, caught_up_at) = self.measure_backlog(outage.end, &times);
+                limit = self.compute_transfer_limit(node, outage.end, backlog_bytes).saturating_add(search_time);
+                if outages.get(outage_index + 1).is_none_or(|next| caught_up_at <= next.start) {
+                    verdict.recoveries.push(Recovery {
+                        node,
+                        returned_at: outage.end,
+                        caught_up_at,
+                        limit,
+                        backlog_bytes,
+                    });
+                }
+            }
+            limits.push((*outage, limit));
+        }
+        // A link that is slower than the workload makes its node fall behind without a bound.
+        if self.compute_spare_speed(node, Duration::ZERO, context.schedule.duration.max(TOTALITY_LIMIT)) <= 0.0 {
+            return;
+        }
+
+        let saved_ids =
+            std::cell::LazyCell::new(|| HashSet::<_>::from_iter(observed.iter_confirmations().map(|(_, id)| id)));
+        for (index, message) in context.messages.iter().enumerate() {
+            let (first_time, time) = (context.first_times[index], times[index]);
+            let deadline = compute_deadline(self.starts[index].max(log.opened_at), &limits);
+            let used_time = (time.min(closed_at) + TOTALITY_LIMIT).saturating_sub(deadline);
+            verdict.max_totality_time = verdict.max_totality_time.max(used_time);
+            if time.min(closed_at) <= deadline {
+                continue;
+            }
+            let subject = format_args!(
+                "{message} was first delivered at {first_time:.3?} and due at node {node} by {deadline:.3?}"
+            );
+            if time != NEVER {
+                verdict.violations.add(Promise::TotalityTime, format_args!("{subject}, which had it at {time:.3?}"));
+            } else {
+                let is_lost = saved_ids.contains(&message.id) && !observed.searched_ids.contains(&message.id);
+                let promise = if is_lost { Promise::Durability } else { Promise::Totality };
+                verdict.violations.add(promise, format_args!("{subject}, which lacked it at {closed_at:.3?}"));
+            }
+        }
+    }
+
+    /// Returns the payload bytes that a node with receipt `times` lacks at `returned_at`, and when it has them all.
+    fn measure_backlog(&self, returned_at: Duration, times: &[Duration]) -> (u64, Duration) {
+        let Context { schedule, history, reachability, .. } = self.context;
+        let was_reachable = |node: usize| {
+            let mut outages = reachability.outages[node].iter();
+            schedule.is_honest(node) && !outages.any(|outage| (outage.start..=outage.end).contains(&returned_at))
+        };
+        // If only other hosts had reachable nodes, everything scheduled earlier may have been delivered there.
+        let is_unobserved =
+            !history.nodes.iter().any(|node| was_reachable(node.node)) && (0..schedule.node_count()).any(was_reachable);
+        let (mut backlog_bytes, mut caught_up_at) = (0, returned_at);
+        for (index, message) in self.context.messages.iter().enumerate() {
+            let update = schedule.find_update(message).filter(|_| is_unobserved);
+            let since = update.map_or(self.context.first_times[index], |update| schedule.updates[update as usize].at);
+            if since < returned_at && times[index] > returned_at {
+                backlog_bytes += u64::from(message.size);
+                caught_up_at = caught_up_at.max(times[index]);
+            }
+        }
+        (backlog_bytes, caught_up_at)
+    }
+
+    fn compute_transfer_limit(&self, node: usize, returned_at: Duration, backlog_bytes: u64) -> Duration {
+        let speed = CATCH_UP_EFFICIENCY * self.compute_spare_speed(node, returned_at, TOTALITY_LIMIT);
+        Duration::try_from_secs_f64(backlog_bytes as f64 / speed).unwrap_or(NEVER).max(TOTALITY_LIMIT)
+    }
+
+    /// Returns the bytes per second that the workload leaves on the downlink of `node` during `window` from `start`.
+    fn compute_spare_speed(&self, node: usize, start: Duration, window: Duration) -> f64 {
+        let live = self.context.schedule.updates.iter().filter(|update| (start..start + window).contains(&update.at));
+        let live_speed = live.map(|update| f64::from(update.size)).sum::<f64>() / window.as_secs_f64();
+        self.context.schedule.downlink_speeds[node] as f64 - INGRESS_RATIO * live_speed
+    }
+}

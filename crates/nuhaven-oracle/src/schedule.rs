@@ -1,0 +1,133 @@
+//! What a run does to the network. Nothing here depends on a node's output.
+
+use std::time::Duration;
+
+use crate::Message;
+
+/// Nodes are numbered by their member id. All times are relative to the start of the schedule.
+#[derive(Clone, Debug, Default)]
+pub struct Schedule {
+    /// By node, including those that join later.
+    pub is_honest: Vec<bool>,
+    /// By node, in bytes per second.
+    pub downlink_speeds: Vec<u64>,
+    /// Whether some node's retention can end within the run.
+    pub is_pruning: bool,
+    /// Roster version 1.
+    pub first_roster: Roster,
+    /// In time order. Events with equal times apply in order.
+    pub events: Vec<(Duration, Event)>,
+    /// The workload. An update's index identifies it and its idempotency key.
+    pub updates: Vec<Update>,
+    /// End of the workload.
+    pub duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Update {
+    /// No client requests it earlier.
+    pub at: Duration,
+    pub sender: usize,
+    pub size: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The nodes are killed, paused, or too slow for a time limit to apply.
+    Suspend(Vec<usize>),
+    Resume(Vec<usize>),
+    /// Moves the nodes to a new side. Only nodes on the same side can communicate.
+    Partition(Vec<usize>),
+    /// Moves all nodes to one side.
+    Heal,
+    /// These pairs of nodes cannot communicate, in place of those of the last such event.
+    CutLinks(Vec<(usize, usize)>),
+    /// The node continues with an empty data directory, a backup or a clone.
+    LoseDisk(usize),
+    /// Some bytes of the node's data directory change.
+    DamageDisk(usize),
+    /// Somebody else signs with the node's key.
+    StealKey(usize),
+    /// The authority signs the next version. A node with a new key in it starts with that key and this version.
+    SignRoster(Roster),
+    /// An operator gives the latest version to the node.
+    ApplyRoster(usize),
+}
+
+/// The Ed25519 key of each member id. It is `None` for a revoked member.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster(pub Vec<Option<[u8; 32]>>);
+
+/// Returns the voters that progress needs: all members but `b` Byzantine and `o` offline ones.
+pub fn get_quorum(member_count: usize) -> usize {
+    let offline_count = if matches!(member_count, 0..=3 | 5 | 6) { 0 } else { (member_count / 10).max(1) };
+    member_count - member_count / 5 - offline_count
+}
+
+impl Schedule {
+    pub fn node_count(&self) -> usize {
+        self.is_honest.len()
+    }
+
+    pub fn is_honest(&self, node: usize) -> bool {
+        self.is_honest.get(node) == Some(&true)
+    }
+
+    /// Returns the index of the update that `message` names, if its sender is that update's.
+    pub fn find_update(&self, message: &Message) -> Option<u32> {
+        message
+            .update
+            .filter(|index| self.updates.get(*index as usize).is_some_and(|item| item.sender == message.sender))
+    }
+
+    /// Returns all rosters. Version 1 has index 0.
+    pub fn list_rosters(&self) -> Vec<&Roster> {
+        let later = self.events.iter().filter_map(|(_, event)| match event {
+            Event::SignRoster(roster) => Some(roster),
+            _ => None,
+        });
+        [&self.first_roster].into_iter().chain(later).collect()
+    }
+}
+
+/// The counts have the symbols of docs/bounds.md.
+impl Roster {
+    pub fn get_key(&self, node: usize) -> Option<[u8; 32]> {
+        *self.0.get(node)?
+    }
+
+    /// `n`
+    pub fn count_members(&self) -> usize {
+        self.0.iter().flatten().count()
+    }
+
+    /// `q`
+    pub fn get_quorum(&self) -> usize {
+        get_quorum(self.count_members())
+    }
+
+    /// `b`
+    pub(crate) fn count_byzantine(&self) -> usize {
+        self.count_members() / 5
+    }
+
+    /// `h`
+    pub(crate) fn count_honest(&self) -> usize {
+        self.count_members() - self.count_byzantine()
+    }
+
+    /// `a`
+    pub(crate) fn count_forgetful(&self) -> usize {
+        self.count_members().div_ceil(100)
+    }
+
+    /// `m`
+    pub(crate) fn count_minority_echoes(&self) -> usize {
+        (self.count_honest() + self.count_forgetful()) / 2
+    }
+
+    /// Returns the number of keys that `later` has revoked or replaced.
+    pub(crate) fn count_removed_keys(&self, later: &Self) -> usize {
+        self.0.iter().enumerate().filter(|(node, key)| key.is_some() && **key != later.get_key(*node)).count()
+    }
+}
