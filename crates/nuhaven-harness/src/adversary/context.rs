@@ -178,7 +178,14 @@ impl Context {
         let route =
             self.topology.get_route(self.rng.random_range(0..self.topology.stripe_count()), self.own_id.index());
         let timestamp_micros = self.topology.adjust_timestamp(self.now.unix_micros, route);
-        Draft { federation: self.roster.federation, slot, prev: self.tip, timestamp_micros, content }
+        Draft {
+            federation: self.roster.federation,
+            slot,
+            prev: self.tip,
+            timestamp_micros,
+            content,
+            ..Draft::default()
+        }
     }
 
     pub fn generate_bytes(&mut self, size: usize) -> Vec<u8> {

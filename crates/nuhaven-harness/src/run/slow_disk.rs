@@ -44,6 +44,10 @@ impl FileSystem for SlowDisk {
         self.disk.allocate_file(file, size)
     }
 
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.disk.get_available_bytes()
+    }
+
     fn evict_cached_pages(&self, file: FileId) -> io::Result<()> {
         self.disk.evict_cached_pages(file)
     }

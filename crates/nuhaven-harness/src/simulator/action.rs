@@ -121,7 +121,7 @@ impl Simulation {
             Action::LosePower(ref nodes) => {
                 for index in nodes {
                     let node = &mut self.nodes[*index];
-                    node.kill_process();
+                    node.kill_process(self.time);
                     node.file_system.lose_power(node.rng.random());
                 }
             }
@@ -219,7 +219,7 @@ impl Simulation {
                     process.state.request_iteration(self.time);
                 });
             }
-            _ => node.kill_process(),
+            _ => node.kill_process(self.time),
         }
         match (operation, &node.snapshot) {
             (Operation::Snapshot, _) => {

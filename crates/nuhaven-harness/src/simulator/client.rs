@@ -231,7 +231,7 @@ impl Client {
     pub fn read_log(&mut self, at: Duration, environment: &Environment, reader: &Reader, violations: &mut Violations) {
         let with_payload = environment.scenario.node_count() <= MAX_NODE_COUNT_WITH_PAYLOADS;
         let mut cursor = self.cursor.unwrap_or_else(|| reader.get_oldest_cursor());
-        reader.register_follower(cursor);
+        let _follower = reader.register_follower(cursor);
         while cursor != reader.get_end_cursor() {
             let entries = match reader.read_entries(cursor, ReadOptions { with_payload, ..ReadOptions::default() }) {
                 Ok(entries) if !entries.is_empty() => entries,
@@ -332,7 +332,7 @@ impl Client {
             key_hash: KeyHash::from_key(content_type.as_bytes()),
             content_type,
             payload: environment.scenario.generate_payload(index),
-            request_digest: None,
+            ..Content::default()
         })
     }
 

@@ -122,7 +122,8 @@ impl Disk {
     }
 
     /// Completes the write in progress and returns its last batch.
-    pub fn finish_write(&mut self) -> Result<u64, StoreError> {
+    pub fn finish_write(&mut self, now: Now) -> Result<u64, StoreError> {
+        self.flusher.advance_clock(now);
         self.write_end = Nanos::MAX;
         let durable_batch = self.flusher.flush_batches().inspect_err(|_| self.has_failed = true)?;
         Ok(durable_batch.min(self.started_batch))
@@ -134,8 +135,6 @@ impl Disk {
         }
         self.maintenance_at = time + MAINTENANCE_INTERVAL;
         self.flusher.run_maintenance(now).inspect_err(|_| self.has_failed = true)?;
-        // The disk thread does not wait between these steps.
-        while self.flusher.run_pruning_step().inspect_err(|_| self.has_failed = true)? {}
         Ok(())
     }
 }

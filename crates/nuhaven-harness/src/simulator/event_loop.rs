@@ -87,7 +87,8 @@ impl Node {
         let at = environment.to_schedule_time(time);
         let _span = tracing::error_span!("node", id = self.member.0, ?at).entered();
         if process.disk.write_end() <= time {
-            process.state.durable_batch = Some(process.disk.finish_write()?);
+            process.state.durable_batch =
+                Some(process.disk.finish_write(process.read_clocks(time, self.clock_offset_micros))?);
             process.state.sleep_end = time;
             process.state.request_iteration(time);
         }

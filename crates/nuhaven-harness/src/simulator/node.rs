@@ -182,7 +182,7 @@ impl Node {
     }
 
     /// Ends the process at once, in the middle of its write if there is one. Unsynced writes stay in the page cache.
-    pub fn kill_process(&mut self) {
+    pub fn kill_process(&mut self, time: Nanos) {
         self.check_sample();
         self.collect_results();
         let Some(mut process) = self.process.take() else { return };
@@ -190,7 +190,7 @@ impl Node {
         if process.disk.write_end() != Nanos::MAX {
             self.file_system.set_operation_limit(Some(self.rng.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)));
             // The process ends before it can act on the result.
-            let _ = process.disk.finish_write();
+            let _ = process.disk.finish_write(process.read_clocks(time, self.clock_offset_micros));
         }
         self.file_system.set_operation_limit(Some(0));
         drop(process);

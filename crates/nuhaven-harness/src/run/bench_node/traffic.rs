@@ -100,13 +100,14 @@ impl Traffic {
                 key_hash: KeyHash::from_key(content_type.as_bytes()),
                 content_type,
                 payload: self.scenario.generate_payload(index as u32),
-                request_digest: None,
+                ..Content::default()
             };
             let stripe = xxh3_64_with_seed(&index.to_le_bytes(), 0) as usize % self.topology.stripe_count();
             let route = self.topology.get_route(stripe, sender + stripe);
             let timestamp_micros =
                 self.topology.adjust_timestamp((unix_now + publication.at).as_micros() as u64, route);
-            let draft = Draft { federation: self.roster.federation, slot, prev, timestamp_micros, content };
+            let draft =
+                Draft { federation: self.roster.federation, slot, prev, timestamp_micros, content, ..Draft::default() };
             let message = draft.sign(&keys[sender])?;
             self.by_slot.insert(slot, index);
             self.by_sender[sender].push(message.header().reference());
