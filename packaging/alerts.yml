@@ -59,6 +59,15 @@ groups:
         expr: nuhaven_storage_damaged_messages > 0 or increase(nuhaven_storage_repairs_total[1h]) > 0
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} found damaged data on its disk" }
+      - alert: NuhavenDiskFilling
+        expr: nuhaven_storage_available_bytes < nuhaven_storage_max_bytes - nuhaven_storage_disk_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} will fill its disk before it reaches its size limit" }
+      - alert: NuhavenCertificateExpiring
+        expr: nuhaven_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The API certificate of {{ $labels.instance }} expires within 14 days" }
       - alert: NuhavenPublishSlow
         expr: histogram_quantile(0.99, rate(nuhaven_publish_duration_seconds_bucket[5m])) > 2
         for: 5m

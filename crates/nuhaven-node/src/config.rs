@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::read_text;
 
+const TEMPLATE: &str = include_str!("config_template.toml");
+const ADMIN_TOKEN_FILE_NAME: &str = "admin.token";
 const BYTES_PER_MBIT: f64 = 125_000.0;
 /// The uplink that the engine plans for when pacing is disabled.
 const UNPACED_UPLINK_MBIT: f64 = 10_000.0;
@@ -18,6 +20,9 @@ const UNPACED_UPLINK_MBIT: f64 = 10_000.0;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
+    /// The absolute path of this configuration, from which SIGHUP reloads it.
+    #[serde(skip)]
+    pub source_file: Option<PathBuf>,
     pub key_file: PathBuf,
     pub roster_file: PathBuf,
     pub data_directory: PathBuf,
@@ -47,6 +52,7 @@ pub struct NetworkConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct RetentionConfig {
     pub max_age_hours: f64,
+    /// 0 derives it from the disk's size.
     pub max_size_mib: u64,
 }
 
@@ -83,6 +89,8 @@ pub struct ApiConfig {
     /// The base URL for client commands, if it differs from `listen`.
     pub url: Option<String>,
     pub max_connections: usize,
+    /// The name of the token that `nuhaven publish --config` uses. `None` means `admin.token`.
+    pub cli_publish_token: Option<String>,
     pub tls: Option<TlsConfig>,
     pub tokens: Vec<TokenConfig>,
     /// Whether `tokens` is the default because the file has no `[[api.tokens]]` section.
@@ -117,6 +125,7 @@ impl TokenConfig {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            source_file: None,
             key_file: "node.key".into(),
             roster_file: "roster.bin".into(),
             data_directory: "data".into(),
@@ -145,14 +154,21 @@ impl Default for NetworkConfig {
 impl Default for RetentionConfig {
     fn default() -> Self {
         let store = nuhaven_store::Config::new(0);
-        Self { max_age_hours: store.max_age.as_secs_f64() / 3600.0, max_size_mib: store.max_bytes >> 20 }
+        Self { max_age_hours: store.max_age.as_secs_f64() / 3600.0, max_size_mib: 0 }
+    }
+}
+
+impl RetentionConfig {
+    /// The size limit on a disk that is large enough.
+    pub(crate) fn get_max_bytes(&self) -> u64 {
+        if self.max_size_mib == 0 { nuhaven_store::Config::new(0).max_bytes } else { self.max_size_mib << 20 }
     }
 }
 
 impl Default for ApiConfig {
     fn default() -> Self {
         let tokens = [
-            ("admin.token", &[Scope::Read, Scope::Publish, Scope::Admin][..]),
+            (ADMIN_TOKEN_FILE_NAME, &[Scope::Read, Scope::Publish, Scope::Admin][..]),
             ("publish.token", &[Scope::Read, Scope::Publish]),
             ("read.token", &[Scope::Read]),
         ];
@@ -160,6 +176,7 @@ impl Default for ApiConfig {
             listen: (Ipv4Addr::LOCALHOST, 7001).into(),
             url: None,
             max_connections: 4096,
+            cli_publish_token: None,
             tls: None,
             tokens: tokens
                 .map(|(file, scopes)| TokenConfig { file: file.into(), scopes: scopes.into(), name: None })
@@ -173,7 +190,7 @@ impl Config {
     /// Reads and validates the file at `path`, and resolves its relative paths against its directory.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config = Self::parse(&read_text(path)?).with_context(|| format!("config file {path:?} is invalid"))?;
-        config.resolve_paths(std::path::absolute(path)?.parent().context("config path has no directory")?);
+        config.resolve_paths(&std::path::absolute(path)?);
         Ok(config)
     }
 
@@ -182,6 +199,10 @@ impl Config {
         let mut config: Self = toml::from_str(text)?;
         let table: toml::Table = toml::from_str(text)?;
         config.api.has_implicit_tokens = table.get("api").and_then(|api| api.get("tokens")).is_none();
+        // Every release has generated its files with this line and with token sections, so those were removed.
+        if config.api.has_implicit_tokens && text.lines().any(|line| TEMPLATE.lines().next() == Some(line.trim())) {
+            config.api.tokens.clear();
+        }
         config.validate()?;
         Ok(config)
     }
@@ -196,7 +217,7 @@ impl Config {
         check_range("network.vote_interval_ms", network.vote_interval_ms.unwrap_or(1), 1..=60_000)?;
         check_range("network.batch_interval_ms", network.batch_interval_ms.unwrap_or(0), 0..=1000)?;
         check_range("retention.max_age_hours", retention.max_age_hours, 0.001..=1e6)?;
-        check_range("retention.max_size_mib", retention.max_size_mib, 1..=1 << 30)?;
+        check_range("retention.max_size_mib", retention.max_size_mib, 0..=1 << 30)?;
         check_range("api.max_connections", api.max_connections, 8..=1_000_000)?;
         ensure!(
             api.listen.ip().is_loopback() || api.tls.is_some(),
@@ -207,6 +228,12 @@ impl Config {
         ensure!(!api.tokens.is_empty(), "api.tokens is empty; add an [[api.tokens]] section with file and scopes");
         for token in &api.tokens {
             ensure!(!token.scopes.is_empty(), "token {:?} has no scopes; list read, publish or admin", token.file);
+        }
+        if let Some(name) = &api.cli_publish_token {
+            ensure!(
+                self.find_cli_publish_token().is_some(),
+                "api.cli_publish_token {name:?} is not the name of a token with the scope publish"
+            );
         }
         Ok(())
     }
@@ -228,11 +255,18 @@ impl Config {
         crate::files::read_token(&token.file)
     }
 
+    /// Returns the token of `api.cli_publish_token`. Idempotency keys belong to a token's name, so this choice must not
+    /// depend on the other tokens.
+    pub fn find_cli_publish_token(&self) -> Option<&TokenConfig> {
+        let name = self.api.cli_publish_token.as_deref().unwrap_or(ADMIN_TOKEN_FILE_NAME);
+        self.api.tokens.iter().find(|token| token.get_name() == name && token.scopes.contains(&Scope::Publish))
+    }
+
     /// The content of a commented configuration file.
     pub fn to_toml(&self) -> Result<String> {
         let values = toml::Value::try_from(self)?;
         let mut text = String::new();
-        for section in include_str!("config_template.toml").split("\n\n\n") {
+        for section in TEMPLATE.split("\n\n\n") {
             let header = section.lines().find(|line| line.starts_with('[')).unwrap_or_default();
             let mut path = header.trim_matches(['[', ']']).split_terminator('.');
             match path.try_fold(&values, |table, name| table.get(name)) {
@@ -245,7 +279,8 @@ impl Config {
         Ok(text.trim_end().to_owned() + "\n")
     }
 
-    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
+    pub(crate) fn resolve_paths(&mut self, source_file: &Path) {
+        self.source_file = Some(source_file.to_owned());
         self.api.tokens.iter_mut().for_each(|token| token.name = Some(token.get_name()));
         let mut paths = vec![&mut self.key_file, &mut self.roster_file, &mut self.data_directory];
         paths.extend(self.api.tokens.iter_mut().map(|token| &mut token.file));
@@ -253,7 +288,7 @@ impl Config {
             paths.extend([&mut tls.certificate_file, &mut tls.key_file].into_iter().chain(&mut tls.ca_file));
         }
         for path in paths {
-            *path = directory.join(&path);
+            *path = source_file.parent().unwrap_or(source_file).join(&path);
         }
     }
 
@@ -265,7 +300,7 @@ impl Config {
             batch_interval: batch_interval_ms.map_or(Settings::default().batch_interval, Duration::from_millis),
             uplink_bytes_per_second: (uplink_mbit * BYTES_PER_MBIT) as u64,
             is_relay: relay,
-            retention_bytes: self.retention.max_size_mib << 20,
+            retention_bytes: self.retention.get_max_bytes(),
         }
     }
 
@@ -280,7 +315,7 @@ impl Config {
 
     pub(crate) fn to_store_config(&self) -> nuhaven_store::Config {
         nuhaven_store::Config {
-            max_bytes: self.retention.max_size_mib << 20,
+            max_bytes: self.retention.get_max_bytes(),
             max_age: Duration::from_secs_f64(self.retention.max_age_hours * 3600.0),
             ..nuhaven_store::Config::new(rand::random())
         }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use nuhaven_proto::keys::NodeKey;
 use nuhaven_proto::roster::SignedRoster;
 use nuhaven_proto::types::MemberId;
+use rustix::fs::{Access, AtFlags, CWD, accessat};
 
 use crate::Config;
 
@@ -45,7 +46,7 @@ pub(crate) fn write_node(directory: &Path, config: &Config, key_seed: [u8; 32]) 
     let directory = std::path::absolute(directory)?;
     let config_file = directory.join(CONFIG_FILE_NAME);
     let mut node = NodeFiles { config_file, config: config.clone(), key: NodeKey::from_seed(key_seed) };
-    node.config.resolve_paths(&directory);
+    node.config.resolve_paths(&node.config_file);
     for path in list_created_files(&node) {
         ensure!(!path.exists(), "{path:?} already exists and is never overwritten; use another directory");
     }
@@ -107,13 +108,37 @@ pub(crate) fn write_token_marker(config: &Config) -> Result<()> {
     inside
 }
 
-/// Fails unless `data_directory` is a readable directory, or is missing below one. A start then creates it.
+/// Fails unless this user can write `data_directory` and its files, or can create it.
 pub(crate) fn check_data_directory(data_directory: &Path) -> Result<()> {
-    let path = std::path::absolute(data_directory)?;
-    let is_missing = |path: &&Path| path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound);
-    let nearest_entry = path.ancestors().find(|ancestor| !is_missing(ancestor)).unwrap_or(&path);
-    fs::read_dir(nearest_entry).with_context(|| format!("cannot open data_directory {data_directory:?}"))?;
+    let nearest_entry = find_nearest_entry(data_directory)?;
+    let entries =
+        fs::read_dir(&nearest_entry).with_context(|| format!("cannot open data_directory {data_directory:?}"))?;
+    check_write_access(&nearest_entry)?;
+    if nearest_entry != std::path::absolute(data_directory)? {
+        return Ok(());
+    }
+    for entry in entries {
+        let entry = entry?;
+        // A volume's root has foreign directories, such as `lost+found`. A running node may delete a file meanwhile.
+        if entry.metadata().is_ok_and(|metadata| metadata.is_file()) {
+            check_write_access(&entry.path())
+                .or_else(|error| if entry.path().exists() { Err(error) } else { Ok(()) })?;
+        }
+    }
     Ok(())
+}
+
+/// Returns the absolute `path`, or its nearest ancestor that exists.
+pub(crate) fn find_nearest_entry(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let is_missing = |path: &&Path| path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound);
+    Ok(path.ancestors().find(|ancestor| !is_missing(ancestor)).unwrap_or(&path).to_owned())
+}
+
+pub(crate) fn check_write_access(path: &Path) -> Result<()> {
+    let access = Access::READ_OK | Access::WRITE_OK | if path.is_dir() { Access::EXEC_OK } else { Access::empty() };
+    accessat(CWD, path, access, AtFlags::empty())
+        .with_context(|| format!("user id {} cannot write {path:?}", rustix::process::getuid().as_raw()))
 }
 
 /// Fails if another member has used `data_directory`, because its log holds that member's votes, keys and updates.
@@ -145,10 +170,12 @@ pub fn read_roster(path: &Path) -> Result<SignedRoster> {
     SignedRoster::decode(bytes.into()).with_context(|| format!("roster_file {path:?} is invalid"))
 }
 
-/// Reads UTF-8 text without its byte order mark.
+/// Reads UTF-8 text, or UTF-16 text with a byte order mark, and omits that mark.
 pub fn read_text(path: &Path) -> Result<String> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!is_malformed && !text.contains('\0'), "{path:?} is not UTF-8 text");
+    Ok(text.into_owned())
 }
 
 pub(crate) fn read_secret(path: &Path) -> Result<String> {

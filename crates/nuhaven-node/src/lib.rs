@@ -6,7 +6,9 @@
 mod api;
 pub mod atomic_file;
 pub mod config;
+mod config_check;
 mod console;
+mod disk_space;
 mod driver;
 pub mod federation;
 pub mod files;
@@ -14,11 +16,13 @@ mod logger;
 mod metrics;
 mod node;
 mod outbox;
+mod reload;
 mod roster_backup;
 mod server;
 mod stream;
 
 pub use config::Config;
-pub use node::{CheckReport, Hooks, check_config, run, run_until, run_with};
+pub use config_check::{CheckReport, check_config};
+pub use node::{Hooks, run, run_until, run_with};
 pub use outbox::{OperationHook, verify_outbox};
 pub use server::get_send_queue_size;

@@ -64,6 +64,9 @@ pub fn encode_metrics(api: &Api, snapshot: &Snapshot, status: &Status) -> String
     registry.register("http_responses", "HTTP responses", responses.clone());
     registry.register("publish_duration_seconds", "Time until a publish is answered", publish_duration.clone());
     register_gauges(registry, &[("open_streams", "Open delivery streams", api.streams.count_open() as u64)]);
+    let expiry_time = api.server.get_identity().map_or(f64::INFINITY, |identity| identity.not_after.as_second() as f64);
+    let help = "Unix time at which the API's certificate chain expires; infinite without TLS";
+    registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(expiry_time));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &root).expect("writing to a String cannot fail");
     text
@@ -144,6 +147,8 @@ fn register_storage(registry: &mut Registry, api: &Api) {
     let gauges = [
         ("failed", "1 after a failed write", api.handle.get_storage_error().is_some().into()),
         ("disk_bytes", "Size of the data directory", statistics.disk_bytes),
+        ("max_bytes", "Size limit of the data directory", api.disk.max_bytes),
+        ("available_bytes", "Free space on the data directory's file system", api.disk.get_available_bytes()),
         ("records", "Retained deliveries and gaps", statistics.entry_count),
         ("open_messages", "Undelivered messages on disk", statistics.open_message_count),
         ("damaged_messages", "Messages that wait for a repair", statistics.damaged_message_count),

@@ -1,7 +1,7 @@
 //! Start-up and shutdown.
 
 use std::net::TcpListener;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use nuhaven_net::{Endpoint, Socket, UdpSocket};
@@ -9,24 +9,24 @@ use nuhaven_proto::engine::{Engine, Protocol, Setup};
 use nuhaven_proto::roster::RosterHistory;
 use nuhaven_proto::verify::BatchVerifier;
 use nuhaven_store::{DiskFileSystem, FileSystem};
-use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api::{self, Tokens};
 use crate::config::Config;
+use crate::config_check::IMPLICIT_TOKENS_WARNING;
+use crate::disk_space::{DiskMonitor, SizeLimit};
 use crate::driver::{self, Clock};
-use crate::files::{
-    check_data_directory, check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker,
-};
+use crate::files::{check_token_marker, claim_data_directory, read_key, read_roster, write_token_marker};
 use crate::logger::{flush_logger, install_logger};
 use crate::outbox::{OperationHook, Outbox, StoredOutbox};
+use crate::reload::Reloader;
 use crate::roster_backup::RosterBackup;
 use crate::server::{self, Server};
 
-/// Every file operation may hang, so the roster backup has one more thread, and work that needs no file has another.
-/// All but the first start on demand.
+/// Every file operation may hang, so the roster backup, the disk monitor and a reload have one more thread each, and work
+/// that needs no file has another. All but the first start on demand.
 const MAX_REPLAY_THREADS: usize =
-    driver::LOG_READ_THREAD_COUNT + driver::QUEUE_READ_THREAD_COUNT + driver::OUTBOX_THREAD_COUNT + 2;
+    driver::LOG_READ_THREAD_COUNT + driver::QUEUE_READ_THREAD_COUNT + driver::OUTBOX_THREAD_COUNT + 4;
 
 /// What a test driver may substitute.
 pub struct Hooks {
@@ -52,38 +52,8 @@ impl Default for Hooks {
     }
 }
 
-/// What [`check_config`] found in the roster file.
-#[derive(Clone, Debug, Serialize)]
-pub struct CheckReport {
-    pub roster_version: u16,
-    pub member_count: usize,
-    /// `None` if the roster file does not list this node's key. The node then starts only if its log holds one that does.
-    pub name: Option<String>,
-}
-
-/// Reads and verifies every file that `config` names. Binds no socket and does not open the log.
-pub fn check_config(config: &Config) -> Result<CheckReport> {
-    config.validate()?;
-    let keys = read_key(&config.key_file)?.public_keys();
-    check_data_directory(&config.data_directory)?;
-    check_token_marker(config)?;
-    Tokens::load(&config.api.tokens)?;
-    config.api.tls.as_ref().map(server::load_tls).transpose()?;
-    if let Some(ca_file) = config.api.tls.as_ref().and_then(|tls| tls.ca_file.as_ref()) {
-        server::read_certificates("ca_file", ca_file)?;
-    }
-    let rosters = RosterHistory::new(read_roster(&config.roster_file)?, &[])?;
-    RosterBackup::new(&config.data_directory).select_latest(rosters.current().clone())?;
-    let roster = rosters.current().roster();
-    let member = roster.members.iter().find(|member| member.keys == keys && !member.is_revoked);
-    Ok(CheckReport {
-        roster_version: roster.version,
-        member_count: roster.active_ids().count(),
-        name: member.map(|member| member.name.clone()),
-    })
-}
-
-/// Installs the configured logger and runs a node until SIGTERM or SIGINT. Must be called outside a tokio runtime.
+/// Installs the configured logger and runs a node until SIGTERM or SIGINT. SIGHUP reloads the tokens and the
+/// certificate. Must be called outside a tokio runtime.
 pub fn run(config: &Config) -> Result<()> {
     run_with(config, Hooks::default())
 }
@@ -116,11 +86,24 @@ pub fn run_until(
     file_system: impl FileSystem,
     stop: impl Future<Output = Result<()>>,
 ) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_name("replay")
+        .max_blocking_threads(MAX_REPLAY_THREADS)
+        .thread_keep_alive(Duration::MAX)
+        .build()?;
+    // Opening the log can take long, and the signal's default action ends the process.
+    let hangup = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     config.validate()?;
+    let stated_config = config.clone();
+    let config = &apply_size_limit(config.clone())?;
     let key = read_key(&config.key_file)?;
     let configured_roster = read_roster(&config.roster_file)?;
     check_token_marker(config)?;
-    let tokens = Tokens::load(&config.api.tokens)?;
+    if config.api.has_implicit_tokens {
+        tracing::warn!("{IMPLICIT_TOKENS_WARNING}");
+    }
+    let tokens = Arc::new(Tokens::load(&config.api.tokens)?);
     let describe_bind_error = |name, address| format!("cannot bind {name} {address}; free the port or choose another");
     let socket = match (hooks.socket, config.network.listen) {
         (Some(socket), _) => socket,
@@ -136,6 +119,7 @@ pub fn run_until(
     let (writer, flusher, reader, recovered) = nuhaven_store::open(file_system, config.to_store_config())
         .with_context(|| format!("cannot open the log in {:?}", config.data_directory))?;
     write_token_marker(config)?;
+    let disk = DiskMonitor::new(config)?;
     let roster_backup = RosterBackup::new(&config.data_directory);
     let rosters = RosterHistory::new(roster_backup.select_latest(configured_roster.clone())?, &recovered.rosters)
         .with_context(|| format!("roster_file {:?} is refused", config.roster_file))?;
@@ -156,22 +140,25 @@ pub fn run_until(
         .with_context(|| format!("cannot open the outbox in {:?}", config.data_directory))?;
     let member_id = engine.member_id();
     let endpoint = Endpoint::new(socket, &key, member_id, roster.clone(), config.to_transport_config())?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .thread_name("replay")
-        .max_blocking_threads(MAX_REPLAY_THREADS)
-        .thread_keep_alive(Duration::MAX)
-        .build()?;
     // `spawn_blocking` panics if the pool has no thread and the system refuses a new one.
     runtime.spawn_blocking(|| ());
     let (handle, threads) = driver::start((hooks.wrap_engine)(engine), endpoint, flusher, reader.clone(), clock)?;
     let name = &roster.members[member_id.index()].name;
-    tracing::info!(name, %peer_address, %api_address, roster_version = roster.version, "node started");
+    let max_size_mib = config.retention.max_size_mib;
+    tracing::info!(name, %peer_address, %api_address, roster_version = roster.version, max_size_mib, "node started");
 
     let outbox = Outbox::new(stored_outbox, handle.clone(), reader.clone());
     runtime.spawn(outbox.clone().run_signer());
     runtime.spawn(roster_backup.write_changes(handle.clone(), configured_roster));
-    let router = api::create_router(member_id, handle.clone(), reader.clone(), outbox.clone(), tokens, &server);
+    runtime.spawn(disk.clone().report_space(handle.clone()));
+    let reloader = Reloader {
+        config: stated_config,
+        tokens: tokens.clone(),
+        server: server.control().clone(),
+        handle: handle.clone(),
+    };
+    runtime.spawn(reloader.handle_signals(hangup));
+    let router = api::create_router(member_id, handle.clone(), reader.clone(), outbox.clone(), tokens, disk, &server);
     let end_waits = async || drop(handle.call(|event_loop| event_loop.limit_publish_timeouts(Duration::ZERO)).await);
     let serve = server.serve(router, end_waits, async {
         tokio::select! {
@@ -189,4 +176,11 @@ pub fn run_until(
     threads.stop()?;
     tracing::info!("node stopped");
     result
+}
+
+fn apply_size_limit(mut config: Config) -> Result<Config> {
+    let SizeLimit { max_size_mib, warning } = SizeLimit::measure(&config)?;
+    warning.inspect(|warning| tracing::warn!("{warning}"));
+    config.retention.max_size_mib = max_size_mib;
+    Ok(config)
 }

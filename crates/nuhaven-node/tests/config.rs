@@ -15,6 +15,7 @@ fn written_file_preserves_every_value() {
     config.data_directory = r#"C:\my "data""#.into();
     config.network.vote_interval_ms = Some(7);
     config.network.batch_interval_ms = Some(0);
+    config.api.cli_publish_token = Some("publish.token".into());
     config.api.url = Some("https://agency.example".into());
     config.api.tls = Some(TlsConfig { certificate_file: "a".into(), key_file: "b".into(), ca_file: Some("c".into()) });
     assert_eq!(Config::parse(&config.to_toml().unwrap()).unwrap(), config);
@@ -28,7 +29,8 @@ fn invalid_value_is_named_with_its_limit() {
         ("[network]\nmtu = 500", "mtu 500 is outside the range 1280"),
         ("[network]\nuplink_mbit = -3", "uplink_mbit -3 is outside"),
         ("[retention]\nmax_age_hours = nan", "max_age_hours NaN is outside"),
-        ("[retention]\nmax_size_mib = 0", "max_size_mib 0 is outside the range 1"),
+        ("[retention]\nmax_size_mib = 2000000000", "max_size_mib 2000000000 is outside the range 0"),
+        ("[api]\ncli_publish_token = 'read.token'", "is not the name of a token with the scope publish"),
         ("[api]\nlisten = '0.0.0.0:7001'", "[api.tls]"),
         ("[api]\ntokens = []", "api.tokens is empty"),
         ("[[api.tokens]]\nfile = 'a'\nscopes = ['write']", "unknown variant `write`"),
@@ -52,6 +54,22 @@ fn byte_order_mark_and_crlf_change_nothing() {
     assert_eq!(config.data_directory, directory.path().join("data"));
     assert_eq!(config.read_token().unwrap(), token);
     assert_eq!(read_key(&config.key_file).unwrap().public_keys(), node.key.public_keys());
+}
+
+#[test]
+fn utf_16_files_are_read_and_other_encodings_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = init_node(directory.path(), &Config::default()).unwrap();
+    let token = node.config.read_token().unwrap();
+    for entry in fs::read_dir(&directory).unwrap() {
+        let path = entry.unwrap().path();
+        let text = format!("\u{feff}{}", fs::read_to_string(&path).unwrap());
+        fs::write(&path, text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>()).unwrap();
+    }
+    assert_eq!(Config::load(&node.config_file).unwrap().read_token().unwrap(), token);
+    assert_eq!(read_key(&node.config.key_file).unwrap().public_keys(), node.key.public_keys());
+    fs::write(&node.config_file, b"data_directory = 'Z\xfcrich'").unwrap();
+    assert!(Config::load(&node.config_file).unwrap_err().to_string().contains("not UTF-8"));
 }
 
 #[test]

@@ -4,7 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use nuhaven_client::Client;
-use nuhaven_node::{Config, files::read_text};
+use nuhaven_node::{
+    Config,
+    files::{read_text, read_token},
+};
 
 pub const TOKEN_VARIABLE: &str = "NUHAVEN_TOKEN";
 
@@ -31,15 +34,41 @@ pub struct NodeArguments {
 impl NodeArguments {
     /// Returns the client of a command that takes exactly one node.
     pub fn connect(&self) -> Result<Client> {
-        match <[Client; 1]>::try_from(self.connect_all()?) {
+        self.connect_one(Config::read_token)
+    }
+
+    /// Like [`Self::connect`], with a token that stays the same when a configuration gains or loses other tokens.
+    /// If it has no such token, a repeated idempotency key could publish a second update.
+    pub fn connect_publisher(&self, has_idempotency_key: bool) -> Result<Client> {
+        self.connect_one(|config| match config.find_cli_publish_token() {
+            Some(token) => read_token(&token.file),
+            None if has_idempotency_key => bail!(
+                "idempotency keys belong to a token, and the configuration has no admin.token with the scope publish; \
+                 set api.cli_publish_token to the name of the token for this command"
+            ),
+            None => config.read_token(),
+        })
+    }
+
+    /// Returns at least one client: those of `--config`, then those of `--api`.
+    pub fn connect_all(&self) -> Result<Vec<Client>> {
+        self.create_clients(Config::read_token)
+    }
+
+    fn connect_one(&self, select_token: impl Fn(&Config) -> Result<String>) -> Result<Client> {
+        match <[Client; 1]>::try_from(self.create_clients(select_token)?) {
             Ok([client]) => Ok(client),
             Err(clients) => bail!("{} nodes are selected; this command takes 1", clients.len()),
         }
     }
 
-    /// Returns at least one client: those of `--config`, then those of `--api`.
-    pub fn connect_all(&self) -> Result<Vec<Client>> {
-        let mut clients = self.config.iter().map(|path| self.connect_config(path)).collect::<Result<Vec<_>>>()?;
+    fn create_clients(&self, select_token: impl Fn(&Config) -> Result<String>) -> Result<Vec<Client>> {
+        let connect_config = |path: &Path| {
+            let config = Config::load(path)?;
+            let ca_file = self.ca_file.as_ref().or(config.api.tls.as_ref().and_then(|tls| tls.ca_file.as_ref()));
+            create_client(&config.get_api_url(), &select_token(&config)?, ca_file)
+        };
+        let mut clients = self.config.iter().map(|path| connect_config(path)).collect::<Result<Vec<_>>>()?;
         if !self.api.is_empty() {
             for (url, token) in self.api.iter().zip(self.read_tokens()?.iter().cycle()) {
                 clients.push(create_client(url, token.trim(), self.ca_file.as_ref())?);
@@ -49,7 +78,7 @@ impl NodeArguments {
             let Some(path) = std::env::var_os("NUHAVEN_CONFIG") else {
                 bail!("no node is selected; pass --config FILE, or --api URL with a token");
             };
-            clients.push(self.connect_config(path.as_ref())?);
+            clients.push(connect_config(path.as_ref())?);
         }
         Ok(clients)
     }
@@ -58,12 +87,6 @@ impl NodeArguments {
     pub fn load_config(&self) -> Result<Option<Config>> {
         let default = std::env::var_os("NUHAVEN_CONFIG").filter(|_| self.api.is_empty()).map(PathBuf::from);
         self.config.first().or(default.as_ref()).map(|path| Config::load(path)).transpose()
-    }
-
-    fn connect_config(&self, path: &Path) -> Result<Client> {
-        let config = Config::load(path)?;
-        let ca_file = self.ca_file.as_ref().or(config.api.tls.as_ref().and_then(|tls| tls.ca_file.as_ref()));
-        create_client(&config.get_api_url(), &config.read_token()?, ca_file)
     }
 
     fn read_tokens(&self) -> Result<Vec<String>> {

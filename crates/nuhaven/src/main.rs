@@ -44,7 +44,7 @@ enum Command {
     Testnet(testnet::Arguments),
     /// Create a node's key, tokens and configuration file.
     Init(operate::InitArguments),
-    /// Run one node until SIGTERM or Ctrl-C.
+    /// Run one node until SIGTERM or Ctrl-C. SIGHUP reloads its tokens and certificate.
     Run(operate::ConfigArguments),
     /// Publish a message and print its id.
     Publish(publish::Arguments),

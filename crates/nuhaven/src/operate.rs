@@ -100,27 +100,29 @@ pub fn check_config(arguments: ConfigArguments, json: bool) -> Result<()> {
         // An operator needs the public key for enrolment, when no roster exists yet and the check fails.
         print_text(&format!("Public key: {public_key}"))?;
     }
-    let report = nuhaven_node::check_config(&config)?;
+    let mut report = nuhaven_node::check_config(&config)?;
     let signed = read_roster(&config.roster_file)?;
-    let warnings = match signed.roster().members.iter().find(|member| Some(&member.name) == report.name.as_ref()) {
+    let listen_warnings = match signed.roster().members.iter().find(|member| Some(&member.name) == report.name.as_ref())
+    {
         Some(member) => list_warnings(config.network.listen, member, signed.roster()),
         None => vec![
             "roster_file does not list this key; the node starts only if its log holds a roster that does".to_owned(),
         ],
     };
-    warnings.iter().for_each(|warning| print_diagnostic!("warning: {warning}"));
+    report.warnings.extend(listen_warnings);
+    report.warnings.iter().for_each(|warning| print_diagnostic!("warning: {warning}"));
     if json {
         let mut report = serde_json::to_value(report)?;
         report["public_key"] = public_key.into();
-        report["warnings"] = warnings.into();
         return print_json(&report);
     }
     print_text(&format!(
-        "Member: {}\nRoster file: version {}, {} members\nThe configuration is valid{}.",
+        "Member: {}\nRoster file: version {}, {} members\nSize limit: {} MiB\nThe configuration is valid{}.",
         escape_line(report.name.as_deref().unwrap_or("(not listed)")),
         report.roster_version,
         report.member_count,
-        if warnings.is_empty() { "" } else { ", with warnings" }
+        report.max_size_mib,
+        if report.warnings.is_empty() { "" } else { ", with warnings" }
     ))
 }
 

@@ -37,7 +37,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
-    let client = arguments.node.connect()?;
+    let client = arguments.node.connect_publisher(arguments.idempotency_key.is_some())?;
     let file = arguments.file.filter(|path| path.as_os_str() != "-");
     let payload = read_payload(file.as_ref())?;
     let content_type =

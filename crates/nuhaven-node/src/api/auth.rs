@@ -7,6 +7,7 @@ use axum::http::{HeaderMap, Method, header};
 use axum::{Extension, Json};
 use nuhaven_client::types::{Scope, TokenScopes};
 use nuhaven_proto::types::KeyHash;
+use parking_lot::Mutex;
 
 use super::request::NoQuery;
 use super::{ApiError, ApiResult};
@@ -22,7 +23,7 @@ pub struct Caller {
 }
 
 pub struct Token {
-    /// Index in `api.tokens`.
+    /// Identifies the token within this process. A reload keeps it if the token is unchanged, and never reuses it.
     pub index: usize,
     /// The equality of `blake3::Hash` takes constant time.
     secret_hash: blake3::Hash,
@@ -59,18 +60,41 @@ impl Token {
     }
 }
 
-pub struct Tokens(Vec<Arc<Token>>);
+pub struct Tokens(Mutex<TokenList>);
+
+#[derive(Default)]
+struct TokenList {
+    tokens: Vec<Arc<Token>>,
+    next_index: usize,
+}
 
 impl Tokens {
     pub fn load(configs: &[TokenConfig]) -> Result<Self> {
-        let mut tokens = Self(Vec::new());
+        let tokens = Self(Mutex::default());
         for (index, config @ TokenConfig { file, scopes, .. }) in configs.iter().enumerate() {
             let (secret, name) = (read_token(file)?, config.get_name());
             ensure!(tokens.find_token(&secret).is_none(), "token file {file:?} repeats an earlier token");
-            let secret_hash = blake3::hash(secret.as_bytes());
-            tokens.0.push(Arc::new(Token { index, secret_hash, name, scopes: scopes.clone() }));
+            let (secret_hash, mut list) = (blake3::hash(secret.as_bytes()), tokens.0.lock());
+            list.tokens.push(Arc::new(Token { index, secret_hash, name, scopes: scopes.clone() }));
+            list.next_index = index + 1;
         }
         Ok(tokens)
+    }
+
+    /// Returns the indexes of the tokens that `new_tokens` removes or changes.
+    pub fn replace_tokens(&self, new_tokens: Self) -> Vec<usize> {
+        let mut list = self.0.lock();
+        let mut old_tokens = std::mem::take(&mut list.tokens);
+        for token in new_tokens.0.into_inner().tokens {
+            let Token { secret_hash, name, scopes, .. } = Arc::into_inner(token).expect("no request has used it");
+            let is_unchanged =
+                |old: &mut Arc<Token>| old.secret_hash == secret_hash && old.name == name && old.scopes == scopes;
+            let unchanged = old_tokens.extract_if(.., is_unchanged).next();
+            let index = list.next_index;
+            list.tokens.push(unchanged.unwrap_or_else(|| Arc::new(Token { index, secret_hash, name, scopes })));
+            list.next_index += 1;
+        }
+        old_tokens.iter().map(|token| token.index).collect()
     }
 
     pub fn authenticate(&self, headers: &HeaderMap) -> ApiResult<Arc<Token>> {
@@ -86,7 +110,7 @@ impl Tokens {
 
     fn find_token(&self, secret: &str) -> Option<Arc<Token>> {
         let hash = blake3::hash(secret.as_bytes());
-        self.0.iter().find(|token| token.secret_hash == hash).cloned()
+        self.0.lock().tokens.iter().find(|token| token.secret_hash == hash).cloned()
     }
 }
 

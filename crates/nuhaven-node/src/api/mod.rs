@@ -32,10 +32,11 @@ use pool::MemoryPool;
 pub use pool::{Lease, MAX_UNLEASED_SIZE, Pool};
 pub use problem::ApiError;
 
+use crate::disk_space::DiskMonitor;
 use crate::driver::Handle;
 use crate::metrics::HttpMetrics;
 use crate::outbox::Outbox;
-use crate::server::{Connection, Server, Shutdown};
+use crate::server::{Connection, Server, ServerControl, Shutdown};
 use crate::stream::Streams;
 
 const DURABILITY_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -53,7 +54,9 @@ pub struct Api {
     pub memory: MemoryPool,
     /// Separate from `memory`, so that no reader can delay a revocation.
     roster_memory: MemoryPool,
-    tokens: Tokens,
+    tokens: Arc<Tokens>,
+    pub server: Arc<ServerControl>,
+    pub disk: Arc<DiskMonitor>,
 }
 
 impl Api {
@@ -67,7 +70,8 @@ pub fn create_router(
     handle: Handle,
     reader: Reader,
     outbox: Arc<Outbox>,
-    tokens: Tokens,
+    tokens: Arc<Tokens>,
+    disk: Arc<DiskMonitor>,
     server: &Server,
 ) -> Router {
     let api = Arc::new(Api {
@@ -79,6 +83,8 @@ pub fn create_router(
         shutdown: server.watch_shutdown(),
         metrics: HttpMetrics::new(),
         tokens,
+        server: server.control().clone(),
+        disk,
         outbox,
         memory: MemoryPool::new(),
         roster_memory: MemoryPool::new(),
@@ -154,7 +160,7 @@ async fn run_authorized(api: &Api, mut request: Request, next: Next) -> ApiResul
     }
     let token = api.tokens.authenticate(request.headers())?;
     let connection: Arc<Connection> = request.extensions_mut().remove().expect("the server adds the connection");
-    connection.record_authenticated_request();
+    connection.record_authenticated_request(token.index);
     token.check_scope(request.method(), request.uri().path())?;
     let (caller, is_read) = (Caller { token, connection }, request.method() == Method::GET);
     request.extensions_mut().insert(caller.clone());

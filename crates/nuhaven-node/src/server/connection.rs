@@ -10,13 +10,14 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::get_send_queue_size;
 
 /// A connection whose client accepts no response bytes for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+const ACKNOWLEDGEMENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection that has transferred nothing for this long is stalled. It exceeds the heartbeat interval.
 pub const MIN_STALL_TIME: Duration = Duration::from_secs(5);
 /// The time that a request has to complete before its connection may be evicted.
@@ -30,7 +31,8 @@ pub struct Connection {
 }
 
 struct Activity {
-    is_authenticated: bool,
+    /// The token of the latest authenticated request.
+    token_index: Option<usize>,
     is_protected: bool,
     is_write_blocked: bool,
     is_reusable: bool,
@@ -42,7 +44,7 @@ impl Connection {
     pub fn new() -> Arc<Self> {
         let now = Instant::now();
         let activity = Activity {
-            is_authenticated: false,
+            token_index: None,
             is_protected: false,
             is_write_blocked: false,
             is_reusable: true,
@@ -52,13 +54,17 @@ impl Connection {
         Arc::new(Self { activity: Mutex::new(activity), close_request: Notify::new(), write_resumed: Notify::new() })
     }
 
-    pub fn record_authenticated_request(&self) {
+    pub fn record_authenticated_request(&self, token_index: usize) {
         let mut activity = self.activity.lock();
-        (activity.is_authenticated, activity.last_request) = (true, Instant::now());
+        (activity.token_index, activity.last_request) = (Some(token_index), Instant::now());
     }
 
     pub fn is_authenticated(&self) -> bool {
-        self.activity.lock().is_authenticated
+        self.get_token_index().is_some()
+    }
+
+    pub fn get_token_index(&self) -> Option<usize> {
+        self.activity.lock().token_index
     }
 
     /// The time since the socket last read or wrote a byte, or its client acknowledged one.
@@ -76,7 +82,7 @@ impl Connection {
     pub fn get_eviction_key(&self, now: Instant) -> Option<(bool, Instant)> {
         let activity = self.activity.lock();
         let is_evictable = !activity.is_protected && now >= activity.last_request + MIN_EVICTION_AGE;
-        is_evictable.then_some((activity.is_authenticated, activity.last_request))
+        is_evictable.then_some((activity.token_index.is_some(), activity.last_request))
     }
 
     /// Makes the next response the last one.
@@ -92,11 +98,16 @@ impl Connection {
         self.close_request.notify_one();
     }
 
-    /// Completes after [`Self::close`], after [`WRITE_TIMEOUT`], or when the client has stopped reading and none of
+    pub async fn wait_for_close_request(&self) {
+        self.close_request.notified().await;
+    }
+
+    /// Completes after [`WRITE_TIMEOUT`], or when the client has stopped reading and none of
     /// `stall_permits` is available. It must share a task with the socket, so that its timer retries a blocked write.
-    pub async fn wait_for_close(&self, stall_permits: &Semaphore) {
+    pub async fn wait_for_stall(&self, stall_permits: &Semaphore) {
         let mut permit = None;
-        while timeout(WRITE_CHECK_INTERVAL, self.close_request.notified()).await.is_err() {
+        loop {
+            sleep(WRITE_CHECK_INTERVAL).await;
             let stall_time = self.get_stall_time();
             if stall_time < MIN_STALL_TIME || !self.activity.lock().is_write_blocked {
                 permit = None;
@@ -134,6 +145,42 @@ pub struct TrackedSocket {
     pub send_queue_size: usize,
 }
 
+impl TrackedSocket {
+    /// Completes when the client has every written byte, or the connection has failed. Until then, it counts as blocked.
+    pub async fn wait_until_acknowledged(&mut self) {
+        while self.has_unacknowledged_bytes() && self.record_write(true).is_ok() {
+            sleep(ACKNOWLEDGEMENT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Makes the close of a socket that has unacknowledged bytes reset the connection, which frees them.
+    pub fn discard_send_queue(&self) {
+        if self.has_unacknowledged_bytes() {
+            let _ = socket2::SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
+        }
+    }
+
+    fn has_unacknowledged_bytes(&self) -> bool {
+        // A FIN counts as one byte. After a reset, the socket has no peer and keeps its last queue size.
+        self.socket.peer_addr().is_ok() && get_send_queue_size(&self.socket).is_ok_and(|size| size > 1)
+    }
+
+    fn record_write(&mut self, is_blocked: bool) -> io::Result<()> {
+        // A slow client can read for minutes before the socket is writable again.
+        let queue_size = if is_blocked { get_send_queue_size(&self.socket)? } else { 0 };
+        let has_queue_shrunk = queue_size < std::mem::replace(&mut self.send_queue_size, queue_size);
+        let mut activity = self.connection.activity.lock();
+        if activity.is_write_blocked && !is_blocked {
+            self.connection.write_resumed.notify_one();
+        }
+        activity.is_write_blocked = is_blocked;
+        if !is_blocked || has_queue_shrunk {
+            activity.last_transfer = Instant::now();
+        }
+        Ok(())
+    }
+}
+
 impl AsyncRead for TrackedSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -159,17 +206,7 @@ impl AsyncWrite for TrackedSocket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        // A slow client can read for minutes before the socket is writable again.
-        let queue_size = if result.is_pending() { get_send_queue_size(&self.socket)? } else { 0 };
-        let has_queue_shrunk = queue_size < std::mem::replace(&mut self.send_queue_size, queue_size);
-        let mut activity = self.connection.activity.lock();
-        if activity.is_write_blocked && result.is_ready() {
-            self.connection.write_resumed.notify_one();
-        }
-        activity.is_write_blocked = result.is_pending();
-        if result.is_ready() || has_queue_shrunk {
-            activity.last_transfer = Instant::now();
-        }
+        self.record_write(result.is_pending())?;
         result
     }
 

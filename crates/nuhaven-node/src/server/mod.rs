@@ -2,6 +2,7 @@
 
 mod connection;
 mod send_queue;
+mod tls;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,15 +20,13 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use send_queue::get_send_queue_size;
+pub use tls::{TlsIdentity, read_certificates};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use tokio_rustls::{TlsAcceptor, rustls};
 
-use crate::config::{ApiConfig, TlsConfig};
-use crate::files::read_secret;
+use crate::config::ApiConfig;
 
 /// Bounds a request's head, and the response bytes that a connection queues before it writes.
 const MAX_BUFFER_SIZE: usize = 64 << 10;
@@ -58,9 +57,43 @@ impl Shutdown {
     }
 }
 
+/// The state of a server that a reload changes.
+pub struct ServerControl {
+    tls: Mutex<Option<TlsIdentity>>,
+    /// The open connections by number.
+    connections: Mutex<HashMap<u64, Arc<Connection>>>,
+}
+
+impl ServerControl {
+    pub fn get_identity(&self) -> Option<TlsIdentity> {
+        self.tls.lock().clone()
+    }
+
+    /// Open connections continue.
+    pub fn set_identity(&self, identity: TlsIdentity) {
+        *self.tls.lock() = Some(identity);
+    }
+
+    /// Closes the connections whose latest request had one of these tokens.
+    pub fn close_connections(&self, token_indexes: &[usize]) {
+        for connection in self.connections.lock().values() {
+            if connection.get_token_index().is_some_and(|index| token_indexes.contains(&index)) {
+                connection.close();
+            }
+        }
+    }
+
+    fn evict_connection(&self) -> bool {
+        let (connections, now) = (self.connections.lock(), Instant::now());
+        let candidates =
+            connections.values().filter_map(|connection| Some((connection.get_eviction_key(now)?, connection)));
+        candidates.min_by_key(|(key, _)| *key).inspect(|(_, connection)| connection.close()).is_some()
+    }
+}
+
 pub struct Server {
     listener: std::net::TcpListener,
-    tls: Option<TlsAcceptor>,
+    control: Arc<ServerControl>,
     max_connections: usize,
     shutdown: watch::Sender<bool>,
 }
@@ -76,8 +109,13 @@ impl Server {
         }
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, LISTEN_BACKLOG)?;
-        let tls = config.tls.as_ref().map(load_tls).transpose()?;
-        Ok(Self { listener, tls, max_connections, shutdown: watch::Sender::new(false) })
+        let tls = config.tls.as_ref().map(TlsIdentity::load).transpose()?;
+        let control = Arc::new(ServerControl { tls: Mutex::new(tls), connections: Mutex::default() });
+        Ok(Self { listener, control, max_connections, shutdown: watch::Sender::new(false) })
+    }
+
+    pub fn control(&self) -> &Arc<ServerControl> {
+        &self.control
     }
 
     pub fn max_connections(&self) -> usize {
@@ -103,7 +141,7 @@ impl Server {
         let result = tokio::select! {
             biased;
             result = stop => result,
-            result = accept_connections(listener, self.tls, router, end_waits, permits.clone(), shutdown) => result,
+            result = accept_connections(listener, self.control, router, end_waits, permits.clone(), shutdown) => result,
         };
         self.shutdown.send_replace(true);
         let _ = timeout(CLOSE_TIMEOUT, permits.acquire_many(self.max_connections as u32)).await;
@@ -111,39 +149,14 @@ impl Server {
     }
 }
 
-pub fn load_tls(TlsConfig { certificate_file, key_file, .. }: &TlsConfig) -> Result<TlsAcceptor> {
-    let chain = read_certificates("certificate_file", certificate_file)?;
-    let key = PrivateKeyDer::from_pem_slice(read_secret(key_file).context("api.tls.key_file is refused")?.as_bytes())
-        .with_context(|| format!("cannot read a PEM private key from api.tls.key_file {key_file:?}"))?;
-    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .with_context(|| format!("{certificate_file:?} is not a certificate for the key in {key_file:?}"))?;
-    Ok(Arc::new(config).into())
-}
-
-/// Reads the file that the key `name` of `api.tls` names.
-pub fn read_certificates(name: &str, path: &std::path::Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read PEM certificates from api.tls.{name} {path:?}"))?;
-    anyhow::ensure!(!certificates.is_empty(), "api.tls.{name} {path:?} holds no PEM certificate");
-    Ok(certificates)
-}
-
-/// The open connections by number.
-type Connections = Arc<Mutex<HashMap<u64, Arc<Connection>>>>;
-
 async fn accept_connections(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    control: Arc<ServerControl>,
     router: Router,
     end_waits: impl AsyncFn(),
     permits: Arc<Semaphore>,
     shutdown: Shutdown,
 ) -> Result<()> {
-    let connections = Connections::default();
     let stall_permits = Arc::new(Semaphore::new(MAX_STALLED_CONNECTIONS));
     for number in 0.. {
         let socket = match accept_socket(&listener).await {
@@ -154,25 +167,36 @@ async fn accept_connections(
                 continue;
             }
         };
-        let permit = acquire_permit(&permits, &connections, &end_waits).await?;
+        let permit = acquire_permit(&permits, &control, &end_waits).await?;
         let connection = Connection::new();
-        connections.lock().insert(number, connection.clone());
-        let socket = TrackedSocket { socket, connection: connection.clone(), send_queue_size: 0 };
-        let (tls, router, shutdown, connections) = (tls.clone(), router.clone(), shutdown.clone(), connections.clone());
+        control.connections.lock().insert(number, connection.clone());
+        let mut socket = TrackedSocket { socket, connection: connection.clone(), send_queue_size: 0 };
+        let (control, router, shutdown) = (control.clone(), router.clone(), shutdown.clone());
         let stall_permits = stall_permits.clone();
         tokio::spawn(async move {
             let serve = async {
-                let Some(tls) = tls else { return serve_connection(socket, &connection, router, shutdown).await };
-                if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
-                    serve_connection(stream, &connection, router, shutdown).await;
+                let acceptor = control.tls.lock().as_ref().map(|identity| identity.acceptor.clone());
+                if let Some(acceptor) = acceptor {
+                    if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(&mut socket)).await {
+                        serve_connection(stream, &connection, router, &shutdown).await;
+                    }
+                } else {
+                    serve_connection(&mut socket, &connection, router, &shutdown).await;
+                }
+                // The kernel keeps the unsent bytes of a closed socket, where no limit would count them.
+                tokio::select! {
+                    () = socket.wait_until_acknowledged() => {}
+                    () = shutdown.wait() => {}
                 }
             };
+            // A connection of a revoked token must send nothing more, so the close is polled first.
             tokio::select! {
                 biased;
+                () = connection.wait_for_close_request() => socket.discard_send_queue(),
                 () = serve => {}
-                () = connection.wait_for_close(&stall_permits) => {}
+                () = connection.wait_for_stall(&stall_permits) => socket.discard_send_queue(),
             }
-            connections.lock().remove(&number);
+            control.connections.lock().remove(&number);
             drop(permit);
         });
     }
@@ -191,13 +215,13 @@ async fn accept_socket(listener: &TcpListener) -> std::io::Result<TcpStream> {
 /// after its next response, and after [`CONNECTION_WAIT_TIMEOUT`] `end_waits` is called.
 async fn acquire_permit(
     permits: &Arc<Semaphore>,
-    connections: &Connections,
+    control: &ServerControl,
     end_waits: &impl AsyncFn(),
 ) -> Result<OwnedSemaphorePermit> {
     let start = Instant::now();
     loop {
-        if permits.available_permits() == 0 && !evict_connection(connections) {
-            connections.lock().values().for_each(|connection| connection.disable_reuse());
+        if permits.available_permits() == 0 && !control.evict_connection() {
+            control.connections.lock().values().for_each(|connection| connection.disable_reuse());
             if start.elapsed() >= CONNECTION_WAIT_TIMEOUT {
                 // The engine thread may be blocked.
                 let _ = timeout(ACCEPT_RETRY_INTERVAL, end_waits()).await;
@@ -209,18 +233,11 @@ async fn acquire_permit(
     }
 }
 
-fn evict_connection(connections: &Connections) -> bool {
-    let (connections, now) = (connections.lock(), Instant::now());
-    let candidates =
-        connections.values().filter_map(|connection| Some((connection.get_eviction_key(now)?, connection)));
-    candidates.min_by_key(|(key, _)| *key).inspect(|(_, connection)| connection.close()).is_some()
-}
-
 async fn serve_connection(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     state: &Arc<Connection>,
     router: Router,
-    shutdown: Shutdown,
+    shutdown: &Shutdown,
 ) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {

@@ -109,6 +109,37 @@ fn subscriber_that_does_not_read_yields_to_a_new_one() {
 }
 
 #[test]
+fn closed_connection_leaves_no_send_queue_in_the_kernel() {
+    let network = Network::start(2, |node| node.config.api.max_connections = 8);
+    let node = &network.nodes[0];
+    let ids: Vec<_> = (0..40).map(|index| node.publish([index; 65_536])).collect();
+    let port_suffix = format!(":{:04X}", node.config.api.listen.port());
+    // A socket that no process holds has inode 0.
+    let count_orphaned_bytes = || -> usize {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        let orphans = rows.filter(|row| row[1].ends_with(&port_suffix) && row[9] == "0");
+        orphans.map(|row| usize::from_str_radix(&row[4][..8], 16).unwrap().saturating_sub(1)).sum()
+    };
+    // The kernel accepts this whole response, and the client's FIN ends the connection's last request.
+    let mut half_closed = send_request_head(node, 0, "GET /v1/deliveries?limit=3", 0);
+    half_closed.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(read_status(&half_closed), 200);
+    let mut streams = Vec::new();
+    wait_until("four open streams", || {
+        let socket = send_request_head(node, 0, "GET /v1/deliveries?follow=true", 0);
+        streams.extend(Some(socket).filter(|socket| read_status(socket) == 200));
+        streams.len() == 4
+    });
+    node.wait_for_status("/v1/deliveries?limit=0", 200);
+    wait_until("the reset of a stalled subscriber", || streams.iter().any(|socket| socket.peer_addr().is_err()));
+    assert_eq!(count_orphaned_bytes(), 0);
+    let mut response = String::new();
+    half_closed.read_to_string(&mut response).unwrap();
+    assert!(response.contains(&ids[2]) && response.ends_with("0\r\n\r\n"));
+}
+
+#[test]
 fn token_that_keeps_every_connection_busy_excludes_no_other_client() {
     let network = Network::start(2, |node| node.config.api.max_connections = 8);
     let node = &network.nodes[0];

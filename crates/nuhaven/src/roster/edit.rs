@@ -270,10 +270,10 @@ pub fn normalize_name(name: &str) -> String {
 
 /// Parses `argument` as a public key, or else as the path of a file that contains one.
 fn parse_key<Key: FromStr<Err = KeyError>>(argument: &str) -> Result<Key, String> {
-    argument.parse().or_else(|key_error| match std::fs::read_to_string(argument) {
+    argument.parse().or_else(|key_error| match nuhaven_node::files::read_text(argument.as_ref()) {
         Ok(text) => text.parse().map_err(|error| format!("in that file: {error}")),
         Err(file_error) if matches!(key_error, KeyError::Prefix(_)) => {
-            Err(format!("{key_error}, or a file: {file_error}"))
+            Err(format!("{key_error}, or a file: {file_error:#}"))
         }
         Err(_) => Err(key_error.to_string()),
     })

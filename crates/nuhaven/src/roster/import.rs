@@ -28,9 +28,7 @@ enum Column {
 /// Adds the new members of the CSV file, and updates the addresses and quotas of the others. It never changes an
 /// existing member's key or state, so a spreadsheet that predates a rotation or revocation cannot undo it.
 pub fn import_members(path: &Path, members: &mut Vec<Member>) -> Result<()> {
-    let bytes = std::fs::read(path)?;
-    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
-    ensure!(!is_malformed && !text.contains('\0'), "the file is not UTF-8 text; save it as \"CSV UTF-8\"");
+    let text = nuhaven_node::files::read_text(path).context("expected a sheet that is saved as \"CSV UTF-8\"")?;
     // The CSV reader's line numbers count only line feeds, and omit the empty lines before a record.
     let text = text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\n", "\n \n").replace("\n\n", "\n \n");
     let (header, rows) = find_header(&text)?;

@@ -5,6 +5,7 @@
 mod aliases;
 mod commands;
 mod consumers;
+mod credentials;
 mod diagnostics;
 mod examples;
 mod failover;
@@ -21,3 +22,4 @@ mod starting_points;
 mod support;
 mod testnet;
 mod verify;
+mod volumes;

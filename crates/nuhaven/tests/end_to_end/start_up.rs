@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use crate::support::{Process, Testnet, select_node, wait_until};
 
-fn start_node(testnet: &Testnet) -> Process {
+pub fn start_node(testnet: &Testnet) -> Process {
     let mut node = testnet.spawn_client(0, "run");
     wait_until("the node answers", || {
         assert!(node.is_running(), "the node has exited");
@@ -19,12 +19,17 @@ fn remove_token_markers(data_directory: &Path) {
     fs::remove_file(data_directory.with_added_extension("explicit-tokens.marker")).unwrap();
 }
 
+/// Returns a generated configuration as an operator would have written it.
+fn remove_comments(text: &str) -> String {
+    text.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect()
+}
+
 #[test]
 fn default_tokens_apply_only_to_a_node_that_has_never_listed_tokens() {
     let testnet = Testnet::start(1);
     testnet.kill_node(0);
     let node = &testnet.nodes[0];
-    let text = fs::read_to_string(&node.config).unwrap();
+    let text = remove_comments(&fs::read_to_string(&node.config).unwrap());
     for first_removed_header in ["\n[api]", "\n[[api.tokens]]"] {
         fs::write(&node.config, text.split_once(first_removed_header).unwrap().0).unwrap();
         testnet.spawn_client(0, "config check").expect_failure("api.tokens is empty");
@@ -32,6 +37,8 @@ fn default_tokens_apply_only_to_a_node_that_has_never_listed_tokens() {
     }
     remove_token_markers(&node.data_directory);
     (0..2).for_each(|_| drop(start_node(&testnet)));
+    let warnings = testnet.spawn_client(0, "config check").expect_success().read_stderr();
+    assert!(warnings.contains("read.token are accepted"), "{warnings}");
 }
 
 #[test]
@@ -54,11 +61,11 @@ fn warning_does_not_abort_a_command_whose_standard_error_fails() {
 }
 
 /// Removes every token section, and returns whether a restarted node accepts the token that the file had listed.
-fn is_removed_token_accepted(edit_data_directory: impl FnOnce(&Path)) -> bool {
+fn is_removed_token_accepted(edit_text: fn(&str) -> String, edit_data_directory: impl FnOnce(&Path)) -> bool {
     let testnet = Testnet::start(1);
     testnet.kill_node(0);
     let files = &testnet.nodes[0];
-    let text = fs::read_to_string(&files.config).unwrap();
+    let text = edit_text(&fs::read_to_string(&files.config).unwrap());
     fs::write(&files.config, text.split_once("\n[[api.tokens]]").unwrap().0).unwrap();
     fs::write(files.config.with_file_name("client.toml"), text).unwrap();
     edit_data_directory(&files.data_directory);
@@ -75,14 +82,13 @@ fn is_removed_token_accepted(edit_data_directory: impl FnOnce(&Path)) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue N8")]
-fn known_issue_n8_token_removed_before_the_upgrade_is_refused() {
-    assert!(!is_removed_token_accepted(remove_token_markers), "known issue N8");
+fn token_removed_before_the_upgrade_is_refused() {
+    assert!(!is_removed_token_accepted(str::to_owned, remove_token_markers));
 }
 
 #[test]
 fn token_removed_with_the_data_directory_is_refused() {
-    assert!(!is_removed_token_accepted(|directory| fs::remove_dir_all(directory).unwrap()));
+    assert!(!is_removed_token_accepted(remove_comments, |directory| fs::remove_dir_all(directory).unwrap()));
 }
 
 #[test]
