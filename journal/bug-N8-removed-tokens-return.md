@@ -31,5 +31,4 @@ a configuration without sections.
 
 A second marker now lies beside that directory, like the roster's backup: `token_removed_with_the_data_directory_is_refused`.
 
-**Open.** A file whose last section was removed under 0.2.0 equals a released file that never had one, and that release accepted the same tokens. Refusing both was tried
-(above) and stopped upgraded nodes. `known_issue_n8_token_removed_before_the_upgrade_is_refused` shows it.
+A file whose last section was removed under 0.2.0 has no marker. [deployment-faults](deployment-faults.md#removed-token-sections-n8) has the rule for it.
