@@ -289,11 +289,22 @@ impl EventLoop {
         self.next_heartbeat_refresh = self.now.monotonic + HEARTBEAT_REFRESH_INTERVAL;
         let sends_invitations = self.engine().can_send_invitations();
         self.endpoint.set_sends_invitations(sends_invitations);
+        self.exchange_fork_notices();
         self.refresh_snapshot();
         let Snapshot { engine: status, problems, .. } = self.shared.health.lock().get_snapshot(self.now.monotonic);
         self.problem_log.record_changes(self.now.monotonic, problems, status.is_throttled);
         let is_overloaded = state == NodeState::Ready && self.engine().is_overloaded();
         self.huge_pages.record_load(self.now.monotonic, status.backlog_messages, is_overloaded);
+    }
+
+    fn exchange_fork_notices(&mut self) {
+        let engine = self.protocol.engine();
+        if let Some(notice) = self.endpoint.take_fork_notice()
+            && let Some(manifest) = engine.handle_fork_notice(self.now, &notice.manifest)
+        {
+            self.endpoint.reply_to_fork_notice(&notice, &manifest);
+        }
+        self.endpoint.send_fork_notice(&engine.rosters().current().encode_manifest());
     }
 
     /// Returns the time until the next batch, if the engine is busy enough to have one scheduled. Every wake-up starts
