@@ -4,6 +4,10 @@
 set -eu
 api_url=${1:?pass the API URL of a node}
 : "${NUHAVEN_TOKEN:?set it to a token with the read and publish scopes}"
+if ! printf '%s' "$api_url" | grep -Eqx 'https://.*|http://(localhost|127(\.[0-9]+){3}|\[::1\])(:[0-9]+)?(/.*)?'; then
+    echo 'the API URL must use https:// unless it is a loopback address, or the token would travel unencrypted' >&2
+    exit 1
+fi
 
 # The header goes through standard input, which keeps the token out of the process list.
 send_request() {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use jiff::Timestamp;
 use reqwest::{Method, header::HeaderValue};
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +24,9 @@ pub struct Publication {
     pub content_type: Option<String>,
     /// A repeated request with the same key at the same node returns the first request's message.
     pub idempotency_key: Option<String>,
+    /// When the first request with `idempotency_key` was sent, RFC 3339. A node that may have forgotten the key since
+    /// then answers `outcome_unknown` instead of publishing the update again.
+    pub first_attempt: Option<String>,
     /// Time after which the node answers `pending` instead of `saved`.
     pub timeout: Duration,
     /// Whether a recovering node stores the update and answers `queued`, instead of refusing it.
@@ -37,6 +41,7 @@ impl Publication {
             links: Vec::new(),
             content_type: None,
             idempotency_key: None,
+            first_attempt: None,
             timeout: Duration::from_secs(10),
             queue: false,
         }
@@ -54,6 +59,7 @@ impl Client {
         let mut request = self
             .create_request(Method::POST, "/v1/messages")
             .query(&[("timeout_ms", publication.timeout.as_millis().to_string())])
+            .query(&[("first_attempt", &publication.first_attempt)])
             .query(&publication.links.iter().map(|link| ("link", link)).collect::<Vec<_>>())
             .timeout(publication.timeout.saturating_add(RESPONSE_TIMEOUT))
             // The HTTP library omits this header for an empty body, and a node requires it.
@@ -74,8 +80,9 @@ impl Client {
 
     /// Publishes one message, and retries transient errors until `publication.timeout` has elapsed.
     ///
-    /// All attempts carry one idempotency key, which is random unless the caller sets it. A caller that retries after
-    /// an error of this method must set it. [`Error::is_outcome_unknown`] covers all attempts.
+    /// All attempts carry one idempotency key, which is random unless the caller sets it. A retry states the time of the
+    /// first attempt that may have succeeded. A caller that retries after an error of this method must set both.
+    /// [`Error::is_outcome_unknown`] covers all attempts.
     pub async fn publish_with_retry(&self, publication: &Publication) -> Result<Receipt> {
         let start = Instant::now();
         let mut attempt = publication.clone();
@@ -84,9 +91,11 @@ impl Client {
         loop {
             let is_shortened = attempt.timeout > MAX_ATTEMPT_TIMEOUT;
             attempt.timeout = attempt.timeout.min(MAX_ATTEMPT_TIMEOUT);
+            let attempt_time = Timestamp::now();
             let error = match self.publish(&attempt).await {
                 Ok(receipt) if is_shortened && receipt.state == MessageState::Pending => {
                     may_be_published = true;
+                    attempt.first_attempt.get_or_insert_with(|| attempt_time.to_string());
                     sleep(MAX_RETRY_DELAY).await;
                     attempt.timeout = publication.timeout.saturating_sub(start.elapsed());
                     continue;
@@ -103,7 +112,10 @@ impl Client {
                 }
                 _ => return Err(error),
             };
-            may_be_published |= error.is_outcome_unknown();
+            if error.is_outcome_unknown() {
+                may_be_published = true;
+                attempt.first_attempt.get_or_insert_with(|| attempt_time.to_string());
+            }
             failure_count += 1;
             sleep(delay).await;
         }

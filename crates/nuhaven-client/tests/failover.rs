@@ -168,6 +168,10 @@ async fn publish_retries_transient_errors_with_one_idempotency_key() {
     let requests = node.get_requests();
     let keys: Vec<_> = requests.iter().map(|request| find_header(request, "idempotency-key: ").unwrap()).collect();
     assert_eq!(keys, [keys[0]; 4]);
+    let find_first_attempt =
+        |request: &String| Some(request.split_once("first_attempt=")?.1.split_once('Z')?.0.to_owned());
+    let times: Vec<_> = requests.iter().map(find_first_attempt).collect();
+    assert!(times[0].is_none() && times[1].is_some() && times[2..].iter().all(|time| *time == times[1]), "{times:?}");
 }
 
 #[tokio::test]

@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Repeating the command with the same key at the same node publishes nothing new [default: random]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// When the command was first run with this key, RFC 3339. It then fails if the node may have forgotten the key.
+    #[arg(long, value_name = "TIME", requires = "idempotency_key")]
+    first_attempt: Option<String>,
     /// Time for retries and for waiting until the message is saved.
     #[arg(long, value_name = "MS", default_value_t = 10_000)]
     timeout_ms: u64,
@@ -43,18 +46,22 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
     let content_type =
         arguments.content_type.unwrap_or_else(|| guess_content_type(file.as_deref(), &payload).to_owned());
     let key = arguments.idempotency_key.unwrap_or_else(generate_idempotency_key);
+    let first_attempt = arguments.first_attempt.clone().unwrap_or_else(|| jiff::Timestamp::now().to_string());
+    let retry_advice =
+        format!("to retry without a duplicate, pass --idempotency-key {key} --first-attempt {first_attempt}");
     let publication = Publication {
         payload: payload.into(),
         links: arguments.links,
         content_type: Some(content_type),
-        idempotency_key: Some(key.clone()),
+        idempotency_key: Some(key),
+        first_attempt: arguments.first_attempt,
         timeout: Duration::from_millis(arguments.timeout_ms),
         queue: !arguments.no_queue,
     };
     let start = Instant::now();
     let mut receipt = match client.publish_with_retry(&publication).await {
         Err(error) if error.is_transient() || error.is_outcome_unknown() => {
-            anyhow::bail!("{error}; to retry without a duplicate, pass --idempotency-key {key}")
+            anyhow::bail!("{error}; {retry_advice}")
         }
         result => result?,
     };
@@ -62,9 +69,9 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         let outcome = wait_for_outcome(&client, &receipt.id, publication.timeout.saturating_sub(start.elapsed())).await;
         match outcome {
             Ok(entry) => receipt = entry.receipt,
-            Err(error) if error.problem().is_some_and(|problem| problem.status == 404) => anyhow::bail!(
-                "the queued update is deleted or lost; to retry without a duplicate, pass --idempotency-key {key}"
-            ),
+            Err(error) if error.problem().is_some_and(|problem| problem.status == 404) => {
+                anyhow::bail!("the queued update is deleted or lost; {retry_advice}")
+            }
             // The update is on the node's disk, so a failed poll must not fail the command.
             Err(_) => {}
         }
